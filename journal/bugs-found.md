@@ -111,6 +111,23 @@ incarnation numbered its fetches from the same start. If a slow transfer outlast
 for the answer to the new process's question, and the block would count as lost or be the wrong one. No test has shown
 it. Each incarnation now starts its numbers at a place of its own.
 
+**In bare mode, a living rank's block read as *lost*** behind a firewall that rejects. With no copy to ask, a refused
+dial passed for a death. It was known, and the simulator's judge excused it. But *lost* tells the caller to compute
+again, and here it was untrue.
+
+| who could say that a rank is dead | verdict |
+|---|---|
+| anyone whose dial is refused | A firewall sends the same reset. |
+| anyone who saw the connection closed in order, and is then refused | Living ranks close links too, and that can pass a one-way cut. |
+| the log | It holds only *unreachable*, which a partition causes as well. |
+| its successor | True, and it already answered so. But there may never be one. |
+| a rank of its host | True: a local socket refuses only when no process holds it. |
+
+So a reader that cannot reach an owner asks the other ranks of that host (`results/deaths.rs`), for 1.5 s at most, and
+their word counts for that one incarnation. Without it the block is *unavailable*. A host whose ranks are all dead thus
+reads as *unavailable* until they are restarted: nobody is left who can know. The judge now excuses *lost* only after
+a death or a restart. It finds the old rule in 1 of `--seeds 2000 --weather storm`, and passes the new in `--seeds 20000`.
+
 ## By the simulator
 
 `cargo xtask sim`; see [simulator.md](simulator.md). A seed replays a bug only on the code that had it: the parent

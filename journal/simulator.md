@@ -54,9 +54,9 @@ contract, and narrowed those that were wider than their reason. docs/guarantees.
 | An older incarnation that runs while a history is lost ends the judging. | A true limit: nothing is left to know it by. Values go unchecked from then on. | Stated. |
 | So does a replaced process that never joined, and is taken for a restart. | **It hid a breach** of promise 11, within the tolerance: see below. | Only where clocks differ. Stated. |
 | A process whose clock is behind a predecessor's may stop as *superseded*, even after joining. | **A breach** of "a restarted rank catches up", which costs another restart. The judge also counted its intact disk as lost. | The disk counts as intact. Stated. |
-| Reads may then be *unavailable*, or in bare mode *lost*. | Too wide: any read of any rank. | Only by that rank, or of its block; still for the rest of the run. |
-| In bare mode a living rank's block may read as *lost* behind a firewall that refuses. | The error is untrue, but a refusal is the only sign of a death, and a dead rank's block must read as *lost*. Too wide: it lasted for ever, and covered *unavailable*. | Not in the last reads, nor where a detour exists in mild weather. Stated. |
-| After the close, any read may fail. | Too wide: a stored block is never *lost* for that. | *Lost* only in bare mode. |
+| Reads may then be *unavailable*, or in bare mode *lost*. | Too wide: any read of any rank. | Never *lost*. *Unavailable* only by that rank, or of its block; still for the rest of the run. |
+| In bare mode a living rank's block may read as *lost* behind a firewall that refuses. | The error is untrue, but a refusal is the only sign of a death, and a dead rank's block must read as *lost*. Too wide: it lasted for ever, and covered *unavailable*. | Removed: the library was cured (see [bugs-found.md](bugs-found.md)). |
+| After the close, any read may fail. | Too wide: a stored block is never *lost* for that. | *Lost* only in bare mode, once the owner has exited. |
 | Reads may be *unavailable* for 5 s after a cut heals. | A true limit, TCP's user timeout. But it was weaker than what it replaced: the last reads were excused, and never repeated. | They wait for the 5 s, and must succeed. Stated. |
 | A rank that is away at the close may be left behind. | A true limit: somebody must leave last. It is in doubt or has not joined, and hears nothing wrong. | Stated. |
 | An older incarnation may begin, late, an epoch that was founded before it was replaced. | As strict: a current process with it in its roster still fails the run. | The same. |

@@ -302,7 +302,6 @@ impl Nemesis {
         }
         let sides = if rng.bool() { [near, far] } else { [far, near] };
         let cut = Cut { sides, one_way: rng.one_in(3), refuses: rng.one_in(6) };
-        job.judge.firewalled |= cut.refuses;
         job.say(1, || format!("nemesis: {cut:?}"));
         job.net.cuts.push(cut.clone());
         self.plan(job, lasts, Step::Heal(cut));

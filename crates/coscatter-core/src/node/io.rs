@@ -34,7 +34,8 @@ pub enum Event {
     LinkLost {
         /// The neighbour.
         peer: Rank,
-        /// Nobody listens at its address, or somebody else does.
+        /// Nobody listens at its address, or somebody else does. On this rank's own host that must be
+        /// certain; elsewhere it may be a firewall's doing.
         refused: bool,
     },
     /// An [`Action::Post`] arrived, at this rank's address or at a seed address that it holds.

@@ -104,7 +104,12 @@ impl Node {
                     self.deliver(from, &message);
                 }
             }
-            Event::LinkLost { peer, refused } => self.mail.channels.link_lost(now, peer, refused),
+            Event::LinkLost { peer, refused } => {
+                self.mail.channels.link_lost(now, peer, refused);
+                if let Some(card) = self.card(peer).filter(|_| refused).cloned() {
+                    self.results.refused(&card);
+                }
+            }
             Event::Post(post) => self.commit.post(&self.mail, &post),
             Event::Disk(DiskReply::Saved(result)) => self.commit.saved(&mut self.mail, result),
             Event::Disk(DiskReply::Loaded(id, records)) => self.results.loaded(&mut self.mail, id, records),

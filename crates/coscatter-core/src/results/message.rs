@@ -1,6 +1,6 @@
 //! The messages of reads and of catching up. They name blocks, not epochs, so they work between epochs too.
 
-use crate::model::{BlockId, Durability, Rank, Roster};
+use crate::model::{BlockId, Durability, Incarnation, Rank, Roster};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -25,6 +25,9 @@ pub(super) enum Message {
     Record(Nonce, Bytes),
     End(Nonce),
     Refusal(Nonce, Refusal),
+    /// Asks a rank of the same host whether this one is dead. Only `Died` comes back.
+    Inquiry(Rank),
+    Died(Rank, Incarnation),
 }
 
 /// Why a rank can't give what it was asked for.

@@ -1,5 +1,6 @@
 //! Committed results: keeping them, reading them, and getting them back after a restart.
 
+mod deaths;
 mod debts;
 mod message;
 mod reader;
@@ -13,8 +14,11 @@ pub(crate) use shelf::{Label, Shelf};
 use crate::channel::{Lane, Mail, Topic};
 use crate::combine::Block;
 use crate::model::codec::{decode, encode};
-use crate::model::{BlockId, Bug, DiskRequest, Layout, Ledger, Malformed, Rank, Record, Settings, Time};
+use crate::model::{
+    BlockId, Bug, Card, DiskRequest, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
+};
 use bytes::Bytes;
+use deaths::Deaths;
 use message::{Message, Nonce, Refusal};
 use reader::Reader;
 use repair::Repair;
@@ -54,6 +58,7 @@ impl Results {
     pub fn start(&mut self, mail: &mut Mail, places: Places, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, true);
         self.repair.restart(mail.me, &places, &ledger);
+        self.reader.deaths = Deaths::new(places.roster.clone());
         (self.places, self.ledger) = (Some(places), ledger);
         self.mend(mail);
     }
@@ -95,6 +100,11 @@ impl Results {
         self.reader.excuse(now, absence);
     }
 
+    /// A dial by this card was refused.
+    pub fn refused(&mut self, card: &Card) {
+        self.reader.deaths.refused(self.settings.rank, card.rank, card.incarnation);
+    }
+
     pub fn give_up(&mut self, id: u64) {
         self.reader.give_up(id);
     }
@@ -111,6 +121,8 @@ impl Results {
                 self.repair.end(mail, &mut self.shelf, nonce);
                 self.mend(mail);
             }
+            (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
+            (Message::Died(rank, incarnation), _) => self.reader.deaths.died(rank, incarnation),
             (Message::Values(..), None) | (Message::Nudge, _) => {}
         }
         Ok(())

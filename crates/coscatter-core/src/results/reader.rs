@@ -1,5 +1,6 @@
 //! Reads anyone's cells: from the owner, or from a copy when the owner is slow, down or without its block.
 
+use super::deaths::Deaths;
 use super::debts::Debts;
 use super::message::{Message, Nonce, Places, Refusal};
 use crate::channel::{Health, Mail};
@@ -12,6 +13,8 @@ const OWNERS_AT_ONCE: usize = 16;
 /// How long a holder has before the others are asked too, and before one that was not ready is asked again.
 const HEDGE: Duration = Duration::from_millis(200);
 const REPEAT: Duration = Duration::from_millis(500);
+/// How long the neighbours of an owner that is out of reach have to say that it is dead.
+const INQUEST: Duration = Duration::from_millis(1500);
 
 /// How a read ended.
 pub(crate) enum Reading {
@@ -45,6 +48,8 @@ struct Question {
     positions: Vec<usize>,
     holders: Vec<(Rank, Asked)>,
     began: Time,
+    /// When the owner's neighbours were first asked about it.
+    inquest: Option<Time>,
 }
 
 pub(super) struct Reader {
@@ -52,6 +57,7 @@ pub(super) struct Reader {
     reads: BTreeMap<u64, Read>,
     questions: BTreeMap<Nonce, Question>,
     debts: Debts,
+    pub deaths: Deaths,
     next_nonce: Nonce,
     pub wake_at: Option<Time>,
     pub done: VecDeque<(u64, Reading)>,
@@ -59,8 +65,8 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn new(settings: &Settings) -> Reader {
-        let (reads, questions, debts, done) = Default::default();
-        Reader { settings: *settings, reads, questions, debts, next_nonce: 0, wake_at: None, done }
+        let (reads, questions, debts, deaths, done) = Default::default();
+        Reader { settings: *settings, reads, questions, debts, deaths, next_nonce: 0, wake_at: None, done }
     }
 
     pub fn begin(
@@ -87,7 +93,7 @@ impl Reader {
         let Some(read) = self.reads.get_mut(&id) else { return };
         if let Some((owner, positions)) = read.waiting.pop() {
             let holders = places.holders(owner).into_iter().map(|holder| (holder, Asked::No)).collect();
-            self.pose(mail, Question { read: id, owner, positions, holders, began: mail.now });
+            self.pose(mail, Question { read: id, owner, positions, holders, began: mail.now, inquest: None });
         } else if !self.questions.values().any(|question| question.read == id) {
             let values = std::mem::take(&mut read.values);
             self.end(id, Reading::Values(values));
@@ -126,20 +132,30 @@ impl Reader {
                 break;
             }
         }
-        let overdue = now > question.began + self.settings.timeout.saturating_mul(3);
-        match best {
-            None => self.end(question.read, Reading::Lost(question.owner)),
-            Some(Health::Gone) if self.settings.terms.durability == Durability::Bare => {
-                self.end(question.read, Reading::Lost(question.owner));
-            }
-            Some(best) if best >= Health::Silent || overdue => {
-                self.end(question.read, Reading::Unavailable(question.owner))
-            }
-            Some(_) => {
+        match self.verdict(mail, &mut question, best) {
+            Some(reading) => self.end(question.read, reading),
+            None => {
                 self.questions.insert(nonce, question);
                 self.wake_at.get_or_insert(now + HEDGE / 2);
             }
         }
+    }
+
+    /// How a read must end, given the health of the best holder that may have the block.
+    fn verdict(&mut self, mail: &mut Mail, question: &mut Question, best: Option<Health>) -> Option<Reading> {
+        let (owner, now) = (question.owner, mail.now);
+        let is_bare = self.settings.terms.durability == Durability::Bare;
+        let Some(best) = best.filter(|_| !(is_bare && self.deaths.is_dead(owner))) else {
+            return Some(Reading::Lost(owner));
+        };
+        let waits = if best < Health::Silent {
+            now <= question.began + self.settings.timeout.saturating_mul(3)
+        } else {
+            is_bare
+                && now < *question.inquest.get_or_insert(now) + INQUEST
+                && self.deaths.inquire(mail, owner)
+        };
+        (!waits).then_some(Reading::Unavailable(owner))
     }
 
     fn note_reply(&mut self, now: Time, from: Rank, nonce: Nonce) {
@@ -166,7 +182,7 @@ impl Reader {
         }
         question.holders.sort_by_key(|(holder, _)| *holder != from);
         question.holders.iter_mut().for_each(|(_, asked)| *asked = Asked::No);
-        self.pose(mail, Question { began: mail.now, ..question });
+        self.pose(mail, Question { began: mail.now, inquest: None, ..question });
     }
 
     pub fn refusal(&mut self, mail: &mut Mail, from: Rank, nonce: Nonce, refusal: Refusal) {

@@ -66,8 +66,6 @@ pub struct Judge {
     /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted.
     pub bad_disks: BTreeSet<Rank>,
     any_restart: bool,
-    /// A firewall has made living ranks look dead.
-    pub firewalled: bool,
     /// Ranks that have joined under a lesser name than a predecessor's, whose last post can still evict them.
     pub haunted: BTreeSet<Rank>,
     /// How many commits and failures have been seen, and how many of the commits were after all restarts.
@@ -97,7 +95,6 @@ impl Judge {
             has_outlived_log: false,
             bad_disks: BTreeSet::new(),
             any_restart: false,
-            firewalled: false,
             haunted: BTreeSet::new(),
             commits: 0,
             failures: 0,
@@ -372,11 +369,7 @@ impl Judge {
                 ensure!(is_due, "promise 13: round {round} expired after {later} commits");
             }
             Answer::Lost(owner) => {
-                // Without a copy to ask, a refused dial is taken for the owner's death.
-                let is_refused =
-                    self.is_closed || is_haunted(owner) || (self.firewalled && !question.must_reach);
-                let excused = (is_refused && !self.scenario.is_stored())
-                    || self.losses.may_have_lost(record.block(*owner));
+                let excused = self.losses.may_have_lost(record.block(*owner));
                 ensure!(excused, "promise 13: rank {owner}'s block of round {round} reads as lost");
             }
             Answer::Unavailable(owner) => {

@@ -59,6 +59,8 @@ pub(super) struct Link {
     crossed: Option<Instant>,
     /// A loss that the core has not been told of.
     loss: Option<Loss>,
+    /// The local socket failed without refusing, so a refusal over TCP may be only a firewall's.
+    may_listen: bool,
 }
 
 impl Link {
@@ -72,6 +74,7 @@ impl Link {
             next_dial: Instant::now(),
             crossed: None,
             loss: None,
+            may_listen: false,
         }
     }
 
@@ -90,6 +93,7 @@ impl Link {
 
     fn lose(&mut self, refused: bool) {
         self.close();
+        let refused = refused && !self.may_listen;
         self.loss = Some(if refused { Loss::Refused(self.incarnation) } else { Loss::Broken });
     }
 
@@ -132,6 +136,7 @@ impl Link {
         self.incarnation = card.incarnation;
         // If the local socket fails, TCP either works or tells whether the peer is gone.
         let nearby = (card.host == context.host).then(|| Socket::connect_locally(&context.key, card.address));
+        self.may_listen = matches!(&nearby, Some(Err(error)) if error.kind() != ErrorKind::ConnectionRefused);
         let (socket, local) = match nearby {
             Some(Ok(socket)) => (socket, true),
             _ => (Socket::connect(card.address)?, false),

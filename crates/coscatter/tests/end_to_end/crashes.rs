@@ -57,6 +57,22 @@ fn a_block_out_of_reach_with_its_copy_is_unavailable() {
 }
 
 #[test]
+fn a_bare_block_is_lost_on_the_word_of_its_host_and_only_unavailable_without_it() {
+    let mut job = Job::start(&[2, 2, 2], &[("COSCATTER_DURABILITY", "bare")]);
+    let round = job.commit(1);
+    job.kill(&[3]);
+    assert_eq!(job.ask(&job.all_but(&[3]), Order::ReadAll(round)), Got::Lost(Rank(3)));
+
+    // From outside, a host whose ranks all refuse looks the same as one behind a firewall.
+    let mut job = Job::start(&[2, 2, 1], &[("COSCATTER_DURABILITY", "bare")]);
+    let round = job.commit(1);
+    job.kill(&[4]);
+    assert_eq!(job.ask(&job.all_but(&[4]), Order::ReadAll(round)), Got::Unavailable(Rank(4)));
+    job.restart(&[4]);
+    assert_eq!(job.ask(&job.all_but(&[4]), Order::ReadAll(round)), Got::Lost(Rank(4)));
+}
+
+#[test]
 fn a_pause_shorter_than_the_timeout_only_delays() {
     let job = Job::start(&[2, 2], &[]);
     for rank in [0, 3] {
