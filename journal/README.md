@@ -34,6 +34,7 @@ again from here. A page tells how things stood when it was written. [ARCHITECTUR
 | [channels](channels.md) | How does each message arrive once, over broken links? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
+| [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
 | [store](store.md) | What does a round pay for its disk? |
 | [runtime](runtime.md) | Which thread drives the protocol? |
 

@@ -158,7 +158,7 @@ Five more needed a rank to restart with a wall clock behind its predecessor's. E
 | 10817, 13880 | Two successors of one predecessor both took its name plus one. | 5d5ea71: plus a random amount. |
 | 2396, 15244 | The only ranks that knew the predecessor's card never said so. Announcing the cards of rank 0 and the parent (ddf5c34) cured the first seed, but was not enough. | 0f5a846: all known cards, 16 at a time. |
 
-**Not cured** (seeds 39750, 66043, 68803). If a rank joins with a clock behind that of a dead predecessor whom nobody
+**Not cured then** (seeds 39750, 66043, 68803). If a rank joins with a clock behind that of a dead predecessor whom nobody
 knew, and that one's last post arrives later still, the post looks like a newer start. The living rank stops as
 *superseded*, and must be restarted. No answer is wrong.
 
@@ -171,4 +171,4 @@ It also held runs to promises that docs/guarantees.md does not make; simulator.m
 
 **A process that was paused before it joined could take its rank back**, from a successor whose clock was ahead: it
 looked like a restart whose clock is behind. One that knows that it was paused now gives way. That leaves a pause too
-short to notice, or a cut, and docs/guarantees.md says so. A whole cure needs an order of starts that is no clock.
+short to notice, or a cut. Both cases needed an order of starts that is no wall clock: [succession.md](succession.md).

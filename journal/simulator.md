@@ -52,9 +52,9 @@ contract, and narrowed those that were wider than their reason. docs/guarantees.
 | There, *bad input* and *mismatch* need no cause. | Not needed. | Removed. |
 | After *history lost*, a dead process may have heard a commit that is gone. | The contract allows a new history, but the guarantees claimed promise 4 without exception. | Stated. |
 | An older incarnation that runs while a history is lost ends the judging. | A true limit: nothing is left to know it by. Values go unchecked from then on. | Stated. |
-| So does a replaced process that never joined, and is taken for a restart. | **It hid a breach** of promise 11, within the tolerance: see below. | Only where clocks differ. Stated. |
-| A process whose clock is behind a predecessor's may stop as *superseded*, even after joining. | **A breach** of "a restarted rank catches up", which costs another restart. The judge also counted its intact disk as lost. | The disk counts as intact. Stated. |
-| Reads may then be *unavailable*, or in bare mode *lost*. | Too wide: any read of any rank. | Never *lost*. *Unavailable* only by that rank, or of its block; still for the rest of the run. |
+| So does a replaced process that never joined, and is taken for a restart. | **It hid a breach** of promise 11, within the tolerance: see below. | Removed: the library was cured ([succession.md](succession.md)). |
+| A process whose clock is behind a predecessor's may stop as *superseded*, even after joining. | **A breach** of "a restarted rank catches up", which costs another restart. The judge also counted its intact disk as lost. | Only if an older process, started within 1 s of it, has joined. |
+| Reads may then be *unavailable*, or in bare mode *lost*. | Too wide: any read of any rank. | Removed. |
 | In bare mode a living rank's block may read as *lost* behind a firewall that refuses. | The error is untrue, but a refusal is the only sign of a death, and a dead rank's block must read as *lost*. Too wide: it lasted for ever, and covered *unavailable*. | Removed: the library was cured (see [bugs-found.md](bugs-found.md)). |
 | After the close, any read may fail. | Too wide: a stored block is never *lost* for that. | *Lost* only in bare mode, once the owner has exited. |
 | Reads may be *unavailable* for 5 s after a cut heals. | A true limit, TCP's user timeout. But it was weaker than what it replaced: the last reads were excused, and never repeated. | They wait for the 5 s, and must succeed. Stated. |
@@ -66,8 +66,7 @@ contract, and narrowed those that were wider than their reason. docs/guarantees.
 **The breach.** In `--replay 3236 --weather storm`, a process of rank 0 is paused before it has joined. Its successor,
 whose clock is 0.65 s *ahead*, joins. The first wakes, finds a rival that started in its future, takes it for a
 predecessor with a fast clock, and takes the rank back. From its side the two cases are the same, so a cure needs
-an order of starts that is not a clock, such as a count from the launcher. It is not cured. The takeover is an ordinary founding, and
-survivors are told, but the judge checks no values after it.
+an order of starts that is not a wall clock. [succession.md](succession.md) has it.
 
 In storms, reads are held to succeed only at the end. Their values are always checked.
 

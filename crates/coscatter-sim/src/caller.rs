@@ -277,7 +277,7 @@ impl Caller {
         ]);
         self.errands.extend([
             (open, Errand::Open(record)),
-            (read, Errand::Read(Question { reader: self.rank, record, cells, must_reach })),
+            (read, Errand::Read(Question { record, cells, must_reach })),
         ]);
     }
 }

@@ -12,8 +12,8 @@ use anyhow::{Result, ensure};
 use coscatter_core::Node;
 use coscatter_core::channel::Frame;
 use coscatter_core::model::{
-    BlockId, Card, DiskReply, DiskRequest, HostName, Incarnation, Ledger, Rank, Roster, Round, Settings,
-    Stop, Time, mix,
+    BlockId, Card, DiskReply, DiskRequest, HostName, Incarnation, Ledger, Rank, Roster, Settings, Stop, Time,
+    mix,
 };
 use coscatter_core::node::{Action, Answer, Boot, Event, Notice};
 use std::rc::Rc;
@@ -49,8 +49,6 @@ pub struct Process {
     pub node: Option<Box<Node>>,
     pub caller: Caller,
     pub disk: Disk,
-    /// The incarnation with which it started, and its latest.
-    pub names: [Incarnation; 2],
     pub roster: Option<Arc<Roster>>,
     pub exit: Option<(Exit, Time)>,
     /// The messages that it has sent and received for liveness, votes, the log and foundings.
@@ -127,6 +125,15 @@ impl Job {
         (0..self.processes.len()).filter(|&pid| self.processes[pid].node.is_some()).filter(is_older).collect()
     }
 
+    /// The processes that only wall clocks can tell from `pid`, if those differ: promise 11 lets either win.
+    pub fn twins(&self, pid: Pid) -> Vec<Pid> {
+        let is_twin = |&other: &Pid| {
+            let gap = self.processes[other].born.abs_diff(self.processes[pid].born);
+            other != pid && self.net.ends[other].rank == self.net.ends[pid].rank && gap < ms(1000)
+        };
+        (0..self.processes.len()).filter(|_| !self.scenario.hardware.skew.is_zero()).filter(is_twin).collect()
+    }
+
     pub fn start(&mut self, rank: Rank, machine: usize, disk: Disk) {
         let (scenario, rng, pid) = (&self.scenario, &mut self.agenda.rng, self.processes.len());
         let (terms, born) = (scenario.terms, self.agenda.now);
@@ -139,7 +146,6 @@ impl Job {
             store: if scenario.is_stored() { disk.image.id } else { rng.u64(..) },
             terms,
         };
-        let names = [card.incarnation; 2];
         let boot = Boot {
             card,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
@@ -153,7 +159,6 @@ impl Job {
             node: Some(Box::new(Node::new(settings, boot))),
             caller: Caller::new(pid, rank),
             disk,
-            names,
             roster: None,
             exit: None,
             control_messages: 0,
@@ -170,8 +175,7 @@ impl Job {
 
     pub fn kill(&mut self, pid: Pid) {
         let (process, end) = (&mut self.processes[pid], &self.net.ends[pid]);
-        let (Some(node), rank) = (process.node.take(), end.rank) else { return };
-        process.names[1] = node.card(rank).map_or(process.names[0], |card| card.incarnation);
+        let (Some(_), rank) = (process.node.take(), end.rank) else { return };
         (process.inbox, process.roster) = (Vec::new(), None);
         process.disk.crash(&mut self.agenda.rng, self.net.machines[end.machine].is_down);
         self.net.unbind(&mut self.agenda, pid);
@@ -428,18 +432,14 @@ impl Job {
 
     /// Tells the judge of a process that begins an epoch, and of the older incarnations in its roster.
     fn enrol(&mut self, pid: Pid, roster: &Roster) -> Result<()> {
-        let (superseded, rank) = (self.superseded(), self.net.ends[pid].rank);
-        let mut predecessors = (0..pid).filter(|&earlier| self.net.ends[earlier].rank == rank);
-        let name = roster.cards().get(rank.index()).map(|card| card.incarnation);
-        if predecessors.any(|earlier| Some(self.processes[earlier].names[1]) > name) {
-            self.judge.haunted.insert(rank);
-        }
+        let superseded = self.superseded();
         for &member in superseded.iter().chain([&pid]) {
-            let (rank, again) = (self.net.ends[member].rank, self.processes[member].caller.next > Round(0));
+            let rank = self.net.ends[member].rank;
             if self.processes.card(member, rank) == roster.cards().get(rank.index()) {
-                let was_replaced = self.judge.enrol(rank, member, again);
+                let was_replaced = self.judge.enrol(rank, member);
                 // An older incarnation may begin, late, an epoch that was founded before it was replaced.
                 let is_wrong = was_replaced && self.judge.checks_answers() && !superseded.contains(&pid);
+                let is_wrong = is_wrong && !self.twins(member).contains(&self.judge.enrolled[rank.index()]);
                 ensure!(!is_wrong, "promise 11: {} has been let in again", self.name(member));
             }
         }

@@ -95,23 +95,15 @@ impl Umpire {
 
 /// Does what a launcher would for a process that has stopped, if it had cause to.
 fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
-    let (process, rank) = (&job.processes[pid], job.net.ends[pid].rank);
+    let process = &job.processes[pid];
     let Some((Exit::Stopped(stop), _)) = process.exit.as_ref().filter(|_| process.node.is_none()) else {
         return Ok(None);
     };
-    let rivals: Vec<Pid> = (0..pid).filter(|&other| job.net.ends[other].rank == rank).collect();
-    let is_outranked = |&other: &Pid| {
-        let rival = &job.processes[other];
-        let card = rival.node.as_ref().and_then(|node| node.card(rank));
-        card.map_or(rival.names[1], |card| card.incarnation) >= process.names[0]
-    };
+    let (twins, joined) = (job.twins(pid), job.judge.enrolled[job.net.ends[pid].rank.index()]);
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
-        // A clock that is a little behind makes a process look older than its predecessor.
-        Stop::Superseded { .. } if rivals.iter().any(is_outranked) => {
-            if rivals.iter().any(|&rival| job.processes[rival].node.is_some()) {
-                rivals.into_iter().for_each(|rival| job.kill(rival));
-            }
+        Stop::Superseded { .. } if twins.contains(&joined) => {
+            twins.into_iter().for_each(|twin| job.kill(twin));
             restart(job, pid, Fate::Intact, true);
             Ok(None)
         }
@@ -123,7 +115,7 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
 fn is_over(job: &Job, newest: &[Pid]) -> bool {
     let any_left = job.processes.iter().any(|process| matches!(process.exit, Some((Exit::Closed, _))));
     let is_disturbed = job.scenario.weather >= Weather::Storm && job.scenario.habits.close_at.is_some();
-    let may_be_left = any_left && (is_disturbed || !job.judge.haunted.is_empty());
+    let may_be_left = any_left && is_disturbed;
     newest.iter().map(|&pid| &job.processes[pid]).all(|process| {
         let is_stranded = process.caller.is_abandoned || !process.caller.has_joined;
         process.exit.is_some() || (may_be_left && is_stranded)

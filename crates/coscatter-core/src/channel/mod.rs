@@ -90,6 +90,11 @@ impl Channels {
         }
     }
 
+    /// Drops every channel, and goes on as another incarnation once there is a roster for it.
+    pub fn rename(&mut self, settings: &Settings, incarnation: Incarnation) {
+        *self = Channels { traffic: self.traffic, ..Channels::new(settings, incarnation) };
+    }
+
     /// Routes by `roster` from now on, and drops the channels to the incarnations that it replaces.
     pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) {
         for card in roster.cards() {
@@ -467,9 +472,9 @@ impl Channels {
         &self.suspects
     }
 
-    /// The incarnation of `rank` that a message would go to.
-    pub fn incarnation(&mut self, rank: Rank) -> Option<Incarnation> {
-        self.open(rank).map(|peer| peer.incarnation)
+    /// The incarnations at the two ends of the channel to `rank`. When one changes, messages may have been lost.
+    pub fn ends(&mut self, rank: Rank) -> Option<[Incarnation; 2]> {
+        Some([self.me.1, self.open(rank)?.incarnation])
     }
 
     pub fn roster(&self) -> Option<&Arc<Roster>> {

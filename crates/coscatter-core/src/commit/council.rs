@@ -127,7 +127,7 @@ impl Council {
         self.log.take().map(|log| log.tail())
     }
 
-    pub fn note_cards(&mut self, now: Time, cards: &[Card]) {
+    pub fn note_cards<'a>(&mut self, now: Time, cards: impl Iterator<Item = &'a Card>) {
         for (old, _) in self.roster.cards().iter().zip(cards).filter(|(old, new)| old != new) {
             self.replaced.entry(old.rank).or_insert(now);
         }

@@ -1,8 +1,10 @@
 //! How ranks find each other. A rank outside an epoch posts its card to the seeds, and whoever holds
 //! a seed's address passes the cards on to rank 0. Posts may be lost, so they are repeated.
 
+use super::evidence::Epoch;
+use super::succession::{Change, Claim, Contender, Held, Seat, Verdict};
 use crate::model::codec::{decode, encode};
-use crate::model::{Card, Fault, Incarnation, Rank, Roster, Stop, Time, mix};
+use crate::model::{Card, Fault, Incarnation, Rank, Stop, Time, mix};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -10,6 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 const FIRST_GAP: Duration = Duration::from_millis(10);
+const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 const FEW_CARDS: usize = 16;
 /// How often rank 0 announces itself while all is well. A seed may have passed to a process that knows nobody.
 const REMINDER_GAP: Duration = Duration::from_secs(3);
@@ -18,14 +21,14 @@ const LINGER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Post {
-    /// The sender's card and others that it knows. An `impatient` sender wants to hear who is missing.
+    /// The sender's claim and others that it knows. An `impatient` sender wants to hear who is missing.
     Hello {
-        card: Card,
-        others: Vec<Card>,
+        claim: Claim,
+        others: Vec<Claim>,
         impatient: bool,
     },
-    /// A newer card for the receiver's own rank.
-    Outranked(Card),
+    /// A claim that the sender holds in place of the receiver's, and the age that it had for the receiver.
+    Taken(Claim, Duration),
     Waiting(Vec<Rank>),
     Refused(Stop),
 }
@@ -34,23 +37,28 @@ enum Post {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Voice {
     Quiet,
-    /// With a few others in turn. Only this rank may know a card whose successor has a slower clock.
+    /// With a few others in turn. Only this rank may know of a process that its successor has yet to settle with.
     OwnCard,
     /// Its parent is away. That may be rank 0 and the only seed, about to come back knowing nobody.
-    /// Or rank 0 has called a roll with an older incarnation in it.
+    /// Or rank 0 has called a roll with a claim in it that is refused here.
     AllCards,
 }
 
 pub(super) struct Directory {
-    pub card: Card,
+    own: Contender,
     seeds: Vec<SocketAddr>,
-    /// The newest card of each rank.
-    cards: BTreeMap<Rank, Card>,
+    /// Who is taken to be each of the other ranks.
+    seats: BTreeMap<Rank, Seat>,
     /// The incarnations in the last roster, which rank 0 need not be told of.
     enrolled: Vec<Incarnation>,
+    /// Since the last roster, a seat has changed hands, or a process has settled with a rival.
     changed: bool,
-    /// The last roster had a card that is known here to be replaced, so rank 0 must be told.
-    pub objects: bool,
+    amended: bool,
+    /// The claims of the last roster that are refused here. Their processes and rank 0 must be told.
+    disputed: Vec<Held>,
+    /// Somebody lacks this process's claim as it now stands.
+    owes_hello: bool,
+    challenge_at: Time,
     hello_at: Option<Time>,
     gap: Duration,
     announced_at: Time,
@@ -61,8 +69,9 @@ pub(super) struct Directory {
     announced: BTreeSet<Rank>,
     /// Whom a seed last said that the job is waiting for.
     waiting_for: Vec<Rank>,
-    /// A newer incarnation of this rank.
-    pub rival: Option<Incarnation>,
+    /// The greatest name that others hold for a process that this one succeeds, if it is above its own.
+    pub name_to_pass: Option<Incarnation>,
+    is_superseded: bool,
     /// Why the job can't begin, and when to stop saying so.
     refusal: Option<(Stop, Time)>,
     pub out: VecDeque<(SocketAddr, Bytes)>,
@@ -71,48 +80,131 @@ pub(super) struct Directory {
 impl Directory {
     pub fn new(card: Card, seeds: Vec<SocketAddr>) -> Directory {
         Directory {
-            cards: BTreeMap::from([(card.rank, card.clone())]),
+            seats: BTreeMap::new(),
             turn: card.rank,
-            card,
+            own: Contender::new(card),
             seeds,
             enrolled: Vec::new(),
             changed: true,
-            objects: false,
+            amended: false,
+            disputed: Vec::new(),
+            owes_hello: false,
+            challenge_at: Time::ZERO,
             hello_at: Some(Time::ZERO),
             gap: FIRST_GAP,
             announced_at: Time::ZERO,
             forward_at: None,
             announced: BTreeSet::new(),
             waiting_for: Vec::new(),
-            rival: None,
+            name_to_pass: None,
+            is_superseded: false,
             refusal: None,
             out: VecDeque::new(),
         }
     }
 
-    pub fn rename(&mut self, incarnation: Incarnation) {
-        self.card.incarnation = incarnation;
-        self.cards.insert(self.card.rank, self.card.clone());
+    pub fn card(&self) -> &Card {
+        self.own.card()
+    }
+
+    pub fn rename(&mut self, name: Incarnation) {
+        self.own.rename(name);
         (self.changed, self.hello_at) = (true, Some(Time::ZERO));
     }
 
-    /// Takes in a roster, and says whether it has the newest card of every rank.
-    pub fn enrol(&mut self, roster: &Roster) -> bool {
-        roster.cards().iter().for_each(|card| self.learn(card.clone()));
-        self.enrolled = roster.cards().iter().map(|card| card.incarnation).collect();
-        self.changed = self.cards.values().any(|card| !self.is_enrolled(card));
-        self.objects = self.changed;
+    /// Takes in a roster's claims, and says whether each holds its seat.
+    pub fn enrol(&mut self, now: Time, claims: &[Claim]) -> bool {
+        self.disputed.clear();
+        let me = self.card().rank;
+        for claim in claims.iter().filter(|claim| claim.card.rank != me) {
+            self.dispute(now, claim.clone());
+        }
+        self.enrolled = claims.iter().map(Claim::name).collect();
+        (self.changed, self.amended) = (self.objects(), false);
         self.waiting_for.clear();
-        !self.objects
+        !self.objects()
     }
 
-    fn learn(&mut self, card: Card) {
-        let is_newer = self.cards.get(&card.rank).is_none_or(|known| card.incarnation > known.incarnation);
-        if is_newer && card.rank == self.card.rank {
-            self.rival = self.rival.max(Some(card.incarnation));
-        } else if is_newer && card.terms == self.card.terms && card.rank.0 < card.terms.size {
-            self.cards.insert(card.rank, card);
-            self.changed = true;
+    /// A roll call has come that is not to be answered. Its rank 0 may be unknown here, or one with a slow clock.
+    pub fn question(&mut self, now: Time, founder: &Claim) {
+        if self.disputed.is_empty()
+            && self.seats.get(&founder.card.rank).is_some_and(|seat| !seat.knows_of(founder))
+        {
+            self.dispute(now, founder.clone());
+        }
+    }
+
+    fn dispute(&mut self, now: Time, claim: Claim) {
+        if !self.overhear(now, &claim) {
+            self.disputed.push(Held::new(now, claim));
+        }
+    }
+
+    /// Takes in a claim that another rank holds, and says whether it holds its seat here too.
+    fn overhear(&mut self, now: Time, claim: &Claim) -> bool {
+        let Some(holder) = self.learn(now, claim) else { return true };
+        // Whoever has seen the greater name drops the holder's frames, until it takes a greater one still.
+        if claim.name() > holder.name() {
+            self.post(holder.card.address, &Post::Taken(claim.as_hearsay(), holder.age));
+        }
+        false
+    }
+
+    pub fn objects(&self) -> bool {
+        !self.disputed.is_empty()
+    }
+
+    /// The processes with these claims have stored `epoch`, or are about to.
+    pub fn join(&mut self, now: Time, members: Vec<Claim>, epoch: &Epoch) {
+        self.own.join(epoch);
+        for member in members {
+            self.seats.entry(member.card.rank).and_modify(|seat| seat.join(now, member, epoch));
+        }
+        self.changed = self.seats.values().any(|seat| !self.is_enrolled(seat.card()));
+    }
+
+    /// Takes in a claim for another rank. If it is refused, tells its process, and gives the rival.
+    fn learn(&mut self, now: Time, claim: &Claim) -> Option<Box<Claim>> {
+        let claim = claim.as_hearsay();
+        let (Card { rank, address, terms, .. }, age) = (claim.card.clone(), claim.age);
+        if terms != self.card().terms || rank.0 >= terms.size {
+            return None;
+        }
+        let change = match self.seats.get_mut(&rank) {
+            Some(seat) => seat.offer(now, claim),
+            None => {
+                self.seats.insert(rank, Seat::new(now, claim));
+                Change::Replaced
+            }
+        };
+        self.changed |= matches!(change, Change::Replaced);
+        self.amended |= matches!(change, Change::Amended);
+        let Change::Refused(rival) = change else { return None };
+        self.post(address, &Post::Taken(Claim::clone(&rival), age));
+        Some(rival)
+    }
+
+    fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
+        let version = self.own.version();
+        let verdict = self.own.meet(now, rival, sent);
+        self.amended |= self.own.version() != version;
+        self.is_superseded |= verdict == Verdict::Yields;
+        verdict
+    }
+
+    /// Somebody takes `rival` for this rank.
+    fn contest(&mut self, now: Time, rival: &Claim, sent: Time) {
+        match self.meet(now, rival, sent) {
+            Verdict::Prevails => {
+                let name = Some(rival.name()).filter(|&name| name > self.card().incarnation);
+                (self.name_to_pass, self.owes_hello) = (self.name_to_pass.max(name), true);
+            }
+            Verdict::Undecided if now >= self.challenge_at => {
+                self.challenge_at = now + CHALLENGE_GAP;
+                let hello = Post::Hello { claim: self.own.claim(now), others: Vec::new(), impatient: false };
+                self.post(rival.card.address, &hello);
+            }
+            Verdict::Undecided | Verdict::Yields => {}
         }
     }
 
@@ -120,13 +212,21 @@ impl Directory {
         self.enrolled.get(card.rank.index()) == Some(&card.incarnation)
     }
 
-    /// Whether there is a card for every rank, and they are not the last roster's.
-    pub fn has_new_roster(&self) -> bool {
-        self.changed && self.cards.len() == self.card.terms.size as usize
+    /// Whether the last roster has this process under its present name.
+    pub fn is_on_roster(&self) -> bool {
+        self.is_enrolled(self.card())
     }
 
-    pub fn cards(&self) -> Vec<Card> {
-        self.cards.values().cloned().collect()
+    /// Whether there is a claim for every rank, and they are not the last roster's.
+    /// If that roster's roll call `is_unanswered`, an amended claim may be what somebody waits for.
+    pub fn has_new_roster(&self, is_unanswered: bool) -> bool {
+        (self.changed || (self.amended && is_unanswered))
+            && self.seats.len() + 1 == self.card().terms.size as usize
+    }
+
+    /// The claims in the order of their ranks, if this is rank 0.
+    pub fn claims(&self, now: Time) -> Vec<Claim> {
+        [self.own.claim(now)].into_iter().chain(self.seats.values().map(|seat| seat.claim(now))).collect()
     }
 
     /// Some ranks that the job is waiting for before it can begin.
@@ -141,29 +241,36 @@ impl Directory {
     /// Takes in a post. `joined` ranks are sure of their settings; `away` are ranks known not to answer.
     pub fn handle(&mut self, now: Time, bytes: &[u8], joined: bool, away: impl FnOnce() -> Vec<Rank>) {
         match decode(bytes) {
-            Ok(Post::Hello { card, others, impatient }) if card != self.card => {
-                self.hello(now, &card, others, joined);
+            Ok(Post::Hello { claim, others, impatient }) if claim.card != *self.card() => {
+                let address = claim.card.address;
+                self.hello(now, claim, others, joined);
                 let missing = if impatient { self.absent(away()) } else { Vec::new() };
                 if !missing.is_empty() {
-                    self.post(card.address, &Post::Waiting(missing));
+                    self.post(address, &Post::Waiting(missing));
                 }
             }
-            Ok(Post::Outranked(card)) if card.rank == self.card.rank => self.learn(card),
+            Ok(Post::Taken(rival, age)) if self.is_rival(&rival) => self.contest(now, &rival, age),
             Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
             Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
             _ => {}
         }
     }
 
+    fn is_rival(&self, claim: &Claim) -> bool {
+        claim.card.rank == self.card().rank && claim.name() != self.card().incarnation
+    }
+
     fn absent(&self, mut away: Vec<Rank>) -> Vec<Rank> {
-        away.extend((0..self.card.terms.size).map(Rank).filter(|rank| !self.cards.contains_key(rank)));
+        let is_absent = |rank: &Rank| *rank != self.card().rank && !self.seats.contains_key(rank);
+        away.extend((0..self.card().terms.size).map(Rank).filter(is_absent));
         away.truncate(Fault::MAX_LISTED);
         away
     }
 
-    fn hello(&mut self, now: Time, card: &Card, others: Vec<Card>, joined: bool) {
+    fn hello(&mut self, now: Time, claim: Claim, others: Vec<Claim>, joined: bool) {
+        let card = claim.card.clone();
         let mut refusal = self.refusal.as_ref().map(|(stop, _)| stop.clone());
-        if let Some([its, jobs]) = card.terms.difference(&self.card.terms) {
+        if let Some([its, jobs]) = card.terms.difference(&self.card().terms) {
             let stop = Stop::Disagreement { rank: card.rank, its, jobs };
             if !joined {
                 self.refusal.get_or_insert((stop.clone(), now + LINGER));
@@ -173,73 +280,93 @@ impl Directory {
         if let Some(stop) = refusal {
             return self.post(card.address, &Post::Refused(stop));
         }
-        for card in others.into_iter().chain([card.clone()]) {
-            match self.cards.get(&card.rank).filter(|known| known.incarnation > card.incarnation) {
-                Some(newer) => self.post(card.address, &Post::Outranked(newer.clone())),
-                None => self.learn(card),
+        let me = self.card().rank;
+        if card.rank != me {
+            self.learn(now, &claim);
+        } else if self.is_rival(&claim) {
+            self.meet(now, &claim, Time::ZERO);
+            self.post(card.address, &Post::Taken(self.own.claim(now), claim.age));
+        }
+        for claim in &others {
+            if claim.card.rank != me {
+                self.overhear(now, claim);
+            } else if self.is_rival(claim) {
+                // A rank 0 that is the only seed hears of its predecessor in this way alone.
+                self.contest(now, &claim.as_hearsay(), now);
             }
         }
-        let gap = Duration::from_micros(100) * self.card.terms.size;
+        let gap = Duration::from_micros(100) * self.card().terms.size;
         self.forward_at.get_or_insert(now + gap);
         self.announced.insert(card.rank);
     }
 
     /// Posts what is due, and says if this rank should stop.
     pub fn tick(&mut self, now: Time, voice: Voice) -> Option<Stop> {
-        let founder = self.cards.get(&Rank(0)).filter(|card| card.rank != self.card.rank).cloned();
+        let founder = self.seats.get(&Rank(0)).map(|seat| seat.card().clone());
         if let (Some(_), Some(founder)) = (self.forward_at.take_if(|at| *at <= now), &founder) {
             let announced = std::mem::take(&mut self.announced);
-            let is_news = |card: &&Card| {
+            let is_news = |card: &Card| {
                 !self.is_enrolled(founder) || !self.is_enrolled(card) || announced.contains(&card.rank)
             };
-            let others: Vec<Card> = self.cards.values().filter(is_news).cloned().collect();
-            if !others.is_empty() {
-                self.post(
-                    founder.address,
-                    &Post::Hello { card: self.card.clone(), others, impatient: false },
-                );
+            let news = self.seats.values().filter(|seat| is_news(seat.card()));
+            let others: Vec<Claim> = news.map(|seat| seat.claim(now)).collect();
+            if !others.is_empty() || is_news(self.card()) {
+                let hello = Post::Hello { claim: self.own.claim(now), others, impatient: false };
+                self.post(founder.address, &hello);
             }
         }
+        if self.owes_hello && now >= self.announced_at + FIRST_GAP {
+            self.announce(now, Voice::Quiet, founder.as_ref().map(|card| card.address));
+        }
         if voice == Voice::Quiet {
-            if self.card.rank == Rank(0) && now >= self.announced_at + REMINDER_GAP {
+            if self.card().rank == Rank(0) && now >= self.announced_at + REMINDER_GAP {
                 self.announce(now, voice, None);
             }
             (self.hello_at, self.gap) = (None, Duration::from_millis(250));
         } else if *self.hello_at.get_or_insert(now + self.gap) <= now {
-            self.announce(now, voice, founder.map(|card| card.address));
+            // Rank 0 hears from the seeds. Only the few ranks that are cut off from the tree also try it directly.
+            self.announce(now, voice, founder.filter(|_| voice == Voice::AllCards).map(|card| card.address));
+            std::mem::take(&mut self.disputed).into_iter().for_each(|held| self.dispute(now, held.at(now)));
+        }
+        if self.is_superseded {
+            return Some(Stop::Superseded { rank: self.card().rank });
         }
         self.refusal.as_ref().filter(|(_, until)| *until <= now).map(|(stop, _)| stop.clone())
     }
 
-    fn next_few_cards(&mut self) -> Vec<Card> {
-        let ring = self.cards.range(self.turn..).chain(self.cards.range(..self.turn));
-        let few: Vec<Card> = ring.take(FEW_CARDS).map(|(_, card)| card.clone()).collect();
-        self.turn = few.last().map_or(self.turn, |last| last.rank);
+    fn next_few_claims(&mut self, now: Time) -> Vec<Claim> {
+        let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
+        let few: Vec<Claim> = ring.take(FEW_CARDS).map(|(_, seat)| seat.claim(now)).collect();
+        self.turn = few.last().map_or(self.turn, |last| last.card.rank);
         few
     }
 
     fn announce(&mut self, now: Time, voice: Voice, founder: Option<SocketAddr>) {
         let others = match voice {
-            Voice::OwnCard => self.next_few_cards(),
-            Voice::AllCards => self.cards(),
+            Voice::OwnCard => self.next_few_claims(now),
+            Voice::AllCards => {
+                let disputed = self.disputed.iter().map(|held| held.at(now));
+                self.seats.values().map(|seat| seat.claim(now)).chain(disputed).collect()
+            }
             Voice::Quiet => Vec::new(),
         };
         // Each answer is a connection of the seed's, and is of use only to a rank that knows of no roster.
         let impatient = self.enrolled.is_empty() && self.gap > 30 * FIRST_GAP;
-        let hello = Post::Hello { card: self.card.clone(), others, impatient };
-        // Rank 0 hears from the seeds. Only the few ranks that are cut off from the tree also try it directly.
-        for to in self.seeds.clone().into_iter().chain(founder.filter(|_| voice == Voice::AllCards)) {
+        let hello = Post::Hello { claim: self.own.claim(now), others, impatient };
+        self.owes_hello = false;
+        for to in self.seeds.clone().into_iter().chain(founder) {
             self.post(to, &hello);
         }
         // The seeds take about a thousand posts a second from the whole job, however large it is.
-        let per_rank = Duration::from_millis(self.card.terms.size.into());
+        let per_rank = Duration::from_millis(self.card().terms.size.into());
         self.gap = (2 * self.gap).max(per_rank / 4).min(per_rank.max(Duration::from_millis(500)));
-        let jitter = (mix(self.card.incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
+        let jitter = (mix(self.card().incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
         (self.announced_at, self.hello_at) = (now, Some(now + self.gap * (768 + jitter) / 1024));
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        [self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
+        let owed = self.owes_hello.then_some(self.announced_at + FIRST_GAP);
+        [owed, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
             .into_iter()
             .flatten()
             .min()

@@ -12,8 +12,9 @@
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
 use super::evidence::{Charter, Epoch, Evidence};
+use super::succession::Claim;
 use crate::channel::{Mail, Topic};
-use crate::model::{Card, Incarnation, Rank, Roster, Stop};
+use crate::model::{Incarnation, Rank, Roster, Stop};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ pub(super) type Ballot = (Incarnation, u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Order {
-    RollCall(Vec<Card>),
+    RollCall(Vec<Claim>),
     Seal,
     /// The new epoch's number, and the last epoch that any rank has stored.
     Promise(u64, Option<Epoch>),
@@ -51,6 +52,8 @@ pub(super) enum Message {
 pub(super) struct Attempt {
     pub ballot: Ballot,
     pub roster: Arc<Roster>,
+    /// The roster's claims, until the charter is stored.
+    pub claims: Vec<Claim>,
     pub step: Step,
     /// This rank and its children, as long as they have not done the step.
     pub awaited: BTreeSet<Rank>,
@@ -59,10 +62,11 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(ballot: Ballot, roster: Arc<Roster>) -> Attempt {
+    pub fn new(ballot: Ballot, roster: Arc<Roster>, claims: Vec<Claim>) -> Attempt {
         Attempt {
             ballot,
             roster,
+            claims,
             step: Step::RollCall,
             awaited: BTreeSet::new(),
             evidence: None,

@@ -1,6 +1,6 @@
 //! Who is in the job, and what has been decided. Nothing here knows of cells.
 //!
-//! The `directory` finds the ranks, `founding` begins an epoch among all of them, and the epoch's
+//! The `directory` finds the ranks, by the rules of `succession`, `founding` begins an epoch among all of them, and the epoch's
 //! `council` decides its rounds.
 
 mod council;
@@ -8,12 +8,13 @@ mod directory;
 pub mod evidence;
 mod founding;
 mod log;
+mod succession;
 mod watch;
 mod wire;
 
 pub(crate) use watch::Pulse;
 
-use crate::channel::{Channels, Mail};
+use crate::channel::Mail;
 use crate::model::codec::{decode, encode};
 use crate::model::{
     Bug, Card, Durability, EpochId, Fault, Incarnation, Ledger, Malformed, Outcome, Rank, Roster, Round,
@@ -28,6 +29,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use succession::Claim;
 
 /// The least time between attempts to found, and between attempts to save on a failing disk.
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
@@ -68,13 +70,10 @@ pub(crate) struct Commit {
     ballot: Ballot,
     attempt: Option<Attempt>,
     attempt_at: Time,
-    has_testified: bool,
-    pub was_paused: bool,
     council: Option<Council>,
     savers: VecDeque<Saver>,
     resave: Option<(Time, Saver)>,
-    /// The last save failed.
-    pub cannot_save: bool,
+    cannot_save: bool,
     out: VecDeque<Output>,
 }
 
@@ -109,8 +108,6 @@ impl Commit {
             ballot: Ballot::default(),
             attempt: None,
             attempt_at: Time::ZERO,
-            has_testified: false,
-            was_paused: false,
             council: None,
             savers: VecDeque::new(),
             resave: None,
@@ -120,7 +117,12 @@ impl Commit {
     }
 
     pub fn card(&self) -> &Card {
-        &self.directory.card
+        self.directory.card()
+    }
+
+    /// Whether the last save failed.
+    pub fn cannot_save(&self) -> bool {
+        self.cannot_save
     }
 
     /// What goes on the label of a block: the epoch, and what is decided.
@@ -188,13 +190,13 @@ impl Commit {
     pub fn founding_message(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
         // A rank that has heard the job close is leaving, and must not wait for ranks that have restarted.
         if let Some(council) = self.council.as_mut().filter(|council| council.ledger.is_closed()) {
-            if let Message::Order(_, Order::RollCall(cards)) = decode(bytes)? {
-                council.note_cards(mail.now, &cards);
+            if let Message::Order(_, Order::RollCall(claims)) = decode(bytes)? {
+                council.note_cards(mail.now, claims.iter().map(|claim| &claim.card));
             }
             return Ok(());
         }
         match decode(bytes)? {
-            Message::Order(ballot, Order::RollCall(cards)) => self.roll_call(mail, ballot, cards)?,
+            Message::Order(ballot, Order::RollCall(claims)) => self.roll_call(mail, ballot, claims)?,
             Message::Order(ballot, order) if ballot == self.ballot => self.obey(mail, order),
             Message::Done(ballot, step, evidence) if ballot == self.ballot => {
                 self.done(mail, from, step, evidence)
@@ -204,20 +206,23 @@ impl Commit {
         Ok(())
     }
 
-    fn roll_call(&mut self, mail: &mut Mail, ballot: Ballot, cards: Vec<Card>) -> Result<(), Malformed> {
+    fn roll_call(&mut self, mail: &mut Mail, ballot: Ballot, claims: Vec<Claim>) -> Result<(), Malformed> {
+        let cards: Vec<Card> = claims.iter().map(|claim| claim.card.clone()).collect();
         if ballot <= self.ballot || cards.get(mail.me.index()) != Some(self.card()) {
+            claims.first().into_iter().for_each(|founder| self.directory.question(mail.now, founder));
             return Ok(());
         }
-        let roster = Roster::new(cards.clone()).filter(|_| cards.len() == self.settings.terms.size as usize);
+        let roster = Roster::new(cards).filter(|_| claims.len() == self.settings.terms.size as usize);
         let roster = roster.ok_or(Malformed("a roster with gaps"))?;
         let roster = Arc::new(if self.settings.has(Bug::FlatTree) { roster.flattened() } else { roster });
-        if !self.directory.enrol(&roster) {
+        if !self.directory.enrol(mail.now, &claims) {
             return Ok(());
         }
         mail.channels.set_roster(mail.now, roster.clone());
-        self.council.iter_mut().for_each(|council| council.note_cards(mail.now, &cards));
-        (self.ballot, self.attempt, self.resave) = (ballot, Some(Attempt::new(ballot, roster)), None);
-        self.obey(mail, Order::RollCall(cards));
+        self.council.iter_mut().for_each(|council| council.note_cards(mail.now, roster.cards().iter()));
+        let attempt = Attempt::new(ballot, roster, claims.clone());
+        (self.ballot, self.attempt, self.resave) = (ballot, Some(attempt), None);
+        self.obey(mail, Order::RollCall(claims));
         Ok(())
     }
 
@@ -226,13 +231,7 @@ impl Commit {
         attempt.pass_on(mail, &order);
         match order {
             Order::RollCall(_) => self.done(mail, mail.me, Step::RollCall, None),
-            Order::Seal => {
-                if let Some(tail) = self.council.as_mut().and_then(Council::seal) {
-                    self.memory.tail = tail;
-                }
-                self.has_testified = true;
-                self.out.push_back(Output::Sealed);
-            }
+            Order::Seal => self.seal(),
             // Every epoch needs every rank's promise, so another process has been this rank meanwhile.
             Order::Promise(_, Some(last)) if self.last_yes.is_some() && self.memory.has_missed(&last) => {
                 self.out.push_back(Output::Stopped(Stop::Superseded { rank: mail.me }));
@@ -244,6 +243,7 @@ impl Commit {
             Order::Install(charter) => {
                 self.memory = Memory::of(&charter);
                 self.last_yes.get_or_insert(Round(0));
+                self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &charter.epoch);
                 attempt.charter = Some(charter);
                 self.save(mail, Saver::Founding(self.ballot, Step::Install));
             }
@@ -257,6 +257,13 @@ impl Commit {
         }
     }
 
+    fn seal(&mut self) {
+        if let Some(tail) = self.council.as_mut().and_then(Council::seal) {
+            self.memory.tail = tail;
+        }
+        self.out.push_back(Output::Sealed);
+    }
+
     /// Gives this rank's evidence, once it is sealed. `held` are the owners whose blocks are on its disk.
     pub fn testify(&mut self, mail: &mut Mail, held: impl Iterator<Item = Rank>) {
         let Some(topology) = self.attempt.as_ref().map(|attempt| attempt.roster.topology()) else { return };
@@ -264,8 +271,9 @@ impl Commit {
         let mut strays: Vec<Rank> = held.filter(|&owner| topology.partner(owner) != Some(mail.me)).collect();
         strays.sort();
         strays.dedup();
-        let evidence =
-            Evidence::of(mail.me, self.memory.clone(), self.last_yes, self.council.is_none(), &strays);
+        let is_fresh =
+            self.council.as_ref().is_none_or(|it| it.roster.cards()[mail.me.index()] != *self.card());
+        let evidence = Evidence::of(mail.me, self.memory.clone(), self.last_yes, is_fresh, &strays);
         self.done(mail, mail.me, Step::Seal, Some(evidence));
     }
 
@@ -351,44 +359,46 @@ impl Commit {
             council.tick(mail, own);
         }
         self.hear_council();
-        self.meet_rival(mail);
+        self.pass_rival(mail);
         let voice = match &self.council {
-            _ if self.directory.objects => Voice::AllCards,
+            _ if self.directory.objects() => Voice::AllCards,
             Some(council) if council.is_orphan(mail) => Voice::AllCards,
             // A rank that is away may come back as the only seed, and must hear where rank 0 is.
             Some(council) if mail.me == Rank(0) && council.misses_anyone(mail) => Voice::OwnCard,
-            Some(_) if self.attempt.is_none() => Voice::Quiet,
+            Some(_) if self.attempt.is_none() && self.directory.is_on_roster() => Voice::Quiet,
             _ => Voice::OwnCard,
         };
         self.out.extend(self.directory.tick(mail.now, voice).map(Output::Stopped));
         self.out.extend(self.directory.out.drain(..).map(|(to, post)| Output::Post(to, post)));
         if self.wants_attempt() && mail.now >= self.attempt_at {
             self.attempt_at = mail.now + ATTEMPT_GAP;
-            _ = self.roll_call(mail, (self.card().incarnation, self.ballot.1 + 1), self.directory.cards());
+            _ = self.roll_call(
+                mail,
+                (self.card().incarnation, self.ballot.1 + 1),
+                self.directory.claims(mail.now),
+            );
         }
+    }
+
+    fn is_closed(&self) -> bool {
+        self.council.as_ref().is_some_and(|council| council.ledger.is_closed())
     }
 
     /// Whether this is rank 0, and has cards that nobody has been told of.
     fn wants_attempt(&self) -> bool {
-        let closed = self.council.as_ref().is_some_and(|council| council.ledger.is_closed());
-        self.settings.rank == Rank(0) && !closed && self.directory.has_new_roster()
+        let is_unanswered = self.attempt.as_ref().is_some_and(|attempt| attempt.step == Step::RollCall);
+        self.settings.rank == Rank(0) && !self.is_closed() && self.directory.has_new_roster(is_unanswered)
     }
 
-    /// The newer incarnation wins. One that claims to have started in our future is a predecessor
-    /// whose clock was ahead, so a rank that has promised nothing yet takes a greater name.
-    /// But one that has been paused may well have been replaced meanwhile, and gives way.
-    fn meet_rival(&mut self, mail: &mut Mail) {
-        let own = self.card().incarnation;
-        let Some(newer) = self.directory.rival.take().filter(|&rival| rival > own) else { return };
-        if !self.has_testified && !self.was_paused && u128::from(newer.0 - own.0) > mail.now.as_nanos() {
-            // Two successors of one predecessor must not take the same name.
-            let name = Incarnation(newer.0.saturating_add(1 + self.entropy % (1 << 24)));
-            self.directory.rename(name);
-            self.attempt = None;
-            mail.channels = Channels::new(&self.settings, name);
-        } else {
-            self.out.push_back(Output::Stopped(Stop::Superseded { rank: self.settings.rank }));
-        }
+    /// Takes a name above a predecessor's whose clock was ahead. To the job, that is a restart.
+    fn pass_rival(&mut self, mail: &mut Mail) {
+        let Some(rival) = self.directory.name_to_pass.take().filter(|_| !self.is_closed()) else { return };
+        // Two successors of one predecessor must not take the same name.
+        let name = Incarnation(rival.0.saturating_add(1 + self.entropy % (1 << 24)));
+        self.directory.rename(name);
+        mail.channels.rename(&self.settings, name);
+        self.attempt = None;
+        self.seal();
     }
 
     /// The news of the whole job, as far as it has come.

@@ -35,7 +35,7 @@ id! {
     EpochId(u64)
 }
 id! {
-    /// One start of one rank: its wall clock in nanoseconds. Of two, the greater is the newer.
+    /// The name of one start of one rank: its wall clock in nanoseconds, raised above any predecessor's.
     Incarnation(u64)
 }
 

@@ -86,7 +86,6 @@ impl Node {
             if late > ABSENCE {
                 self.mail.channels.excuse(now, late);
                 self.results.excuse(now, late);
-                self.commit.was_paused = true;
             }
         }
         self.mail.now = now.max(self.mail.now);
@@ -171,7 +170,7 @@ impl Node {
     fn give_up(&mut self, ticket: Ticket) {
         self.results.give_up(ticket.0);
         let mut waiting_for = self.status().waiting_for();
-        waiting_for.extend(self.commit.cannot_save.then_some(self.settings.rank));
+        waiting_for.extend(self.commit.cannot_save().then_some(self.settings.rank));
         let round = self.calls.as_mut().and_then(|calls| calls.give_up(ticket, waiting_for));
         if round == self.current.as_ref().map(|current| current.round) {
             self.with_round(Current::give_up);
@@ -300,11 +299,11 @@ impl Node {
         let is_usual = waited < self.settings.timeout.saturating_mul(12);
         let is_missing =
             [&status.unreachable, &status.catching_up, &status.late].iter().any(|ranks| !ranks.is_empty());
-        if !self.commit.cannot_save && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
+        if !self.commit.cannot_save() && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
             return;
         }
         self.warned = (round, waited);
-        let disk = if self.commit.cannot_save { "; this rank cannot save the log" } else { "" };
+        let disk = if self.commit.cannot_save() { "; this rank cannot save the log" } else { "" };
         let line = format!("round {round} has been open for {} s: {status}{disk}", waited.as_secs());
         // Thousands of ranks have the same news, so only the highest in the tree that wait say it aloud.
         if disk.is_empty() && self.commit.parent_waits(&self.mail) {
@@ -354,7 +353,7 @@ impl Node {
         self.calls.as_ref().is_some_and(|calls| !calls.open.is_empty())
     }
 
-    /// The newest card known of `rank`. This rank's own incarnation can rise before it has joined.
+    /// The newest card known of `rank`. This rank's own incarnation can rise.
     pub fn card(&self, rank: Rank) -> Option<&Card> {
         if rank == self.settings.rank {
             return Some(self.commit.card());

@@ -14,7 +14,7 @@ const MOST_OWED: usize = 2;
 const NUDGE_GAP: Duration = Duration::from_millis(500);
 
 struct Debt {
-    incarnation: Option<Incarnation>,
+    ends: Option<[Incarnation; 2]>,
     nonces: Vec<Nonce>,
     nudge_at: Time,
 }
@@ -31,9 +31,9 @@ impl Debts {
         nonce: Nonce,
         question: impl FnOnce() -> Message,
     ) -> bool {
-        let (incarnation, nudge_at) = (mail.channels.incarnation(holder), mail.now + NUDGE_GAP);
-        let debt = self.0.entry(holder).or_insert(Debt { incarnation, nonces: Vec::new(), nudge_at });
-        if std::mem::replace(&mut debt.incarnation, incarnation) != incarnation {
+        let (ends, nudge_at) = (mail.channels.ends(holder), mail.now + NUDGE_GAP);
+        let debt = self.0.entry(holder).or_insert(Debt { ends, nonces: Vec::new(), nudge_at });
+        if std::mem::replace(&mut debt.ends, ends) != ends {
             debt.nonces.clear();
         }
         let has_room = debt.nonces.len() < MOST_OWED && !debt.nonces.contains(&nonce);

@@ -27,7 +27,6 @@ pub enum Submission {
 
 /// A read, as it was asked.
 pub struct Question {
-    pub reader: Rank,
     pub record: Record,
     pub cells: Vec<u64>,
     /// Nothing excuses an owner and its copy for being out of reach.
@@ -58,7 +57,7 @@ pub struct Judge {
     writers: BTreeMap<Round, Vec<Pid>>,
     results: Vec<(Record, Vec<u64>)>,
     /// By rank: the newest process that has been in an epoch.
-    enrolled: Vec<Pid>,
+    pub enrolled: Vec<Pid>,
     /// An older incarnation runs, and nothing can show which history or process is the job's.
     is_split: bool,
     /// At some time, more voters' disks were lost than the log tolerates.
@@ -66,8 +65,6 @@ pub struct Judge {
     /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted.
     pub bad_disks: BTreeSet<Rank>,
     any_restart: bool,
-    /// Ranks that have joined under a lesser name than a predecessor's, whose last post can still evict them.
-    pub haunted: BTreeSet<Rank>,
     /// How many commits and failures have been seen, and how many of the commits were after all restarts.
     pub commits: u64,
     pub failures: u64,
@@ -95,7 +92,6 @@ impl Judge {
             has_outlived_log: false,
             bad_disks: BTreeSet::new(),
             any_restart: false,
-            haunted: BTreeSet::new(),
             commits: 0,
             failures: 0,
             recoveries: 0,
@@ -119,15 +115,13 @@ impl Judge {
         }
     }
 
-    /// A process is in the roster of an epoch, for the first time or `again`. True if a successor has been.
-    pub fn enrol(&mut self, rank: Rank, pid: Pid, again: bool) -> bool {
+    /// A process is in the roster of an epoch. True if a successor has been.
+    pub fn enrol(&mut self, rank: Rank, pid: Pid) -> bool {
         let newest = self.enrolled[rank.index()].max(pid);
         self.enrolled[rank.index()] = newest;
         if pid < newest {
             self.losses.lose(rank, true);
         }
-        // One that has never been in an epoch can't be told from a restart whose clock is behind.
-        self.is_split |= pid < newest && !again && !self.scenario.hardware.skew.is_zero();
         pid < newest
     }
 
@@ -355,7 +349,6 @@ impl Judge {
     /// Checks the answer to a read.
     pub fn read(&self, question: &Question, answer: &Answer) -> Result<()> {
         let (record, round) = (&question.record, question.record.round);
-        let is_haunted = |owner| self.haunted.contains(owner) || self.haunted.contains(&question.reader);
         match answer {
             Answer::Values(values) => {
                 let (result, width) = (self.result(record)?, record.spec.components as usize);
@@ -373,7 +366,7 @@ impl Judge {
                 ensure!(excused, "promise 13: rank {owner}'s block of round {round} reads as lost");
             }
             Answer::Unavailable(owner) => {
-                let excused = self.is_closed || is_haunted(owner) || !question.must_reach;
+                let excused = self.is_closed || !question.must_reach;
                 ensure!(excused, "promise 14: rank {owner}'s block of round {round} is unavailable");
             }
             other => bail!("a read was answered with {other:?}"),

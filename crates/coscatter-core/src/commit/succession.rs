@@ -1,0 +1,335 @@
+//! Which of two processes is the rank: the one that started later, whatever their wall clocks say.
+//!
+//! Each process knows its own age. A claim carries an age too, which grows while others hold it and misses only
+//! the time in transit. So a claim that is older than *I* am proves that I started later, and nothing else
+//! about ages proves anything. A claim takes another's place only once its process has settled with that one:
+//! by such a proof, or because the other never joined and does not answer.
+//!
+//! Names only tell the channels which incarnation is the newer. A process that prevails takes a greater one.
+
+use super::evidence::Epoch;
+use crate::model::{Card, EpochId, Incarnation, Time};
+use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long a rival has to show that it started later.
+const GRACE: Duration = Duration::from_secs(1);
+/// Starts this close together may have to be told apart by their wall clocks.
+const CLOSE: Duration = Duration::from_millis(500);
+/// How many rivals are remembered. One that is forgotten is settled with again.
+const MAX_RIVALS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+enum Ground {
+    Silence,
+    Proof,
+}
+
+/// A process's claim to be its rank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub card: Card,
+    /// The process is at least this old.
+    pub age: Duration,
+    /// The history and the number of the last epoch that it is known to have joined.
+    joined: Option<(EpochId, u64)>,
+    /// Whoever has this copy saw it join. Hearsay can understate an age by any amount.
+    is_witnessed: bool,
+    /// Its wall clock at its start, which decides only where ages cannot.
+    first_name: Incarnation,
+    /// The rivals that it has settled with, and how often that list has changed.
+    succeeds: Vec<(Incarnation, Ground)>,
+    version: u32,
+}
+
+impl Claim {
+    pub fn name(&self) -> Incarnation {
+        self.card.incarnation
+    }
+
+    /// The claim, for one who has only been told of it.
+    pub fn as_hearsay(&self) -> Claim {
+        Claim { is_witnessed: false, ..self.clone() }
+    }
+
+    fn ground(&self, rival: Incarnation) -> Option<Ground> {
+        self.succeeds.iter().find(|(name, _)| *name == rival).map(|(_, ground)| *ground)
+    }
+
+    /// Silence is not enough against a process that has joined: it may have done so since.
+    fn has_settled_with(&self, rival: &Claim) -> bool {
+        self.ground(rival.name()) >= Some(if rival.is_witnessed { Ground::Proof } else { Ground::Silence })
+    }
+
+    /// Which joined the later epoch, if both have been in one history.
+    fn compare_epochs(&self, other: &Claim) -> Option<Ordering> {
+        let (ours, theirs) = self.joined.zip(other.joined)?;
+        (ours.0 == theirs.0).then(|| ours.1.cmp(&theirs.1))
+    }
+}
+
+/// A claim that ages.
+pub(super) struct Held {
+    claim: Claim,
+    since: Time,
+}
+
+impl Held {
+    pub fn new(now: Time, claim: Claim) -> Held {
+        Held { claim, since: now }
+    }
+
+    pub fn at(&self, now: Time) -> Claim {
+        Claim { age: self.claim.age.saturating_add(now.saturating_sub(self.since)), ..self.claim.clone() }
+    }
+
+    /// Takes in more news of the same incarnation, and says if it has settled with more rivals.
+    fn refresh(&mut self, now: Time, news: Claim) -> bool {
+        let (known, is_amended) = (self.at(now), news.version > self.claim.version);
+        let (age, is_witnessed) = (known.age.max(news.age), known.is_witnessed || news.is_witnessed);
+        let joined = known.joined.into_iter().chain(news.joined).max_by_key(|&(_, number)| number);
+        *self = Held {
+            claim: Claim { age, joined, is_witnessed, ..if is_amended { news } else { known } },
+            since: now,
+        };
+        is_amended
+    }
+}
+
+/// What became of a claim.
+pub(super) enum Change {
+    None,
+    Amended,
+    Replaced,
+    /// It must first settle with this one.
+    Refused(Box<Claim>),
+}
+
+/// What this process knows of another rank.
+pub(super) struct Seat {
+    holder: Held,
+    /// The process of the last epoch, while one that has not joined holds the seat.
+    ousted: Option<Held>,
+}
+
+impl Seat {
+    pub fn new(now: Time, claim: Claim) -> Seat {
+        Seat { holder: Held::new(now, claim), ousted: None }
+    }
+
+    pub fn card(&self) -> &Card {
+        &self.holder.claim.card
+    }
+
+    pub fn claim(&self, now: Time) -> Claim {
+        self.holder.at(now)
+    }
+
+    /// Whether the holder is `claim`'s process, or is known to succeed it.
+    pub fn knows_of(&self, claim: &Claim) -> bool {
+        self.holder.claim.name() == claim.name() || self.holder.claim.has_settled_with(claim)
+    }
+
+    pub fn offer(&mut self, now: Time, claim: Claim) -> Change {
+        if claim.name() == self.holder.claim.name() {
+            return if self.holder.refresh(now, claim) { Change::Amended } else { Change::None };
+        }
+        if let Some(ousted) = self.ousted.as_mut().filter(|ousted| ousted.claim.name() == claim.name()) {
+            ousted.refresh(now, claim);
+            return Change::Refused(self.claim(now).into());
+        }
+        let blocks = |held: &&Held| claim.name() < held.claim.name() || !claim.has_settled_with(&held.claim);
+        if let Some(rival) = self.ousted.iter().chain([&self.holder]).find(blocks) {
+            return Change::Refused(rival.at(now).into());
+        }
+        let last = std::mem::replace(&mut self.holder, Held::new(now, claim));
+        if last.claim.is_witnessed {
+            self.ousted = Some(last);
+        }
+        Change::Replaced
+    }
+
+    /// `member` has joined `epoch`. Another process keeps the seat only if it is known to have started later.
+    pub fn join(&mut self, now: Time, member: Claim, epoch: &Epoch) {
+        let member = Claim { joined: Some((epoch.history, epoch.number)), is_witnessed: true, ..member };
+        let known = std::mem::replace(self, Seat::new(now, member));
+        for held in known.ousted.iter().chain([&known.holder]) {
+            self.offer(now, held.at(now));
+        }
+    }
+}
+
+/// How a process stands against a rival.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Verdict {
+    Prevails,
+    Yields,
+    /// The rival must be asked: it may have a proof.
+    Undecided,
+}
+
+/// This process's own claim.
+pub(super) struct Contender {
+    claim: Claim,
+    former_names: Vec<Incarnation>,
+    /// When each undecided rival was first heard of.
+    doubts: BTreeMap<Incarnation, Time>,
+}
+
+impl Contender {
+    pub fn new(card: Card) -> Contender {
+        let (first_name, age, succeeds) = (card.incarnation, Duration::ZERO, Vec::new());
+        let claim = Claim { card, age, joined: None, is_witnessed: false, first_name, succeeds, version: 0 };
+        Contender { claim, former_names: Vec::new(), doubts: BTreeMap::new() }
+    }
+
+    pub fn card(&self) -> &Card {
+        &self.claim.card
+    }
+
+    pub fn claim(&self, now: Time) -> Claim {
+        Claim { age: now, ..self.claim.clone() }
+    }
+
+    pub fn version(&self) -> u32 {
+        self.claim.version
+    }
+
+    pub fn join(&mut self, epoch: &Epoch) {
+        (self.claim.joined, self.claim.is_witnessed) = (Some((epoch.history, epoch.number)), true);
+    }
+
+    pub fn rename(&mut self, name: Incarnation) {
+        let former = std::mem::replace(&mut self.claim.card.incarnation, name);
+        self.former_names.truncate(MAX_RIVALS);
+        self.former_names.insert(0, former);
+        self.settle(former, Ground::Proof);
+    }
+
+    /// Meets another process of this rank. The news of it was sent no earlier than `sent`.
+    pub fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
+        let (own, epochs) = (&self.claim, self.claim.compare_epochs(rival));
+        let mut names = self.former_names.iter().copied().chain([own.name()]);
+        if self.former_names.contains(&rival.name()) {
+            return self.settle(rival.name(), Ground::Proof);
+        }
+        if epochs == Some(Ordering::Less) || names.any(|name| rival.ground(name) == Some(Ground::Proof)) {
+            return Verdict::Yields;
+        }
+        // An address that is ours now has been given up by the rival.
+        if epochs == Some(Ordering::Greater) || rival.age > now || rival.card.address == own.card.address {
+            return self.settle(rival.name(), Ground::Proof);
+        }
+        if own.has_settled_with(rival) {
+            return Verdict::Prevails;
+        }
+        if self.doubts.len() > MAX_RIVALS {
+            self.doubts.clear();
+        }
+        // Only fresh news counts: this process may have been paused or cut off, and old news understates an age.
+        let waited = sent.saturating_sub(*self.doubts.entry(rival.name()).or_insert(now));
+        // Of two starts that are closer than posts are slow, no message can show which was the first.
+        let is_close = rival.age.saturating_add(CLOSE) > sent;
+        match rival.is_witnessed {
+            _ if waited < GRACE => Verdict::Undecided,
+            false => self.settle(rival.name(), Ground::Silence),
+            true if is_close && waited < 3 * GRACE => Verdict::Undecided,
+            true if is_close && rival.first_name < self.claim.first_name => {
+                self.settle(rival.name(), Ground::Proof)
+            }
+            true => Verdict::Yields,
+        }
+    }
+
+    fn settle(&mut self, rival: Incarnation, ground: Ground) -> Verdict {
+        if self.claim.ground(rival) < Some(ground) {
+            self.claim.succeeds.retain(|(name, _)| *name != rival);
+            self.claim.succeeds.truncate(MAX_RIVALS);
+            self.claim.succeeds.insert(0, (rival, ground));
+            self.claim.version = self.claim.version.saturating_add(1);
+        }
+        Verdict::Prevails
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::{Durability, HostName, Policy, Rank, Terms};
+
+    const fn at(seconds: u64) -> Time {
+        Duration::from_secs(seconds)
+    }
+
+    fn process(wall_clock: u16) -> Contender {
+        let (durability, policy) = (Durability::Bare, Policy::Direct);
+        let terms = Terms { size: 2, budget_bytes: 0, durability, keep: 1, policy };
+        let (address, host) =
+            (([10, 0, 0, 1], wall_clock).into(), HostName { name: String::new(), machine: 0 });
+        let incarnation = Incarnation(wall_clock.into());
+        Contender::new(Card { rank: Rank(1), incarnation, address, host, store: 0, terms })
+    }
+
+    fn epoch(number: u64) -> Epoch {
+        Epoch { history: EpochId(1), number, id: EpochId(number), size: 2, voters: Vec::new() }
+    }
+
+    /// What a rank knows that has seen `member` join at the age of 0.
+    fn seat_of(member: &Contender) -> Seat {
+        let mut seat = Seat::new(at(0), member.claim(at(0)));
+        seat.join(at(0), member.claim(at(0)), &epoch(1));
+        seat
+    }
+
+    #[test]
+    fn a_restart_takes_the_seat_once_it_has_seen_that_its_predecessor_is_older() {
+        let (mut seat, mut restart) = (seat_of(&process(9)), process(1));
+        let Change::Refused(rival) = seat.offer(at(60), restart.claim(at(0))) else { panic!("not refused") };
+        assert_eq!(restart.meet(at(1), &rival, at(0)), Verdict::Prevails);
+        restart.rename(Incarnation(10));
+        assert!(matches!(seat.offer(at(61), restart.claim(at(1))), Change::Replaced));
+    }
+
+    #[test]
+    fn an_older_process_that_never_joined_yields_whatever_its_clock_says() {
+        for wall_clock in [1, 9] {
+            let (mut seat, mut older) = (seat_of(&process(5)), process(wall_clock));
+            let mut verdict = |now: u64| {
+                let Change::Refused(rival) = seat.offer(at(now), older.claim(at(now + 30))) else { panic!() };
+                older.meet(at(now + 30), &rival, at(now + 30))
+            };
+            assert_eq!([verdict(10), verdict(12)], [Verdict::Undecided, Verdict::Yields]);
+        }
+    }
+
+    #[test]
+    fn a_dead_predecessors_late_post_does_not_take_the_seat() {
+        let mut seat = seat_of(&process(1));
+        assert!(matches!(seat.offer(at(60), process(9).claim(at(0))), Change::Refused(_)));
+        assert_eq!(seat.card().incarnation, Incarnation(1));
+    }
+
+    #[test]
+    fn stale_news_of_a_rival_decides_nothing() {
+        let (rival, mut restart) = (seat_of(&process(9)).claim(at(5)), process(1));
+        assert!([20, 40, 60].iter().all(|&now| restart.meet(at(now), &rival, at(0)) == Verdict::Undecided));
+    }
+
+    #[test]
+    fn silence_does_not_count_against_a_process_that_has_joined_since() {
+        let (newer, mut older) = (process(1), process(9));
+        older.meet(at(30), &newer.claim(at(0)), at(30));
+        assert_eq!(older.meet(at(32), &newer.claim(at(2)), at(32)), Verdict::Prevails);
+        assert!(matches!(seat_of(&newer).offer(at(9), older.claim(at(39))), Change::Refused(_)));
+    }
+
+    #[test]
+    fn a_member_of_an_earlier_epoch_yields_even_if_its_own_age_has_stood_still() {
+        let (mut frozen, mut successor) = (process(9), process(1));
+        frozen.join(&epoch(1));
+        successor.join(&epoch(2));
+        assert_eq!(frozen.meet(at(1), &successor.claim(at(500)), at(0)), Verdict::Yields);
+    }
+}
