@@ -37,6 +37,13 @@ fn a_hot_shoreline_overloads_no_link_and_no_merger() {
 }
 
 #[test]
+fn the_unmerged_entries_of_a_large_host_do_not_overload_its_hot_owner() {
+    let _alone = alone();
+    // A plan that is blind to them gives 1.3 to 1.6.
+    assert_eq!(all_at_most(&bench("-n 128 --hosts 8", "", STORM), "/merger_skew", 1.25), [true; 3]);
+}
+
+#[test]
 fn a_link_that_takes_the_copies_of_full_blocks_is_given_less_to_merge() {
     let _alone = alone();
     let outcome = bench("-n 256 --hosts 64", "", "zipf --writes 1e5 --warmup 0 --steps 2");

@@ -16,6 +16,8 @@ const HOST_FLOOR_BYTES: usize = 640 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
 /// A link that delivers this much of one rank's keeps up with its encoding.
 const FAST_BYTES_PER_S: f64 = 64e6;
+/// But one of many ranks can have a link to itself for a while, and must then see more than a gigabit's.
+const FAST_AMONG_MANY: (usize, f64) = (4, 160e6);
 /// The speed is judged over several periods, since a burst of late acknowledgements can look fast.
 const FAST_SCORE: u8 = 3;
 
@@ -24,6 +26,7 @@ pub(super) struct Pacer {
     window: usize,
     floor: usize,
     ceiling: usize,
+    fast_bytes_per_s: f64,
     period_start: Time,
     delivered_in_period: usize,
     /// Up by two for a fast period, and down by one for a slow one that ended with a full window.
@@ -33,12 +36,23 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(ceiling: usize) -> Pacer {
         let (floor, period_start) = (RANK_FLOOR_BYTES, Time::ZERO);
-        Pacer { in_flight: 0, window: floor, floor, ceiling, period_start, delivered_in_period: 0, score: 0 }
+        Pacer {
+            in_flight: 0,
+            window: floor,
+            floor,
+            ceiling,
+            fast_bytes_per_s: FAST_BYTES_PER_S,
+            period_start,
+            delivered_in_period: 0,
+            score: 0,
+        }
     }
 
     pub fn share_link(&mut self, ranks_on_host: usize) {
         self.floor = (HOST_FLOOR_BYTES / ranks_on_host).max(RANK_FLOOR_BYTES).min(self.ceiling);
         self.window = self.floor;
+        let (many, fast_among_many) = FAST_AMONG_MANY;
+        self.fast_bytes_per_s = if ranks_on_host >= many { fast_among_many } else { FAST_BYTES_PER_S };
     }
 
     pub fn has_room(&self) -> bool {
@@ -68,7 +82,7 @@ impl Pacer {
             self.window = self.window.max(self.floor + self.delivered_in_period);
         } else {
             let rate = self.delivered_in_period as f64 / elapsed.as_secs_f64();
-            if rate >= FAST_BYTES_PER_S {
+            if rate >= self.fast_bytes_per_s {
                 self.score = (self.score + 2).min(2 * FAST_SCORE);
             } else if was_full {
                 self.score = self.score.saturating_sub(1);

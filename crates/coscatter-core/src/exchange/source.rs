@@ -132,8 +132,7 @@ impl Source {
             if room < MIN_SEGMENT_ENTRIES {
                 break;
             }
-            // Our own speaker is about to combine the entries anyway.
-            if !std::mem::replace(&mut self.feeds[seat].begun, true) && speaker != schedule.me() {
+            if !std::mem::replace(&mut self.feeds[seat].begun, true) {
                 self.combine(schedule, turn as usize)?;
             }
             let feed = &mut self.feeds[seat];

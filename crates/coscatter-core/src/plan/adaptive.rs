@@ -12,9 +12,16 @@ use std::collections::VecDeque;
 /// Density is judged over at least this part of a fair share.
 const SHORTEST_STRETCH: f64 = 0.25;
 /// Takers may be this much further above their share than links. Links are slower, and better estimated.
-const RANK_SLACK: f64 = 0.08;
+const RANK_SLACK: f64 = 0.04;
+/// A heavy rank aims this far below the level. What it keeps is what looked least dense, so it errs one way.
+const OWNER_DEVIATIONS: f64 = 2.0;
 /// A range with fewer entries is not worth its place in everyone's routes.
 const SMALLEST_PIECE: f64 = 64.0;
+/// Nor is one with less than this part of a fair share.
+const SMALLEST_PIECE_OF_SHARE: f64 = 0.02;
+/// Stretches are of one kind if, for each entry that they load a link with, they load a merger alike
+/// to within this factor.
+const LIKE_KIND: f64 = 1.4;
 /// If everything moved and nothing merged, the traffic would only double.
 const HIGHEST_LEVEL: f64 = 3.0;
 const BISECTIONS: usize = 10;
@@ -47,6 +54,12 @@ struct Portion {
     to: f64,
 }
 
+impl Portion {
+    fn entries(&self) -> f64 {
+        self.to - self.from
+    }
+}
+
 /// Portions that have left their owners, and the entries that some ranks have room for.
 #[derive(Default)]
 struct Handover {
@@ -56,7 +69,7 @@ struct Handover {
 
 impl Handover {
     fn shed(&self) -> f64 {
-        self.portions.iter().map(|portion| portion.to - portion.from).sum()
+        self.portions.iter().map(Portion::entries).sum()
     }
 
     fn room(&self) -> f64 {
@@ -94,8 +107,7 @@ impl<'a> Planner<'a> {
                 link_of[rank] = link;
             }
         }
-        let share = loads.links.iter().map(|link| link.share).fold(loads.ranks[0].share, f64::min);
-        let cut = Stretches::new(summary, layout, &wanted, share * SHORTEST_STRETCH);
+        let cut = Stretches::new(summary, layout, &wanted, loads.least_share() * SHORTEST_STRETCH);
         let mut candidates = vec![Vec::new(); loads.links.len()];
         for (at, stretch) in cut.stretches.iter().enumerate() {
             candidates[link_of[stretch.owner.index()]].push(at);
@@ -111,13 +123,18 @@ impl<'a> Planner<'a> {
         // What a heavy rank keeps is the small difference of two large estimates. So it gets no slack,
         // and sheds a little more than it seems to need.
         let rank_room = |rank: &Load| match rank.is_heavy() {
-            true => room(rank, level) - rank.deviation,
+            true => room(rank, level) - OWNER_DEVIATIONS * rank.deviation,
             false => room(rank, level + RANK_SLACK),
         };
         let mut rank_room: Vec<f64> = self.loads.ranks.iter().map(rank_room).collect();
         let mut draft = Draft::default();
-        for (link, load) in self.loads.links.iter().enumerate() {
-            let link_room = self.shed(link, room(load, level), &mut rank_room, &mut draft).max(0.0);
+        let shed = |(link, load)| self.shed(link, room(load, level), &mut rank_room, &mut draft).max(0.0);
+        let link_rooms: Vec<f64> = self.loads.links.iter().enumerate().map(shed).collect();
+        // Each taker gets the same mixture, so one rate turns a link's room into a merger's entries.
+        let carried = |portion: &Portion| portion.entries() / self.cut.stretches[portion.stretch].rate;
+        let carried: f64 = draft.across_hosts.portions.iter().map(carried).sum();
+        let rate = (draft.across_hosts.shed() / carried).max(1.0);
+        for (link, link_room) in link_rooms.into_iter().map(|room| room * rate).enumerate() {
             let takers = self.takers(link, &rank_room);
             let scale = (link_room / takers.clone().map(|(_, room)| room).sum::<f64>()).min(1.0);
             draft.across_hosts.takers.extend(takers.map(|(rank, room)| (rank, room * scale)));
@@ -178,11 +195,24 @@ impl<'a> Planner<'a> {
         link_room
     }
 
+    /// Splits a handover by the kind of its stretches, and the takers' room in the same proportions.
+    fn by_kind(&self, mut all: Handover) -> Vec<Handover> {
+        let kind = |portion: &Portion| self.cut.stretches[portion.stretch].rate.log(LIKE_KIND) as u32;
+        all.portions.sort_by_key(kind);
+        let part = |portions: &[Portion]| {
+            let share = portions.iter().map(Portion::entries).sum::<f64>() / all.shed();
+            let takers = all.takers.iter().map(|&(rank, room)| (rank, room * share)).collect();
+            Handover { portions: portions.to_vec(), takers }
+        };
+        all.portions.chunk_by(|a, b| kind(a) == kind(b)).map(part).collect()
+    }
+
     /// Gives the portions, in the order of their cells, to the takers in proportion to their room.
     fn deal(&self, draft: Draft, layout: &Layout) -> Vec<HotRange> {
         let mut cell_room = vec![layout.largest_block(); layout.ranks()];
         let mut moves: Vec<(Rank, HotRange)> = Vec::new();
-        for handover in draft.within_hosts.into_iter().chain([draft.across_hosts]) {
+        let smallest = SMALLEST_PIECE.max(SMALLEST_PIECE_OF_SHARE * self.loads.least_share());
+        for handover in draft.within_hosts.into_iter().chain(self.by_kind(draft.across_hosts)) {
             let (mut shed, mut room) = (handover.shed(), handover.room());
             let mut queue = self.slivers(handover.portions);
             let mut owed = 0.0;
@@ -191,7 +221,7 @@ impl<'a> Planner<'a> {
                 let quota = its_room * ((shed - owed) / room).min(1.0);
                 room -= its_room;
                 owed += quota;
-                if owed < SMALLEST_PIECE.min(shed) {
+                if owed < smallest.min(shed) {
                     continue;
                 }
                 let cell_room = &mut cell_room[merger.index()];
@@ -216,9 +246,9 @@ impl<'a> Planner<'a> {
         let mut slivers = VecDeque::new();
         for Portion { stretch, from, to } in portions {
             let (stretch, mut before) = (&self.cut.stretches[stretch], 0.0);
-            for sliver in &self.cut.slivers[stretch.slivers.clone()] {
+            for sliver in self.cut.slivers(stretch) {
                 // Two portions that meet get the same cell from this, so they can't overlap.
-                let cell_at = |entries: f64| sliver.start + cells_for(sliver, entries - before);
+                let cell_at = |entries: f64| sliver.start + cells_for(&sliver, entries - before);
                 let (start, end) = (cell_at(from), cell_at(to));
                 if start < end {
                     slivers.push_back((stretch.owner, sliver.part(start..end)));

@@ -55,6 +55,8 @@ pub(super) struct Loads<'a> {
     pub links: Vec<Load>,
     /// Entries merged, by rank.
     pub ranks: Vec<Load>,
+    /// By rank: the entries for its block, without the surplus.
+    written: Vec<f64>,
 }
 
 impl<'a> Loads<'a> {
@@ -73,21 +75,28 @@ impl<'a> Loads<'a> {
         if members.len() < 3 {
             return None;
         }
-        let size = topology.size() as f64;
+        let (size, noise) = (topology.size() as f64, summary.remote.noise());
         let link = |ranks: &&[Rank]| {
             // A host with more ranks than most also sends more, so it gains nothing by receiving less.
             let share = remote_total * (ranks.len() as f64 / size).max(1.0 / members.len() as f64);
             let ranges = ranks.chunk_by(|a, b| a.0 + 1 == b.0).count();
             let entries = ranks.iter().map(|rank| remote[rank.index()]).sum();
-            Load { entries, share, deviation: summary.remote.variance(share, ranges).sqrt() }
+            Load { entries, share, deviation: noise.variance(share, ranges).sqrt() }
         };
         let mut links: Vec<Load> = members.iter().map(link).collect();
 
-        let variance =
-            summary.remote.variance(remote_total / size, 1) + summary.home.variance(home_total / size, 1);
-        let (share, deviation) = ((remote_total + home_total) / size, variance.sqrt());
-        let rank = |(remote, home): (&f64, &f64)| Load { entries: remote + home, share, deviation };
-        let mut ranks: Vec<Load> = remote.iter().zip(&home).map(rank).collect();
+        let surplus = by_owner(&summary.surplus, layout);
+        let spreads = [&summary.remote, &summary.home, &summary.surplus];
+        let variance: f64 =
+            spreads.iter().map(|spread| spread.noise().variance(spread.entries() / size, 1)).sum();
+        let share = (remote_total + home_total + surplus.iter().sum::<f64>()) / size;
+        let written: Vec<f64> = remote.iter().zip(&home).map(|(remote, home)| remote + home).collect();
+        let rank = |(written, surplus): (&f64, f64)| Load {
+            entries: written + surplus,
+            share,
+            deviation: variance.sqrt(),
+        };
+        let mut ranks: Vec<Load> = written.iter().zip(surplus).map(rank).collect();
 
         // A host receives nothing from itself, so even under even input the quietest receives the most.
         let others = members.len() as f64 - 1.0;
@@ -98,8 +107,13 @@ impl<'a> Loads<'a> {
         uneven.then(|| {
             doubt_light_ones(&mut links);
             doubt_light_ones(&mut ranks);
-            Loads { members, links, ranks }
+            Loads { members, links, ranks, written }
         })
+    }
+
+    /// The smallest share of any link or rank.
+    pub fn least_share(&self) -> f64 {
+        self.links.iter().map(|link| link.share).fold(self.ranks[0].share, f64::min)
     }
 
     /// Charges the partners' links for the blocks' copies. Those can't move, but they take room, and
@@ -109,7 +123,7 @@ impl<'a> Loads<'a> {
         for (owner, partner) in topology.ranks().filter_map(|rank| Some((rank, topology.partner(rank)?))) {
             let block = layout.block(owner.index());
             let cells = ((block.end - block.start) as f64).max(1.0);
-            let copy = COPIED_VALUE * touched(cells, self.ranks[owner.index()].entries);
+            let copy = COPIED_VALUE * touched(cells, self.written[owner.index()]);
             self.links[topology.host(partner).index()].entries += copy;
             added += copy;
         }

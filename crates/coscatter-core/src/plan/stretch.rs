@@ -1,7 +1,7 @@
 //! Cuts the blocks of overloaded owners into stretches, and says what moving each would gain.
 
 use super::loads::touched;
-use super::summary::Summary;
+use super::summary::{Noise, Point, Summary};
 use crate::model::{Layout, Rank};
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ const LIKE_DENSITY: f64 = 1.5;
 /// So many points are seldom close together by chance.
 const CROWD: usize = 8;
 
-/// The cells around one point of the summary. Its entries are taken to lie evenly on them.
+/// The cells around one or more points of the summary. Their entries are taken to lie evenly on them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sliver {
     pub start: u64,
@@ -32,9 +32,11 @@ impl Sliver {
 #[derive(Clone, Debug)]
 pub(super) struct Stretch {
     pub owner: Rank,
-    pub slivers: Range<usize>,
+    slivers: Range<usize>,
     /// What its merger takes.
     pub entries: f64,
+    /// How many times its slivers' entries that is. Those are what its merger's link takes.
+    pub rate: f64,
     /// How many fewer entries the owner's link takes, if another host merges it.
     pub relief: f64,
     /// Remote entries for each cell.
@@ -43,28 +45,67 @@ pub(super) struct Stretch {
 
 /// The stretches that are worth moving, in the order of their cells.
 pub(super) struct Stretches {
-    pub slivers: Vec<Sliver>,
+    slivers: Vec<Sliver>,
     pub stretches: Vec<Stretch>,
 }
 
 impl Stretches {
     /// Cuts the blocks of the `wanted` ranks into stretches of at least `entries_each`.
     pub fn new(summary: &Summary, layout: &Layout, wanted: &[bool], entries_each: f64) -> Stretches {
-        let (mut slivers, mut stretches) = (points(summary, layout, wanted), Vec::new());
-        let (mut first, unseen_home) = (0, 2.0 * summary.home.variance(0.0, 1).sqrt());
-        while let Some(owner) = slivers.get(first).and_then(|sliver| layout.owner(sliver.start)) {
+        let (mut points, mut slivers, mut stretches) =
+            (points(summary, layout, wanted), Vec::new(), Vec::new());
+        let (mut first, unseen_home) = (0, 2.0 * summary.home.noise().variance(0.0, 1).sqrt());
+        let noise = summary.remote.noise();
+        let mut surplus: Vec<Point> = summary.surplus.parts().flatten().collect();
+        surplus.retain(|point| layout.owner(point.cell).is_some_and(|owner| wanted[owner]));
+        surplus.sort_by_key(|point| point.cell);
+        while let Some(owner) = points.get(first).and_then(|point| layout.owner(point.start)) {
             let block = layout.block(owner);
-            let end = first + slivers[first..].partition_point(|sliver| sliver.start < block.end);
+            let end = first + points[first..].partition_point(|point| point.start < block.end);
             let mut runs = Vec::new();
-            for pair in widen(&mut slivers[first..end], block).windows(2) {
-                runs.extend(runs_of_like_density(&slivers, first + pair[0]..first + pair[1], entries_each));
+            for pair in widen(&mut points[first..end], block).windows(2) {
+                let before = slivers.len();
+                smooth(&points[first + pair[0]..first + pair[1]], noise, &mut slivers);
+                runs.extend(runs_of_like_density(&slivers, before..slivers.len(), entries_each));
             }
-            let stretch = |run| stretch(Rank(owner as u32), &slivers, run, unseen_home);
+            let stretch = |run| stretch(Rank(owner as u32), &slivers, run, &surplus, unseen_home);
             stretches.extend(runs.into_iter().filter_map(stretch));
             first = end;
         }
         Stretches { slivers, stretches }
     }
+
+    /// A stretch's cells in order, with the entries that its merger takes.
+    pub fn slivers(&self, stretch: &Stretch) -> impl Iterator<Item = Sliver> {
+        let scaled = |sliver: &Sliver| Sliver { entries: sliver.entries * stretch.rate, ..*sliver };
+        self.slivers[stretch.slivers.clone()].iter().map(scaled)
+    }
+}
+
+/// Joins slivers, except where their density changes by more than noise explains. The gaps between
+/// single points are mostly chance, and whoever was dealt a wide one would take too much.
+fn smooth(slivers: &[Sliver], noise: Noise, into: &mut Vec<Sliver>) {
+    let (Some(first), Some(last)) = (slivers.first(), slivers.last()) else { return };
+    let sum = |part: fn(&Sliver) -> f64| slivers.iter().map(part).sum::<f64>();
+    let whole =
+        Sliver { end: last.end, entries: sum(|one| one.entries), home: sum(|one| one.home), ..*first };
+    let (mut before, mut worst) = (0.0, (0.0, 0));
+    for (at, sliver) in slivers.iter().enumerate() {
+        let expected = whole.part(whole.start..sliver.start).entries;
+        let variance = noise.variance(expected * (1.0 - expected / whole.entries), 1);
+        let error = (before - expected).abs() / variance.sqrt().max(1.0);
+        worst = if error > worst.0 { (error, at) } else { worst };
+        before += sliver.entries;
+    }
+    // The largest of so many errors would be about this many deviations by chance.
+    if worst.0 <= (2.0 * (slivers.len() as f64).ln()).sqrt() {
+        return into.push(whole);
+    }
+    // Never too near an end, so that the depth is logarithmic whatever a summary holds.
+    let margin = slivers.len().div_ceil(16);
+    let (left, right) = slivers.split_at(worst.1.clamp(margin, slivers.len() - margin));
+    smooth(left, noise, into);
+    smooth(right, noise, into);
 }
 
 /// The summary's points in the wanted blocks, as slivers of one cell, in order.
@@ -144,9 +185,18 @@ fn runs_of_like_density(all: &[Sliver], some: Range<usize>, entries_each: f64) -
 
 /// The stretch of some slivers, unless its owner's host writes it about as much as all others do.
 /// The summary may have missed `unseen_home` of that host's entries there.
-fn stretch(owner: Rank, all: &[Sliver], slivers: Range<usize>, unseen_home: f64) -> Option<Stretch> {
+fn stretch(
+    owner: Rank,
+    all: &[Sliver],
+    slivers: Range<usize>,
+    surplus: &[Point],
+    unseen_home: f64,
+) -> Option<Stretch> {
     let own = &all[slivers.clone()];
-    let cells = (own.last()?.end - own.first()?.start) as f64;
+    let (start, end) = (own.first()?.start, own.last()?.end);
+    let [first, last] = [start, end].map(|cell| surplus.partition_point(|point| point.cell < cell));
+    let (cells, surplus) =
+        ((end - start) as f64, surplus.get(first..last)?.iter().map(|point| point.entries));
     let (entries, home) =
         own.iter().fold((0.0, 0.0), |sum, sliver| (sum.0 + sliver.entries, sum.1 + sliver.home));
     let remote = entries - home;
@@ -156,5 +206,7 @@ fn stretch(owner: Rank, all: &[Sliver], slivers: Range<usize>, unseen_home: f64)
     // that costs far more than to move in vain, so at least half the entries are expected to merge away.
     let forwarded = touched.min(remote / 2.0).max((home + unseen_home).min(cells));
     let relief = remote - forwarded;
-    (relief > remote / 4.0).then_some(Stretch { owner, slivers, entries, relief, density: remote / cells })
+    let merged = entries + surplus.sum::<f64>();
+    let (rate, density) = (merged / entries, remote / cells);
+    (relief > remote / 4.0).then_some(Stretch { owner, slivers, entries: merged, rate, relief, density })
 }

@@ -1,6 +1,6 @@
 //! Where the entries of some hosts go, as quantiles of bounded size that can be merged.
 
-use super::sample::Sample;
+use super::sample::{Sample, Tally};
 use crate::model::{Host, Layout, Rank, Topology, mix};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,8 @@ const FEWEST_POINTS: usize = 256;
 const MOST_POINTS: usize = 16_384;
 /// A point of one host's summary takes 2 bytes and stands for at least this many entries, of 8 bytes each.
 const LEAST_ENTRIES_A_POINT: f64 = 64.0;
+/// What a remainder costs a link, in entries: 13 bits against 61.
+const REMAINDER_ON_LINK: f64 = 0.2;
 
 /// Some entries, all put at one cell near those that they are for.
 #[derive(Clone, Copy, Debug)]
@@ -56,33 +58,24 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    /// From sampled cells in order, each with the number of entries that it makes.
-    fn of_sample(cells: &[(u64, u16)], weight: f64) -> Spread {
-        let squares: f64 = cells.iter().map(|&(_, count)| f64::from(count).powi(2)).sum();
-        let sampling_variance = (squares * weight * (weight - 1.0)) as f32;
-        let mut cells = cells.to_vec();
-        cells.sort_by_key(|&(_, count)| count);
-        let part = |alike: &[(u64, u16)]| {
-            Quantiles::new(weight * f64::from(alike[0].1), alike.iter().map(|&(cell, _)| cell))
-        };
-        let parts = cells.chunk_by(|a, b| a.1 == b.1).map(part).collect();
-        Spread { parts, sampling_variance, resampling_variance: 0.0 }
-    }
-
     fn merge(&mut self, other: Spread) {
         self.parts.extend(other.parts);
         self.sampling_variance += other.sampling_variance;
         self.resampling_variance += other.resampling_variance;
     }
 
+    /// Makes points of at least `step` entries, all alike.
+    fn resample(&mut self, step: f64, salt: u64) {
+        if self.parts.len() > 1 || self.parts.iter().any(|part| sane(part.entries_each) < step) {
+            let mut points: Vec<Point> = self.parts().flatten().collect();
+            points.sort_by_key(|point| point.cell);
+            self.become_steps_of(&points, step, salt);
+        }
+    }
+
     /// Systematic resampling: a point after every `step` entries, from a random start. Any range keeps
     /// its entries to within one step, and exactly on average.
-    fn resample(&mut self, step: f64, salt: u64) {
-        if self.parts.len() <= 1 && self.parts.iter().all(|part| sane(part.entries_each) >= step) {
-            return;
-        }
-        let mut points: Vec<Point> = self.parts().flatten().collect();
-        points.sort_by_key(|point| point.cell);
+    fn become_steps_of(&mut self, points: &[Point], step: f64, salt: u64) {
         let (mut cells, mut steps) = (Vec::new(), (mix(salt) >> 11) as f64 / (1u64 << 53) as f64);
         for point in points {
             steps += point.entries / step;
@@ -101,10 +94,52 @@ impl Spread {
         self.parts.iter().map(|part| sane(part.entries_each) * part.gaps.len() as f64).sum()
     }
 
+    pub fn noise(&self) -> Noise {
+        let for_each_entry = sane(self.sampling_variance) / self.entries().max(1.0);
+        Noise { for_each_entry, for_each_range: sane(self.resampling_variance) }
+    }
+}
+
+/// The variances that a spread's estimates have.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Noise {
+    for_each_entry: f64,
+    for_each_range: f64,
+}
+
+impl Noise {
     /// The variance of the estimate for `ranges` separate ranges that have `entries` between them.
-    pub fn variance(&self, entries: f64, ranges: usize) -> f64 {
-        let share = (entries / self.entries().max(1.0)).min(1.0);
-        share * sane(self.sampling_variance) + ranges as f64 * sane(self.resampling_variance)
+    pub fn variance(self, entries: f64, ranges: usize) -> f64 {
+        entries * self.for_each_entry + ranges as f64 * self.for_each_range
+    }
+}
+
+/// What one host's writes to one cell come to, in entries.
+struct Weights {
+    /// Merged and sent. On a lone host, the writes of the other ranks.
+    remote: f64,
+    home: f64,
+    surplus: f64,
+}
+
+impl Weights {
+    fn new(tally: Tally, at_home: bool, hosts: usize, remainders: bool) -> Weights {
+        if hosts == 1 {
+            // A lone host has only ranks to balance, so they play the part of hosts. One writer of
+            // each cell is taken to be its owner, which keeps spatially local input where it is.
+            return Weights { remote: f64::from(tally.writers.max(1) - 1), home: 1.0, surplus: 0.0 };
+        }
+        let handed = f64::from(tally.handed.max(1));
+        // Two terms often fit one word, and more seldom do.
+        let remainder = if remainders { (handed - 1.0).min(2.0) / 2.0 } else { 0.0 };
+        let (on_link, merged) = (1.0 + REMAINDER_ON_LINK * remainder, 1.0 + remainder);
+        if at_home {
+            return Weights { remote: 0.0, home: on_link, surplus: merged - on_link };
+        }
+        // A merger is its own speaker, so its host's entries reach it unmerged. One host's sample has too
+        // few cells of a block to show that, so each of the others vouches for a part of it.
+        let unmerged = (handed - merged) / (hosts - 1) as f64;
+        Weights { remote: on_link, home: 0.0, surplus: merged - on_link + unmerged }
     }
 }
 
@@ -115,6 +150,8 @@ pub struct Summary {
     pub(super) remote: Spread,
     /// Entries for a host's own cells. They load only a merger, unless their range is moved.
     pub(super) home: Spread,
+    /// What a merger takes beyond those, wherever it is. Its variance is what it adds to theirs.
+    pub(super) surplus: Spread,
     /// The fewest remote entries of any one host.
     least_sent: Option<f32>,
     hosts: u32,
@@ -123,8 +160,8 @@ pub struct Summary {
 impl Summary {
     /// The summary of one host, from the united sample of all its ranks.
     ///
-    /// With `remainders`, as in a float sum, a cell that several ranks write counts as two entries:
-    /// the exact sum of their values seldom fits one word.
+    /// With `remainders`, as in a float sum, a cell that is written several times makes two entries:
+    /// the exact sum of its values seldom fits one word.
     pub fn of_host(
         sample: &Sample,
         host: Host,
@@ -132,33 +169,40 @@ impl Summary {
         topology: &Topology,
         remainders: bool,
     ) -> Summary {
-        let most_entries = if remainders && topology.hosts() > 1 { 2 } else { 1 };
-        let (mut remote, mut home) = (Vec::new(), Vec::new());
-        let (mut block_end, mut at_home) = (0, false);
-        for (cell, writers) in sample.cells() {
+        let (mut points, mut squares) = ([const { Vec::new() }; 3], [0.0; 3]);
+        let (mut block_end, mut at_home, weight) = (0, false, sample.weight());
+        for (cell, tally) in sample.cells() {
             if cell >= block_end {
                 let Some(owner) = layout.owner(cell).filter(|&owner| owner < topology.size()) else { break };
                 block_end = layout.block(owner).end;
                 at_home = topology.host(Rank(owner as u32)) == host;
             }
-            if at_home { &mut home } else { &mut remote }.push((cell, writers.clamp(1, most_entries)));
-            // A lone host has only ranks to balance, so they play the part of hosts. One writer of
-            // each cell is taken to be its owner, which keeps spatially local input where it is.
-            if topology.hosts() == 1 && writers > 1 {
-                remote.push((cell, writers - 1));
+            let Weights { remote, home, surplus } =
+                Weights::new(tally, at_home, topology.hosts(), remainders);
+            let kinds = [(remote, remote), (home, home), (surplus, surplus + 2.0 * (remote + home))];
+            for (kind, (entries, factor)) in kinds.into_iter().enumerate().filter(|(_, kind)| kind.0 > 0.0) {
+                points[kind].push(Point { cell, entries: entries * weight });
+                squares[kind] += entries * factor;
             }
         }
-        let spread = |cells| Spread::of_sample(cells, sample.weight());
-        let (remote, home) = (spread(&remote), spread(&home));
-        let mut summary = Summary { least_sent: Some(remote.entries() as f32), remote, home, hosts: 1 };
-        summary.shrink(topology.size(), sample.salt());
-        summary
+        let totals = points.each_ref().map(|points| points.iter().map(|point| point.entries).sum());
+        let steps = steps(totals, topology.size(), 1);
+        let [remote, home, surplus] = [0, 1, 2].map(|kind| {
+            let sampling_variance = (squares[kind] * weight * (weight - 1.0)) as f32;
+            let mut spread = Spread { sampling_variance, ..Spread::default() };
+            if !points[kind].is_empty() {
+                spread.become_steps_of(&points[kind], steps[kind].max(weight), sample.salt() ^ kind as u64);
+            }
+            spread
+        });
+        Summary { least_sent: Some(totals[0] as f32), remote, home, surplus, hosts: 1 }
     }
 
     /// Adds the summary of other hosts. Nothing is lost until [`Summary::shrink`].
     pub fn merge(&mut self, other: Summary) {
         self.remote.merge(other.remote);
         self.home.merge(other.home);
+        self.surplus.merge(other.surplus);
         self.hosts = self.hosts.saturating_add(other.hosts);
         self.least_sent = self.least_sent.into_iter().chain(other.least_sent).reduce(f32::min);
     }
@@ -170,12 +214,19 @@ impl Summary {
     /// Cuts the summary down to a size that is bounded by `ranks`, and small beside the traffic that it
     /// describes. Each sender needs its own `salt`.
     pub fn shrink(&mut self, ranks: usize, salt: u64) {
-        let points = ranks.saturating_mul(POINTS_PER_RANK).clamp(FEWEST_POINTS, MOST_POINTS) as f64;
-        let (remote, home) = (self.remote.entries(), self.home.entries());
-        // With the root, each level of the tree adds the same variance.
-        let least = LEAST_ENTRIES_A_POINT * f64::from(self.hosts.max(1)).sqrt();
-        self.remote.resample((remote / points).max(least), salt);
-        // Home entries matter only as a part of a rank's whole load, so a few of them need few points.
-        self.home.resample(((remote + home) / points).max(least), !salt);
+        let spreads = [&mut self.remote, &mut self.home, &mut self.surplus];
+        let steps = steps(spreads.each_ref().map(|spread| spread.entries()), ranks, self.hosts);
+        for (kind, (spread, step)) in (0..).zip(spreads.into_iter().zip(steps)) {
+            spread.resample(step, mix(salt) ^ kind);
+        }
     }
+}
+
+/// The entries that a point should stand for, given the remote, home and surplus entries of `hosts`.
+fn steps([remote, home, surplus]: [f64; 3], ranks: usize, hosts: u32) -> [f64; 3] {
+    let points = ranks.saturating_mul(POINTS_PER_RANK).clamp(FEWEST_POINTS, MOST_POINTS) as f64;
+    // With the root, each level of the tree adds the same variance.
+    let least = LEAST_ENTRIES_A_POINT * f64::from(hosts.max(1)).sqrt();
+    // The last two matter only as a part of a rank's whole load, so a few of them need few points.
+    [remote, remote + home + surplus, remote + home + surplus].map(|entries| (entries / points).max(least))
 }

@@ -2,8 +2,8 @@
 
 use super::Rng;
 use super::jobs::{Counts, Job, Workload, Writer};
-use crate::model::{Layout, Policy, Rank, Topology, codec};
-use crate::plan::{Plan, Sample, Summary};
+use crate::model::{Layout, Policy, Topology};
+use crate::plan::Plan;
 
 pub fn calm(w: &mut Writer) -> Vec<u64> {
     let cells = w.cells;
@@ -106,14 +106,6 @@ fn no_link_or_rank_takes_much_more_than_its_share() {
 }
 
 #[test]
-fn an_owner_on_the_shore_keeps_little_more_than_its_share() {
-    for seed in 1..4 {
-        let skew = Tidewater::new(256, seed).counts(Policy::Adaptive).rank_skew();
-        assert!(skew <= 1.15, "seed {seed}: {skew}");
-    }
-}
-
-#[test]
 fn even_or_local_input_moves_nothing() {
     let round_robin = Job::on(Topology::new((0..128).map(|rank| rank % 16)), 20_000);
     let lopsided = Job::on(Topology::new((0..100u32).map(u32::isqrt)), 20_000);
@@ -203,79 +195,6 @@ fn dealing_evens_out_a_storm_without_a_sample() {
     assert!(counts.rank_skew() < 1.05, "{}", counts.rank_skew());
 }
 
-/// Tidewater's bad step, too large to generate: 2,048 ranks of 40M writes, into 2e9 cells.
-pub struct Tidewater {
-    pub job: Job,
-    pub shore: std::ops::Range<u64>,
-    /// The chance that one host writes a cell away from the shore.
-    cold: f64,
-    pub summary: Summary,
-}
-
-impl Tidewater {
-    pub fn new(hosts: usize, seed: u64) -> Tidewater {
-        let job = Job::on(Topology::new((0..2048).map(|rank| rank * hosts / 2048)), 40_000_000);
-        let mut rng = Rng(seed);
-        let start = rng.below(1_988_000_000);
-        let (shore, cold) = (start..start + 12_000_000, -(-28e6 * 2048.0 / hosts as f64 / 2e9).exp_m1());
-        // The level at which a rank's 30M distinct cells fit its table, or a host's fit the united sample.
-        let level = ((cold * 2e9 / 16_384.0).log2().ceil() as u8).max(13);
-        let mut sample = || {
-            // Cells are kept at random, so the gaps between the kept ones are geometric.
-            let (mut cells, mut cell) = (Vec::new(), 0);
-            while cell < 2_000_000_000 {
-                cell += 1 + (-(1.0 - rng.unit()).ln() * f64::from(1 << level)) as u64;
-                if rng.unit() < cold || (shore.contains(&cell) && cell % 6 == 0) {
-                    cells.push((cell, 1));
-                }
-            }
-            Sample::new(rng.next(), level, cells.into_iter())
-        };
-        let summary = job.summarise(&(0..hosts).map(|_| sample()).collect::<Vec<_>>(), seed);
-        Tidewater { job, shore, cold, summary }
-    }
-
-    /// The expected loads. Every host writes every sixth cell of the shore, and some host each other cell.
-    fn counts(&self, policy: Policy) -> Counts {
-        let Job { topology, layout, .. } = &self.job;
-        let (mut counts, hosts) = (Counts::none(topology), topology.hosts() as f64);
-        let mut add = |merger: Rank, start: u64, end: u64, sign: f64| {
-            let hot = end.min(self.shore.end).saturating_sub(start.max(self.shore.start)) as f64 / 6.0;
-            let from_each_host = sign * (hot + ((end - start) as f64 - hot) * self.cold);
-            let (link, owner) = (topology.host(merger), Rank(layout.owner(start).unwrap() as u32));
-            counts.ranks[merger.index()] += from_each_host * hosts;
-            counts.links[link.index()] += from_each_host * (hosts - 1.0);
-            if link != topology.host(owner) {
-                counts.links[topology.host(owner).index()] += (end - start) as f64;
-            }
-        };
-        for (owner, block) in topology.ranks().map(|rank| (rank, layout.block(rank.index()))) {
-            add(owner, block.start, block.end, 1.0);
-        }
-        for range in self.job.plan(policy, &self.summary).ranges(layout).unwrap() {
-            add(Rank(layout.owner(range.start).unwrap() as u32), range.start, range.end, -1.0);
-            add(range.merger, range.start, range.end, 1.0);
-        }
-        counts
-    }
-}
-
-#[test]
-fn tidewater_is_even_at_full_size_with_small_messages() {
-    for hosts in [64, 256, 1000] {
-        let mut tidewater = Tidewater::new(hosts, 1);
-        let (direct, planned) = (tidewater.counts(Policy::Direct), tidewater.counts(Policy::Adaptive));
-        // 1,000 hosts don't divide 2,048 ranks, and one with three ranks may take half as much again.
-        let fullest_host = 2048usize.div_ceil(hosts) as f64 * hosts as f64 / 2048.0;
-        assert!(planned.link_skew() <= 1.15 * fullest_host, "{hosts}: {}", planned.link_skew());
-        assert!(planned.rank_skew() <= 1.25, "{hosts}: {}", planned.rank_skew());
-        assert!(planned.traffic() <= 1.01 * direct.traffic());
-        assert!(codec::encode(&tidewater.job.plan(Policy::Adaptive, &tidewater.summary)).len() < 20_000);
-        tidewater.summary.shrink(2048, 1);
-        assert!(codec::encode(&tidewater.summary).len() < 60_000);
-    }
-}
-
 /// Prints the tables of journal/planning.md. Each figure is the mean of five rounds, or their worst.
 #[test]
 #[ignore = "a report, not a check"]
@@ -308,12 +227,5 @@ fn report_loads() {
             (policies.map(|policy| written.counts(policy)), ranges(&job, written.summary))
         };
         row(name, five(&round).into());
-    }
-    for hosts in [64, 256, 1024] {
-        let round = |seed| {
-            let full = Tidewater::new(hosts, seed);
-            (policies.map(|policy| full.counts(policy)), ranges(&full.job, full.summary))
-        };
-        row(&format!("Tidewater, {hosts} hosts"), five(&round).into());
     }
 }

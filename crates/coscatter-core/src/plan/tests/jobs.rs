@@ -105,13 +105,13 @@ impl Job {
             samples[host.index()].unite(sampler.finish());
             written.iter().for_each(|cell| touched[host.index()][*cell as usize / 64] |= 1 << (cell % 64));
         }
-        Written { job: self, touched, summary: self.summarise(&samples, seed) }
+        Written { job: self, touched, summary: self.summarise(&samples, seed, false) }
     }
 
     /// What rank 0 has, once the hosts' samples have come up the tree as bytes.
-    pub fn summarise(&self, samples: &[Sample], seed: u64) -> Summary {
+    pub fn summarise(&self, samples: &[Sample], seed: u64, remainders: bool) -> Summary {
         let of_host =
-            |(host, sample)| Summary::of_host(sample, Host(host), &self.layout, &self.topology, false);
+            |(host, sample)| Summary::of_host(sample, Host(host), &self.layout, &self.topology, remainders);
         let mut summaries: Vec<Summary> = (0..).zip(samples).map(of_host).collect();
         for host in (1..samples.len()).rev() {
             let mut summary = summaries.pop().unwrap();

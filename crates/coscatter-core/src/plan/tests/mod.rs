@@ -4,6 +4,7 @@ mod balance;
 mod jobs;
 mod routing;
 mod sampling;
+mod tidewater;
 mod timing;
 
 use crate::model::mix;

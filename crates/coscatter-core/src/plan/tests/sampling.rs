@@ -27,10 +27,15 @@ fn no_stride_fools_the_count() {
 }
 
 #[test]
-fn neither_order_nor_repeats_change_a_sample() {
+fn neither_order_nor_repeats_change_which_cells_are_sampled() {
     let once: Vec<u64> = (0..50_000).map(|n| n * 7).collect();
     let thrice: Vec<u64> = once.iter().rev().flat_map(|&cell| [cell; 3]).collect();
-    assert_eq!(codec::encode(&sample(0, 1, &once)), codec::encode(&sample(0, 1, &thrice)));
+    let [once, thrice] = [once, thrice].map(|cells| sample(0, 1, &cells).cells().collect::<Vec<_>>());
+    assert!(
+        once.iter()
+            .map(|(cell, tally)| (cell, 3 * tally.handed))
+            .eq(thrice.iter().map(|(cell, tally)| (cell, tally.handed)))
+    );
 }
 
 #[test]
@@ -51,7 +56,7 @@ fn a_host_counts_a_cell_once_and_keeps_its_sample_small() {
         assert!(united.cells().count() <= 16_384);
     }
     assert!((distinct(&united) / (65.0 * 50_000.0) - 1.0).abs() < 0.03, "{}", distinct(&united));
-    assert!(codec::encode(&united).len() <= 3 * united.cells().count());
+    assert!(codec::encode(&united).len() <= 4 * united.cells().count());
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Prints the times quoted in journal/sampling.md and journal/planning.md. It asserts nothing.
 
 use super::Rng;
-use super::balance::{Tidewater, calm, storm, zipf};
+use super::balance::{calm, storm, zipf};
 use super::jobs::{Job, Workload};
+use super::tidewater::Tidewater;
 use crate::model::{Host, Policy, Round, codec};
 use crate::plan::{Routes, Sampler, Summary};
 use std::hint::black_box;
