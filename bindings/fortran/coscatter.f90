@@ -28,7 +28,7 @@ module coscatter
   use coscatter_base, only: coscatter_config, coscatter_world, coscatter_layout, coscatter_pending, &
                             coscatter_result, coscatter_commit, coscatter_failure, &
                             coscatter_config_set, join_launched, coscatter_close, coscatter_free, &
-                            coscatter_host_of, coscatter_status_json, coscatter_memory_bound, &
+                            coscatter_host_of, coscatter_host_name, coscatter_status_json, coscatter_memory_bound, &
                             coscatter_layout_blocks, coscatter_layout_ranges, coscatter_layout_block, &
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &

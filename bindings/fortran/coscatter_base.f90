@@ -118,6 +118,24 @@ contains
     call finish(c_host_of(world%handle, rank, host), stat)
   end subroutine
 
+  !> The name of a rank's host.
+  subroutine coscatter_host_name(world, rank, name, stat)
+    type(coscatter_world), intent(in) :: world
+    integer, intent(in) :: rank
+    character(:), allocatable, intent(out) :: name
+    integer, intent(out), optional :: stat
+    integer(c_size_t) :: length
+    integer(c_int32_t) :: status
+    length = 0
+    do
+      name = repeat(' ', length + 1)
+      status = c_host_name(world%handle, rank, name, len(name, c_size_t), length)
+      if (status /= COSCATTER_OK .or. length < len(name)) exit
+    end do
+    name = name(:length)
+    call finish(status, stat)
+  end subroutine
+
   subroutine layout_blocks64(world, cells, layout, components, stat)
     type(coscatter_world), intent(in) :: world
     integer(c_int64_t), intent(in) :: cells

@@ -129,6 +129,16 @@ module coscatter_c
       integer(c_int32_t), intent(out) :: host
     end function
 
+    integer(c_int32_t) function c_host_name(world, rank, text, capacity, length) &
+        bind(C, name='coscatter_host_name')
+      import
+      type(c_ptr), value :: world
+      integer(c_int32_t), value :: rank
+      character(kind=c_char), intent(out) :: text(*)
+      integer(c_size_t), value :: capacity
+      integer(c_size_t), intent(out) :: length
+    end function
+
     integer(c_int32_t) function c_close(world) bind(C, name='coscatter_close')
       import
       type(c_ptr), value :: world

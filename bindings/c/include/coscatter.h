@@ -396,6 +396,13 @@ coscatter_status coscatter_info(const struct coscatter_world *world, struct cosc
 // Gives the host of a rank. Hosts count from 0, in the order of their lowest ranks.
 coscatter_status coscatter_host_of(const struct coscatter_world *world, int32_t rank, int32_t *host);
 
+// Gives the name of a rank's host. `text`, `capacity` and `length` are as in coscatter_status_json.
+coscatter_status coscatter_host_name(const struct coscatter_world *world,
+                                     int32_t rank,
+                                     char *text,
+                                     size_t capacity,
+                                     size_t *length);
+
 // Gives, as JSON, what this rank is doing and whom it waits for. The text is cut to `capacity` bytes with
 // its final 0, as by snprintf. `length`, which may be NULL, gets the length of the whole.
 coscatter_status coscatter_status_json(const struct coscatter_world *world,

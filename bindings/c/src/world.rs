@@ -51,6 +51,23 @@ pub extern "C" fn coscatter_host_of(
     })
 }
 
+/// Gives the name of a rank's host. `text`, `capacity` and `length` are as in coscatter_status_json.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_host_name(
+    world: Option<&WorldHandle>,
+    rank: i32,
+    text: *mut c_char,
+    capacity: usize,
+    length: Option<&mut MaybeUninit<usize>>,
+) -> Code {
+    guard(|| {
+        let world = &given(world, "world")?.0;
+        let name = world.host_name(args::rank(rank, world.size())?).unwrap_or_default();
+        // SAFETY: the caller has `capacity` bytes at `text`.
+        unsafe { write_text(&name, text, capacity, length) }
+    })
+}
+
 /// Gives, as JSON, what this rank is doing and whom it waits for. The text is cut to `capacity` bytes with
 /// its final 0, as by snprintf. `length`, which may be NULL, gets the length of the whole.
 #[unsafe(no_mangle)]
@@ -85,17 +102,29 @@ pub(crate) unsafe fn write_json(
     length: Option<&mut MaybeUninit<usize>>,
 ) -> Result<(), Trouble> {
     let json = serde_json::to_string(value).map_err(|error| error.to_string())?;
+    // SAFETY: the same is asked of our caller.
+    unsafe { write_text(&json, text, capacity, length) }
+}
+
+/// # Safety
+/// `text` has room for `capacity` bytes.
+unsafe fn write_text(
+    whole: &str,
+    text: *mut c_char,
+    capacity: usize,
+    length: Option<&mut MaybeUninit<usize>>,
+) -> Result<(), Trouble> {
     let start = args::items(text, capacity, "text")?.cast::<u8>();
     if let Some(room) = capacity.checked_sub(1) {
-        let fits = json.len().min(room);
-        // SAFETY: `fits + 1` is at most `capacity`, and `json` is ours alone.
+        let fits = whole.len().min(room);
+        // SAFETY: `fits + 1` is at most `capacity`, and `whole` is ours alone.
         unsafe {
-            start.as_ptr().copy_from_nonoverlapping(json.as_ptr(), fits);
+            start.as_ptr().copy_from_nonoverlapping(whole.as_ptr(), fits);
             start.add(fits).write(0);
         }
     }
     if let Some(length) = length {
-        length.write(json.len());
+        length.write(whole.len());
     }
     Ok(())
 }

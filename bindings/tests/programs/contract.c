@@ -148,6 +148,7 @@ static void null_and_nonsense_get_errors(void) {
         coscatter_info(NULL, &me),
         coscatter_info(world, NULL),
         coscatter_host_of(world, -1, &host),
+        coscatter_host_name(world, me.size, NULL, 0, NULL),
         coscatter_status_json(world, NULL, 10, NULL),
         coscatter_close(NULL),
         coscatter_layout_blocks(NULL, 1, 1, &no_layout),
@@ -198,6 +199,26 @@ static void statistics_count_the_writes(void) {
     EXPECT(strstr(json, "\"unreachable\":[]"));
     OK(coscatter_memory_bound(world, grid, &bound));
     EXPECT(bound >= 256 << 20);
+}
+
+/* All ranks crowd the first block. test_statistics.py holds what this prints against what must be. */
+static void print_statistics(void) {
+    enum { WRITES = 50000 };
+    static uint32_t cells[WRITES];
+    static double values[WRITES];
+    static char json[1 << 16];
+    char host[64];
+    double sent, waiting;
+    coscatter_layout *wide;
+    for (int i = 0; i < WRITES; i++) cells[i] = i, values[i] = 1.0 / (i + 1);
+    OK(coscatter_layout_blocks(world, WRITES * me.size, 1, &wide));
+    if (me.rank == 1) sleep(1);
+    OK(coscatter_scatter(world, wide, COSCATTER_SUM, ALL(cells), ALL(values), NULL, &result));
+    OK(coscatter_host_name(world, me.rank, host, sizeof host, NULL));
+    OK(coscatter_stat(result, "bytes_sent", &sent));
+    OK(coscatter_stat(result, "waiting", &waiting));
+    OK(coscatter_stats_json(result, json, sizeof json, NULL));
+    printf("stats %d %s %.0f %f %s\n", me.rank, host, sent, waiting, json);
 }
 
 static void no_signal_handler_or_mask_changes(void) {
@@ -289,6 +310,7 @@ int main(int argc, char **argv) {
     CASE(bad_arguments_on_one_rank_fail_the_round_on_all)
     CASE(null_and_nonsense_get_errors)
     CASE(statistics_count_the_writes)
+    CASE(print_statistics)
     CASE(no_signal_handler_or_mask_changes)
     CASE(a_forked_child_is_refused)
     CASE(doubt_ends)

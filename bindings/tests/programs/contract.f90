@@ -22,6 +22,7 @@ program contract
   case ('strided_arrays_are_never_misread'); call strided_arrays_are_never_misread
   case ('index_zero_fails_the_round_on_all'); call index_zero_fails_the_round_on_all
   case ('open_rounds_can_be_found_again'); call open_rounds_can_be_found_again
+  case ('print_statistics'); call print_statistics
   case ('a_deadline_ends_in_one_outcome'); call a_deadline_ends_in_one_outcome
   case ('a_crashed_rank_resumes'); call a_crashed_rank_resumes
   case ('an_error_without_stat'); call coscatter_scatter(world, grid, COSCATTER_SUM, [11], [1.0], result)
@@ -107,6 +108,23 @@ contains
     failure = coscatter_last_failure()
     call expect(stat == COSCATTER_FAILED .and. failure%fault == COSCATTER_FAULT_BAD_INPUT, 'status')
     call expect(failure%rank == 0 .and. index(coscatter_last_error(), 'index 0') > 0, 'blame')
+  end subroutine
+
+  !> As in contract.c.
+  subroutine print_statistics
+    integer, parameter :: writes = 50000
+    type(coscatter_layout) :: wide
+    character(:), allocatable :: host, json
+    real(real64) :: sent, waiting
+    integer :: i
+    call coscatter_layout_blocks(world, writes*world%size, wide)
+    if (world%rank == 1) call execute_command_line('sleep 1')
+    call coscatter_scatter(world, wide, COSCATTER_SUM, [(i, i=1, writes)], [(1d0/i, i=1, writes)], result)
+    call coscatter_host_name(world, world%rank, host)
+    call coscatter_stat(result, 'bytes_sent', sent)
+    call coscatter_stat(result, 'waiting', waiting)
+    call coscatter_stats_json(result, json)
+    print '(*(g0, :, 1x))', 'stats', world%rank, host, nint(sent), waiting, json
   end subroutine
 
   subroutine open_rounds_can_be_found_again

@@ -1,6 +1,7 @@
 """The contract, as a Python program sees it. Each rank runs the one case that the argument names."""
 
 import gc
+import json
 import math
 import os
 import signal
@@ -140,6 +141,14 @@ def open_rounds_cancel_expire_and_reopen(world, grid):
     assert world.open(last, grid).read([0]) == 4 * world.size
     with pytest.raises(coscatter.Expired):
         results[0].read([0, CELLS - 1])
+
+
+def print_statistics(world, _):
+    """As in contract.c."""
+    cells = np.arange(50_000)
+    time.sleep(world.rank == 1)
+    stats = world.scatter(Layout.blocks(len(cells) * world.size, world.size), "sum", cells, 1 / (cells + 1)).stats
+    print("stats", world.rank, world.host_name(world.rank), stats["bytes_sent"], stats["waiting"], json.dumps(stats))
 
 
 def give_up_on_rank_0(world, grid, give_up):
