@@ -117,6 +117,28 @@ fn a_recording_that_a_crash_cut_short_is_drawn_with_a_note_and_an_empty_folder_i
 }
 
 #[test]
+fn no_number_in_a_recording_makes_the_report_panic_or_hang() {
+    let (folder, _) = record("-n 2 --hosts 2", "", STORM);
+    let file = files(folder.path()).into_iter().min().unwrap();
+    let text = fs::read_to_string(&file).unwrap();
+    let lines: Vec<&str> = text.lines().collect();
+    let (changing, rest) = ([lines[0], lines[3]].join("\n"), lines[7]);
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    // Of a list of numbers, only the first.
+    for (at, _) in
+        changing.match_indices([':', '[']).filter(|(at, _)| changing[at + 1..].starts_with(is_digit))
+    {
+        let (before, after) = changing.split_at(at + 1);
+        for number in [0, 999_999_999, u64::MAX] {
+            fs::write(&file, format!("{before}{number}{}\n{rest}", after.trim_start_matches(is_digit)))
+                .unwrap();
+            let output = report(folder.path(), &["--trace", "trace.json"]);
+            assert!(matches!(output.status.code(), Some(0 | 1)), "{before}{number}: {output:?}");
+        }
+    }
+}
+
+#[test]
 fn a_recording_that_cannot_be_written_costs_each_rank_one_warning_and_nothing_else() {
     let folder = TempDir::new().unwrap();
     // The limit on a file's size stands in for a full disk. The ranks' warnings go through pipes.

@@ -125,6 +125,16 @@ proptest! {
     }
 
     #[test]
+    fn no_change_to_an_overview_causes_a_panic(at: Index, cut in 0..3usize, new in garbage(11)) {
+        let mut alone = Alone::start(Store::default());
+        alone.scatter(30);
+        let bytes = encode(&alone.node.overview());
+        let at = at.index(bytes.len());
+        let changed = [&bytes[..at], &new, &bytes[bytes.len().min(at + cut)..]].concat();
+        _ = decode::<Overview>(&changed).map(|overview| overview.status.to_string());
+    }
+
+    #[test]
     fn no_change_to_the_saved_state_or_a_block_causes_a_panic(
         (which, at) in any::<(Index, Index)>(),
         cut in 0..3usize,

@@ -112,3 +112,25 @@ fn garbled(rank: usize) -> Error {
 fn trouble(error: String) -> Error {
     Error::Io { doing: "introducing the ranks to each other".to_owned(), error }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn no_change_to_what_ranks_say_causes_a_panic(
+            rank in 0..2_usize,
+            changes in prop::collection::vec((0..2_usize, 0..96_usize, prop_oneof![0..3_u8, any::<u8>()]), 0..4),
+        ) {
+            let allgather = |mine: &[u8], all: &mut [u8]| {
+                all.copy_from_slice(&mine.repeat(2));
+                changes.iter().for_each(|&(slot, at, byte)| all[slot * SLOT_BYTES + at] = byte);
+                Ok(())
+            };
+            let introduced = Config::introduce(Ok(Config::default()), rank, 2, allgather);
+            prop_assert!(introduced.is_ok() || rank > 0 || !changes.is_empty());
+        }
+    }
+}

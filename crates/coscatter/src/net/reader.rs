@@ -80,3 +80,57 @@ impl Reader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::socket::Socket;
+    use super::super::transport::{Rings, Stream};
+    use super::*;
+    use coscatter_core::model::codec::checksum;
+    use proptest::prelude::*;
+    use std::io::IoSlice;
+
+    /// A header with a good checksum, which claims `claimed` bytes and is followed by `length`.
+    fn frame((claimed, length): (u32, usize)) -> Vec<u8> {
+        let mut bytes = [&claimed.to_le_bytes()[..], &[7; HEADER_BYTES - 8]].concat();
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        bytes.extend((0..length).map(|at| at as u8));
+        bytes
+    }
+
+    fn ends(is_local: bool) -> [Box<dyn Transport>; 2] {
+        let ((one, other), file) = (Socket::pair(), Rings::new_file(4096).unwrap());
+        [(one, false), (other, true)].map(|(socket, dialled)| match is_local {
+            true => Box::new(Rings::new(socket, &file, dialled).unwrap()) as Box<dyn Transport>,
+            false => Box::new(Stream::new(socket)),
+        })
+    }
+
+    fn lengths() -> impl Strategy<Value = (u32, usize)> {
+        let honest = prop_oneof![0..99_u32, 0..99_999_u32].prop_map(|length| (length, length as usize));
+        prop_oneof![8 => honest, 1 => (0..99_u32, 0..99_usize), 1 => (any::<u32>(), 0..99_usize)]
+    }
+
+    proptest! {
+        #[test]
+        fn any_stream_in_any_pieces_gives_its_own_bytes_as_frames_up_to_its_first_lie(
+            is_local: bool,
+            lengths in prop::collection::vec(lengths(), 1..6),
+            piece in prop_oneof![17..99_usize, 99..40_000_usize],
+        ) {
+            let stream: Vec<u8> = lengths.iter().copied().flat_map(frame).collect();
+            let ([mut sender, mut receiver], mut reader) = (ends(is_local), Reader::new());
+            let (mut scratch, mut frames) = (Vec::with_capacity(SCRATCH_BYTES), Vec::new());
+            let (mut sent, mut read) = (0, 0);
+            while read < stream.len() {
+                let offered = &stream[sent..stream.len().min(sent + piece)];
+                sent += if sent == read { sender.write(&[IoSlice::new(offered)]).unwrap() } else { 0 };
+                let mut emit = |it: Frame| frames.push([&it.header[..], &it.payload].concat());
+                let Ok(count) = reader.read(&mut *receiver, &mut scratch, &mut emit) else { break };
+                read += count;
+            }
+            let honest = lengths.iter().take_while(|&&(claimed, length)| claimed as usize == length);
+            prop_assert!(frames.len() >= honest.count() && stream.starts_with(&frames.concat()));
+        }
+    }
+}
