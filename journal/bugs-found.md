@@ -111,6 +111,10 @@ incarnation numbered its fetches from the same start. If a slow transfer outlast
 for the answer to the new process's question, and the block would count as lost or be the wrong one. No test has shown
 it. Each incarnation now starts its numbers at a place of its own.
 
+**A shortage of descriptors destroyed a copy.** Any error in loading a block passed for damage, and the file was removed.
+So a program at its limit of open files lost the copy of a rank that was down, just when it was needed. Now a shortage
+of descriptors or memory only delays the load. `a_copy_that_cannot_be_loaded_for_want_of_descriptors_is_kept` holds that.
+
 **In bare mode, a living rank's block read as *lost*** behind a firewall that rejects. With no copy to ask, a refused
 dial passed for a death. It was known, and the simulator's judge excused it. But *lost* tells the caller to compute
 again, and here it was untrue.
@@ -121,7 +125,8 @@ again, and here it was untrue.
 | anyone who saw the connection closed in order, and is then refused | Living ranks close links too, and that can pass a one-way cut. |
 | the log | It holds only *unreachable*, which a partition causes as well. |
 | its successor | True, and it already answered so. But there may never be one. |
-| a rank of its host | True: a local socket refuses only when no process holds it. |
+| a rank of its host, if refused | Our first cure. But a living process can take a new name, and then refuses dials for the old one. |
+| a rank of its host, if the local socket is gone | True: only the end of the process removes it. |
 
 So a reader that cannot reach an owner asks the other ranks of that host (`results/deaths.rs`), for 1.5 s at most, and
 their word counts for that one incarnation. Without it the block is *unavailable*. A host whose ranks are all dead thus

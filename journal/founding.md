@@ -47,6 +47,22 @@ the evidence at once: a save overwrites one fixed slot, which works on a full di
 to compact, and founding compares positions and merges no logs. "The first record for a round wins" is one test
 by the leader, against its own last entry.
 
+**No disk, no outcome.** If half of the voters cannot overwrite their log, callers wait. That includes any job on
+one dead disk, and it is not the clean failure that one would like. We looked again for a way out:
+
+| way | why not |
+|---|---|
+| Acknowledge *disk* failures unsaved. | Built once. After a restart of the whole job their numbers recur, and commit. |
+| Acknowledge just one, since the next founding fails that number anyway. | The number is safe, but the founding gives it another fault, which breaks promise 4. The retry and `close` would still wait. |
+| Let a rank that voted no tell its own caller. | True, but the log may later hold *restarted*, and that caller would miss it. |
+| End the wait as *in doubt*, unasked. | Tried once. A program with no deadline does not expect it. |
+| Stop the ranks. | Their committed rounds could not be read, and a disk that comes back could not save the job. |
+| Save elsewhere. | When so many fail at once, it is usually one disk that all share. |
+
+No disk can record that anything was told, so the next start must be able to contradict it. The wait stays, as for
+dead voters. What changed is that it names them everywhere: a voter that is saving counts as *waiting for the disk* in
+warnings, in *in doubt* and in `coscatter status`. Before, other ranks waited for "nobody".
+
 ## The model
 
 `crates/coscatter-model`. The production code takes every decision about a ledger: `Memory::absorb` at a start,
@@ -72,8 +88,8 @@ with the hosts, the expiry of kept rounds, `close`, the blocks' contents, and li
 
 ## Results
 
-`cargo xtask model` takes 4 to 6 minutes on six busy cores (noisy). `--small` is what `cargo test` runs, in about
-12 s, and `--traces` prints a run for each finding. Each row is exhaustive, 165 million states in all.
+`cargo xtask model` takes about 3 minutes on six busy cores (noisy). `--small` is what `cargo test` runs, in about
+12 s, and `--traces` prints a run for each finding. Each row is exhaustive, 139 million states in all.
 *Voters* 3+1 has a fourth rank that does not vote. *Bad* is the most voters with a bad disk between two starts of an
 epoch. The next four are totals for a run: restarts (a power loss of all is one), how many of them may be on old disks,
 outcomes proposed (each founding fails a round besides), and changes of leader.
@@ -103,10 +119,6 @@ outcomes proposed (each founding fails a round besides), and changes of leader.
 | tolerated | 4 | 2 | 1 | 0 | 1 | 1 | 5,399,568 | nothing |
 | tolerated | 4 | 2 | 2 | 1 | 1 | 0 | 8,254,730 | nothing |
 | tolerated | 5 | 2 | 2 | 0 | 1 | 0 | 15,945,081 | nothing |
-| failing | 1 | 0 | 2 | 0 | 3 | 0 | 23,024 | OtherFault, ReusedNumber |
-| failing | 2 | 1 | 2 | 0 | 3 | 0 | 2,409,262 | OtherFault, ReusedNumber |
-| failing | 2 | 1 | 1 | 0 | 2 | 1 | 151,403 | OtherFault |
-| failing | 3 | 1 | 2 | 0 | 2 | 0 | 23,180,529 | OtherFault |
 | lost | 1+1 | 1 | 2 | 0 | 3 | 0 | 266,392 | Stop, OtherFault, ReusedNumber |
 | lost | 2+1 | 2 | 2 | 0 | 3 | 0 | 8,710,680 | Stop, OtherFault, ReusedNumber |
 | lost | 3 | 3 | 2 | 0 | 1 | 0 | 175,687 | Stop, OtherFault |
@@ -121,7 +133,9 @@ outcomes proposed (each founding fails a round besides), and changes of leader.
   [bugs-found.md](bugs-found.md).
 - **With any number of empty or damaged disks**, no commit is lost, made up or contradicted. The job may *Stop*, or
   a bare one be told *HistoryLost*. Failures can be forgotten: a replaced process heard an *OtherFault*, or a failure
-  under a *ReusedNumber*. Failing disks did the same, until voters stopped acknowledging what they could not save. The guarantees had not said so.
+  under a *ReusedNumber*. The guarantees had not said so.
+  Failing disks did the same, until voters stopped acknowledging what they could not save. Since then a failed save
+  is only a late one, which every row covers, so their four rows are gone.
 - **One bad disk too many, if one is old** (`cargo xtask model old:`), silently loses a commit with 1, 2 and 3 voters.
   With 2 it also commits a round that had failed: its undecided commit comes back on the old disk.
 

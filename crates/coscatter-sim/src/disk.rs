@@ -90,6 +90,7 @@ impl Disk {
                 }
                 Some(DiskReply::Saved(if failing { Err(error()) } else { Ok(()) }))
             }
+            DiskRequest::Load(id) if !sound && rng.one_in(8) => Some(DiskReply::NotNow(id, error())),
             DiskRequest::Load(id) => {
                 let records = self.image.sealed.get(&id).filter(|_| !failing);
                 Some(DiskReply::Loaded(id, records.map(|records| records.to_vec()).ok_or_else(error)))

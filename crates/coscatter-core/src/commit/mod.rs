@@ -125,6 +125,11 @@ impl Commit {
         self.cannot_save
     }
 
+    /// Whether a save is under way, or must be tried again.
+    pub fn awaits_disk(&self) -> bool {
+        self.cannot_save || !self.savers.is_empty()
+    }
+
     /// What goes on the label of a block: the epoch, and what is decided.
     pub fn memory_for_label(&self) -> Bytes {
         encode(&Memory { tail: Tail::default(), ..self.memory.clone() }).into()

@@ -45,6 +45,8 @@ pub enum DiskReply {
     Saved(Result<(), String>),
     /// Answers [`DiskRequest::Seal`].
     Sealed(BlockId, Result<(), String>),
-    /// Answers [`DiskRequest::Load`].
+    /// Answers [`DiskRequest::Load`]. After an error, the block is given up.
     Loaded(BlockId, Result<Vec<Bytes>, String>),
+    /// Answers it when the process is short of descriptors or memory, which says nothing about the block.
+    NotNow(BlockId, String),
 }

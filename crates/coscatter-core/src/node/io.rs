@@ -3,8 +3,8 @@
 use crate::channel::{Frame, Urgency};
 use crate::combine::Block;
 use crate::model::{
-    BadInput, BlockId, Card, DiskReply, DiskRequest, Fault, Input, Layout, Ledger, Rank, Record, Roster,
-    Round, Spec, Stats, Stop, name_ranks,
+    BadInput, BlockId, Card, DiskReply, DiskRequest, Fault, Incarnation, Input, Layout, Ledger, Rank, Record,
+    Roster, Round, Spec, Stats, Stop, name_ranks,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,10 +34,11 @@ pub enum Event {
     LinkLost {
         /// The neighbour.
         peer: Rank,
-        /// Nobody listens at its address, or somebody else does. On this rank's own host that must be
-        /// certain; elsewhere it may be a firewall's doing.
+        /// Nobody listens at its address, or somebody else does.
         refused: bool,
     },
+    /// This process of our own host has ended, for certain: its local socket is gone.
+    Died(Rank, Incarnation),
     /// An [`Action::Post`] arrived, at this rank's address or at a seed address that it holds.
     Post(Bytes),
     /// The store answered.
@@ -165,7 +166,7 @@ pub struct Status {
     pub out_of_credit: Vec<Rank>,
     /// Some ranks that have owed an answer for over a second, but not yet for the whole timeout.
     pub quiet: Vec<Rank>,
-    /// Some ranks that have their whole block, and are waiting for their disks.
+    /// Some ranks that are waiting for their disks, to store a whole block or to save the log.
     pub storing: Vec<Rank>,
     /// The rank that leads the log, if this one is a voter and knows.
     pub leader: Option<Rank>,

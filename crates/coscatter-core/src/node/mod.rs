@@ -103,15 +103,12 @@ impl Node {
                     self.deliver(from, &message);
                 }
             }
-            Event::LinkLost { peer, refused } => {
-                self.mail.channels.link_lost(now, peer, refused);
-                if let Some(card) = self.card(peer).filter(|_| refused).cloned() {
-                    self.results.refused(&card);
-                }
-            }
+            Event::LinkLost { peer, refused } => self.mail.channels.link_lost(now, peer, refused),
+            Event::Died(rank, incarnation) => self.results.died(rank, incarnation),
             Event::Post(post) => self.commit.post(&self.mail, &post),
             Event::Disk(DiskReply::Saved(result)) => self.commit.saved(&mut self.mail, result),
             Event::Disk(DiskReply::Loaded(id, records)) => self.results.loaded(&mut self.mail, id, records),
+            Event::Disk(DiskReply::NotNow(id, error)) => self.results.load_later(now, id, &error),
             Event::Disk(DiskReply::Sealed(id, result)) => {
                 self.results.sealed(&mut self.mail, id, &result);
                 self.with_round(|round, parts| round.sealed(parts, id, result));
@@ -169,8 +166,7 @@ impl Node {
 
     fn give_up(&mut self, ticket: Ticket) {
         self.results.give_up(ticket.0);
-        let mut waiting_for = self.status().waiting_for();
-        waiting_for.extend(self.commit.cannot_save().then_some(self.settings.rank));
+        let waiting_for = self.status().waiting_for();
         let round = self.calls.as_mut().and_then(|calls| calls.give_up(ticket, waiting_for));
         if round == self.current.as_ref().map(|current| current.round) {
             self.with_round(Current::give_up);
@@ -264,7 +260,9 @@ impl Node {
         let round = self.ledger.decided();
         self.mail.channels.tick(now);
         self.results.tick(&mut self.mail);
-        self.commit.tick(&mut self.mail, || own_news(&self.settings, &self.results, &self.current));
+        let is_saving = self.commit.awaits_disk();
+        self.commit
+            .tick(&mut self.mail, || own_news(&self.settings, &self.results, &self.current, is_saving));
         self.hear_commit();
         if let Some(restarted) = self.joining.take_if(|_| self.results.has_caught_up()) {
             self.out.push_back(Action::Notice(Notice::Joined { restarted }));
@@ -369,7 +367,8 @@ impl Node {
 
     /// What this rank knows about the job.
     pub fn status(&self) -> Status {
-        let news = self.commit.news(&self.mail, own_news(&self.settings, &self.results, &self.current));
+        let own = own_news(&self.settings, &self.results, &self.current, self.commit.awaits_disk());
+        let news = self.commit.news(&self.mail, own);
         let stage = match &self.current {
             _ if self.ledger.is_closed() => "closing",
             None if self.commit.is_founding() => "founding",
@@ -393,12 +392,13 @@ impl Node {
     }
 }
 
-fn own_news(settings: &Settings, results: &Results, current: &Option<Current>) -> Pulse {
+fn own_news(settings: &Settings, results: &Results, current: &Option<Current>, is_saving: bool) -> Pulse {
+    let is_storing = is_saving || current.as_ref().is_some_and(|round| round.stage() == "storing");
     let catching_up = if results.has_caught_up() { Vec::new() } else { vec![settings.rank] };
     Pulse {
         catching_up,
         out_of_credit: current.as_ref().map_or(Vec::new(), Current::debtors),
-        storing: current.iter().filter(|round| round.stage() == "storing").map(|_| settings.rank).collect(),
+        storing: Vec::from_iter(is_storing.then_some(settings.rank)),
         ..Pulse::default()
     }
 }

@@ -1,7 +1,7 @@
 //! Which ranks of the epoch are known to be dead. Without copies, their blocks are lost.
 //!
-//! A refused dial proves nothing across a network, where a firewall can refuse for a living rank. Within a
-//! host it does. So a reader asks the owner's neighbours, and takes only their word.
+//! A refused dial proves nothing across a network, where a firewall can refuse for a living rank. Only its own
+//! host can see that a process has ended. So a reader asks the owner's neighbours, and takes only their word.
 
 use super::message::Message;
 use crate::channel::{Health, Mail, Topic};
@@ -38,13 +38,6 @@ impl Deaths {
         let topology = self.roster.as_ref().map(|roster| roster.topology());
         let members = topology.map_or(&[][..], |topology| topology.members(topology.host(rank)));
         members.iter().copied().filter(move |&other| other != rank)
-    }
-
-    /// This incarnation has refused a dial of ours.
-    pub fn refused(&mut self, me: Rank, rank: Rank, incarnation: Incarnation) {
-        if self.neighbours(me).any(|neighbour| neighbour == rank) {
-            self.died(rank, incarnation);
-        }
     }
 
     pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {

@@ -15,7 +15,7 @@ use crate::channel::{Lane, Mail, Topic};
 use crate::combine::Block;
 use crate::model::codec::{decode, encode};
 use crate::model::{
-    BlockId, Bug, Card, DiskRequest, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
+    BlockId, Bug, DiskRequest, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
 };
 use bytes::Bytes;
 use deaths::Deaths;
@@ -25,6 +25,9 @@ use repair::Repair;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// How long after [`DiskReply::NotNow`](crate::model::DiskReply::NotNow) a block is asked for again.
+const RELOAD_GAP: Duration = Duration::from_millis(200);
 
 pub(crate) struct Results {
     settings: Settings,
@@ -36,6 +39,9 @@ pub(crate) struct Results {
     repair: Repair,
     /// The blocks that the disk is loading, and the questions that wait for each.
     loading: BTreeMap<BlockId, Vec<(Rank, Message)>>,
+    /// Those that must be asked for again, and whether that has been warned of.
+    reloads: VecDeque<(Time, BlockId)>,
+    is_short: bool,
     /// Records for ranks that are catching up, waiting for room on the links.
     outbox: VecDeque<(Rank, Message)>,
 }
@@ -50,6 +56,8 @@ impl Results {
             reader: Reader::new(settings),
             repair: Repair::default(),
             loading: BTreeMap::new(),
+            reloads: VecDeque::new(),
+            is_short: false,
             outbox: VecDeque::new(),
         }
     }
@@ -100,9 +108,8 @@ impl Results {
         self.reader.excuse(now, absence);
     }
 
-    /// A dial by this card was refused.
-    pub fn refused(&mut self, card: &Card) {
-        self.reader.deaths.refused(self.settings.rank, card.rank, card.incarnation);
+    pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
+        self.reader.deaths.died(rank, incarnation);
     }
 
     pub fn give_up(&mut self, id: u64) {
@@ -122,7 +129,7 @@ impl Results {
                 self.mend(mail);
             }
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
-            (Message::Died(rank, incarnation), _) => self.reader.deaths.died(rank, incarnation),
+            (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
             (Message::Values(..), None) | (Message::Nudge, _) => {}
         }
         Ok(())
@@ -165,7 +172,7 @@ impl Results {
 
     pub fn loaded(&mut self, mail: &mut Mail, id: BlockId, records: Result<Vec<Bytes>, String>) {
         let waiting = self.loading.remove(&id).unwrap_or_default();
-        self.shelf.cached = None;
+        (self.shelf.cached, self.is_short) = (None, false);
         let whole = |records: Vec<Bytes>| {
             Ok((shelf::assemble(&records).map_err(|error| error.to_string())?, records))
         };
@@ -204,6 +211,17 @@ impl Results {
         self.mend(mail);
     }
 
+    pub fn load_later(&mut self, now: Time, id: BlockId, error: &str) {
+        if !std::mem::replace(&mut self.is_short, true) {
+            tracing::warn!(
+                "cannot load the block of rank {} of round {} for now: {error}",
+                id.owner,
+                id.round
+            );
+        }
+        self.reloads.push_back((now + RELOAD_GAP, id));
+    }
+
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
         match result {
             Ok(()) => self.shelf.mark_sealed(id),
@@ -217,13 +235,16 @@ impl Results {
 
     pub fn tick(&mut self, mail: &mut Mail) {
         self.reader.tick(mail);
+        while let Some((_, id)) = self.reloads.pop_front_if(|(at, _)| *at <= mail.now) {
+            self.shelf.disk.push_back(DiskRequest::Load(id));
+        }
         while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.has_room()) {
             mail.send_bytes(to, Lane::Bulk, encode(&(Topic::Results, message)).into());
         }
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.reader.wake_at
+        self.reader.wake_at.into_iter().chain(self.reloads.front().map(|(at, _)| *at)).min()
     }
 
     /// The next read that has ended.

@@ -153,10 +153,12 @@ impl Net {
                 let own = cards.card(other, self.ends[other].rank);
                 !refuses && own.is_some_and(|own| (own.rank, own.incarnation) == (peer, card.incarnation))
             };
-            return match listener.filter(is_meant) {
-                Some(acceptor) => self.admit(agenda, cards, pid, acceptor),
-                None => self.lose(agenda, pid, peer, true),
-            };
+            if let Some(acceptor) = listener.filter(is_meant) {
+                return self.admit(agenda, cards, pid, acceptor);
+            }
+            self.lose(agenda, pid, peer, true);
+            let is_vacant = from == to && listener.is_none();
+            return self.arrived.extend(is_vacant.then_some((pid, Event::Died(peer, card.incarnation))));
         };
         self.link(pid, peer).state = State::Dialling { since, look_at: now + wait };
         agenda.after(wait, Due::Dial(pid, peer));

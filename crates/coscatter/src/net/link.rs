@@ -59,8 +59,8 @@ pub(super) struct Link {
     crossed: Option<Instant>,
     /// A loss that the core has not been told of.
     loss: Option<Loss>,
-    /// The local socket failed without refusing, so a refusal over TCP may be only a firewall's.
-    may_listen: bool,
+    /// At the last dial, the peer was on this host, had no local socket, and nobody spoke at its address.
+    is_vacant: bool,
 }
 
 impl Link {
@@ -74,7 +74,7 @@ impl Link {
             next_dial: Instant::now(),
             crossed: None,
             loss: None,
-            may_listen: false,
+            is_vacant: false,
         }
     }
 
@@ -93,7 +93,6 @@ impl Link {
 
     fn lose(&mut self, refused: bool) {
         self.close();
-        let refused = refused && !self.may_listen;
         self.loss = Some(if refused { Loss::Refused(self.incarnation) } else { Loss::Broken });
     }
 
@@ -136,7 +135,7 @@ impl Link {
         self.incarnation = card.incarnation;
         // If the local socket fails, TCP either works or tells whether the peer is gone.
         let nearby = (card.host == context.host).then(|| Socket::connect_locally(&context.key, card.address));
-        self.may_listen = matches!(&nearby, Some(Err(error)) if error.kind() != ErrorKind::ConnectionRefused);
+        self.is_vacant = matches!(&nearby, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
         let (socket, local) = match nearby {
             Some(Ok(socket)) => (socket, true),
             _ => (Socket::connect(card.address)?, false),
@@ -153,6 +152,7 @@ impl Link {
         let State::Dialling { dial, .. } = &mut self.state else { return };
         let to = dial.to;
         if let Err(failure) = self.hear_verdict(context) {
+            self.is_vacant &= matches!(failure, Failure::Broken(_));
             self.lose(dial::report(context, to, &failure));
         }
     }
@@ -268,6 +268,9 @@ impl Link {
             // The core lays a refusal on the newest card, which may have come while we dialled the old one.
             let refused = node.card(peer).is_some_and(|card| loss == Loss::Refused(card.incarnation));
             deliver.push(Event::LinkLost { peer, refused });
+            if let (Loss::Refused(incarnation), true) = (loss, self.is_vacant) {
+                deliver.push(Event::Died(peer, incarnation));
+            }
         }
         let State::Open(open) = &mut self.state else { return 0 };
         let mut moved = 0;

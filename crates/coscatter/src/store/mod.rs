@@ -16,6 +16,7 @@ use crate::threads;
 use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use folder::Folder;
+use rustix::io::Errno;
 use shelf::Shelf;
 use state::StateFile;
 use std::io;
@@ -92,8 +93,10 @@ impl Store {
                 }
                 DiskRequest::Load(id) => {
                     self.confirm(&mut sealed, reply);
-                    let records = self.shelf.load(&self.folder, id);
-                    reply(DiskReply::Loaded(id, records.map_err(|error| self.explain(&error))));
+                    reply(match self.shelf.load(&self.folder, id) {
+                        Err(error) if is_shortage(&error) => DiskReply::NotNow(id, self.explain(&error)),
+                        records => DiskReply::Loaded(id, records.map_err(|error| self.explain(&error))),
+                    });
                 }
             }
         }
@@ -116,6 +119,11 @@ impl Store {
     fn explain(&self, error: &io::Error) -> String {
         format!("{error}, in {}", self.folder.path().display())
     }
+}
+
+fn is_shortage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 enum Order {

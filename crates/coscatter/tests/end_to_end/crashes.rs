@@ -145,6 +145,43 @@ fn a_rank_cut_off_from_the_log_is_in_doubt_and_learns_the_outcome_later() {
 }
 
 #[test]
+fn a_rank_that_sleeps_through_many_failures_is_given_each_in_turn() {
+    let job = Job::start(&[2, 2], &[("COSCATTER_TIMEOUT", "1s")]);
+    let round = job.commit(1);
+    job.pause(3);
+    let failures: Vec<Got> = (0..40).map(|_| job.ask(&[0, 1, 2], Order::Step(2))).collect();
+    job.resume(3);
+    for failure in failures {
+        assert!(matches!(failure, Got::Failed { .. }));
+        assert_eq!(job.ask(&[3], Order::Step(2)), failure);
+    }
+    job.check_kept(round, 1);
+}
+
+#[test]
+fn a_close_fails_without_a_rank_that_has_not_called_it_and_goes_ahead_without_one_that_has() {
+    for sleeper in [0, 2, 5] {
+        let job = Job::start(&[2, 2, 2], &[("COSCATTER_TIMEOUT", "2s")]);
+        let (round, others) = (job.commit(1), job.all_but(&[sleeper]));
+        job.pause(sleeper);
+        let refusal = job.ask(&others, Order::Close);
+        assert!(matches!(refusal, Got::Failed { fault: Fault::Unreachable { .. }, .. }), "{refusal:?}");
+        job.resume(sleeper);
+        assert_eq!(job.ask(&[sleeper], Order::Close), refusal);
+        job.check_kept(round, 1);
+
+        job.order(&[sleeper], Order::Close);
+        sleep(Duration::from_millis(500));
+        job.pause(sleeper);
+        let end = job.ask(&others, Order::Close);
+        job.resume(sleeper);
+        // Only a leaf of the tree can have passed on all that its call must.
+        assert!(matches!((sleeper, &end), (5, Got::Done) | (0 | 2, Got::Failed { .. })), "{end:?}");
+        assert_eq!(job.got(sleeper), end);
+    }
+}
+
+#[test]
 fn with_most_voters_dead_a_round_is_in_doubt_until_they_restart() {
     let mut job = Job::start(&[1, 1, 1], &[]);
     job.commit(1);

@@ -2,8 +2,6 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
-use coscatter::{Fault, Rank};
-use rustix::process::{Resource, Rlimit, prlimit};
 use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
@@ -22,43 +20,6 @@ fn processor_ticks(job: &Job, rank: usize) -> u64 {
     let stat = proc_file(job, rank, "stat");
     let fields = stat.rsplit(')').next().unwrap().split_whitespace();
     fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
-}
-
-#[test]
-fn a_full_disk_fails_the_round_cleanly_and_the_retry_commits_once_there_is_room() {
-    for victim in [0, 2] {
-        let job = Job::start(&[1, 1, 1], &[]);
-        let (round, files) = (job.commit(1), job.files(victim).len());
-        // Room for the saved state, and not for a block.
-        let limit =
-            |current| prlimit(Some(job.pid(victim)), Resource::Fsize, Rlimit { current, maximum: None });
-        limit(Some(128 << 10)).unwrap();
-        let fault = job.fail(&job.all(), 2);
-        assert!(
-            matches!(&fault, Fault::Disk { rank, error } if rank.index() == victim && error.contains("large"))
-        );
-        job.check_kept(round, 1);
-        limit(None).unwrap();
-        job.commit(2);
-        assert_eq!(job.files(victim).len(), files + 2, "the failed round left something behind");
-        job.close();
-    }
-}
-
-#[test]
-fn a_store_that_vanishes_fails_the_round_and_a_restart_mends_it() {
-    let mut job = Job::start(&[1, 1, 1], &[]);
-    let round = job.commit(1);
-    job.pause(2);
-    fs::remove_dir_all(job.store(2)).unwrap();
-    job.resume(2);
-    assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { rank: Rank(2), .. }));
-    job.check_read(&job.all(), round, 1);
-    job.kill(&[2]);
-    job.restart(&[2]);
-    job.hear_of_restart(&[2], round.next());
-    job.check_kept(round, 1);
-    job.commit(2);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod harness;
 mod answers;
 mod bad_input;
 mod crashes;
+mod disks;
 mod housekeeping;
 mod restarts;
 mod rounds;

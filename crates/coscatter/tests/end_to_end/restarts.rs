@@ -2,8 +2,11 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
+use crate::harness::wait_until;
 use coscatter::{Fault, Rank, Round};
+use rustix::process::Resource;
 use std::fs;
+use std::time::Duration;
 
 /// Restarts killed ranks after steps 1 and 2, and checks that the job has lost nothing and goes on.
 #[track_caller]
@@ -170,6 +173,45 @@ fn a_bare_block_dies_with_its_rank_and_reads_as_lost() {
     job.hear_of_restart(&[3], round);
     job.commit(2);
     job.close();
+}
+
+#[test]
+fn a_rank_killed_in_a_founding_is_named_by_those_in_doubt_and_all_go_on_after_its_restart() {
+    for victim in [0, 2, 3] {
+        let mut job = after_two_steps(&[2, 2, 3], &[]);
+        // Ranks 5 and 6 are no voters, and save only in a founding. It stays half done while 6 cannot.
+        let state = job.store(5).join("state");
+        let before = fs::read(&state).unwrap();
+        job.limit(&[6], Resource::Fsize, Some(0));
+        job.kill(&[1]);
+        job.spawn(1);
+        wait_until(|| fs::read(&state).unwrap() != before);
+        job.kill(&[victim]);
+        job.limit(&[6], Resource::Fsize, None);
+
+        let survivors = job.all_but(&[1, victim]);
+        let mut doubt = job.ask(&survivors, Order::StepWithin(3, Duration::from_secs(5)));
+        // The old epoch may have noticed the first death before it was sealed.
+        if let Got::Failed { fault: Fault::Unreachable { rank: Rank(1) }, .. } = doubt {
+            doubt = job.ask(&survivors, Order::StepWithin(3, Duration::from_secs(5)));
+        }
+        let Got::InDoubt(round, named) = doubt else { panic!("{doubt:?}") };
+        assert!(named.contains(&Rank(victim as u32)), "{named:?}");
+        job.check_read(&survivors, Round(2), 2);
+
+        job.restart(&[victim]);
+        assert_eq!(job.got(1), Got::Joined { restarted: true });
+        let outcome = job.ask(&job.all(), Order::Outcome(round));
+        let Got::Failed { mut fault, .. } = outcome else { panic!("{outcome:?}") };
+        // If the first founding got as far as its charter, it has failed a round of its own.
+        if fault == (Fault::Restarted { ranks: vec![Rank(1)] }) {
+            fault = job.fail(&survivors, 3);
+        }
+        assert!(fault.is_restart() && fault.ranks().contains(&Rank(victim as u32)), "{fault:?}");
+        job.check_kept(Round(2), 2);
+        job.commit(3);
+        job.close();
+    }
 }
 
 #[test]

@@ -165,6 +165,7 @@ fn a_death_is_told_once_after_the_last_frames_and_the_next_dial_is_refused() {
         peers[0].send(1, frame(3, 0), ORDINARY);
         run(&mut peers, |peers| peers[0].losses.len() == 2);
         assert_eq!(peers[0].losses[1], (1, true));
+        assert_eq!(peers[0].deaths == [1], hosts[0] == hosts[1], "only its own host can be certain");
     }
 }
 
@@ -245,6 +246,7 @@ fn another_rank_or_incarnation_at_the_address_is_a_refusal() {
         run(&mut peers, |peers| peers[0].losses.len() == 2);
         peers[0].losses.sort();
         assert_eq!((&peers[0].losses, peers[1].frames.len()), (&vec![(1, true), (2, true)], 0));
+        assert!(peers[0].deaths.is_empty(), "a living process may have taken a new name");
     }
 }
 

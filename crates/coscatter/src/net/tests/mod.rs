@@ -77,6 +77,7 @@ struct Peer {
     /// The senders and numbers of the frames. Their bytes are checked as they come.
     frames: Vec<(u32, u32)>,
     losses: Vec<(u32, bool)>,
+    deaths: Vec<u32>,
     posts: Vec<Bytes>,
 }
 
@@ -86,7 +87,15 @@ impl Peer {
         let net = Net::bind(config).unwrap();
         let card = Card { rank, incarnation, address: net.address(), host: net.host(), store: 0, terms };
         let cards = Cards([(rank, card.clone())].into());
-        Peer { net, card, cards, frames: Vec::new(), losses: Vec::new(), posts: Vec::new() }
+        Peer {
+            net,
+            card,
+            cards,
+            frames: Vec::new(),
+            losses: Vec::new(),
+            deaths: Vec::new(),
+            posts: Vec::new(),
+        }
     }
 
     fn learn(&mut self, card: &Card) {
@@ -111,6 +120,7 @@ impl Peer {
                     self.frames.push((from.0, number));
                 }
                 Event::LinkLost { peer, refused } => self.losses.push((peer.0, refused)),
+                Event::Died(peer, _) => self.deaths.push(peer.0),
                 Event::Post(message) => self.posts.push(message),
                 _ => unreachable!("the network delivers nothing else"),
             }

@@ -7,10 +7,19 @@ pub mod threads;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU16, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// No test waits longer than this for anything. It only turns a hang into a failure.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+
+#[track_caller]
+pub fn wait_until(is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < PATIENCE, "it never came about");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
 
 /// A seed of no other job: a loopback address of this process's own, and a port that is never ephemeral.
 fn new_seed() -> SocketAddr {

@@ -2,9 +2,11 @@
 
 use super::rank::{self, BLOCK, Got, Order, receive, send};
 use super::reference::{assert_same, combine};
-use super::{PATIENCE, hosts_of, new_seed};
+use super::{PATIENCE, hosts_of, new_seed, wait_until};
 use coscatter::{Fault, Key, Rank, Round, Sum};
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitOptions, getrlimit, kill_process, prlimit, waitpid,
+};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpStream;
@@ -13,7 +15,6 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 struct Process {
@@ -46,12 +47,9 @@ impl Job {
 
     /// Like [`Job::start`], and `first` holds the seed's address.
     pub fn start_from(first: usize, shape: &[usize]) -> Job {
-        let (mut job, began) = (Job::new(shape, &[]), Instant::now());
+        let mut job = Job::new(shape, &[]);
         job.spawn(first);
-        while TcpStream::connect(job.setting("COSCATTER_SEEDS")).is_err() {
-            assert!(began.elapsed() < PATIENCE, "rank {first} does not take the seed");
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        wait_until(|| TcpStream::connect(job.setting("COSCATTER_SEEDS")).is_ok());
         job.all_but(&[first]).into_iter().for_each(|rank| job.spawn(rank));
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
         job
@@ -82,7 +80,7 @@ impl Job {
         &self.settings.iter().rfind(|(known, _)| *known == name).unwrap().1
     }
 
-    fn spawn(&mut self, rank: usize) {
+    pub fn spawn(&mut self, rank: usize) {
         let (line, its_end) = UnixStream::pair().unwrap();
         line.set_read_timeout(Some(PATIENCE)).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());
@@ -125,6 +123,12 @@ impl Job {
 
     pub fn resume(&self, rank: usize) {
         kill_process(self.pid(rank), Signal::CONT).unwrap();
+    }
+
+    /// With a limit of 0 on the size of files, every write fails, as on a dead disk.
+    pub fn limit(&self, ranks: &[usize], resource: Resource, current: Option<u64>) {
+        let limit = Rlimit { current, ..getrlimit(resource) };
+        ranks.iter().for_each(|&rank| _ = prlimit(Some(self.pid(rank)), resource, limit).unwrap());
     }
 
     pub fn pid(&self, rank: usize) -> Pid {

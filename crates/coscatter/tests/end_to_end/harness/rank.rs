@@ -3,6 +3,7 @@
 use super::reference::{bits, masses, skewed_cells};
 use coscatter::{Config, Error, Fault, Layout, Options, Rank, Round, Scattered, Sum, World};
 use coscatter_core::model::codec;
+use nix::sys::signal::{SigSet, Signal};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};
 use serde::de::DeserializeOwned;
@@ -98,6 +99,8 @@ fn main() {
     if std::env::var_os(MARK).is_none() {
         return;
     }
+    // Some tests limit the size of files, and stderr is one.
+    SigSet::from(Signal::SIGXFSZ).thread_block().unwrap();
     let line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned().unwrap());
     let world = match Config::from_env().and_then(World::join) {
         Ok(world) => world,

@@ -1,0 +1,106 @@
+//! Disks that are full, failing or gone cost rounds or time, and nothing that has committed.
+
+use crate::harness::processes::Job;
+use crate::harness::rank::{Got, Order};
+use crate::harness::wait_until;
+use coscatter::{Fault, Rank, Round};
+use rustix::process::Resource;
+use std::fs;
+use std::time::Duration;
+
+#[test]
+fn a_full_disk_fails_the_round_cleanly_and_the_retry_commits_once_there_is_room() {
+    for victim in [0, 2] {
+        let job = Job::start(&[1, 1, 1], &[]);
+        let (round, files) = (job.commit(1), job.files(victim).len());
+        // Room for the saved state, and not for a block.
+        job.limit(&[victim], Resource::Fsize, Some(128 << 10));
+        let fault = job.fail(&job.all(), 2);
+        assert!(
+            matches!(&fault, Fault::Disk { rank, error } if rank.index() == victim && error.contains("large"))
+        );
+        job.check_kept(round, 1);
+        job.limit(&[victim], Resource::Fsize, None);
+        job.commit(2);
+        assert_eq!(job.files(victim).len(), files + 2, "the failed round left something behind");
+        job.close();
+    }
+}
+
+#[test]
+fn a_store_that_vanishes_fails_the_round_and_a_restart_mends_it() {
+    let mut job = Job::start(&[1, 1, 1], &[]);
+    let round = job.commit(1);
+    job.pause(2);
+    fs::remove_dir_all(job.store(2)).unwrap();
+    job.resume(2);
+    assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { rank: Rank(2), .. }));
+    job.check_read(&job.all(), round, 1);
+    job.kill(&[2]);
+    job.restart(&[2]);
+    job.hear_of_restart(&[2], round.next());
+    job.check_kept(round, 1);
+    job.commit(2);
+}
+
+#[test]
+fn a_disk_that_is_full_for_every_rank_fails_round_after_round_even_in_a_world_of_one() {
+    for shape in [&[1][..], &[2], &[2, 2]] {
+        let job = Job::start(shape, &[]);
+        let round = job.commit(1);
+        job.limit(&job.all(), Resource::Fsize, Some(128 << 10));
+        for _ in 0..3 {
+            assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { .. }));
+        }
+        job.check_kept(round, 1);
+        job.close();
+    }
+}
+
+#[test]
+fn a_few_voters_that_cannot_even_save_the_log_fail_round_after_round() {
+    let job = Job::start(&[1, 1, 1, 1, 1], &[]);
+    let round = job.commit(1);
+    job.limit(&[0, 3], Resource::Fsize, Some(0));
+    for _ in 0..3 {
+        assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { rank: Rank(0 | 3), .. }));
+    }
+    job.check_kept(round, 1);
+    job.limit(&[0, 3], Resource::Fsize, None);
+    job.commit(2);
+    job.close();
+}
+
+#[test]
+fn voters_whose_disks_stop_the_log_are_named_by_all_and_the_round_fails_once_they_are_mended() {
+    for (shape, victims) in [(&[1][..], &[0][..]), (&[1, 1], &[1]), (&[2, 2, 2], &[1, 2, 4])] {
+        let job = Job::start(shape, &[]);
+        let round = job.commit(1);
+        job.limit(victims, Resource::Fsize, Some(0));
+        let named = victims.iter().map(|&rank| Rank(rank as u32)).collect();
+        let doubt = job.ask(&job.all(), Order::StepWithin(2, Duration::from_secs(6)));
+        assert_eq!(doubt, Got::InDoubt(round.next(), named));
+        job.check_kept(round, 1);
+        job.limit(victims, Resource::Fsize, None);
+        let outcome = job.ask(&job.all(), Order::Outcome(round.next()));
+        assert!(matches!(outcome, Got::Failed { fault: Fault::Disk { .. }, .. }), "{outcome:?}");
+        assert_eq!(job.commit(2), Round(3));
+        job.close();
+    }
+}
+
+#[test]
+fn a_copy_that_cannot_be_loaded_for_want_of_descriptors_is_kept() {
+    let mut job = Job::start(&[1, 1, 1], &[]);
+    let round = job.commit(1);
+    job.kill(&[1]);
+    fs::remove_dir_all(job.store(1)).unwrap();
+    let usual = rustix::process::getrlimit(Resource::Nofile).current;
+    job.limit(&[2], Resource::Nofile, Some(3));
+    job.order(&[0], Order::ReadAll(round));
+    wait_until(|| job.log(2).contains("(os error 24), in"));
+    job.limit(&[2], Resource::Nofile, usual);
+    assert!(matches!(job.got(0), Got::Values(_)));
+    job.restart(&[1]);
+    job.check_kept(round, 1);
+}
