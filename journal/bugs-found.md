@@ -24,6 +24,10 @@ fail as *restarted*. If the restart is slower than the notice of the death, one 
 *unreachable* before it. They now allow exactly that one, naming a victim, and also check that the
 restarted ranks know the same outcomes.
 
+**Another left a race to chance.** `a_woken_older_process_is_shut_out` hung once on a busy machine. The rank that it
+pauses had won the only seed, so its successor could find nobody, which promise 9 excludes. Choosing the holder showed
+that: it hangs with that rank, and with no other. It now runs once for each of the others.
+
 After both cures, 19 runs of the suite in a row passed, one of them on two cores. Over 100,000 rounds
 (`-- --ignored 100_000 --nocapture`) the private memory of three ranks grew by 36 to 44 KiB each, and no store
 ended with more than 16 files.

@@ -80,7 +80,7 @@ fn a_rank_restarts_with_an_old_disk() {
 #[test]
 fn the_rank_that_held_the_only_seed_restarts_at_once_and_takes_it_again() {
     for victim in 0..4 {
-        let mut job = Job::start_from(victim, &[2, 2]);
+        let mut job = Job::start_from(victim, &[2, 2], &[]);
         assert_eq!([job.commit(1), job.commit(2)], [Round(1), Round(2)]);
         job.kill(&[victim]);
         restart_and_go_on(&mut job, &[victim]);
@@ -216,7 +216,13 @@ fn a_rank_killed_in_a_founding_is_named_by_those_in_doubt_and_all_go_on_after_it
 
 #[test]
 fn a_woken_older_process_is_shut_out() {
-    let mut job = after_two_steps(&[2, 2], &[("COSCATTER_TIMEOUT", "2s")]);
+    // Its successor must reach a seed (promise 9), so the only one is any rank's but the sleeper's.
+    (0..3).for_each(shuts_out_a_woken_rank_3);
+}
+
+fn shuts_out_a_woken_rank_3(seed_holder: usize) {
+    let mut job = Job::start_from(seed_holder, &[2, 2], &[("COSCATTER_TIMEOUT", "2s")]);
+    assert_eq!([job.commit(1), job.commit(2)], [Round(1), Round(2)]);
     job.pause(3);
     job.move_aside(3, 4);
     fs::rename(job.store(3), job.store(4)).unwrap();

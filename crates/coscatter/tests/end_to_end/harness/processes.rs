@@ -46,8 +46,8 @@ impl Job {
     }
 
     /// Like [`Job::start`], and `first` holds the seed's address.
-    pub fn start_from(first: usize, shape: &[usize]) -> Job {
-        let mut job = Job::new(shape, &[]);
+    pub fn start_from(first: usize, shape: &[usize], settings: &[(&'static str, &str)]) -> Job {
+        let mut job = Job::new(shape, settings);
         job.spawn(first);
         wait_until(|| TcpStream::connect(job.setting("COSCATTER_SEEDS")).is_ok());
         job.all_but(&[first]).into_iter().for_each(|rank| job.spawn(rank));
