@@ -17,6 +17,8 @@ mod staging;
 mod survey;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod timing;
 
 pub(crate) use intake::{Deposit, Intake};
 pub(crate) use owner::ToStore;

@@ -18,7 +18,7 @@ mod sample;
 mod stretch;
 mod summary;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tiles;
 
 pub use moves::Plan;

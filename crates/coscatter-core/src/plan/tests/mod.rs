@@ -31,3 +31,9 @@ impl Rng {
         self.next() >> (63 - self.below(bits))
     }
 }
+
+/// The plan for Tidewater's bad step on so many hosts, and where its shore lies.
+pub fn tidewater_plan(hosts: usize) -> (super::Plan, std::ops::Range<u64>) {
+    let step = balance::Tidewater::new(hosts, 1);
+    (step.job.plan(crate::model::Policy::Adaptive, &step.summary), step.shore)
+}
