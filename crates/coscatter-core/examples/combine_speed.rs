@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p coscatter-core --example combine_speed`
 
-use coscatter_core::combine::{Accumulator, Element, Run, accumulator};
+use coscatter_core::combine::{Accumulator, Element, Packing, Run, accumulator};
 use coscatter_core::model::{Op, Type, mix};
 use std::time::Instant;
 
@@ -44,7 +44,7 @@ fn lots(per_hundred: usize, values: Values) -> Vec<Vec<u8>> {
         let dice = (1..=(SLOTS * per_hundred / 100) as u64).map(|i| mix(mix(lot << 32 | i)));
         let (slots, words) = dice.map(|r| ((r % SLOTS as u64) as u32, values(mix(r)))).unzip();
         let mut packed = Vec::new();
-        Run { slots, words, ..Run::default() }.pack(&mut packed);
+        Run { slots, words, ..Run::default() }.pack(Packing::Narrow, &mut packed);
         packed
     };
     (0..LOTS).map(lot).collect()
@@ -68,7 +68,7 @@ fn best_ns<const STEPS: usize>(mut pass: impl FnMut(&mut dyn FnMut(usize))) -> [
 fn runs(sums: &mut dyn Accumulator, lots: &[Vec<u8>], finished: bool) -> Vec<Run> {
     let run = |packed: &Vec<u8>| {
         let mut run = Run::default();
-        sums.add_packed(packed).expect("the slots lie in the lot");
+        sums.add_packed(Packing::Narrow, packed).expect("the slots lie in the lot");
         if finished {
             sums.finish(0..SLOTS as u32, &mut run);
         } else {
@@ -96,7 +96,7 @@ fn measure(name: &str, ty: Type, lots: &[Vec<u8>]) {
     let (mut run, mut bytes) = (Run::default(), Vec::new());
     let [add, rest @ ..] = best_ns::<6>(|lap| {
         for packed in lots {
-            sums.add_packed(packed).expect("the slots lie in the lot");
+            sums.add_packed(Packing::Narrow, packed).expect("the slots lie in the lot");
             lap(0);
             sums.drain(usize::MAX, &mut run);
             lap(1);
@@ -114,7 +114,7 @@ fn measure(name: &str, ty: Type, lots: &[Vec<u8>]) {
     let drained = runs(&mut *sums, lots, false);
     let entries = drained.iter().map(Run::entries).sum::<usize>() as f64;
     let mains = drained.iter().map(|run| run.slots.len()).sum::<usize>() as f64;
-    let writes = lots.iter().map(Vec::len).sum::<usize>() / coscatter_core::combine::PACKED_BYTES;
+    let writes = lots.iter().map(Vec::len).sum::<usize>() / Packing::Narrow.bytes();
     print!("{name:20} {:6.1}", add / writes as f64);
     rest.iter().for_each(|ns| print!(" {:6.1}", ns / entries));
     let ((main, extra), (finished, _)) = (bits(ty, &drained), bits(ty, &runs(&mut *sums, lots, true)));

@@ -1,5 +1,6 @@
 //! What every operation offers to the exchange.
 
+use super::packing::Packing;
 use super::run::Run;
 use crate::model::Malformed;
 use std::ops::Range;
@@ -10,8 +11,8 @@ pub(super) const OUTSIDE: Malformed = Malformed("a slot lies outside its lot");
 ///
 /// After an error it holds some of the refused entries, and should be dropped.
 pub trait Accumulator: Send {
-    /// Adds packed entries, in any order. See [`PACKED_BYTES`](super::PACKED_BYTES).
-    fn add_packed(&mut self, packed: &[u8]) -> Result<(), Malformed>;
+    /// Adds packed entries, in any order.
+    fn add_packed(&mut self, packing: Packing, packed: &[u8]) -> Result<(), Malformed>;
 
     /// Adds a run, extras included.
     fn add_run(&mut self, run: &Run) -> Result<(), Malformed>;

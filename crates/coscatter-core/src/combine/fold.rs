@@ -2,7 +2,8 @@
 
 use super::accumulator::{Accumulator, OUTSIDE};
 use super::element::{Element, NAN_WORD, SIGN};
-use super::run::{Run, unpack};
+use super::packing::{NARROW, Packing, WIDE, unpack};
+use super::run::Run;
 use super::touched::Touched;
 use crate::model::{Malformed, Op, Type};
 use std::marker::PhantomData;
@@ -120,8 +121,11 @@ impl<F: Fold> Folded<F> {
 }
 
 impl<F: Fold> Accumulator for Folded<F> {
-    fn add_packed(&mut self, packed: &[u8]) -> Result<(), Malformed> {
-        self.add(unpack(packed, self.states.as_ptr())?)
+    fn add_packed(&mut self, packing: Packing, packed: &[u8]) -> Result<(), Malformed> {
+        match packing {
+            Packing::Narrow => self.add(unpack::<NARROW, _>(packed, self.states.as_ptr())?),
+            Packing::Wide => self.add(unpack::<WIDE, _>(packed, self.states.as_ptr())?),
+        }
     }
 
     fn add_run(&mut self, run: &Run) -> Result<(), Malformed> {

@@ -1,10 +1,7 @@
-//! Merged writes to one lot, and the plain form in which unmerged ones travel within a host.
+//! Merged writes to one lot.
 
+use super::packing::Packing;
 use crate::model::Malformed;
-use crate::model::cpu::prefetch;
-
-/// The size of a packed entry: a `u32` slot, then a `u64` word, both little-endian and unaligned.
-pub const PACKED_BYTES: usize = 12;
 
 /// Writes to one lot, sorted by slot and merged.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,16 +31,9 @@ impl Run {
     }
 
     /// Appends all entries to `out`, packed.
-    pub fn pack(&self, out: &mut Vec<u8>) {
-        for (slots, words) in [(&self.slots, &self.words), (&self.extra_slots, &self.extra_words)] {
-            let start = out.len();
-            out.resize(start + slots.len() * PACKED_BYTES, 0);
-            let (entries, _) = out[start..].as_chunks_mut::<PACKED_BYTES>();
-            for ((entry, slot), word) in entries.iter_mut().zip(slots).zip(words) {
-                entry[..4].copy_from_slice(&slot.to_le_bytes());
-                entry[4..].copy_from_slice(&word.to_le_bytes());
-            }
-        }
+    pub fn pack(&self, packing: Packing, out: &mut Vec<u8>) {
+        packing.append(&self.slots, &self.words, out);
+        packing.append(&self.extra_slots, &self.extra_words, out);
     }
 
     /// The main entries, and the extras.
@@ -54,51 +44,4 @@ impl Run {
         }
         Ok(parts.map(|(slots, words)| slots.iter().copied().zip(words.iter().copied())))
     }
-}
-
-/// The slot and word of each packed entry. They come in no order, so the state of each slot, in the
-/// table at `states`, is fetched a little before its turn.
-#[inline(always)]
-pub(super) fn unpack<State>(
-    packed: &[u8],
-    states: *const State,
-) -> Result<impl Iterator<Item = (u32, u64)>, Malformed> {
-    const AHEAD: usize = 24;
-    let (entries, []) = packed.as_chunks::<PACKED_BYTES>() else {
-        return Err(Malformed("packed entries end in the middle of one"));
-    };
-    Ok(entries.iter().enumerate().map(move |(at, entry)| {
-        prefetch(entries.as_ptr(), at + 8 * AHEAD);
-        if let Some(coming) = entries.get(at + AHEAD) {
-            prefetch(states, packed_slot(coming) as usize);
-        }
-        (packed_slot(entry), u64::from_le(bytemuck::pod_read_unaligned(&entry[4..])))
-    }))
-}
-
-#[inline(always)]
-fn packed_slot(entry: &[u8; PACKED_BYTES]) -> u32 {
-    u32::from_le(bytemuck::pod_read_unaligned(&entry[..4]))
-}
-
-/// Whether combining these packed entries, for a lot of `slots` slots, would leave under a third of them.
-/// Otherwise it takes longer than moving them does.
-pub fn has_many_repeats(packed: &[u8], slots: usize) -> bool {
-    const GLANCE: usize = 256;
-    let entries = packed.as_chunks::<PACKED_BYTES>().0;
-    if entries.len() < 32 {
-        return false;
-    }
-    // Entries on so few slots would collide this often in a glance, at least. Most lots stop here.
-    let (glance, mut recent) = (&entries[..entries.len().min(GLANCE)], [u32::MAX; 4 * GLANCE]);
-    let collisions = glance.iter().map(packed_slot).filter(|&slot| {
-        std::mem::replace(&mut recent[(slot.wrapping_mul(0x9e37_79b1) >> 22) as usize], slot) == slot
-    });
-    if collisions.count() * entries.len() < glance.len() * glance.len() / 2 {
-        return false;
-    }
-    let mut seen = vec![0u64; slots.div_ceil(64).next_power_of_two()];
-    let mask = seen.len() - 1;
-    entries.iter().map(packed_slot).for_each(|slot| seen[(slot as usize / 64) & mask] |= 1 << (slot % 64));
-    3 * seen.iter().map(|word| word.count_ones() as usize).sum::<usize>() < entries.len()
 }

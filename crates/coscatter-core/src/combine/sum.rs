@@ -5,7 +5,8 @@
 
 use super::accumulator::{Accumulator, OUTSIDE};
 use super::element::SIGN;
-use super::run::{Run, unpack};
+use super::packing::{NARROW, Packing, WIDE, unpack};
+use super::run::Run;
 use super::touched::Touched;
 use super::wide::{MOST_WORDS, Wide, round_to_f32};
 use crate::model::cpu::at_full_speed;
@@ -197,10 +198,13 @@ impl ExactSum {
 }
 
 impl Accumulator for ExactSum {
-    fn add_packed(&mut self, packed: &[u8]) -> Result<(), Malformed> {
+    fn add_packed(&mut self, packing: Packing, packed: &[u8]) -> Result<(), Malformed> {
         at_full_speed(
             #[inline(always)]
-            || self.add(unpack(packed, self.pairs.as_ptr())?),
+            || match packing {
+                Packing::Narrow => self.add(unpack::<NARROW, _>(packed, self.pairs.as_ptr())?),
+                Packing::Wide => self.add(unpack::<WIDE, _>(packed, self.pairs.as_ptr())?),
+            },
         )
     }
 

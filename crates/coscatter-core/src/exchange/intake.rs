@@ -74,7 +74,7 @@ impl Intake {
     fn scan(&mut self) -> Result<bool, Fault> {
         let (writes, limit) = (self.deposit.input.writes(), self.deposit.layout.cells());
         let mut buffer = [0; CHUNK];
-        for chunk in scan::quantum(&writes, &mut self.position, 1) {
+        for chunk in scan::chunks(scan::quantum(&writes, &mut self.position, 1), CHUNK) {
             let cells = scan::cells(&writes, chunk.clone(), &mut buffer);
             // Without a branch for each cell, so that it vectorises.
             if cells.iter().fold(false, |any, &cell| any | (cell >= limit)) {

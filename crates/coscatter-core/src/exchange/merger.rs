@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use super::owner::Owner;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
-use crate::combine::{Accumulator, PACKED_BYTES, Run};
+use crate::combine::{Accumulator, Run};
 use crate::model::{Bug, Host, Malformed, Rank};
 use crate::plan::Bucket;
 use bytes::Bytes;
@@ -119,8 +119,8 @@ impl Merger {
         sweep: usize,
         packed: &[u8],
     ) -> Result<(), Trouble> {
-        self.accumulator(schedule, sweep)?.ok_or(CLOSED)?.add_packed(packed)?;
-        self.count(outbox, sweep, packed.len() / PACKED_BYTES);
+        self.accumulator(schedule, sweep)?.ok_or(CLOSED)?.add_packed(schedule.packing, packed)?;
+        self.count(outbox, sweep, packed.len() / schedule.packing.bytes());
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod merger;
 mod message;
 mod outbox;
 mod owner;
+mod rooms;
 mod scan;
 mod schedule;
 mod source;

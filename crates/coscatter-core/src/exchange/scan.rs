@@ -9,23 +9,24 @@ pub(super) const CHUNK: usize = 128;
 /// How many values one quantum of work handles.
 pub(super) const QUANTUM: usize = 128 << 10;
 
-/// The chunks of the next quantum of `writes`, moving `position` past them.
-pub(super) fn quantum(
-    writes: &Writes,
-    position: &mut usize,
-    components: usize,
-) -> impl Iterator<Item = Range<usize>> + use<> {
+/// The next quantum of `writes`, moving `position` past it.
+pub(super) fn quantum(writes: &Writes, position: &mut usize, components: usize) -> Range<usize> {
     let start = (*position).min(writes.cells.count());
-    let end = writes.cells.count().min(start + (QUANTUM / components).max(1));
-    *position = end;
-    (start..end).step_by(CHUNK).map(move |at| at..end.min(at + CHUNK))
+    *position = writes.cells.count().min(start + (QUANTUM / components).max(1));
+    start..*position
+}
+
+/// A span of writes, `most` at a time.
+#[inline(always)]
+pub(super) fn chunks(span: Range<usize>, most: usize) -> impl Iterator<Item = Range<usize>> {
+    span.clone().step_by(most).map(move |at| at..span.end.min(at + most))
 }
 
 /// Starts to fetch what comes a few chunks after `chunk`. The processor's own guesses stop at each page.
 #[inline(always)]
-pub(super) fn fetch_ahead<T>(all: &[T], chunk: &Range<usize>) {
+fn fetch_ahead<T>(all: &[T], chunk: &Range<usize>) {
     for at in chunk.clone().step_by(64 / size_of::<T>()) {
-        cpu::prefetch(all.as_ptr(), at + 8 * CHUNK);
+        cpu::prefetch_far(all.as_ptr(), at + 8 * CHUNK);
     }
 }
 

@@ -1,8 +1,9 @@
 //! What all the stages of one rank's exchange know: the routes, and the order in which lots are visited.
 
-use crate::combine::{self, Accumulator};
+use crate::combine::{self, Accumulator, Packing};
 use crate::model::{Bug, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
-use crate::plan::{Plan, Routes};
+use crate::plan::{Plan, Routes, Sieve};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Accumulators alive at once: two sweeps at the merger, the speaker's, and two at the source.
@@ -44,6 +45,7 @@ pub(super) struct Schedule {
     /// first and its own last. At any moment, then, each host is sending to a different one.
     pub mergers: Vec<Rank>,
     pub widest_lot: usize,
+    pub packing: Packing,
 }
 
 impl Schedule {
@@ -67,7 +69,8 @@ impl Schedule {
         let ranks = hosts.flat_map(|host| topology.members(host).iter().copied());
         let mergers: Vec<Rank> = ranks.filter(|&rank| routes.lot_slots(rank) > 0).collect();
         let widest_lot = mergers.iter().map(|&rank| routes.lot_slots(rank)).max().unwrap_or(0);
-        Ok(Schedule { settings: *settings, spec, routes, host, roster, mergers, widest_lot })
+        let packing = Packing::for_lots_of(widest_lot);
+        Ok(Schedule { settings: *settings, spec, routes, host, roster, mergers, widest_lot, packing })
     }
 
     pub fn me(&self) -> Rank {
@@ -102,6 +105,16 @@ impl Schedule {
     pub fn lot(&self, turn: usize) -> usize {
         let (sweep, merger) = self.visit(turn);
         sweep * self.topology().size() + merger.index()
+    }
+
+    /// A sieve for the cells of these turns.
+    pub fn sieve(&self, turns: Range<usize>) -> Sieve {
+        let mut sweeps = vec![0..0; self.topology().size()];
+        for (sweep, merger) in turns.map(|turn| self.visit(turn)) {
+            let its = &mut sweeps[merger.index()];
+            *its = if its.end == 0 { sweep } else { its.start }..sweep + 1;
+        }
+        self.routes.sieve(|merger| sweeps[merger.index()].clone())
     }
 
     pub fn accumulator(&self, slots: usize) -> Result<Box<dyn Accumulator>, Trouble> {

@@ -5,7 +5,7 @@ use super::outbox::Outbox;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
 use super::staging::Staging;
-use crate::combine::{Accumulator, PACKED_BYTES, Run, has_many_repeats};
+use crate::combine::{Accumulator, Run};
 use crate::model::{Bug, Input};
 use std::collections::VecDeque;
 
@@ -104,7 +104,7 @@ impl Source {
         let batch_bytes = (schedule.local_credit() / 2).min(MAX_BATCH_BYTES);
         let mut handed = 0;
         // The speaker that is furthest behind goes first: the others can't finish a sweep without it.
-        while handed < QUANTUM * PACKED_BYTES / 4 {
+        while handed < QUANTUM * schedule.packing.bytes() / 4 {
             let able = (0..self.feeds.len())
                 .filter(|&seat| self.has_staged(seat) && self.feeds[seat].credit >= batch_bytes);
             let Some(seat) = able.min_by_key(|&seat| self.feeds[seat].turns.front()) else { break };
@@ -128,7 +128,8 @@ impl Source {
         let mut batch = outbox.begin(&Message::Batch, most);
         let start = batch.len();
         while let Some(&turn) = self.feeds[seat].turns.front().filter(|_| self.has_staged(seat)) {
-            let room = (start + most).saturating_sub(batch.len() + Segment::HEADER_BYTES) / PACKED_BYTES;
+            let room =
+                (start + most).saturating_sub(batch.len() + Segment::HEADER_BYTES) / schedule.packing.bytes();
             if room < MIN_SEGMENT_ENTRIES {
                 break;
             }
@@ -139,7 +140,7 @@ impl Source {
             self.staging.take(schedule, turn as usize, room, |packed, last| {
                 Segment::write(&mut batch, turn, last, packed);
                 outbox.count_sent(speaker, turn.into(), packed.len());
-                outbox.stats.entries_combined += (packed.len() / PACKED_BYTES) as u64;
+                outbox.stats.entries_combined += (packed.len() / schedule.packing.bytes()) as u64;
                 if last {
                     feed.turns.pop_front();
                     feed.begun = false;
@@ -158,20 +159,20 @@ impl Source {
     /// Merges the staged entries of a turn in place, if a glance at them says that it pays.
     fn combine(&mut self, schedule: &Schedule, turn: usize) -> Result<(), Trouble> {
         let entries = self.staging.entries(schedule, turn);
-        if !has_many_repeats(entries, schedule.widest_lot) {
+        if !schedule.packing.has_many_repeats(entries, schedule.widest_lot) {
             return Ok(());
         }
         let scratch = match &mut self.scratch {
             Some(scratch) => scratch,
             none => none.insert(schedule.accumulator(schedule.widest_lot)?),
         };
-        scratch.add_packed(entries)?;
+        scratch.add_packed(schedule.packing, entries)?;
         let (mut run, mut merged, mut done) = (Run::default(), Vec::new(), false);
         while !done {
             done = scratch.drain(4096, &mut run);
             // Sums over very many binades can come out longer than their terms.
             if merged.len() < entries.len() {
-                run.pack(&mut merged);
+                run.pack(schedule.packing, &mut merged);
             }
         }
         if merged.len() < entries.len() {

@@ -9,7 +9,7 @@ use super::message::{Form, Message, Segment};
 use super::outbox::Outbox;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
-use crate::combine::{Accumulator, PACKED_BYTES, Run, has_many_repeats};
+use crate::combine::{Accumulator, Run};
 use crate::model::Malformed;
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -133,7 +133,7 @@ impl Speaker {
                     break;
                 }
                 let Some(packed) = self.take_segment(schedule, outbox, turn)? else { break };
-                effort += 1 + packed.len() / PACKED_BYTES;
+                effort += 1 + packed.len() / schedule.packing.bytes();
                 if own {
                     merger.add_packed(schedule, outbox, sweep, &packed)?;
                 } else {
@@ -187,15 +187,19 @@ impl Speaker {
         turn: u32,
         packed: &[u8],
     ) -> Result<(), Trouble> {
-        if self.merging || !outbox.link_is_idle() || has_many_repeats(packed, schedule.widest_lot) {
+        if self.merging
+            || !outbox.link_is_idle()
+            || schedule.packing.has_many_repeats(packed, schedule.widest_lot)
+        {
             self.merging = true;
             let scratch = match &mut self.scratch {
                 Some(scratch) => scratch,
                 none => none.insert(schedule.accumulator(schedule.widest_lot)?),
             };
-            return Ok(scratch.add_packed(packed)?);
+            return Ok(scratch.add_packed(schedule.packing, packed)?);
         }
-        let mut parts = packed.chunks(schedule.remote_credit() / 2 / PACKED_BYTES * PACKED_BYTES).peekable();
+        let entry_bytes = schedule.packing.bytes();
+        let mut parts = packed.chunks(schedule.remote_credit() / 2 / entry_bytes * entry_bytes).peekable();
         while let Some(part) = parts.next() {
             if parts.peek().is_none() && self.turns.get(&turn) == Some(&0) {
                 self.turns.remove(&turn);
@@ -207,7 +211,7 @@ impl Speaker {
                 part,
             );
         }
-        outbox.stats.entries_sent += (packed.len() / PACKED_BYTES) as u64;
+        outbox.stats.entries_sent += (packed.len() / entry_bytes) as u64;
         Ok(())
     }
 

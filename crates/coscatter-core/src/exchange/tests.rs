@@ -25,7 +25,7 @@ fn writes(rank: u32, cells: u64) -> Held {
 }
 
 /// Six ranks on three hosts, with a budget that takes several sweeps and passes.
-fn exchanges(written_cells: u64) -> Vec<Exchange> {
+fn exchanges(cells: u64, written_cells: u64) -> Vec<Exchange> {
     let (durability, policy) = (Durability::Bare, Policy::Direct);
     let terms = Terms { size: RANKS, budget_bytes: 1 << 20, durability, keep: 2, policy };
     let card = |rank: u32| Card {
@@ -38,7 +38,7 @@ fn exchanges(written_cells: u64) -> Vec<Exchange> {
     };
     let roster = Arc::new(Roster::new((0..RANKS).map(card).collect()).unwrap());
     let exchange = |rank: u32| {
-        let (timeout, layout) = (Duration::MAX, Layout::blocks(CELLS, RANKS as usize));
+        let (timeout, layout) = (Duration::MAX, Layout::blocks(cells, RANKS as usize));
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
         let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
         let (spec, input) =
@@ -50,8 +50,8 @@ fn exchanges(written_cells: u64) -> Vec<Exchange> {
 }
 
 /// Runs a round, checks its answer and its conservation, and gives each rank's counts.
-fn run(written_cells: u64, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
-    let mut all = exchanges(written_cells);
+fn run(cells: u64, written_cells: u64, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
+    let mut all = exchanges(cells, written_cells);
     for step in 0..100_000 {
         let at = step as usize % all.len();
         all[at].work(is_fast(step)).unwrap();
@@ -60,7 +60,7 @@ fn run(written_cells: u64, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
         }
     }
     assert!(all.iter().all(Exchange::is_done));
-    let mut exact = vec![0_u128; CELLS as usize];
+    let mut exact = vec![0_u128; cells as usize];
     for Held(cells, values) in (0..RANKS).map(|rank| writes(rank, written_cells)) {
         cells.iter().zip(values).for_each(|(&cell, value)| exact[cell as usize] += value as u128);
     }
@@ -76,15 +76,22 @@ fn total(stats: &[Stats], count: fn(&Stats) -> u64) -> u64 {
 
 #[test]
 fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one() {
-    let [slow, mixed, fast] = [0, 1, 2].map(|speed| run(CELLS, |step| mix(step) % 2 < speed));
+    let [slow, mixed, fast] = [0, 1, 2].map(|speed| run(CELLS, CELLS, |step| mix(step) % 2 < speed));
     assert!(slow.iter().all(|stats| stats.sweeps > 2 && stats.passes > 1));
     let [slow, mixed, fast] = [slow, mixed, fast].map(|stats| total(&stats, |stats| stats.entries_sent));
     assert!(slow < mixed && mixed < fast, "{slow}, {mixed} and {fast} entries");
 }
 
 #[test]
+fn lots_too_wide_for_short_slots_give_the_same_answers() {
+    const MANY: u64 = 60_000_000;
+    assert_eq!(exchanges(MANY, MANY)[0].schedule.packing, crate::combine::Packing::Wide);
+    run(MANY, MANY, |step| mix(step).is_multiple_of(2));
+}
+
+#[test]
 fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
-    let left = |cells| total(&run(cells, |_| false), |stats| stats.entries_combined);
+    let left = |cells| total(&run(CELLS, cells, |_| false), |stats| stats.entries_combined);
     assert!(left(CELLS) > 239_000);
     assert!(left(500) < 12_000);
 }

@@ -8,8 +8,8 @@ use super::*;
 use crate::combine::{Element, Run};
 use crate::model::codec::encode;
 use crate::model::{
-    Card, Cells, Durability, Host, HostName, Incarnation, Input, Layout, Op, Policy, Round, Spec, Terms, Type,
-    Writes, mix,
+    Card, Cells, Durability, Host, HostName, Incarnation, Input, Layout, Op, Policy, Round, Spec, Terms,
+    Type, Writes, mix,
 };
 use std::time::{Duration, Instant};
 
@@ -55,7 +55,8 @@ fn host() -> (Vec<Exchange>, Duration) {
     let exchange = |rank: u32| {
         let (timeout, layout) = (Duration::MAX, Layout::blocks(CELLS, RANKS as usize));
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
-        let (spec, input) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(storm(rank, shore.start)));
+        let (spec, input) =
+            (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(storm(rank, shore.start)));
         let began = Instant::now();
         let mut intake = Intake::new(&settings, (Host(0), Round(1)), spec, layout, input).unwrap();
         while !intake.work().unwrap() {}
@@ -77,7 +78,8 @@ fn host() -> (Vec<Exchange>, Duration) {
 #[ignore = "a report, not a check"]
 fn report_cost_of_a_write() {
     let (mut all, intake) = host();
-    let (mut run, mut lot) = (Run::default(), all[0].schedule.accumulator(all[0].schedule.widest_lot).unwrap());
+    let (mut run, mut lot) =
+        (Run::default(), all[0].schedule.accumulator(all[0].schedule.widest_lot).unwrap());
     let (began, mut bytes_sent) = (Instant::now(), 0);
     while !all.iter().all(|exchange| exchange.source.is_done() && exchange.speaker.is_done()) {
         for at in 0..all.len() {
@@ -85,7 +87,8 @@ fn report_cost_of_a_write() {
             while let Some((to, _, bytes)) = all[at].poll(true) {
                 if to.0 < ON_HOST {
                     all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
-                } else if let (Message::Parcel { form: Form::Run, .. }, data) = Message::read(&bytes).unwrap() {
+                } else if let (Message::Parcel { form: Form::Run, .. }, data) = Message::read(&bytes).unwrap()
+                {
                     bytes_sent += bytes.len();
                     run.decode(Type::F64, &data).and_then(|()| lot.add_run(&run)).unwrap();
                     all[at].outbox.release(to, data.len());

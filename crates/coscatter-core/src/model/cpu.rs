@@ -32,6 +32,19 @@ pub fn prefetch<T>(start: *const T, at: usize) {
     let _ = address;
 }
 
+/// Like [`prefetch`], for a line that is not needed so soon. It stays out of the first-level cache, which
+/// streams would only flush.
+#[inline(always)]
+pub fn prefetch_far<T>(start: *const T, at: usize) {
+    let address = start.wrapping_add(at);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as in `prefetch`.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    let _ = address;
+}
+
 /// Zeroed memory, unless there is none. A large stretch asks for huge pages: it is about to be written
 /// all over, and small pages would cost a fault each and then keep missing the TLB.
 pub fn zeroed<T: bytemuck::Zeroable>(len: usize) -> Option<Vec<T>> {

@@ -15,6 +15,7 @@ mod loads;
 mod moves;
 mod routes;
 mod sample;
+mod sieve;
 mod stretch;
 mod summary;
 #[cfg(test)]
@@ -24,4 +25,5 @@ mod tiles;
 pub use moves::Plan;
 pub use routes::{Bucket, Routes};
 pub use sample::{Sample, Sampler};
+pub use sieve::Sieve;
 pub use summary::Summary;

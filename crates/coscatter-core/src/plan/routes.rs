@@ -7,10 +7,15 @@
 
 use super::even::Even;
 use super::moves::Plan;
+use super::sieve::Sieve;
 use super::tiles::Tiles;
 use crate::model::cpu::at_full_speed;
 use crate::model::{HotRange, Layout, Malformed, Rank};
 use std::ops::Range;
+
+/// Enough that a sieve passes few cells of a narrow range's other sweeps, and few enough to stay in cache.
+const SIEVE_BYTES_A_ROUTE: usize = 64;
+const MOST_SIEVE_BYTES: usize = 512 << 10;
 
 /// Consecutive cells of one block that one merger merges in one sweep.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,6 +127,32 @@ impl Routes {
                 None => self.look_up(cells, lots, slots),
             },
         );
+    }
+
+    /// Like [`locate`](Self::locate), and quicker for leaving out the slots.
+    pub fn lots<const N: usize>(&self, cells: &[u64], lots: &mut [u32; N]) {
+        at_full_speed(
+            #[inline(always)]
+            || match self.even {
+                Some(even) => even.locate(cells, lots, &mut [0; N]),
+                None => self.look_up(cells, lots, &mut [0; N]),
+            },
+        );
+    }
+
+    /// A sieve for the cells of some lots: those of each merger in its `sweeps`.
+    pub fn sieve(&self, sweeps: impl Fn(Rank) -> Range<usize>) -> Sieve {
+        let ranges = self.routes.iter().zip(&self.ends).map(|(route, &end)| {
+            let cell =
+                |sweep| route.start.saturating_add(route.width.by.saturating_mul(sweep as u64)).min(end);
+            let sweeps = sweeps(Rank(route.merger));
+            cell(sweeps.start)..cell(sweeps.end)
+        });
+        Sieve::new(
+            self.layout.cells(),
+            ranges,
+            (SIEVE_BYTES_A_ROUTE * self.routes.len()).min(MOST_SIEVE_BYTES),
+        )
     }
 
     /// In two loops, because each is short enough for the processor to run many cells at once.

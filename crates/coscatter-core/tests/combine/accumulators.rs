@@ -2,7 +2,7 @@
 
 use crate::any_route::scatter;
 use crate::values::{OPS, TYPES, config, drained, loaded, packed, terms};
-use coscatter_core::combine::{Element, Run, accumulator, widest_slot_bytes};
+use coscatter_core::combine::{Element, Packing, Run, accumulator, widest_slot_bytes};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -163,7 +163,7 @@ fn a_reused_accumulator_remembers_nothing() {
             accumulator.finish(0..100, &mut Run::default());
         }
         drained(&mut *accumulator, 64);
-        accumulator.add_packed(&packed(&second)).unwrap();
+        accumulator.add_packed(Packing::Wide, &packed(&second)).unwrap();
         assert_eq!(drained(&mut *accumulator, 64), drained(&mut *loaded(op, Type::F64, 100, &second), 64));
     }
 }
@@ -172,8 +172,8 @@ fn a_reused_accumulator_remembers_nothing() {
 fn entries_outside_the_lot_or_cut_short_are_refused() {
     for ty in TYPES {
         let mut accumulator = loaded(Op::Sum, ty, 10, &[]);
-        assert!(accumulator.add_packed(&packed(&[(10, 0)])).is_err());
-        assert!(accumulator.add_packed(&[0; 13]).is_err());
+        assert!(accumulator.add_packed(Packing::Wide, &packed(&[(10, 0)])).is_err());
+        assert!(accumulator.add_packed(Packing::Wide, &[0; 13]).is_err());
         assert!(accumulator.add_run(&Run { slots: vec![10], words: vec![0], ..Run::default() }).is_err());
         assert!(accumulator.add_run(&Run { slots: vec![1], ..Run::default() }).is_err());
     }
@@ -188,7 +188,9 @@ fn an_impossible_accumulator_is_none() {
 #[test]
 fn the_planted_bug_loses_a_term_in_debug_builds_only() {
     let mut accumulator = accumulator(Op::Sum, Type::F64, 1, true).unwrap();
-    accumulator.add_packed(&packed(&[1e20, 1.0, -1e20].map(|term: f64| (0, term.to_word())))).unwrap();
+    accumulator
+        .add_packed(Packing::Wide, &packed(&[1e20, 1.0, -1e20].map(|term: f64| (0, term.to_word()))))
+        .unwrap();
     let expected: f64 = if cfg!(debug_assertions) { 0.0 } else { 1.0 };
     assert_eq!(drained(&mut *accumulator, 64)[0].words, [expected.to_word()]);
 }

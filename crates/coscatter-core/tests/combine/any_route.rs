@@ -2,7 +2,7 @@
 
 use crate::reference;
 use crate::values::{OPS, TYPES, config, drained, loaded, packed, terms};
-use coscatter_core::combine::{Accumulator, Run};
+use coscatter_core::combine::{Accumulator, Packing, Run};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
 use proptest::test_runner::TestRunner;
@@ -15,8 +15,9 @@ fn forward(ty: Type, from: &mut dyn Accumulator, to: &mut dyn Accumulator, dice:
     for run in drained(from, 64 + dice as usize % 50) {
         let (mut bytes, mut received) = (Vec::new(), Run::default());
         if dice >> 63 == 0 {
-            run.pack(&mut bytes);
-            to.add_packed(&bytes).unwrap();
+            let packing = if dice >> 62 == 0 { Packing::Narrow } else { Packing::Wide };
+            run.pack(packing, &mut bytes);
+            to.add_packed(packing, &bytes).unwrap();
         } else {
             run.encode(ty, &mut bytes);
             received.decode(ty, &bytes).unwrap();
@@ -36,7 +37,7 @@ pub fn scatter(op: Op, ty: Type, cells: &BTreeMap<u32, Vec<u64>>, seed: u64) -> 
     let mut nodes: Vec<_> = (0..=roll() % 8).map(|_| loaded(op, ty, SLOTS as usize, &[])).collect();
     for write in writes {
         let node = roll() as usize % nodes.len();
-        nodes[node].add_packed(&packed(&[write])).unwrap();
+        nodes[node].add_packed(Packing::Wide, &packed(&[write])).unwrap();
     }
     let mut owner = nodes.pop().unwrap();
     while !nodes.is_empty() {

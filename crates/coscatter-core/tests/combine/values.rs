@@ -1,6 +1,6 @@
 //! Values chosen to break sums, and other things that the tests share.
 
-use coscatter_core::combine::{Accumulator, Element, Run, accumulator};
+use coscatter_core::combine::{Accumulator, Element, Packing, Run, accumulator};
 use coscatter_core::model::{Op, Type};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -25,7 +25,7 @@ pub fn packed(writes: &[(u32, u64)]) -> Vec<u8> {
 /// An accumulator that has been given `writes`.
 pub fn loaded(op: Op, ty: Type, slots: usize, writes: &[(u32, u64)]) -> Box<dyn Accumulator> {
     let mut accumulator = accumulator(op, ty, slots, false).unwrap();
-    accumulator.add_packed(&packed(writes)).unwrap();
+    accumulator.add_packed(Packing::Wide, &packed(writes)).unwrap();
     accumulator
 }
 

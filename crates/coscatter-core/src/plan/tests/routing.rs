@@ -50,6 +50,9 @@ fn check(plan: &Plan, layout: &Layout, widest_lot: u64, rng: &mut Rng) -> Routes
     let (ranks, components) = (layout.ranks() as u32, layout.components());
     let moved: Vec<HotRange> = (0..ranks).flat_map(|owner| routes.moved_from(Rank(owner))).collect();
     assert_eq!(moved, plan.ranges(layout).unwrap());
+    let skipped = rng.below(routes.sweeps() as u64) as usize;
+    let sifted = |merger: Rank| skipped + merger.index() % 2..skipped + 2;
+    let sieve = routes.sieve(sifted);
     let mut covered = Vec::new();
     for merger in (0..ranks).map(Rank) {
         let mut of_others = 0;
@@ -67,6 +70,9 @@ fn check(plan: &Plan, layout: &Layout, widest_lot: u64, rng: &mut Rng) -> Routes
                     let (mut lots, mut slots) = ([0], [0]);
                     routes.locate(&[start + nth], &mut lots, &mut slots);
                     assert_eq!((lots[0], slots[0]), (sweep as u32 * ranks + merger.0, slot));
+                    routes.lots(&[start + nth], &mut slots);
+                    assert_eq!(slots, lots);
+                    assert!(sieve.passes()(start + nth) || !sifted(merger).contains(&sweep));
                 }
                 let range = moved.get(moved.partition_point(|range| range.end <= start));
                 let planned = range.filter(|range| range.start <= start).map(|range| range.merger);
@@ -103,6 +109,15 @@ fn every_value_has_one_slot_under_every_policy() {
         }
     }
     assert!(adapted > 40, "only {adapted} plans moved anything");
+}
+
+#[test]
+fn a_sieve_passes_few_cells_of_other_sweeps() {
+    let layout = Layout::blocks(2_000_000_000, 2048);
+    let sieve = Routes::new(&Plan::default(), &layout, 48_829).unwrap().sieve(|_| 5..10);
+    let mut rng = Rng(3);
+    let passed = (0..100_000).filter(|_| sieve.passes()(rng.below(layout.cells()))).count();
+    assert!((24_500..26_000).contains(&passed), "{passed} passed, of which 25,000 should");
 }
 
 #[test]

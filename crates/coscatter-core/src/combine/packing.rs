@@ -1,0 +1,107 @@
+//! The plain form of entries: in staging, within a host, and on a fast link.
+
+use crate::model::Malformed;
+use crate::model::cpu::{prefetch, prefetch_far};
+
+/// The bytes of a [`Packing::Narrow`] entry.
+pub(crate) const NARROW: usize = 10;
+/// The bytes of a [`Packing::Wide`] entry.
+pub(crate) const WIDE: usize = 12;
+
+/// How entries are packed: a slot, then a `u64` word, both little-endian and unaligned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packing {
+    /// Slots are `u16`. Only very large blocks have lots too wide for that.
+    Narrow,
+    /// Slots are `u32`.
+    Wide,
+}
+
+impl Packing {
+    /// The shortest packing for lots of up to so many slots.
+    pub fn for_lots_of(slots: usize) -> Packing {
+        if slots <= 1 << 16 { Packing::Narrow } else { Packing::Wide }
+    }
+
+    /// The bytes of an entry.
+    pub fn bytes(self) -> usize {
+        if self == Packing::Narrow { NARROW } else { WIDE }
+    }
+
+    pub(super) fn append(self, slots: &[u32], words: &[u64], out: &mut Vec<u8>) {
+        fn fill<const N: usize>(bytes: &mut [u8], slots: &[u32], words: &[u64]) {
+            for ((entry, &slot), &word) in bytes.as_chunks_mut::<N>().0.iter_mut().zip(slots).zip(words) {
+                pack(entry, slot, word);
+            }
+        }
+        let start = out.len();
+        out.resize(start + slots.len() * self.bytes(), 0);
+        match self {
+            Packing::Narrow => fill::<NARROW>(&mut out[start..], slots, words),
+            Packing::Wide => fill::<WIDE>(&mut out[start..], slots, words),
+        }
+    }
+
+    /// Whether combining these entries, for a lot of `slots` slots, would leave under a third of them.
+    /// Otherwise it takes longer than moving them does.
+    pub fn has_many_repeats(self, packed: &[u8], slots: usize) -> bool {
+        match self {
+            Packing::Narrow => has_many_repeats::<NARROW>(packed.as_chunks().0, slots),
+            Packing::Wide => has_many_repeats::<WIDE>(packed.as_chunks().0, slots),
+        }
+    }
+}
+
+#[inline(always)]
+pub(crate) fn pack<const N: usize>(entry: &mut [u8; N], slot: u32, word: u64) {
+    entry[..N - 8].copy_from_slice(&slot.to_le_bytes()[..N - 8]);
+    entry[N - 8..].copy_from_slice(&word.to_le_bytes());
+}
+
+#[inline(always)]
+fn slot_of<const N: usize>(entry: &[u8; N]) -> u32 {
+    let mut slot = [0; 4];
+    slot[..N - 8].copy_from_slice(&entry[..N - 8]);
+    u32::from_le_bytes(slot)
+}
+
+/// The slot and word of each packed entry. They come in no order, so the state of each slot, in the
+/// table at `states`, is fetched a little before its turn.
+#[inline(always)]
+pub(super) fn unpack<const N: usize, State>(
+    packed: &[u8],
+    states: *const State,
+) -> Result<impl Iterator<Item = (u32, u64)>, Malformed> {
+    const AHEAD: usize = 24;
+    let (entries, []) = packed.as_chunks::<N>() else {
+        return Err(Malformed("packed entries end in the middle of one"));
+    };
+    Ok(entries.iter().enumerate().map(move |(at, entry)| {
+        prefetch_far(entries.as_ptr(), at + 16 * AHEAD);
+        if let Some(coming) = entries.get(at + AHEAD) {
+            prefetch(states, slot_of(coming) as usize);
+        }
+        (slot_of(entry), u64::from_le(bytemuck::pod_read_unaligned(&entry[N - 8..])))
+    }))
+}
+
+fn has_many_repeats<const N: usize>(entries: &[[u8; N]], slots: usize) -> bool {
+    const GLANCE: usize = 256;
+    if entries.len() < 32 {
+        return false;
+    }
+    // Entries on so few slots would collide this often in a glance, at least. Most lots stop here.
+    let glance = &entries[..(3 * entries.len().isqrt()).min(GLANCE)];
+    let mut recent = [u16::MAX; 4 * GLANCE];
+    let collisions = glance.iter().map(slot_of).filter(|&slot| {
+        let place = &mut recent[(slot.wrapping_mul(0x9e37_79b1) >> 22) as usize];
+        std::mem::replace(place, slot as u16) == slot as u16
+    });
+    if collisions.count() * entries.len() < glance.len() * glance.len() / 2 {
+        return false;
+    }
+    let mut seen = vec![0u64; slots.div_ceil(64).next_power_of_two()];
+    let mask = seen.len() - 1;
+    entries.iter().map(slot_of).for_each(|slot| seen[(slot as usize / 64) & mask] |= 1 << (slot % 64));
+    3 * seen.iter().map(|word| word.count_ones() as usize).sum::<usize>() < entries.len()
+}
