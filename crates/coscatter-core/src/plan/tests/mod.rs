@@ -34,6 +34,6 @@ impl Rng {
 
 /// The plan for Tidewater's bad step on so many hosts, and where its shore lies.
 pub fn tidewater_plan(hosts: usize) -> (super::Plan, std::ops::Range<u64>) {
-    let step = balance::Tidewater::new(hosts, 1);
+    let step = tidewater::Tidewater::new(hosts, 1);
     (step.job.plan(crate::model::Policy::Adaptive, &step.summary), step.shore)
 }
