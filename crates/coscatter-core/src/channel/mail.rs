@@ -3,7 +3,7 @@
 use super::Channels;
 use super::peer::Lane;
 use crate::model::codec::{decode_prefix, encode};
-use crate::model::{EpochId, Malformed, Rank, Round, Time};
+use crate::model::{EpochId, Malformed, Rank, Round, Spec, Time};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -16,6 +16,8 @@ pub(crate) enum Topic {
     Council(EpochId),
     Survey(EpochId, Round),
     Exchange(EpochId, Round),
+    /// An exchange that began without a plan, among ranks that have made this call.
+    HeadStart(EpochId, Round, Spec),
 }
 
 impl Topic {

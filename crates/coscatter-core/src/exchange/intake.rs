@@ -62,6 +62,15 @@ impl Intake {
         })
     }
 
+    pub fn deposit(&self) -> &Deposit {
+        &self.deposit
+    }
+
+    /// The writes are too few to matter to a plan, so they are only checked.
+    pub fn skip_sample(&mut self) {
+        self.sampler = None;
+    }
+
     /// Checks and samples one quantum. True when all is done.
     pub fn work(&mut self) -> Result<bool, Fault> {
         at_full_speed(

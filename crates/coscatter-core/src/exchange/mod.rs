@@ -12,6 +12,7 @@ mod owner;
 mod rooms;
 mod scan;
 mod schedule;
+mod small;
 mod source;
 mod speaker;
 mod staging;

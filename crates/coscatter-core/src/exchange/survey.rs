@@ -32,6 +32,8 @@ pub(crate) struct Report {
     sample: Option<Sample>,
     /// The summary of whole hosts.
     summary: Option<Summary>,
+    /// Some rank has not set off without a plan.
+    pub needs_plan: bool,
 }
 
 impl Report {
@@ -55,6 +57,7 @@ impl Report {
         self.camps.sort_by_key(|camp| (std::cmp::Reverse(camp.count), camp.lowest));
         self.camps.truncate(MAX_CAMPS);
         self.fault = self.fault.take().into_iter().chain(other.fault).min_by(|a, b| a.ranks().cmp(b.ranks()));
+        self.needs_plan |= other.needs_plan;
         merge_into(&mut self.sample, other.sample, Sample::unite);
         merge_into(&mut self.summary, other.summary, Summary::merge);
     }

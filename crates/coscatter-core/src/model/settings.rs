@@ -96,7 +96,7 @@ impl Settings {
 /// | batches from this host, at the sender and at the speaker | 1 + 1 |
 /// | shared-memory rings | 1 |
 /// | frames relayed for others | 1 |
-/// | reads, tables, samples, the log and slack | 3 |
+/// | reads, tables, samples, a head start, the log and slack | 3 |
 impl Terms {
     /// The most rounds that can be kept.
     pub const MAX_KEEP: u32 = 64;
@@ -160,6 +160,11 @@ impl Terms {
     /// Room for frames that a rank may drop: those relayed for others, and probes.
     pub fn relay_bytes(&self) -> usize {
         self.share(1)
+    }
+
+    /// The most values that all ranks together write in a small round, and the most in one of its blocks.
+    pub fn small_values(&self) -> u64 {
+        (self.budget_bytes >> 12).min(64 << 10)
     }
 
     /// The most values in one request of a read, so that all ranks can ask one owner twice at once.

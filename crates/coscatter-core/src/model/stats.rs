@@ -27,7 +27,7 @@ pub struct Stats {
     pub queued: Duration,
     /// Checking and sampling the input.
     pub sampling: Duration,
-    /// Waiting for late ranks to call, and for the plan.
+    /// Waiting for late ranks to call, and for the plan. A small round needs none, and exchanges meanwhile.
     pub waiting: Duration,
     /// Combining, sending and merging, until this rank's block was whole.
     pub exchanging: Duration,

@@ -1,6 +1,7 @@
 //! One rank, as a state machine. It joins the other modules together, and has no protocol of its own.
 
 mod calls;
+mod head_start;
 mod io;
 mod overview;
 mod round;
@@ -142,10 +143,19 @@ impl Node {
             Topic::Founding => self.commit.founding_message(&mut self.mail, from, &body)?,
             Topic::Results => self.results.handle(&mut self.mail, from, &body)?,
             Topic::Council(epoch) => self.commit.council_message(&mut self.mail, epoch, from, &body)?,
-            Topic::Survey(epoch, round) | Topic::Exchange(epoch, round)
+            Topic::HeadStart(epoch, round, _)
+                if current.is_some_and(|it| (it.0, it.1.next()) == (epoch, round)) =>
+            {
+                self.with_round(|round, _| round.for_next.push((from, topic, body)))
+            }
+            Topic::Survey(epoch, round)
+            | Topic::Exchange(epoch, round)
+            | Topic::HeadStart(epoch, round, _)
                 if current != Some((epoch, round)) => {}
             Topic::Survey(..) => self.with_round(|round, parts| round.survey_message(parts, from, &body)),
-            Topic::Exchange(..) => self.with_round(|round, parts| round.exchange_message(parts, from, body)),
+            Topic::Exchange(..) | Topic::HeadStart(..) => {
+                self.with_round(|round, parts| round.exchange_message(parts, (from, topic, body)))
+            }
         }
         Ok(())
     }
@@ -202,10 +212,7 @@ impl Node {
                     self.start(epoch, roster, ledger, strays)
                 }
                 commit::Output::Decided(ledger) => {
-                    let next = self
-                        .current
-                        .as_ref()
-                        .map(|round| round.successor(&self.mail, ledger.decided().next()));
+                    let next = self.current.as_mut().map(|round| round.successor(&self.mail, &ledger));
                     self.end_round();
                     self.current = next.filter(|_| !ledger.is_closed());
                     self.decided(ledger);

@@ -1,13 +1,14 @@
 //! Takes one rank through the first undecided round: intake, survey, plan, exchange, storing, vote.
 
+use super::head_start::HeadStart;
 use super::io::Call;
 use crate::channel::{HEADER_BYTES, Mail, Topic, Traffic};
 use crate::commit::Commit;
 use crate::exchange::{Deposit, Exchange, Intake, Intent, Report, ToStore, Trouble};
 use crate::model::codec::{decode, encode};
 use crate::model::{
-    BlockId, Bug, Durability, EpochId, Estimates, Fault, Malformed, Rank, Roster, Round, Settings, Spec,
-    Stats, Time,
+    BlockId, Bug, Durability, EpochId, Estimates, Fault, Ledger, Malformed, Rank, Roster, Round, Settings,
+    Spec, Stats, Time,
 };
 use crate::plan::Plan;
 use crate::results::{Label, Shelf};
@@ -21,6 +22,9 @@ enum Message {
     Report(Box<Report>),
     Plan(Plan),
 }
+
+/// A message of an exchange: its sender, its address and the rest.
+type Letter = (Rank, Topic, Bytes);
 
 enum Stage {
     Uncalled,
@@ -63,8 +67,16 @@ pub(super) struct Current {
     report: Report,
     /// The children that have not reported.
     awaited: BTreeSet<Rank>,
-    /// Data that came before the plan did. Credit bounds it.
-    early: Vec<(Rank, Bytes)>,
+    /// Whether this round may have a head start. Once the call is known: whether this rank takes one.
+    goes_ahead: bool,
+    /// It runs beside the survey, until it is done or a plan comes.
+    head_start: Option<HeadStart>,
+    /// The address of the exchange that is running, or ran last.
+    topic: Option<Topic>,
+    /// Data that came before the call or the plan did. Credit bounds it.
+    early: Vec<Letter>,
+    /// Data from the head starts of ranks that have heard this round's outcome.
+    pub for_next: Vec<Letter>,
     unsealed: BTreeSet<BlockId>,
     marks: Marks,
     traffic_before: Traffic,
@@ -90,7 +102,11 @@ impl Current {
             round,
             stage: Stage::Uncalled,
             report: Report::default(),
+            goes_ahead: false,
+            head_start: None,
+            topic: None,
             early: Vec::new(),
+            for_next: Vec::new(),
             unsealed: BTreeSet::new(),
             marks: Marks::default(),
             traffic_before: mail.channels.traffic(),
@@ -101,9 +117,15 @@ impl Current {
         }
     }
 
-    /// The same rank at another round of the same epoch.
-    pub fn successor(&self, mail: &Mail, round: Round) -> Current {
-        Current::new(&self.settings, mail, self.roster.clone(), self.epoch, round)
+    /// The same rank in the same epoch, at the first round that `ledger` leaves undecided.
+    pub fn successor(&mut self, mail: &Mail, ledger: &Ledger) -> Current {
+        let mut next =
+            Current::new(&self.settings, mail, self.roster.clone(), self.epoch, ledger.decided().next());
+        if ledger.decided() == self.round && ledger.kept().last().is_some_and(|last| last.round == self.round)
+        {
+            (next.goes_ahead, next.early) = (true, std::mem::take(&mut self.for_next));
+        }
+        next
     }
 
     pub fn is_uncalled(&self) -> bool {
@@ -123,7 +145,13 @@ impl Current {
             Some(Call::Scatter { spec, layout, input }) => {
                 let place = (self.roster.topology().host(rank), self.round);
                 match Intake::new(&self.settings, place, spec, layout, input) {
-                    Ok(intake) => self.stage = Stage::Sampling(Box::new(intake)),
+                    Ok(mut intake) => {
+                        self.goes_ahead &= intake.deposit().is_small(&self.settings.terms);
+                        if self.goes_ahead && !self.settings.estimates {
+                            intake.skip_sample();
+                        }
+                        self.stage = Stage::Sampling(Box::new(intake));
+                    }
                     Err(fault) => self.survey(Report::faulty(fault), None),
                 }
             }
@@ -136,7 +164,7 @@ impl Current {
     }
 
     fn refuse(&mut self, parts: &mut Parts, fault: Fault) {
-        (self.stage, self.early) = (Stage::Waiting, Vec::new());
+        (self.stage, self.head_start, self.early) = (Stage::Waiting, None, Vec::new());
         parts.commit.vote_no(fault);
     }
 
@@ -161,13 +189,28 @@ impl Current {
         }
     }
 
-    pub fn exchange_message(&mut self, parts: &mut Parts, from: Rank, bytes: Bytes) {
-        let handled = match &mut self.stage {
-            Stage::Exchanging(exchange, _) | Stage::Voted(exchange) => exchange.handle(from, &bytes),
-            Stage::Planning(_) => return self.early.push((from, bytes)),
+    pub fn exchange_message(&mut self, parts: &mut Parts, (from, topic, bytes): Letter) {
+        let is_ours = self.topic == Some(topic);
+        let exchange = match (&mut self.stage, &mut self.head_start, topic) {
+            (Stage::Exchanging(exchange, _) | Stage::Voted(exchange), ..)
+            | (_, Some(HeadStart { exchange }), _)
+                if is_ours =>
+            {
+                exchange
+            }
+            (Stage::Uncalled | Stage::Sampling(_), _, Topic::HeadStart(..))
+            | (Stage::Planning(_), _, Topic::Exchange(..)) => {
+                return self.early.push((from, topic, bytes));
+            }
             _ => return,
         };
-        handled.unwrap_or_else(|trouble| self.trouble(parts, trouble));
+        exchange.handle(from, &bytes).unwrap_or_else(|trouble| self.trouble(parts, trouble));
+    }
+
+    fn read_early(&mut self, parts: &mut Parts) {
+        for letter in std::mem::take(&mut self.early) {
+            self.exchange_message(parts, letter);
+        }
     }
 
     fn trouble(&mut self, parts: &mut Parts, trouble: Trouble) {
@@ -182,6 +225,29 @@ impl Current {
 
     /// Does one quantum of work. True if there may be more.
     pub fn work(&mut self, parts: &mut Parts) -> bool {
+        self.work_ahead(parts) | self.work_on_stage(parts)
+    }
+
+    /// A head start that is done becomes the round's exchange, once this rank's report has gone.
+    fn work_ahead(&mut self, parts: &mut Parts) -> bool {
+        let Some(head_start) = &mut self.head_start else { return false };
+        let worked = head_start.work(parts.mail).unwrap_or_else(|trouble| {
+            self.trouble(parts, trouble);
+            true
+        });
+        let is_reported = matches!(self.stage, Stage::Planning(_));
+        if let Some(HeadStart { exchange }) =
+            self.head_start.take_if(|it| is_reported && it.exchange.is_done())
+            && let Stage::Planning(deposit) = std::mem::replace(&mut self.stage, Stage::Waiting)
+        {
+            self.marks.planned = Some(parts.mail.now);
+            self.label_blocks(parts, &deposit);
+            self.stage = Stage::Exchanging(exchange, deposit.spec);
+        }
+        worked
+    }
+
+    fn work_on_stage(&mut self, parts: &mut Parts) -> bool {
         // The clock stands still during a quantum, so only the next one can say when sampling ended.
         if matches!(self.stage, Stage::Surveying(_)) {
             self.marks.sampled.get_or_insert(parts.mail.now);
@@ -189,7 +255,7 @@ impl Current {
         match &mut self.stage {
             Stage::Sampling(intake) => match intake.work() {
                 Ok(false) => {}
-                Ok(true) => self.finish_intake(),
+                Ok(true) => self.finish_intake(parts),
                 Err(fault) => self.survey(Report::faulty(fault), None),
             },
             Stage::Surveying(_) if self.awaited.is_empty() && parts.commit.can_report(parts.mail) => {
@@ -206,10 +272,18 @@ impl Current {
         true
     }
 
-    fn finish_intake(&mut self) {
+    fn finish_intake(&mut self, parts: &mut Parts) {
         let Stage::Sampling(intake) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
         let (deposit, sample) = intake.finish();
+        if self.goes_ahead {
+            let topic = Topic::HeadStart(self.epoch, self.round, deposit.spec);
+            self.head_start =
+                HeadStart::new(&self.settings, self.roster.clone(), &deposit, (topic, parts.memory));
+            self.topic = Some(topic);
+        }
+        self.report.needs_plan |= self.head_start.is_none();
         self.survey(Report::called(self.settings.rank, Intent::Scatter(deposit.spec), sample), Some(deposit));
+        self.read_early(parts);
     }
 
     /// The whole subtree has called: reports to the parent or, on rank 0, makes the plan.
@@ -229,13 +303,14 @@ impl Current {
             (Err(fault), _) => self.refuse(parts, fault),
             (Ok(_), None) => parts.commit.close(),
             (Ok(_), Some(layout)) => {
-                let summary = report.into_summary();
-                let plan = Plan::new(&self.settings.terms, &summary, &layout, roster.topology());
+                let (needs_plan, summary) = (report.needs_plan, report.into_summary());
                 if self.estimates.remote_cells.is_some() {
                     self.estimates.direct_entries = summary.direct_entries(&layout, roster.topology());
                     self.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);
                 }
-                self.follow(parts, plan);
+                if needs_plan {
+                    self.follow(parts, Plan::new(&self.settings.terms, &summary, &layout, roster.topology()));
+                }
             }
         }
     }
@@ -256,7 +331,11 @@ impl Current {
         }
         self.marks.planned = Some(parts.mail.now);
         self.label_blocks(parts, &deposit);
-        let (spec, address) = (deposit.spec, encode(&Topic::Exchange(self.epoch, self.round)));
+        if let Some(overtaken) = self.head_start.take() {
+            *parts.memory = overtaken.exchange.end().1;
+        }
+        let (spec, address) =
+            (deposit.spec, encode(self.topic.insert(Topic::Exchange(self.epoch, self.round))));
         match Exchange::new(
             &self.settings,
             self.roster.clone(),
@@ -267,9 +346,7 @@ impl Current {
             Ok(exchange) => self.stage = Stage::Exchanging(Box::new(exchange), spec),
             Err(trouble) => self.trouble(parts, trouble),
         }
-        for (from, bytes) in std::mem::take(&mut self.early) {
-            self.exchange_message(parts, from, bytes);
-        }
+        self.read_early(parts);
     }
 
     fn block_id(&self, owner: Rank) -> BlockId {

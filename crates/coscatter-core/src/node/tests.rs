@@ -102,13 +102,17 @@ proptest! {
 
     #[test]
     fn no_message_at_any_stage_of_a_round_causes_a_panic(
-        turns in 0..12usize,
-        messages in prop::collection::vec((0..5usize, garbage(24)), 1..8),
+        (turns, follows_commit) in (0..12usize, any::<bool>()),
+        messages in prop::collection::vec((0..6usize, garbage(24)), 1..8),
     ) {
         let mut alone = Alone::start(Store::default());
+        if follows_commit {
+            alone.scatter(30);
+        }
         let (epoch, round) = alone.node.current.as_ref().map(|it| (it.epoch, it.round)).unwrap();
         let (survey, exchange) = (Topic::Survey(epoch, round), Topic::Exchange(epoch, round));
-        let topics = [Topic::Founding, Topic::Results, Topic::Council(epoch), survey, exchange];
+        let ahead = Topic::HeadStart(epoch, round, Spec::new(&Layout::blocks(8, 1), Op::Sum, Type::F64, 0, 0));
+        let topics = [Topic::Founding, Topic::Results, Topic::Council(epoch), survey, exchange, ahead];
         alone.scatter(turns);
         for (topic, body) in messages {
             alone.node.deliver(Rank(0), &[encode(&topics[topic]), body].concat().into());

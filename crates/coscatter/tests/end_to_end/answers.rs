@@ -192,3 +192,29 @@ fn the_reference_catches_planted_bugs() {
         assert_ne!(wrong, [0; 4], "{bug} went unnoticed");
     }
 }
+
+#[test]
+fn small_rounds_need_no_plan_and_begin_again_with_one_if_any_rank_has_many_writes() {
+    job(&[2, 1, 2], |world| {
+        let layout = Layout::blocks(5000, world.size());
+        // The first round of an epoch always has a plan.
+        for (step, heavy_rank) in [None, None, Some(0), None, Some(2), Some(4), None].into_iter().enumerate()
+        {
+            let writes = |rank: usize| {
+                let (seed, count) =
+                    (noise((step, rank)), if Some(rank) == heavy_rank { 50_000 } else { 300 });
+                (skewed_cells(seed, count, layout.cells()), masses(seed, count))
+            };
+            let (cells, values) = writes(world.rank());
+            let result = world.scatter(&layout, Sum, &cells, &values).unwrap();
+            let (cells, values): (Vec<_>, Vec<_>) = (0..world.size()).map(writes).unzip();
+            let expected = combine(Sum, layout.cells(), &cells.concat(), &values.concat());
+            let all: Vec<u64> = (0..layout.cells()).collect();
+            assert_same(&bits(&result.read(&all).unwrap()), &expected, &format!("step {step}"));
+            // A leaf of the tree sends a report, and may get a plan.
+            if world.rank() == 4 {
+                assert_eq!(result.stats().plan_messages, 1 + u64::from(step == 0 || heavy_rank.is_some()));
+            }
+        }
+    });
+}

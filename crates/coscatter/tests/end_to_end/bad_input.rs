@@ -23,6 +23,9 @@ fn fault_when_all(call: impl Fn(&World) -> Option<Error> + Sync) -> Fault {
         assert_eq!(world.last_committed(), None);
         let next = world.scatter(&grid(), Sum, &[1], &[1.0]).unwrap();
         assert_eq!((next.round(), next.read(&[1, 99]).unwrap()), (Round(2), vec![4.0, 0.0]));
+        // After a commit, small inputs set off before their calls have been compared.
+        assert_eq!(call(world).expect("the round fails again").fault(), error.fault());
+        assert_eq!(world.scatter(&grid(), Sum, &[1], &[2.0]).unwrap().read(&[1, 99]).unwrap(), [8.0, 0.0]);
         error
     });
     assert_eq!(errors, vec![errors[0].clone(); 4]);
