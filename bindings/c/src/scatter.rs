@@ -6,7 +6,7 @@ use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Layout, Op, Pending, Type, World, with_element};
+use coscatter::{Element, Index, Layout, Op, Pending, Scattered, Type, World, with_element};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ptr::NonNull;
@@ -58,7 +58,7 @@ pub unsafe extern "C" fn coscatter_scatter(
         let world = &given(world, "world")?.0;
         let result = result.map_err(|why| world.refuse(&why))?;
         // SAFETY: the arrays outlive this call, which waits for the round.
-        let pending = unsafe { begin(world, layout, op, cells, values, options) }?;
+        let pending = unsafe { begin(world, layout, op, (cells, values), options, Until::Decided) }?;
         *result = Some(pending.wait(None)?);
         Ok(())
     })
@@ -82,8 +82,9 @@ pub unsafe extern "C" fn coscatter_begin(
         let world = &given(world, "world")?.0;
         let pending = pending.map_err(|why| world.refuse(&why))?;
         // SAFETY: the caller keeps the arrays until it has waited.
-        *pending =
-            Some(Box::new(PendingHandle(unsafe { begin(world, layout, op, cells, values, options) }?)));
+        *pending = Some(Box::new(PendingHandle(unsafe {
+            begin(world, layout, op, (cells, values), options, Until::Begun)
+        }?)));
         Ok(())
     })
 }
@@ -145,6 +146,23 @@ impl<T: Element> AnyPending for Pending<T> {
     }
 }
 
+impl<T: Element> AnyPending for Scattered<T> {
+    fn ready_within(&self, _: Duration) -> bool {
+        true
+    }
+
+    fn wait(self: Box<Self>, _: Option<Duration>) -> coscatter::Result<Box<ResultHandle>> {
+        Ok(ResultHandle::new(*self))
+    }
+}
+
+/// How long a call blocks. One that waits at once spares the engine's thread a waking.
+#[derive(Clone, Copy)]
+enum Until {
+    Begun,
+    Decided,
+}
+
 /// A complaint about the arguments, or else what the library said.
 type Begun = Checked<coscatter::Result<Box<dyn AnyPending>>>;
 
@@ -156,13 +174,13 @@ unsafe fn begin(
     world: &World,
     layout: Option<&LayoutHandle>,
     op: OpCode,
-    cells: Array,
-    values: Array,
+    (cells, values): (Array, Array),
     options: Option<&Options>,
+    until: Until,
 ) -> coscatter::Result<Box<dyn AnyPending>> {
     let checked = || {
         let (layout, options) = (&given(layout, "layout")?.0, options.copied().unwrap_or_default());
-        let call = Call { world, layout, op: op_of(op)?, cells, values, options };
+        let call = Call { world, layout, op: op_of(op)?, cells, values, options, until };
         with_element!(type_of(values.r#type)?, begin_with_values(&call))
     };
     checked().unwrap_or_else(|why| Err(world.refuse(&why)))
@@ -176,6 +194,7 @@ struct Call<'a> {
     cells: Array,
     values: Array,
     options: Options,
+    until: Until,
 }
 
 fn begin_with_values<T: Element>(call: &Call) -> Begun {
@@ -200,8 +219,13 @@ fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
     if let Some(deadline) = args::deadline(deadline_s)? {
         options = options.deadline(deadline);
     }
-    let pending = call.world.begin(call.layout, call.op, cells, values, options);
-    Ok(pending.map(|pending| Box::new(pending) as _))
+    let Call { world, layout, op, .. } = *call;
+    Ok(match call.until {
+        Until::Begun => world.begin(layout, op, cells, values, options).map(|it| Box::new(it) as _),
+        Until::Decided => world
+            .scatter_with(layout, op, cells.as_ref(), values.as_ref(), options)
+            .map(|it| Box::new(it) as _),
+    })
 }
 
 /// An array of a [`Call`]. The library drops it before `wait` returns, even in doubt.

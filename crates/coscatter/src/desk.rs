@@ -38,6 +38,14 @@ impl End {
     }
 }
 
+/// When a message wakes the engine's thread.
+#[derive(PartialEq)]
+enum Wake {
+    Now,
+    /// Its sender is about to wait, and wakes the thread only if it does not drive the engine itself.
+    WhenWaiting,
+}
+
 /// The place of a ticket that is unanswered, or whose answer has not been taken.
 #[derive(Default)]
 struct Slot {
@@ -172,10 +180,10 @@ impl Desk {
 
     /// Hands the engine a message, unless it has stopped.
     pub fn send(&self, message: Message) -> Result<()> {
-        self.push(self.enter()?, message)
+        self.push(self.enter()?, message, Wake::Now)
     }
 
-    fn push(&self, mut state: MutexGuard<'_, State>, message: Message) -> Result<()> {
+    fn push(&self, mut state: MutexGuard<'_, State>, message: Message, wake: Wake) -> Result<()> {
         if let Some(error) = state.end.as_ref().map(End::error) {
             drop(state);
             return Err(error);
@@ -184,16 +192,21 @@ impl Desk {
         // The engine takes all messages at once, so only the first of them has to wake it.
         let first = state.inbox.len() == 1;
         drop(state);
-        if first {
+        if first && wake == Wake::Now {
             self.wake_engine();
         }
         Ok(())
     }
 
-    /// Makes a request. With `most_open` it counts as an open round, and is refused beyond that many.
-    pub fn submit(
+    /// Makes a request that counts as an open round, and is refused beyond `most_open` of them.
+    pub fn begin(&self, most_open: usize, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
+        self.submit(Some(most_open), Wake::Now, request)
+    }
+
+    fn submit(
         &self,
         most_open: Option<usize>,
+        wake: Wake,
         request: impl FnOnce(Ticket) -> Request,
     ) -> Result<Ticket> {
         let mut state = self.enter()?;
@@ -210,7 +223,7 @@ impl Desk {
         state.tickets_given += 1;
         let ticket = Ticket(state.tickets_given);
         state.slots.insert(ticket, Slot { open: most_open.is_some(), ..Slot::default() });
-        self.push(state, Message::Event(Event::Request(request(ticket)))).map(|()| ticket)
+        self.push(state, Message::Event(Event::Request(request(ticket))), wake).map(|()| ticket)
     }
 
     fn wait_until(&self, patience: Duration, done: impl Fn(&State) -> bool) -> Result<MutexGuard<'_, State>> {
@@ -223,6 +236,9 @@ impl Desk {
         let began = Instant::now();
         if let Some(engine) = self.engine.get().filter(|_| !self.is_forked()).and_then(Weak::upgrade) {
             engine.drive(&|| began.elapsed() >= patience || self.lock().is_settled(ticket));
+        }
+        if !self.enter()?.inbox.is_empty() {
+            self.wake_engine();
         }
         self.wait_until(patience.saturating_sub(began.elapsed()), |state| state.is_settled(ticket))
     }
@@ -248,7 +264,7 @@ impl Desk {
 
     /// Makes a request, and waits for its answer.
     pub fn ask(&self, deadline: Option<Duration>, request: impl FnOnce(Ticket) -> Request) -> Result<Answer> {
-        self.take(self.submit(None, request)?, deadline)
+        self.take(self.submit(None, Wake::WhenWaiting, request)?, deadline)
     }
 
     /// Makes a request that needs no answer, and means nothing once the engine has stopped.
@@ -373,7 +389,7 @@ mod tests {
     fn rounds_dropped_behind_a_failure_leave_room_for_the_retry_before_the_engine_answers_them() {
         let poll = mio::Poll::new().unwrap();
         let desk = Desk::new(Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap()), None);
-        let begin = || desk.submit(Some(2), |ticket| Request::Begin(ticket, Call::Close));
+        let begin = || desk.begin(2, |ticket| Request::Begin(ticket, Call::Close));
         let (failed, behind) = (begin().unwrap(), begin().unwrap());
         desk.answer(failed, Answer::Failed(Round(1), Fault::Forgotten));
         desk.hand_over(desk.take(failed, None).unwrap());

@@ -1,5 +1,6 @@
 //! Gives a [`Node`] its clock, its links, its store and its caller, and a thread to run on.
 
+use crate::alarm::Alarm;
 use crate::config::Config;
 use crate::desk::{Desk, Drive, End, Message};
 use crate::error::{Error, Result};
@@ -67,6 +68,7 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
         host: config.host.clone(),
     })?;
     let desk = Arc::new(Desk::new(net.waker(), config.deadline));
+    let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
     let replies = desk.clone();
     let report = move |reply: Result<_>| {
         let halt = |error| Message::Halt(End::Broken(error));
@@ -80,8 +82,12 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     let thread = threads::spawn("coscatter", move || {
         let (mut logs, _floats) = (Logs::enter(rank, level), PlainFloats::enter());
         let (desk, mut store) = (engine_desk, store);
-        let shared =
-            Arc::new(Shared { helm: Helm::new(None), is_brisk: false.into(), logs: logs.subscriber() });
+        let shared = Arc::new(Shared {
+            helm: Helm::new(None),
+            alarm,
+            is_brisk: false.into(),
+            logs: logs.subscriber(),
+        });
         let ran = threads::contain(|| {
             let node = Node::new(settings, boot);
             *shared.helm.lock() = Some(Engine::new(node, net, store.take(), desk.clone(), clock, observer));
@@ -128,6 +134,10 @@ fn boot(config: &Config, settings: &Settings, net: &Net, found: Found) -> Result
     })
 }
 
+fn alarm_failed(error: std::io::Error) -> Error {
+    Error::from_io("setting the engine's alarm", error)
+}
+
 fn random() -> Result<u64> {
     getrandom::u64().map_err(|error| Error::from_io("drawing random bits", error))
 }
@@ -148,6 +158,8 @@ impl Clock {
 /// What the engine's thread shares with the callers who stand in for it.
 struct Shared {
     helm: Helm<Option<Engine>>,
+    /// Set only by whoever has the helm.
+    alarm: Alarm,
     /// See [`Pace::is_brisk`].
     is_brisk: AtomicBool,
     logs: Dispatch,
@@ -169,8 +181,13 @@ impl Shared {
             }
             self.is_brisk.store(engine.pace.is_brisk(), Relaxed);
             let nap = engine.net.nap(&engine.node, sleep);
+            if nap.is_zero() {
+                continue;
+            } else if let Err(error) = self.alarm.set(nap) {
+                return End::Broken(alarm_failed(error));
+            }
             drop(helm);
-            nap.take();
+            self.alarm.wait();
         }
     }
 }
@@ -185,17 +202,14 @@ impl Drive for Shared {
         self.helm.take_over(is_over, |engine| {
             let Some(engine) = engine else { return };
             let (_logs, _floats) = (Logs::share(self.logs.clone()), PlainFloats::enter());
-            let drove = threads::contain(|| {
-                while engine.turn() == Some(Duration::ZERO) && !is_over() {}
-                // The outcome is passed on before the caller goes back to its own work.
-                engine.flush();
-            });
-            match drove {
+            // If this fails, the thread only wakes for nothing.
+            let _ = self.alarm.turn_off();
+            let drove = threads::contain(|| engine.drive(is_over));
+            let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
+            match drove.and(sleep.map_err(alarm_failed)) {
                 Ok(()) => self.is_brisk.store(engine.pace.is_brisk(), Relaxed),
                 Err(error) => engine.halt = Some(End::Broken(error)),
             }
-            // Its thread may be asleep on timers and signals that are out of date.
-            engine.desk.wake_engine();
         });
     }
 }
@@ -263,6 +277,19 @@ impl Engine {
         Some(if busy || spins { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
     }
 
+    /// Turns on a caller's thread, and gives how long the engine's own may then sleep.
+    fn drive(&mut self, is_over: impl Fn() -> bool) -> Duration {
+        let mut sleep = self.turn();
+        while sleep == Some(Duration::ZERO) && !is_over() {
+            sleep = self.turn();
+        }
+        if self.end.is_some() || self.halt.is_some() {
+            return Duration::ZERO;
+        }
+        // This passes the outcome on, before the caller goes back to its own work.
+        self.net.nap(&self.node, sleep.unwrap_or_default())
+    }
+
     fn flush(&mut self) {
         if self.halt.is_none() {
             self.net.flush(&self.node);
@@ -292,6 +319,8 @@ impl Engine {
         if let Some(store) = &self.store
             && !for_disk.is_empty()
         {
+            // Waking the store's thread takes as long as several frames do.
+            self.net.flush(&self.node);
             store.request(for_disk);
         }
     }

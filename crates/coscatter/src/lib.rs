@@ -30,6 +30,7 @@
 //! A [`World`] runs two threads, and a third if it records. They block all signals, and it installs no
 //! signal handlers.
 
+mod alarm;
 mod config;
 mod desk;
 mod element;

@@ -183,7 +183,7 @@ impl World {
         let input = input::own(cells, values, options.first_index);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
-        let ticket = desk.submit(Some(most_open), |ticket| Request::Begin(ticket, call))?;
+        let ticket = desk.begin(most_open, |ticket| Request::Begin(ticket, call))?;
         let (layout, deadline) = (layout.clone(), options.deadline);
         Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, element: PhantomData })
     }

@@ -42,7 +42,7 @@ use posts::Posts;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -71,24 +71,6 @@ pub(crate) struct Net {
     posts: Posts,
     /// Neighbours have been asked to signal what they write.
     drowsy: bool,
-}
-
-/// The wait of a [`Net::turn`], for a thread that lets go of the net meanwhile.
-pub(crate) struct Nap {
-    poll: RawFd,
-    timeout: Duration,
-}
-
-impl Nap {
-    /// Sleeps until there is traffic or the waker is used. Another thread's turn may take either first.
-    pub fn take(self) {
-        let mut poll = libc::pollfd { fd: self.poll, events: libc::POLLIN, revents: 0 };
-        let millis = self.timeout.as_micros().div_ceil(1000) as libc::c_int;
-        if millis > 0 {
-            // SAFETY: the pointer is to one live `pollfd`. If the call fails, the nap only ends early.
-            unsafe { libc::poll(&raw mut poll, 1, millis) };
-        }
-    }
 }
 
 impl Net {
@@ -168,10 +150,16 @@ impl Net {
         self.take_in(node, deliver);
     }
 
-    /// Writes what is queued, and gives a wait of up to `timeout` to be taken before the next turn.
-    pub fn nap(&mut self, node: &impl Directory, timeout: Duration) -> Nap {
+    /// Writes what is queued, and says how much of `timeout` may be spent waiting for [`traffic`](Net::traffic).
+    pub fn nap(&mut self, node: &impl Directory, timeout: Duration) -> Duration {
         self.set_off(node);
-        Nap { poll: self.context.poll.as_raw_fd(), timeout: self.prepare_to_sleep(timeout) }
+        // In whole milliseconds, so that timers which are close together share one waking.
+        Duration::from_millis(self.prepare_to_sleep(timeout).as_micros().div_ceil(1000) as u64)
+    }
+
+    /// Readable while there is traffic, or the waker has been used, and no turn has taken that in.
+    pub fn traffic(&self) -> BorrowedFd<'_> {
+        self.context.poll.registry().as_fd()
     }
 
     /// Before exit: tries for at most `patience` to get out what is queued, and to close gently.

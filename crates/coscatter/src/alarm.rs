@@ -1,0 +1,85 @@
+//! What ends the sleep of the engine's thread: traffic, or the time of its next timer.
+//!
+//! A caller who drives the engine turns this off, and sets it afresh when it leaves. So a brief round never
+//! wakes the thread, which would cost whoever woke it more than a message does.
+
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+const NO_DATA: EventData = EventData::new_u64(0);
+const NEVER: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+
+pub(crate) struct Alarm {
+    both: OwnedFd,
+    traffic: OwnedFd,
+    timer: OwnedFd,
+}
+
+impl Alarm {
+    /// `traffic` is readable while the engine has something to take in.
+    pub fn new(traffic: BorrowedFd) -> io::Result<Alarm> {
+        let (both, traffic) = (epoll::create(CreateFlags::CLOEXEC)?, traffic.try_clone_to_owned()?);
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        epoll::add(&both, &traffic, NO_DATA, EventFlags::IN)?;
+        epoll::add(&both, &timer, NO_DATA, EventFlags::IN)?;
+        Ok(Alarm { both, traffic, timer })
+    }
+
+    /// Replaces the time at which it rings.
+    pub fn set(&self, after: Duration) -> io::Result<()> {
+        // To the kernel, zero means never.
+        self.set_timer(after.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?)
+    }
+
+    fn set_timer(&self, it_value: Timespec) -> io::Result<()> {
+        time::timerfd_settime(
+            &self.timer,
+            TimerfdTimerFlags::empty(),
+            &Itimerspec { it_interval: NEVER, it_value },
+        )?;
+        Ok(())
+    }
+
+    /// Nothing rings until [`Alarm::turn_on`].
+    pub fn turn_off(&self) -> io::Result<()> {
+        epoll::modify(&self.both, &self.traffic, NO_DATA, EventFlags::empty())?;
+        self.set_timer(NEVER)
+    }
+
+    /// It rings `after` this long, or for traffic, even if that came while it was off.
+    pub fn turn_on(&self, after: Duration) -> io::Result<()> {
+        self.set(after)?;
+        Ok(epoll::modify(&self.both, &self.traffic, NO_DATA, EventFlags::IN)?)
+    }
+
+    /// Sleeps until it rings. A stop and a continue can end that early.
+    pub fn wait(&self) {
+        let _ = epoll::wait(&self.both, &mut [MaybeUninit::uninit(); 2], None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+    use std::os::fd::AsFd;
+
+    #[test]
+    fn it_is_silent_while_off_and_rings_for_what_came_meanwhile() {
+        let (traffic, mut sender) = io::pipe().unwrap();
+        let alarm = Alarm::new(traffic.as_fd()).unwrap();
+        let rings =
+            || epoll::wait(&alarm.both, &mut [MaybeUninit::uninit()], Some(&NEVER)).unwrap().0.len() == 1;
+        alarm.set(Duration::ZERO).unwrap();
+        alarm.wait();
+        alarm.turn_off().unwrap();
+        sender.write_all(b"x").unwrap();
+        assert!(!rings());
+        alarm.turn_on(Duration::from_secs(3600)).unwrap();
+        assert!(rings());
+    }
+}
