@@ -272,13 +272,7 @@ impl Engine {
         let spins = self.pace.should_spin(now, self.node.has_open_call());
         if spins && was_quiet && !busy {
             self.flush();
-            if let Some(store) = &self.store {
-                store.stand_by();
-            }
             std::thread::yield_now();
-        }
-        if !spins && let Some(store) = &self.store {
-            store.stand_down();
         }
         Some(if busy || spins { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
     }

@@ -20,8 +20,6 @@ use rustix::io::Errno;
 use shelf::Shelf;
 use state::StateFile;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -61,28 +59,16 @@ impl Store {
     /// Starts the store's thread. It reports each reply, or an error if it has died.
     pub fn serve(mut self, report: impl Fn(Result<DiskReply>) + Send + 'static) -> Result<Serving> {
         let (orders, inbox) = channel();
-        let standing_by = Arc::new(AtomicBool::new(false));
-        let spins = standing_by.clone();
         let thread = threads::spawn("coscatter-store", move || {
-            if let Err(error) = threads::contain(|| self.run(&inbox, &spins, &mut |reply| report(Ok(reply))))
-            {
+            if let Err(error) = threads::contain(|| self.run(&inbox, &mut |reply| report(Ok(reply)))) {
                 report(Err(error));
             }
         })?;
-        Ok(Serving { orders, standing_by, thread: Some(thread) })
+        Ok(Serving { orders, thread: Some(thread) })
     }
 
-    fn run(&mut self, inbox: &Receiver<Order>, spins: &AtomicBool, reply: &mut impl FnMut(DiskReply)) {
-        let next = || {
-            while spins.load(Relaxed) {
-                match inbox.try_recv() {
-                    Ok(order) => return Some(order),
-                    Err(_) => std::thread::yield_now(),
-                }
-            }
-            inbox.recv().ok()
-        };
-        while let Some(order) = next() {
+    fn run(&mut self, inbox: &Receiver<Order>, reply: &mut impl FnMut(DiskReply)) {
+        for order in inbox {
             match order {
                 Order::Batch(requests) => self.carry_out(requests, reply),
                 Order::Close => self.folder.discard_if_temporary(),
@@ -149,7 +135,6 @@ enum Order {
 /// A store at work. Dropping this waits for the requests made so far, and gives up the lock.
 pub(crate) struct Serving {
     orders: Sender<Order>,
-    standing_by: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -158,18 +143,6 @@ impl Serving {
     pub fn request(&self, requests: Vec<DiskRequest>) {
         // If the thread has died, it has reported that.
         let _ = self.orders.send(Order::Batch(requests));
-    }
-
-    /// Requests are about to come, so the thread should look for them without sleeping.
-    pub fn stand_by(&self) {
-        if !self.standing_by.swap(true, Relaxed) {
-            self.request(Vec::new());
-        }
-    }
-
-    /// Lets the thread sleep between requests again.
-    pub fn stand_down(&self) {
-        self.standing_by.store(false, Relaxed);
     }
 
     /// The job is over: nobody will look for a temporary store again.
