@@ -42,8 +42,14 @@ LARGE = [
     Topology("16x4", (4,) * 16, mbit=5, cells=1000, writes=1000),
     Topology("40x1", (1,) * 40, mbit=2, cells=1000, writes=1000, keep=3),
 ]
+# Most of these rounds are small enough to need no plan, and the rest begin again with one.
+FIRST_SMALL_SEED = 2_000_000
+SMALL = [
+    Topology("4x2-small", (2, 2, 2, 2), mbit=5, cells=2000, writes=2000),
+    Topology("uneven-small-bare", (3, 1, 2), mbit=5, cells=2000, writes=2000, durability="bare"),
+]
 
 
 def topology_of(seed):
-    choices = LARGE if seed >= FIRST_LARGE_SEED else TOPOLOGIES
+    choices = SMALL if seed >= FIRST_SMALL_SEED else LARGE if seed >= FIRST_LARGE_SEED else TOPOLOGIES
     return choices[seed % len(choices)]
