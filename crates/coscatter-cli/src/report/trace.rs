@@ -23,9 +23,10 @@ pub fn write(recording: &Recording, path: &Path) -> Result<()> {
             _ => Vec::new(),
         };
         for mut event in events {
-            // Perfetto keeps id 0 for the kernel, and takes a thread with its process's id for the main one.
-            event["pid"] = (place.host + 1).into();
-            event["tid"] = (place.size + place.rank.0 + 1).into();
+            // Perfetto prints these after the names, and sets 0 and a thread with its process's id apart.
+            let base = 10_u32.pow(place.size.ilog10() + 1);
+            event["pid"] = (base + place.host).into();
+            event["tid"] = (2 * base + place.rank.0).into();
             write!(file, "{}{event}", std::mem::replace(&mut separator, ",\n"))?;
         }
         Ok(())
@@ -45,7 +46,8 @@ fn names(place: &Place) -> Vec<Value> {
 /// has ended, at `free_at`. Perfetto would then drop it.
 fn slices(part: &Committed, free_at: &mut u64) -> Vec<Value> {
     let stats = &part.stats;
-    let micros = |time: Duration| u64::try_from(time.as_micros()).unwrap_or(u64::MAX).min(1 << 50);
+    // No stage is left out, since Perfetto sorts hosts by their numbers of slices before their names.
+    let micros = |time: Duration| time.as_micros().clamp(1, 1 << 50) as u64;
     let stages = [
         ("sampling", micros(stats.sampling)),
         ("waiting", micros(stats.waiting)),
@@ -65,7 +67,7 @@ fn slices(part: &Committed, free_at: &mut u64) -> Vec<Value> {
     });
     let name = format!("round {}", part.round);
     let mut events = vec![json!({"ph": "X", "name": name, "ts": *free_at, "dur": whole, "args": figures})];
-    for (name, time) in stages.into_iter().filter(|(_, time)| *time > 0) {
+    for (name, time) in stages {
         events.push(json!({"ph": "X", "name": name, "ts": *free_at, "dur": time}));
         *free_at = free_at.saturating_add(time);
     }
