@@ -9,23 +9,24 @@ mod frame;
 mod mail;
 mod pacer;
 mod peer;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod trickle;
+mod ways;
 
 pub use frame::{Frame, HEADER_BYTES, Urgency};
 pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};
 
-use crate::model::codec::{checksum, decode, encode};
-use crate::model::{Host, Incarnation, Rank, Roster, Settings, Time, mix};
+use crate::model::codec::{checksum, decode};
+use crate::model::{Host, Incarnation, Rank, Roster, Settings, Time};
 use bytes::Bytes;
-use frame::{Header, Kind, STRAIGHT};
+use frame::{Header, Kind};
 use pacer::Pacer;
 use peer::{Marks, Patience, Peer, Unacked};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 use trickle::Trickle;
 
 /// A detour between two ranks off each other's rails has three relays. More means that rosters differ.
@@ -166,18 +167,6 @@ impl Channels {
         Some(number)
     }
 
-    /// Looks for another way to `to` at once, if its relay is already known not to answer.
-    fn avoid_suspects(&mut self, now: Time, to: Rank) {
-        if self.suspects.is_empty() {
-            return;
-        }
-        let relay = self.peers.get(&to).and_then(|peer| self.next_hop(self.me.0, to, peer.via));
-        if relay.is_some_and(|relay| relay != to && self.suspects.contains(&relay)) {
-            self.peers.entry(to).and_modify(|peer| peer.lose_relay(now));
-            self.look_by(now);
-        }
-    }
-
     /// Whether the links to other hosts can take more bulk.
     pub fn has_room(&self) -> bool {
         self.pacer.has_room() && self.strangers.len() < MAX_STRANGERS
@@ -264,21 +253,6 @@ impl Channels {
         message
     }
 
-    /// There is news that makes all silence from before `earliest` stale.
-    pub fn reprieve(&mut self, now: Time, earliest: Time) {
-        self.peers.values_mut().for_each(|peer| peer.reprieve(earliest));
-        if !self.suspects.is_empty() {
-            let health = |rank: &Rank| self.peers.get(rank).map(|peer| peer.health(now, &self.patience));
-            self.suspects.retain(|rank| health(rank) >= Some(Health::Silent));
-            self.look_by(now);
-        }
-    }
-
-    /// How long the last link may take to come back, once a partition has healed.
-    pub fn time_to_heal(&self) -> Duration {
-        self.patience.reprieve
-    }
-
     fn resend(&mut self, to: Rank, lane: Lane) {
         let Some(peer) = self.peers.get(&to) else { return };
         let (stream, via) = (&peer.streams[lane as usize], peer.via);
@@ -288,23 +262,6 @@ impl Channels {
             self.traffic.resends += 1;
             self.emit(to, via, (lane.kind(), first.wrapping_add(at as u32), true), payload, sum);
         }
-    }
-
-    /// The link to a neighbour broke: every channel that went through it must find out what was lost.
-    pub fn link_lost(&mut self, now: Time, neighbour: Rank, refused: bool) {
-        if neighbour.0 >= self.size || neighbour == self.me.0 {
-            return;
-        }
-        let hop = |rank: Rank, peer: &Peer| self.next_hop(self.me.0, rank, peer.via);
-        let through = self.peers.iter().filter(|(rank, peer)| hop(**rank, peer) == Some(neighbour));
-        for rank in through.map(|(rank, _)| *rank).collect::<Vec<_>>() {
-            let Some(peer) = self.peers.get_mut(&rank) else { continue };
-            peer.shake(now, refused && rank == neighbour);
-            if refused && rank != neighbour {
-                peer.lose_relay(now);
-            }
-        }
-        self.look_by(now);
     }
 
     fn emit(
@@ -326,28 +283,6 @@ impl Channels {
         let numbered = matches!(kind, Kind::Control | Kind::Bulk);
         self.traffic.detours += u64::from(numbered && via.is_some());
         self.route(&header, payload, !numbered);
-    }
-
-    fn next_hop(&self, from: Rank, to: Rank, via: Option<Host>) -> Option<Rank> {
-        let Some(roster) = &self.roster else { return self.peers.get(&to)?.came_from };
-        if via == Some(STRAIGHT) {
-            return Some(to);
-        }
-        let (topology, me) = (roster.topology(), self.me.0);
-        let ahead =
-            via.filter(|via| via.index() < topology.hosts() && topology.host(me) == topology.host(from));
-        let target = ahead.map_or(to, |via| topology.speaker(via, to));
-        Some(topology.next_hop(me, target)).filter(|&hop| hop != me)
-    }
-
-    fn route(&mut self, header: &Header, payload: Bytes, expendable: bool) {
-        let Some(hop) = self.next_hop(header.from.0, header.to.0, header.via) else { return };
-        let frame = header.frame(payload);
-        let far = self.is_far(hop);
-        *(if far { &mut self.traffic.sent_bytes } else { &mut self.traffic.shared_bytes }) +=
-            frame.bytes() as u64;
-        let urgent = !matches!(header.kind, Kind::Bulk | Kind::Probe);
-        self.out.push_back(Output::Send(hop, frame, Urgency { urgent, expendable }));
     }
 
     fn look_by(&mut self, at: Time) {
@@ -392,84 +327,6 @@ impl Channels {
         if let Some(peer) = self.peers.get(&rank).filter(|peer| peer.ack_at.is_some()) {
             self.emit(rank, peer.came_via, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
         }
-    }
-
-    fn probe(&mut self, now: Time, rank: Rank) {
-        let is_stalled = self
-            .peers
-            .get(&rank)
-            .is_some_and(|peer| peer.probes > 1 || peer.wants_detour(now, &self.patience));
-        let doubts_relay = is_stalled && self.test_relays(now, rank);
-        let Some(peer) = self.peers.get_mut(&rank) else { return };
-        let marks = Bytes::from(encode(&peer.probe(now)));
-        let mut ways = BTreeSet::from([peer.via, None]);
-        if let Some(roster) = self.roster.as_ref().filter(|_| peer.wants_detour(now, &self.patience)) {
-            let topology = roster.topology();
-            let ends = [topology.host(self.me.0), topology.host(rank)];
-            let start = mix(u64::from(self.me.0.0) << 32 | u64::from(rank.0)) as u32 as usize;
-            let hosts = (0..topology.hosts()).map(|n| start + 2 * peer.probes as usize + n);
-            let hosts = hosts.map(|n| Host((n % topology.hosts()) as u32));
-            ways.extend(hosts.filter(|host| !ends.contains(host) && ends[0] != ends[1]).take(2).map(Some));
-            // Every detour begins with the relay of our own host, so none of them helps if that is down.
-            // A neighbour on our rails can need this for its echo too, if it has an older roster.
-            let is_neighbour = topology.next_hop(self.me.0, rank) == rank;
-            if is_neighbour || doubts_relay || peer.wants_straight(now, &self.patience) {
-                ways.insert(Some(STRAIGHT));
-            }
-        }
-        for via in ways {
-            self.emit(rank, via, (Kind::Probe, 0, false), marks.clone(), checksum(&marks));
-        }
-    }
-
-    /// Probes the relays to and from `rank`, which are both our neighbours. True if one fails to answer.
-    ///
-    /// Only that is worth a link off the rails. A busy owner is slow to answer all its mergers at once.
-    fn test_relays(&mut self, now: Time, rank: Rank) -> bool {
-        let (Some(roster), me, patience) = (self.roster.clone(), self.me.0, self.patience) else {
-            return false;
-        };
-        let relays = [roster.topology().next_hop(me, rank), roster.topology().next_hop(rank, me)];
-        let mut doubted = false;
-        for relay in relays.into_iter().filter(|relay| ![me, rank].contains(relay)) {
-            let Some(peer) = self.open(relay) else { continue };
-            peer.shake(now, false);
-            doubted |= peer.wants_detour(now, &patience);
-            self.look_by(now + patience.ack / 4);
-        }
-        doubted
-    }
-
-    /// Asks every peer that is reached by a detour whether the direct way is back.
-    pub fn retry_direct(&mut self, now: Time) {
-        let detoured = self.peers.iter().filter(|(_, peer)| peer.via.is_some());
-        for (rank, marks) in
-            detoured.map(|(rank, peer)| (*rank, encode(&peer.marks(now)))).collect::<Vec<_>>()
-        {
-            let sum = checksum(&marks);
-            self.emit(rank, None, (Kind::Probe, 0, false), marks.into(), sum);
-        }
-    }
-
-    /// This rank was not running for a while, which is no fault of its peers.
-    pub fn excuse(&mut self, now: Time, absence: Duration) {
-        self.peers.values_mut().for_each(|peer| peer.excuse(now, absence));
-    }
-
-    pub fn health(&self, now: Time, rank: Rank) -> Health {
-        self.peers.get(&rank).map_or(Health::Well, |peer| peer.health(now, &self.patience))
-    }
-
-    /// The peers that have been slow for a second, which a busy link seldom explains.
-    pub fn quiet(&self, now: Time) -> impl Iterator<Item = Rank> {
-        let earlier = now.saturating_sub(Duration::from_secs(1));
-        let is_quiet = move |peer: &Peer| peer.health(earlier, &self.patience) == Health::Slow;
-        self.peers.iter().filter(move |(_, peer)| is_quiet(peer)).map(|(&rank, _)| rank)
-    }
-
-    /// The peers that are silent or gone.
-    pub fn suspects(&self) -> &BTreeSet<Rank> {
-        &self.suspects
     }
 
     /// The incarnations at the two ends of the channel to `rank`. When one changes, messages may have been lost.

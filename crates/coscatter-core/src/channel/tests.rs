@@ -3,6 +3,7 @@
 use super::*;
 use crate::model::{Card, Durability, HostName, Policy, Terms};
 use proptest::prelude::*;
+use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -1,0 +1,45 @@
+//! Which peers don't answer, and the silences that are not their fault.
+
+use super::Channels;
+use super::peer::{Health, Peer};
+use crate::model::{Rank, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+impl Channels {
+    pub fn health(&self, now: Time, rank: Rank) -> Health {
+        self.peers.get(&rank).map_or(Health::Well, |peer| peer.health(now, &self.patience))
+    }
+
+    /// The peers that have been slow for a second, which a busy link seldom explains.
+    pub fn quiet(&self, now: Time) -> impl Iterator<Item = Rank> {
+        let earlier = now.saturating_sub(Duration::from_secs(1));
+        let is_quiet = move |peer: &Peer| peer.health(earlier, &self.patience) == Health::Slow;
+        self.peers.iter().filter(move |(_, peer)| is_quiet(peer)).map(|(&rank, _)| rank)
+    }
+
+    /// The peers that are silent or gone.
+    pub fn suspects(&self) -> &BTreeSet<Rank> {
+        &self.suspects
+    }
+
+    /// There is news that makes all silence from before `earliest` stale.
+    pub fn reprieve(&mut self, now: Time, earliest: Time) {
+        self.peers.values_mut().for_each(|peer| peer.reprieve(earliest));
+        if !self.suspects.is_empty() {
+            let health = |rank: &Rank| self.peers.get(rank).map(|peer| peer.health(now, &self.patience));
+            self.suspects.retain(|rank| health(rank) >= Some(Health::Silent));
+            self.look_by(now);
+        }
+    }
+
+    /// How long the last link may take to come back, once a partition has healed.
+    pub fn time_to_heal(&self) -> Duration {
+        self.patience.reprieve
+    }
+
+    /// This rank was not running for a while, which is no fault of its peers.
+    pub fn excuse(&mut self, now: Time, absence: Duration) {
+        self.peers.values_mut().for_each(|peer| peer.excuse(now, absence));
+    }
+}
