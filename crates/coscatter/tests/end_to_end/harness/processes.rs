@@ -157,14 +157,22 @@ impl Job {
 /// Calls, and checks of what they gave.
 impl Job {
     pub fn order(&self, ranks: &[usize], order: Order) {
-        ranks.iter().for_each(|rank| send(&self.running[rank].line, &order).unwrap());
+        for &rank in ranks {
+            send(&self.running[&rank].line, &order).unwrap_or_else(|error| self.lose(rank, &error));
+        }
+    }
+
+    #[track_caller]
+    fn lose(&self, rank: usize, error: &std::io::Error) -> ! {
+        let end = waitpid(Some(self.pid(rank)), WaitOptions::NOHANG).ok().flatten().map(|(_, status)| status);
+        panic!("rank {rank} does not answer: {error}; its end: {end:?}")
     }
 
     #[track_caller]
     pub fn got(&self, rank: usize) -> Got {
         match receive(&self.running[&rank].line) {
             Ok(got) => got,
-            Err(error) => panic!("rank {rank} does not answer: {error}"),
+            Err(error) => self.lose(rank, &error),
         }
     }
 
