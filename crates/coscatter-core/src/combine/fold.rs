@@ -1,6 +1,6 @@
 //! Operations whose state is one word a slot. A new one is an impl of [`Fold`].
 
-use super::accumulator::{Accumulator, OUTSIDE};
+use super::accumulator::{Accumulator, Entry, OUTSIDE};
 use super::element::{Element, NAN_WORD, SIGN};
 use super::packing::{NARROW, Packing, WIDE, unpack};
 use super::run::Run;
@@ -102,14 +102,19 @@ impl<F: Fold> Folded<F> {
         Some(Box::new(Folded { fold, states: bytemuck::allocation::try_zeroed_vec(slots).ok()?, touched }))
     }
 
-    fn add(&mut self, entries: impl Iterator<Item = (u32, u64)>) -> Result<(), Malformed> {
+    fn add(
+        &mut self,
+        (mut fours, mut rest): (impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>),
+    ) -> Result<(), Malformed> {
         let (fold, states, mut mark) = (self.fold, &mut self.states[..], self.touched.marker());
-        for (slot, word) in entries {
+        let mut add = |(slot, word): Entry| {
             let state = states.get_mut(slot as usize).ok_or(OUTSIDE)?;
             *state = fold.add(*state, word);
             mark(slot);
-        }
-        Ok(())
+            Ok(())
+        };
+        fours.try_for_each(|four| four.into_iter().try_for_each(&mut add))?;
+        rest.try_for_each(add)
     }
 
     fn take(&mut self, span: Range<u32>, limit: usize, run: &mut Run) {

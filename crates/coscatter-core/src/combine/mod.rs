@@ -10,6 +10,7 @@ mod element;
 mod encoding;
 mod fold;
 mod packing;
+mod pair;
 mod piece;
 mod run;
 mod sum;

@@ -1,5 +1,6 @@
 //! The plain form of entries: in staging, within a host, and on a fast link.
 
+use super::accumulator::Entry;
 use crate::model::Malformed;
 use crate::model::cpu::{prefetch, prefetch_far};
 
@@ -65,24 +66,34 @@ fn slot_of<const N: usize>(entry: &[u8; N]) -> u32 {
     u32::from_le_bytes(slot)
 }
 
-/// The slot and word of each packed entry. They come in no order, so the state of each slot, in the
-/// table at `states`, is fetched a little before its turn.
+#[inline(always)]
+fn entry_of<const N: usize>(entry: &[u8; N]) -> Entry {
+    (slot_of(entry), u64::from_le(bytemuck::pod_read_unaligned(&entry[N - 8..])))
+}
+
+/// Packed entries four at a time, and then the rest. They come in no order, so the state of each slot,
+/// in the table at `states`, is fetched a little before its turn.
 #[inline(always)]
 pub(super) fn unpack<const N: usize, State>(
     packed: &[u8],
     states: *const State,
-) -> Result<impl Iterator<Item = (u32, u64)>, Malformed> {
-    const AHEAD: usize = 24;
+) -> Result<(impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>), Malformed> {
+    const AHEAD: usize = 6;
     let (entries, []) = packed.as_chunks::<N>() else {
         return Err(Malformed("packed entries end in the middle of one"));
     };
-    Ok(entries.iter().enumerate().map(move |(at, entry)| {
-        prefetch_far(entries.as_ptr(), at + 16 * AHEAD);
-        if let Some(coming) = entries.get(at + AHEAD) {
-            prefetch(states, slot_of(coming) as usize);
-        }
-        (slot_of(entry), u64::from_le(bytemuck::pod_read_unaligned(&entry[N - 8..])))
-    }))
+    let (fours, rest) = entries.as_chunks::<4>();
+    let fours = fours.iter().enumerate().map(
+        #[inline(always)]
+        move |(at, [a, b, c, d])| {
+            prefetch_far(fours.as_ptr(), at + 16 * AHEAD);
+            if let Some(coming) = fours.get(at + AHEAD) {
+                coming.iter().for_each(|entry| prefetch(states, slot_of(entry) as usize));
+            }
+            [entry_of(a), entry_of(b), entry_of(c), entry_of(d)]
+        },
+    );
+    Ok((fours, rest.iter().map(entry_of)))
 }
 
 fn has_many_repeats<const N: usize>(entries: &[[u8; N]], slots: usize) -> bool {

@@ -1,5 +1,6 @@
 //! Merged writes to one lot.
 
+use super::accumulator::Entry;
 use super::packing::Packing;
 use crate::model::Malformed;
 
@@ -36,12 +37,19 @@ impl Run {
         packing.append(&self.extra_slots, &self.extra_words, out);
     }
 
-    /// The main entries, and the extras.
-    pub(super) fn parts(&self) -> Result<[impl Iterator<Item = (u32, u64)>; 2], Malformed> {
+    /// The main entries, and the extras. Each come four at a time, and then the rest.
+    pub(super) fn parts(
+        &self,
+    ) -> Result<[(impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>); 2], Malformed> {
         let parts = [(&self.slots, &self.words), (&self.extra_slots, &self.extra_words)];
         if parts.iter().any(|(slots, words)| slots.len() != words.len()) {
             return Err(Malformed("a run has unequal numbers of slots and words"));
         }
-        Ok(parts.map(|(slots, words)| slots.iter().copied().zip(words.iter().copied())))
+        Ok(parts.map(|(slots, words)| {
+            let (slots, words) = (slots.as_chunks::<4>(), words.as_chunks::<4>());
+            let four =
+                |(slots, words): (&[u32; 4], &[u64; 4])| std::array::from_fn(|at| (slots[at], words[at]));
+            (slots.0.iter().zip(words.0).map(four), slots.1.iter().copied().zip(words.1.iter().copied()))
+        }))
     }
 }

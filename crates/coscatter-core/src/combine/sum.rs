@@ -3,13 +3,13 @@
 //! A slot is a pair of doubles whose exact sum is the slot's. The rare slot whose sum stops fitting a
 //! pair moves to a [`Wide`] until it is next drained.
 
-use super::accumulator::{Accumulator, OUTSIDE};
-use super::element::SIGN;
+use super::accumulator::{Accumulator, Entry, OUTSIDE};
 use super::packing::{NARROW, Packing, WIDE, unpack};
+use super::pair::{Pair, two_sum};
 use super::run::Run;
 use super::touched::Touched;
-use super::wide::{MOST_WORDS, Wide, round_to_f32};
-use crate::model::cpu::at_full_speed;
+use super::wide::{MOST_WORDS, Wide};
+use crate::model::cpu::{Vectors, at_full_speed};
 use crate::model::{Malformed, Type};
 use bytemuck::Zeroable;
 use bytemuck::allocation::{try_zeroed_box, try_zeroed_vec};
@@ -21,48 +21,6 @@ const WIDE_BYTES: usize = size_of::<Wide>() + 8;
 pub(super) const WIDEST_SLOT_BYTES: usize = size_of::<Pair>() + size_of::<usize>() + WIDE_BYTES + 1;
 
 const NO_MEMORY: Malformed = Malformed("there is no memory for a sum of values so far apart");
-
-/// The rounded sum, and exactly what the rounding lost. The latter is NaN if anything is not finite.
-#[inline(always)]
-fn two_sum(a: f64, b: f64) -> (f64, f64) {
-    let sum = a + b;
-    let b_part = sum - a;
-    (sum, (a - (sum - b_part)) + (b - b_part))
-}
-
-#[derive(Clone, Copy, Default, Zeroable)]
-struct Pair {
-    high: f64,
-    low: f64,
-}
-
-impl Pair {
-    /// Marks a slot that has gone wide. No term fits it, so the common path needs no test of its own.
-    const WIDE: Pair = Pair { high: f64::NAN, low: 0.0 };
-
-    /// Adds `term` if the sum still fits a pair, and says whether it did.
-    #[inline(always)]
-    fn try_add(&mut self, term: f64) -> bool {
-        let (high, remainder) = two_sum(self.high, term);
-        let (low, lost) = two_sum(self.low, remainder);
-        if lost == 0.0 {
-            *self = Pair { high, low };
-        }
-        lost == 0.0
-    }
-
-    /// The word of the sum, rounded once to the nearest value of `ty`.
-    #[inline(always)]
-    fn round(self, ty: Type) -> u64 {
-        let (sum, lost) = two_sum(self.high, self.low);
-        if ty == Type::F64 {
-            return sum.to_bits();
-        }
-        let inexact = lost.abs() > 0.0;
-        let overshot = inexact && (sum.to_bits() ^ lost.to_bits()) & SIGN != 0;
-        round_to_f32(sum.to_bits() - u64::from(overshot), inexact)
-    }
-}
 
 /// The wide sums of one lot. Most lots never have any, so even the table is made on demand.
 struct Wides {
@@ -127,14 +85,24 @@ impl ExactSum {
     }
 
     #[inline(always)]
-    fn add(&mut self, entries: impl Iterator<Item = (u32, u64)>) -> Result<(), Malformed> {
-        let (pairs, mut mark) = (&mut self.pairs[..], self.touched.marker());
-        for (slot, word) in entries {
-            let pair = pairs.get_mut(slot as usize).ok_or(OUTSIDE)?;
-            mark(slot);
-            if !pair.try_add(f64::from_bits(word)) {
-                self.wides.add(slot, pair, word)?;
+    fn add(
+        &mut self,
+        (fours, rest): (impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>),
+    ) -> Result<(), Malformed> {
+        let (pairs, mut mark, vectors) = (&mut self.pairs[..], self.touched.marker(), Vectors::detect());
+        for four in fours {
+            let [a, b, c, d] = four.map(|(slot, _)| slot as usize);
+            let apart = pairs.get_disjoint_mut([a, b, c, d]);
+            if !apart.is_ok_and(|pairs| Pair::try_add_four(vectors, pairs, four.map(|(_, word)| word))) {
+                for entry in four {
+                    add_one(pairs, &mut self.wides, entry)?;
+                }
             }
+            [a, b, c, d].into_iter().for_each(|slot| mark(slot as u32));
+        }
+        for entry in rest {
+            add_one(pairs, &mut self.wides, entry)?;
+            mark(entry.0);
         }
         Ok(())
     }
@@ -195,6 +163,12 @@ impl ExactSum {
         }
         fits
     }
+}
+
+#[inline(always)]
+fn add_one(pairs: &mut [Pair], wides: &mut Wides, (slot, word): Entry) -> Result<(), Malformed> {
+    let pair = pairs.get_mut(slot as usize).ok_or(OUTSIDE)?;
+    if pair.try_add(f64::from_bits(word)) { Ok(()) } else { wides.add(slot, pair, word) }
 }
 
 impl Accumulator for ExactSum {

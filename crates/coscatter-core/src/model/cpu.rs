@@ -1,5 +1,24 @@
 //! Hints to the processor and its memory. They change the speed of the code, never its results.
 
+/// Proof that the processor has AVX2, BMI2 and what comes with them.
+#[derive(Clone, Copy)]
+pub struct Vectors(());
+
+impl Vectors {
+    /// Asks the processor.
+    #[inline(always)]
+    pub fn detect() -> Option<Vectors> {
+        #[cfg(target_arch = "x86_64")]
+        {
+            use std::arch::is_x86_feature_detected as has;
+            if has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt") {
+                return Some(Vectors(()));
+            }
+        }
+        None
+    }
+}
+
 /// Runs `work`, compiled for AVX2 and BMI2 if the processor has them. The result is the same either way.
 ///
 /// Only code inlined into `work` gains, so the closure and its hot callees are `#[inline(always)]`.
@@ -11,8 +30,7 @@ pub fn at_full_speed<R>(work: impl FnOnce() -> R) -> R {
         fn with_features<R>(work: impl FnOnce() -> R) -> R {
             work()
         }
-        use std::arch::is_x86_feature_detected as has;
-        if has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt") {
+        if Vectors::detect().is_some() {
             // SAFETY: the processor has just been seen to have every feature that the function enables.
             return unsafe { with_features(work) };
         }
