@@ -32,6 +32,9 @@ pub trait Accumulator: Send {
     /// The run's slots count from the start of `span`, and it has no extras.
     fn finish(&mut self, span: Range<u32>, run: &mut Run);
 
+    /// Brings all slots into the cache, in order. That is quicker than missing each of them at random.
+    fn warm(&self);
+
     /// The memory held now.
     fn bytes(&self) -> usize;
 }

@@ -5,7 +5,7 @@ use super::element::{Element, NAN_WORD, SIGN};
 use super::packing::{NARROW, Packing, WIDE, unpack};
 use super::run::Run;
 use super::touched::Touched;
-use crate::model::{Malformed, Op, Type};
+use crate::model::{Malformed, Op, Type, cpu};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -145,6 +145,10 @@ impl<F: Fold> Accumulator for Folded<F> {
     fn finish(&mut self, span: Range<u32>, run: &mut Run) {
         self.take(span.clone(), usize::MAX, run);
         run.slots.iter_mut().for_each(|slot| *slot -= span.start);
+    }
+
+    fn warm(&self) {
+        cpu::warm(&self.states);
     }
 
     fn bytes(&self) -> usize {

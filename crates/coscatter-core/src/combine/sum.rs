@@ -9,7 +9,7 @@ use super::pair::{Pair, two_sum};
 use super::run::Run;
 use super::touched::Touched;
 use super::wide::{MOST_WORDS, Wide};
-use crate::model::cpu::{Vectors, at_full_speed};
+use crate::model::cpu::{self, Vectors, at_full_speed};
 use crate::model::{Malformed, Type};
 use bytemuck::Zeroable;
 use bytemuck::allocation::{try_zeroed_box, try_zeroed_vec};
@@ -226,6 +226,10 @@ impl Accumulator for ExactSum {
             word
         }));
         run.slots.iter_mut().for_each(|slot| *slot -= span.start);
+    }
+
+    fn warm(&self) {
+        cpu::warm(&self.pairs);
     }
 
     fn bytes(&self) -> usize {

@@ -112,6 +112,9 @@ fn flush(
     let (accumulator, start) = dense.ok_or(CHANGED)?;
     let (start, end) = (*start as usize, std::mem::replace(&mut cursor.at, *start) as usize);
     let buffer = &memory[start * packing.bytes()..end * packing.bytes()];
+    if buffer.len() * 4 > accumulator.bytes() {
+        accumulator.warm();
+    }
     for entries in buffer.chunks(WATCHED_ENTRIES * packing.bytes()) {
         let (Some(headroom), before) = (*headroom_bytes, accumulator.bytes()) else { break };
         accumulator.add_packed(packing, entries)?;

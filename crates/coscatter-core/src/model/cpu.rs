@@ -63,6 +63,11 @@ pub fn prefetch_far<T>(start: *const T, at: usize) {
     let _ = address;
 }
 
+/// Fetches all of `table`, as by [`prefetch_far`].
+pub fn warm<T>(table: &[T]) {
+    (0..size_of_val(table)).step_by(64).for_each(|at| prefetch_far(table.as_ptr().cast::<u8>(), at));
+}
+
 /// Zeroed memory, unless there is none. A large stretch asks for huge pages: it is about to be written
 /// all over, and small pages would cost a fault each and then keep missing the TLB.
 pub fn zeroed<T: bytemuck::Zeroable>(len: usize) -> Option<Vec<T>> {
