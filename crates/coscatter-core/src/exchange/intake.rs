@@ -1,10 +1,12 @@
 //! The first look at a rank's input: is it sound, and where do its writes go?
 
 use super::scan::{self, CHUNK};
+use super::tally::Tally;
+use super::{Legacy, schedule};
 use crate::combine::Block;
 use crate::model::cpu::at_full_speed;
 use crate::model::{BadInput, Fault, Host, Input, Layout, Op, Policy, Round, Settings, Spec};
-use crate::plan::{Sample, Sampler};
+use crate::plan::{Plan, Routes, Sample, Sampler};
 
 const MAX_COMPONENTS: u32 = 1024;
 
@@ -15,11 +17,15 @@ pub(crate) struct Deposit {
     pub input: Box<dyn Input>,
     /// Allocated before any rank sends, so that a lack of memory fails the round early.
     pub block: Block,
+    /// The writes by lot, if the plan turns out to move nothing.
+    pub tally: Option<Tally>,
 }
 
 pub(crate) struct Intake {
     deposit: Deposit,
     sampler: Option<Sampler>,
+    /// Where no range is expected to move, the writes are counted now, to save reading them once more.
+    unmoved: Option<(Routes, Tally)>,
     position: usize,
     settings: Settings,
 }
@@ -31,6 +37,7 @@ impl Intake {
         spec: Spec,
         layout: Layout,
         input: Box<dyn Input>,
+        legacy: &Legacy,
     ) -> Result<Intake, Fault> {
         let rank = settings.rank;
         let (indices, components) = (input.writes().cells.count(), layout.components());
@@ -54,9 +61,15 @@ impl Intake {
             Block::zeroed(spec.ty, layout.values_of(rank)).ok_or(Fault::OutOfMemory { rank, bytes })?;
         let sampled = settings.terms.policy == Policy::Adaptive && settings.terms.size > 1;
         let sampler = sampled.then(|| Sampler::new(host, round, indices));
+        let routes = (!legacy.moved).then(|| schedule::routes(settings, spec, &layout, &Plan::default()));
+        let unmoved = routes.and_then(Result::ok).and_then(|routes| {
+            let lots = routes.sweeps() * layout.ranks();
+            (lots <= indices).then(|| (routes, Tally::new(lots)))
+        });
         Ok(Intake {
-            deposit: Deposit { spec, layout, input, block },
+            deposit: Deposit { spec, layout, input, block, tally: None },
             sampler,
+            unmoved,
             position: 0,
             settings: *settings,
         })
@@ -68,7 +81,7 @@ impl Intake {
 
     /// The writes are too few to matter to a plan, so they are only checked.
     pub fn skip_sample(&mut self) {
-        self.sampler = None;
+        (self.sampler, self.unmoved) = (None, None);
     }
 
     /// Checks and samples one quantum. True when all is done.
@@ -95,11 +108,15 @@ impl Intake {
             if let Some(sampler) = &mut self.sampler {
                 sampler.add_all(cells);
             }
+            if let Some((routes, tally)) = &mut self.unmoved {
+                tally.add(routes, cells);
+            }
         }
         Ok(self.position >= writes.cells.count())
     }
 
     pub fn finish(self) -> (Deposit, Option<Sample>) {
-        (self.deposit, self.sampler.map(Sampler::finish))
+        let tally = self.unmoved.map(|(_, tally)| tally);
+        (Deposit { tally, ..self.deposit }, self.sampler.map(Sampler::finish))
     }
 }

@@ -17,6 +17,7 @@ mod source;
 mod speaker;
 mod staging;
 mod survey;
+mod tally;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -41,6 +42,15 @@ use source::Source;
 use speaker::Speaker;
 use std::sync::Arc;
 
+/// What one round leaves to the next. It changes only how long that takes.
+#[derive(Default)]
+pub(crate) struct Legacy {
+    /// For staging: fresh pages cost more than filling them does.
+    memory: Vec<u8>,
+    /// The plan moved some ranges, so the next probably will.
+    moved: bool,
+}
+
 /// One rank's part in moving a round's data.
 pub(crate) struct Exchange {
     schedule: Schedule,
@@ -49,29 +59,32 @@ pub(crate) struct Exchange {
     merger: Merger,
     owner: Owner,
     outbox: Outbox,
+    moved: bool,
 }
 
 impl Exchange {
-    /// Each message will begin with `address`. `memory` is what the last exchange gave back.
+    /// Each message will begin with `address`.
     pub fn new(
         settings: &Settings,
         roster: Arc<Roster>,
         deposit: Deposit,
         plan: &Plan,
-        (address, memory): (Vec<u8>, Vec<u8>),
+        (address, legacy): (Vec<u8>, Legacy),
     ) -> Result<Exchange, Trouble> {
-        let Deposit { spec, layout, input, block } = deposit;
+        let Deposit { spec, layout, input, block, tally } = deposit;
+        let moved = *plan != Plan::default();
         let schedule = Schedule::new(settings, roster, spec, &layout, plan)?;
         let mut outbox = Outbox::new(&schedule, address);
         outbox.stats.sweeps = schedule.routes.sweeps() as u64;
         outbox.stats.hot_ranges = schedule.routes.moved_from(settings.rank);
         Ok(Exchange {
-            source: Source::new(&schedule, input, memory),
+            source: Source::new(&schedule, input, tally.filter(|_| !moved), legacy.memory),
             speaker: Speaker::new(&schedule),
             merger: Merger::new(&schedule),
             owner: Owner::new(&schedule, &layout, block),
             outbox,
             schedule,
+            moved,
         })
     }
 
@@ -140,8 +153,8 @@ impl Exchange {
         self.outbox.debtors()
     }
 
-    /// The counts, and memory for the next exchange.
-    pub fn end(mut self) -> (Stats, Vec<u8>) {
-        (self.outbox.stats, self.source.take_memory())
+    /// The counts, and what the next round can use.
+    pub fn end(mut self) -> (Stats, Legacy) {
+        (self.outbox.stats, Legacy { memory: self.source.take_memory(), moved: self.moved })
     }
 }

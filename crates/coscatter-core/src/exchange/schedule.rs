@@ -35,6 +35,20 @@ impl Trouble {
     }
 }
 
+/// The routes of `plan`, with lots as wide as the cache and the budget allow.
+pub(super) fn routes(
+    settings: &Settings,
+    spec: Spec,
+    layout: &Layout,
+    plan: &Plan,
+) -> Result<Routes, Malformed> {
+    let block_values = layout.largest_block().saturating_mul(layout.components().into());
+    let slot_bytes = combine::widest_slot_bytes(spec.op, spec.ty) as u64;
+    let affordable = settings.terms.accumulator_bytes(block_values) / ACCUMULATORS / slot_bytes;
+    let cached = CACHED_SLOTS.max(block_values / MAX_SWEEPS_FOR_CACHE);
+    Routes::new(plan, layout, affordable.min(cached))
+}
+
 pub(super) struct Schedule {
     pub settings: Settings,
     pub spec: Spec,
@@ -56,12 +70,7 @@ impl Schedule {
         layout: &Layout,
         plan: &Plan,
     ) -> Result<Schedule, Malformed> {
-        let block_values = layout.largest_block().saturating_mul(layout.components().into());
-        let slot_bytes = combine::widest_slot_bytes(spec.op, spec.ty) as u64;
-        let affordable = settings.terms.accumulator_bytes(block_values) / ACCUMULATORS / slot_bytes;
-        let cached = CACHED_SLOTS.max(block_values / MAX_SWEEPS_FOR_CACHE);
-        let routes = Routes::new(plan, layout, affordable.min(cached))?;
-
+        let routes = routes(settings, spec, layout, plan)?;
         let topology = roster.topology();
         let host = topology.host(settings.rank);
         let hosts =

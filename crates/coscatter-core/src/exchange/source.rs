@@ -5,6 +5,7 @@ use super::outbox::Outbox;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
 use super::staging::Staging;
+use super::tally::Tally;
 use crate::combine::{Accumulator, Run};
 use crate::model::{Bug, Input};
 use std::collections::VecDeque;
@@ -40,13 +41,14 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn new(schedule: &Schedule, input: Box<dyn Input>, memory: Vec<u8>) -> Source {
+    /// There is a `tally` if the writes have been counted already.
+    pub fn new(schedule: &Schedule, input: Box<dyn Input>, tally: Option<Tally>, memory: Vec<u8>) -> Source {
         let credit =
             if schedule.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { schedule.local_credit() };
         let feed = |_| Feed { turns: VecDeque::new(), begun: false, credit };
         Source {
             input: Some(input),
-            staging: Staging::new(schedule, memory),
+            staging: Staging::new(schedule, tally, memory),
             phase: Phase::Counting,
             feeds: schedule.neighbours().iter().map(feed).collect(),
             scratch: None,

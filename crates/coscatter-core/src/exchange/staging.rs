@@ -7,6 +7,7 @@
 use super::rooms::{Cursor, Rooms};
 use super::scan::{self, CHUNK};
 use super::schedule::{Schedule, Trouble};
+use super::tally::Tally;
 use crate::combine::{self, Run};
 use crate::model::{Malformed, Writes, cpu};
 use crate::plan::Sieve;
@@ -34,8 +35,7 @@ impl Need {
 }
 
 pub(super) struct Staging {
-    /// By lot: its number of writes.
-    counts: Vec<u64>,
+    tally: Tally,
     rooms: Rooms,
     /// Picks out the writes of this pass, unless they are simply all the values.
     sieve: Option<Sieve>,
@@ -47,34 +47,31 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    /// `memory` is left over from the last round: fresh pages cost more than filling them does.
-    pub fn new(schedule: &Schedule, memory: Vec<u8>) -> Staging {
+    pub fn new(schedule: &Schedule, tally: Option<Tally>, memory: Vec<u8>) -> Staging {
         let lots = schedule.routes.sweeps() * schedule.topology().size();
         let cursors = vec![Cursor::SINK; lots];
         Staging {
-            counts: vec![0; lots],
+            position: if tally.is_some() { usize::MAX } else { 0 },
+            tally: tally.unwrap_or_else(|| Tally::new(lots)),
             rooms: Rooms { memory, cursors, dense: Default::default(), headroom_bytes: None },
             sieve: None,
             turns: 0..0,
             starts: Vec::new(),
             slot_bytes: USUAL_SLOT_BYTES,
-            position: 0,
         }
     }
 
     /// Counts one quantum. True when all are counted.
     pub fn count(&mut self, schedule: &Schedule, writes: &Writes) -> bool {
-        let (mut buffer, mut lots, counts) = ([0; CHUNK], [0; CHUNK], &mut self.counts[..]);
+        let mut buffer = [0; CHUNK];
         for chunk in scan::chunks(scan::quantum(writes, &mut self.position, 1), CHUNK) {
-            let cells = scan::cells(writes, chunk, &mut buffer);
-            schedule.routes.lots(cells, &mut lots);
-            lots[..cells.len()].iter().for_each(|&lot| counts[lot as usize] += 1);
+            self.tally.add(&schedule.routes, scan::cells(writes, chunk, &mut buffer));
         }
         self.position >= writes.cells.count()
     }
 
     pub fn has_writes(&self, schedule: &Schedule, turn: usize) -> bool {
-        self.counts[schedule.lot(turn)] > 0
+        self.tally.counts[schedule.lot(turn)] > 0
     }
 
     /// The turns of this pass.
@@ -89,7 +86,7 @@ impl Staging {
 
     /// The least that a turn needs, if a pass has `limit` bytes.
     fn need(&self, schedule: &Schedule, turn: usize, limit: u64) -> Need {
-        let entries = self.counts[schedule.lot(turn)] * u64::from(schedule.spec.components);
+        let entries = self.tally.counts[schedule.lot(turn)] * u64::from(schedule.spec.components);
         let slots = schedule.routes.lot_slots(schedule.visit(turn).1) as u64;
         let raw = Need { entries, accumulator_bytes: 0 };
         let dense = Need { entries: DENSE_BUFFER_ENTRIES, accumulator_bytes: slots * self.slot_bytes };
@@ -211,7 +208,7 @@ impl Staging {
 
     pub fn bytes(&self) -> usize {
         let tables =
-            self.counts.len() * (8 + size_of::<Cursor>()) + self.sieve.as_ref().map_or(0, Sieve::bytes);
+            self.tally.counts.len() * (8 + size_of::<Cursor>()) + self.sieve.as_ref().map_or(0, Sieve::bytes);
         self.rooms.memory.len() + self.rooms.dense_bytes() + tables
     }
 

@@ -43,7 +43,7 @@ fn exchanges(cells: u64, written_cells: u64) -> Vec<Exchange> {
         let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
         let (spec, input) =
             (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(writes(rank, written_cells)));
-        let deposit = Deposit { spec, layout, input, block };
+        let deposit = Deposit { spec, layout, input, block, tally: None };
         Exchange::new(&settings, roster.clone(), deposit, &Plan::default(), Default::default()).unwrap()
     };
     (0..RANKS).map(exchange).collect()

@@ -1,6 +1,6 @@
 //! Hints to the processor and its memory. They change the speed of the code, never its results.
 
-/// Proof that the processor has AVX2, BMI2 and what comes with them.
+/// Proof that the processor has AVX2, BMI2, FMA and what comes with them.
 #[derive(Clone, Copy)]
 pub struct Vectors(());
 
@@ -11,7 +11,7 @@ impl Vectors {
         #[cfg(target_arch = "x86_64")]
         {
             use std::arch::is_x86_feature_detected as has;
-            if has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt") {
+            if has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt") && has!("fma") {
                 return Some(Vectors(()));
             }
         }
@@ -19,14 +19,19 @@ impl Vectors {
     }
 }
 
-/// Runs `work`, compiled for AVX2 and BMI2 if the processor has them. The result is the same either way.
+/// Whether `f64::mul_add` is one instruction, inside [`at_full_speed`].
+pub fn fuses_multiply_and_add() -> bool {
+    cfg!(not(target_arch = "x86_64")) || Vectors::detect().is_some()
+}
+
+/// Runs `work`, compiled for the [`Vectors`] that the processor may have. The result is the same either way.
 ///
 /// Only code inlined into `work` gains, so the closure and its hot callees are `#[inline(always)]`.
 #[inline(always)]
 pub fn at_full_speed<R>(work: impl FnOnce() -> R) -> R {
     #[cfg(target_arch = "x86_64")]
     {
-        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt,fma")]
         fn with_features<R>(work: impl FnOnce() -> R) -> R {
             work()
         }

@@ -9,7 +9,7 @@
 //! and retries can't pile up data for a rank that is away.
 
 use crate::channel::{Mail, Topic};
-use crate::exchange::{Deposit, Exchange, Trouble};
+use crate::exchange::{Deposit, Exchange, Legacy, Trouble};
 use crate::model::codec::encode;
 use crate::model::{Roster, Settings};
 use crate::plan::Plan;
@@ -25,10 +25,10 @@ impl HeadStart {
         settings: &Settings,
         roster: Arc<Roster>,
         deposit: &Deposit,
-        (topic, memory): (Topic, &mut Vec<u8>),
+        (topic, legacy): (Topic, &mut Legacy),
     ) -> Option<HeadStart> {
         let deposit = deposit.duplicate(deposit.layout.values_of(settings.rank))?;
-        let lent = (encode(&topic), std::mem::take(memory));
+        let lent = (encode(&topic), std::mem::take(legacy));
         let exchange = Exchange::new(settings, roster, deposit, &Plan::default(), lent).ok()?;
         Some(HeadStart { exchange: Box::new(exchange) })
     }

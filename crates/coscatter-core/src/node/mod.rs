@@ -14,6 +14,7 @@ pub use overview::{Ended, Neighbour, Overview};
 
 use crate::channel::{self, Channels, Mail, Topic};
 use crate::commit::{self, Commit, Pulse};
+use crate::exchange::Legacy;
 use crate::model::codec::decode;
 use crate::model::{
     Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Roster, Round, Settings, Time,
@@ -41,7 +42,7 @@ pub struct Node {
     ledger: Arc<Ledger>,
     /// The first undecided round, while this rank serves an epoch.
     current: Option<Current>,
-    staging_memory: Vec<u8>,
+    legacy: Legacy,
     /// Whether the job had a history, until the caller is told that it has joined.
     joining: Option<bool>,
     /// The round that was last warned of, and how long it had been open.
@@ -72,7 +73,7 @@ impl Node {
             calls: None,
             ledger: Arc::default(),
             current: None,
-            staging_memory: Vec::new(),
+            legacy: Legacy::default(),
             joining: None,
             warned: Default::default(),
             looked_at: Time::ZERO,
@@ -120,8 +121,8 @@ impl Node {
     }
 
     fn with_round<T: Default>(&mut self, act: impl FnOnce(&mut Current, &mut Parts) -> T) -> T {
-        let (mail, commit, memory) = (&mut self.mail, &mut self.commit, &mut self.staging_memory);
-        let mut parts = Parts { mail, commit, shelf: &mut self.results.shelf, memory };
+        let (mail, commit, legacy) = (&mut self.mail, &mut self.commit, &mut self.legacy);
+        let mut parts = Parts { mail, commit, shelf: &mut self.results.shelf, legacy };
         self.current.as_mut().map(|round| act(round, &mut parts)).unwrap_or_default()
     }
 
@@ -248,7 +249,7 @@ impl Node {
         let Some(current) = self.current.take() else { return };
         let open = self.calls.as_mut().and_then(|calls| calls.open.front_mut());
         if let Some(open) = open.filter(|open| open.round == current.round) {
-            open.stats = current.end(&self.mail, open.began, &mut self.staging_memory);
+            open.stats = current.end(&self.mail, open.began, &mut self.legacy);
         }
     }
 

@@ -4,7 +4,7 @@ use super::head_start::HeadStart;
 use super::io::Call;
 use crate::channel::{HEADER_BYTES, Mail, Topic, Traffic};
 use crate::commit::Commit;
-use crate::exchange::{Deposit, Exchange, Intake, Intent, Report, ToStore, Trouble};
+use crate::exchange::{Deposit, Exchange, Intake, Intent, Legacy, Report, ToStore, Trouble};
 use crate::model::codec::{decode, encode};
 use crate::model::{
     BlockId, Bug, Durability, EpochId, Estimates, Fault, Ledger, Malformed, Rank, Roster, Round, Settings,
@@ -44,8 +44,7 @@ pub(super) struct Parts<'a> {
     pub mail: &'a mut Mail,
     pub commit: &'a mut Commit,
     pub shelf: &'a mut Shelf,
-    /// Staging memory, kept from round to round.
-    pub memory: &'a mut Vec<u8>,
+    pub legacy: &'a mut Legacy,
 }
 
 /// When each stage ended.
@@ -144,7 +143,7 @@ impl Current {
             Some(Call::Refuse(what)) => self.survey(Report::faulty(Fault::BadInput { rank, what }), None),
             Some(Call::Scatter { spec, layout, input }) => {
                 let place = (self.roster.topology().host(rank), self.round);
-                match Intake::new(&self.settings, place, spec, layout, input) {
+                match Intake::new(&self.settings, place, spec, layout, input, parts.legacy) {
                     Ok(mut intake) => {
                         self.goes_ahead &= intake.deposit().is_small(&self.settings.terms);
                         if self.goes_ahead && !self.settings.estimates {
@@ -278,7 +277,7 @@ impl Current {
         if self.goes_ahead {
             let topic = Topic::HeadStart(self.epoch, self.round, deposit.spec);
             self.head_start =
-                HeadStart::new(&self.settings, self.roster.clone(), &deposit, (topic, parts.memory));
+                HeadStart::new(&self.settings, self.roster.clone(), &deposit, (topic, parts.legacy));
             self.topic = Some(topic);
         }
         self.report.needs_plan |= self.head_start.is_none();
@@ -332,7 +331,7 @@ impl Current {
         self.marks.planned = Some(parts.mail.now);
         self.label_blocks(parts, &deposit);
         if let Some(overtaken) = self.head_start.take() {
-            *parts.memory = overtaken.exchange.end().1;
+            *parts.legacy = overtaken.exchange.end().1;
         }
         let (spec, address) =
             (deposit.spec, encode(self.topic.insert(Topic::Exchange(self.epoch, self.round))));
@@ -341,7 +340,7 @@ impl Current {
             self.roster.clone(),
             deposit,
             &plan,
-            (address, std::mem::take(parts.memory)),
+            (address, std::mem::take(parts.legacy)),
         ) {
             Ok(exchange) => self.stage = Stage::Exchanging(Box::new(exchange), spec),
             Err(trouble) => self.trouble(parts, trouble),
@@ -423,10 +422,10 @@ impl Current {
     }
 
     /// Ends the round, whose call was made at `called`.
-    pub fn end(self, mail: &Mail, called: Time, memory: &mut Vec<u8>) -> Stats {
+    pub fn end(self, mail: &Mail, called: Time, legacy: &mut Legacy) -> Stats {
         let mut stats = Stats::default();
         if let Stage::Exchanging(exchange, _) | Stage::Voted(exchange) = self.stage {
-            (stats, *memory) = exchange.end();
+            (stats, *legacy) = exchange.end();
         }
         let Marks { started, sampled, planned, whole, voted } = self.marks;
         let ends =

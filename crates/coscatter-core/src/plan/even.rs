@@ -18,16 +18,17 @@ struct Divisor {
 
 impl Divisor {
     fn new(by: u64) -> Divisor {
-        let reciprocal = 1.0 / by as f64;
-        Divisor { by: by as f64, reciprocal, bias: 0.5 * reciprocal - 0.5 }
+        Divisor { by: by as f64, reciprocal: 1.0 / by as f64, bias: 0.5 - 0.5 * by as f64 }
     }
 
+    /// The quotient plus [`WHOLE`], and the remainder.
+    ///
     /// The quotient is the whole number nearest to `(number + 1/2) / by - 1/2`. That is at least
-    /// `1 / (2 by)` from a tie, which is more than the three roundings can add up to.
+    /// `1 / (2 by)` from a tie, which is more than the reciprocal's rounding can make up.
     #[inline(always)]
     fn divide(self, number: f64) -> (f64, f64) {
-        let quotient = (number * self.reciprocal + self.bias + WHOLE) - WHOLE;
-        (quotient, number - quotient * self.by)
+        let raised = (number + self.bias).mul_add(self.reciprocal, WHOLE);
+        (raised, (raised - WHOLE).mul_add(-self.by, number))
     }
 }
 
@@ -57,16 +58,17 @@ impl Even {
         })
     }
 
-    /// The lot and the slot of each cell.
+    /// The lot and the slot of each cell. It is slow unless the processor can fuse a multiply and an add.
     #[inline(always)]
     pub fn locate(self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
-        let narrow = |whole: f64| (whole + WHOLE).to_bits() as u32;
+        let narrow = |raised: f64| raised.to_bits() as u32;
         for ((&cell, lot), slot) in cells.iter().zip(lots).zip(slots) {
             let cell = f64::from_bits(WHOLE.to_bits() | (cell % MOST_CELLS)) - WHOLE;
             let (owner, offset) =
                 self.block.divide(if cell < self.last_cell { cell } else { self.last_cell });
             let (sweep, within) = self.bucket.divide(offset);
-            (*lot, *slot) = (narrow(sweep * self.ranks + owner), narrow(within * self.components));
+            *lot = narrow((sweep - WHOLE).mul_add(self.ranks, owner));
+            *slot = narrow(within.mul_add(self.components, WHOLE));
         }
     }
 }

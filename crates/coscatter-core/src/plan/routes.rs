@@ -9,7 +9,7 @@ use super::even::Even;
 use super::moves::Plan;
 use super::sieve::Sieve;
 use super::tiles::Tiles;
-use crate::model::cpu::at_full_speed;
+use crate::model::cpu::{at_full_speed, fuses_multiply_and_add};
 use crate::model::{HotRange, Layout, Malformed, Rank};
 use std::ops::Range;
 
@@ -98,6 +98,7 @@ impl Routes {
             lot_slots[merger.index()] = u32::try_from(slots).map_err(|_| TOO_LARGE)?;
             routes.push(Route { start, width: Divisor::new(width), merger: merger.0, first_slot });
         }
+        let even = even.filter(|_| fuses_multiply_and_add());
         let mut by_merger: Vec<u32> = (0..routes.len() as u32).collect();
         by_merger.sort_by_key(|&route| routes[route as usize].merger);
         let ends: Vec<u64> = ranges.iter().map(|range| range.end).collect();
