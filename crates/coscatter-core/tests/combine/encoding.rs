@@ -29,6 +29,7 @@ fn words(count: usize) -> impl Strategy<Value = Vec<u64>> {
         let word = |i| match (mix(seed ^ i), mix(!seed ^ i) % 256) {
             (bits, dice) if dice < zeros => bits & varying & 1 << 63,
             (bits, dice) if dice + outliers > 255 => bits,
+            (bits, _) if seed % 8 == 0 => (1 << (bits % 64)) | (1 << (bits >> 58)),
             (bits, _) => base ^ bits & varying,
         };
         (0..count as u64).map(word).collect()
@@ -167,6 +168,18 @@ fn constants_and_small_integers_cost_little_more_than_their_slots() {
     assert_bits_an_entry(Type::F64, &run(|_| 0.1f64.to_word()), 5.9);
     assert_bits_an_entry(Type::I32, &run(|r| (r as i32 % 8).to_word()), 9.9);
     assert_bits_an_entry(Type::F64, &run(|r| ((r % 8 + 1) as f64).to_word()), 9.9);
+}
+
+#[test]
+fn a_few_flags_cost_a_byte_each_wherever_they_lie_in_the_word() {
+    let flags = |writes: u64| {
+        let writes: Vec<_> =
+            (1..=writes).map(mix).map(|r| ((r % SLOTS as u64) as u32, 1 << (r >> 58))).collect();
+        drained(&mut *loaded(Op::Or, Type::U64, SLOTS, &writes), usize::MAX).remove(0)
+    };
+    assert_bits_an_entry(Type::U64, &flags(3400), 5.9 + 7.3);
+    assert_bits_an_entry(Type::U64, &flags(230_000), 25.0);
+    assert_bits_an_entry(Type::U64, &flags(3_000_000), 64.1);
 }
 
 #[test]

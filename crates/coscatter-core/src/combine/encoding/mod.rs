@@ -7,6 +7,7 @@ mod bits;
 mod column;
 mod extras;
 mod floats;
+mod integers;
 mod positions;
 
 use super::run::Run;
@@ -50,7 +51,7 @@ fn write(out: &mut Writer, run: &Run, ty: Type) {
     if ty.is_float() && !run.words.is_empty() {
         floats::write(out, &run.words);
     } else {
-        column::write_signed(out, run.words.iter().map(|&word| word as i64));
+        integers::write(out, &run.words);
     }
     if !run.extra_slots.is_empty() {
         extras::write(out, run);
@@ -71,7 +72,7 @@ fn read(bytes: &[u8], run: &mut Run, ty: Type) -> Result<(), Malformed> {
     if ty.is_float() && mains != 0 {
         floats::read(input, &mut run.words)?;
     } else {
-        column::read_signed(input, &mut run.words, |word, number| *word = number as u64)?;
+        integers::read(input, &mut run.words)?;
     }
     if extras != 0 {
         extras::read(input, run)?;
