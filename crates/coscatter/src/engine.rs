@@ -51,6 +51,8 @@ impl Drop for Running {
 pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     let (rank, level) = (config.rank, config.log);
     let _logs = Logs::enter(rank, level);
+    // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
+    let (clock, wall_clock) = (Clock::start(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     let key = config.key.clone().unwrap_or_else(Key::random);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (opened, found) = match settings.terms.durability {
@@ -76,7 +78,7 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     };
     let store = opened.map(|store| store.serve(report)).transpose()?;
 
-    let (clock, boot) = (Clock::start(), boot(config, &settings, &net, found)?);
+    let boot = boot(config, &settings, &net, found, wall_clock)?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let engine_desk = desk.clone();
     let thread = threads::spawn("coscatter", move || {
@@ -115,8 +117,7 @@ fn place(config: &Config, key: &Key) -> Place {
     Place::Temporary { folder: std::env::temp_dir().join(name), awaits_restart: config.size > 1 }
 }
 
-fn boot(config: &Config, settings: &Settings, net: &Net, found: Found) -> Result<Boot> {
-    let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+fn boot(config: &Config, settings: &Settings, net: &Net, found: Found, wall_clock: Duration) -> Result<Boot> {
     let card = Card {
         rank: settings.rank,
         incarnation: Incarnation(wall_clock.as_nanos() as u64),

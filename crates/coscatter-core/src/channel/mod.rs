@@ -27,6 +27,7 @@ use pacer::Pacer;
 use peer::{Marks, Patience, Peer, Unacked};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 use trickle::Trickle;
 
 /// A detour between two ranks off each other's rails has three relays. More means that rosters differ.
@@ -34,6 +35,8 @@ const MAX_HOPS: u8 = 4;
 /// The most ranks that are sent their first bulk at a time. Each needs a new link. If all were dialled at
 /// once, every pair would dial each other, and the last would seem silent for our own backlog.
 const MAX_STRANGERS: usize = 16;
+/// How long a roll call may take to follow the first frame of a new incarnation.
+const JAM_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What the links must do.
 #[derive(Debug)]
@@ -65,6 +68,8 @@ pub(crate) struct Channels {
     suspects: BTreeSet<Rank>,
     /// Peers that have been sent bulk, and have not yet been heard from or suspected.
     strangers: BTreeSet<Rank>,
+    /// The first and the last time that a frame was dropped for an incarnation that is on no roster.
+    jam: Option<[Time; 2]>,
     look_at: Option<Time>,
     pacer: Pacer,
     trickle: Trickle,
@@ -83,6 +88,7 @@ impl Channels {
             owed: BTreeSet::new(),
             suspects: BTreeSet::new(),
             strangers: BTreeSet::new(),
+            jam: None,
             look_at: None,
             pacer: Pacer::new(settings.terms.flight_bytes()),
             trickle: Trickle::default(),
@@ -94,6 +100,11 @@ impl Channels {
     /// Drops every channel, and goes on as another incarnation once there is a roster for it.
     pub fn rename(&mut self, settings: &Settings, incarnation: Incarnation) {
         *self = Channels { traffic: self.traffic, ..Channels::new(settings, incarnation) };
+    }
+
+    /// Whether a process that never joined has taken the channel of one that goes on speaking.
+    pub fn is_jammed(&self) -> bool {
+        self.jam.is_some_and(|[first, last]| last >= first + JAM_PATIENCE)
     }
 
     /// Routes by `roster` from now on, and drops the channels to the incarnations that it replaces.
@@ -115,7 +126,7 @@ impl Channels {
                 peer.shake(now, false);
             }
         }
-        self.roster = Some(roster);
+        (self.roster, self.jam) = (Some(roster), None);
         self.look_by(now);
     }
 
@@ -202,6 +213,10 @@ impl Channels {
         }
         let known = self.open(from).map(|peer| peer.incarnation);
         if header.to != self.me || known > Some(incarnation) {
+            let enrolled = self.roster.as_ref().map(|roster| roster.cards()[from.index()].incarnation);
+            if header.to == self.me && enrolled <= Some(incarnation) {
+                self.jam.get_or_insert([now; 2])[1] = now;
+            }
             return None;
         }
         if known < Some(incarnation) {

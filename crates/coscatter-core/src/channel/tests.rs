@@ -170,7 +170,17 @@ fn frames_from_or_for_an_older_incarnation_are_dropped() {
         ranks.send(0, 1, 0..3);
         ranks.run(TIMEOUT, |_, _| 1);
         assert_eq!(ranks.got[1], []);
+        assert!(!ranks.channels[1].is_jammed());
     }
+}
+
+#[test]
+fn a_channel_that_a_greater_name_has_taken_without_a_roll_call_is_jammed() {
+    let mut ranks = Ranks::on(&[0, 1]);
+    ranks.channels[1].peers.insert(Rank(0), Peer::new(Incarnation(2)));
+    ranks.send(0, 1, 0..3);
+    ranks.run(TIMEOUT, |_, _| 1);
+    assert!(ranks.channels[1].is_jammed());
 }
 
 fn any_frame() -> impl Strategy<Value = Frame> {

@@ -2,7 +2,7 @@
 //! a seed's address passes the cards on to rank 0. Posts may be lost, so they are repeated.
 
 use super::evidence::Epoch;
-use super::succession::{Change, Claim, Contender, Held, Seat, Verdict};
+use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
 use crate::model::codec::{decode, encode};
 use crate::model::{Card, Fault, Incarnation, Rank, Stop, Time, mix};
 use bytes::Bytes;
@@ -27,8 +27,8 @@ enum Post {
         others: Vec<Claim>,
         impatient: bool,
     },
-    /// A claim that the sender holds in place of the receiver's, and the age that it had for the receiver.
-    Taken(Claim, Duration),
+    /// A claim that the sender holds in place of the receiver's, and the stamp of the one that it refused.
+    Taken(Claim, Stamp),
     Waiting(Vec<Rank>),
     Refused(Stop),
 }
@@ -145,7 +145,7 @@ impl Directory {
         let Some(holder) = self.learn(now, claim) else { return true };
         // Whoever has seen the greater name drops the holder's frames, until it takes a greater one still.
         if claim.name() > holder.name() {
-            self.post(holder.card.address, &Post::Taken(claim.as_hearsay(), holder.age));
+            self.post(holder.card.address, &Post::Taken(claim.as_hearsay(), holder.stamp()));
         }
         false
     }
@@ -155,18 +155,21 @@ impl Directory {
     }
 
     /// The processes with these claims have stored `epoch`, or are about to.
-    pub fn join(&mut self, now: Time, members: Vec<Claim>, epoch: &Epoch) {
-        self.own.join(epoch);
-        for member in members {
+    pub fn join(&mut self, now: Time, members: Vec<Held>, epoch: &Epoch) {
+        for member in members.into_iter().map(|held| held.at(now)) {
             self.seats.entry(member.card.rank).and_modify(|seat| seat.join(now, member, epoch));
         }
         self.changed = self.seats.values().any(|seat| !self.is_enrolled(seat.card()));
     }
 
+    pub fn begin(&mut self, epoch: &Epoch) {
+        self.own.begin(epoch);
+    }
+
     /// Takes in a claim for another rank. If it is refused, tells its process, and gives the rival.
     fn learn(&mut self, now: Time, claim: &Claim) -> Option<Box<Claim>> {
         let claim = claim.as_hearsay();
-        let (Card { rank, address, terms, .. }, age) = (claim.card.clone(), claim.age);
+        let (Card { rank, address, terms, .. }, stamp) = (claim.card.clone(), claim.stamp());
         if terms != self.card().terms || rank.0 >= terms.size {
             return None;
         }
@@ -180,7 +183,7 @@ impl Directory {
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return None };
-        self.post(address, &Post::Taken(Claim::clone(&rival), age));
+        self.post(address, &Post::Taken(Claim::clone(&rival), stamp));
         Some(rival)
     }
 
@@ -249,7 +252,9 @@ impl Directory {
                     self.post(address, &Post::Waiting(missing));
                 }
             }
-            Ok(Post::Taken(rival, age)) if self.is_rival(&rival) => self.contest(now, &rival, age),
+            Ok(Post::Taken(rival, stamp)) if self.is_rival(&rival) => {
+                self.contest(now, &rival, self.own.date(stamp))
+            }
             Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
             Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
             _ => {}
@@ -281,11 +286,14 @@ impl Directory {
             return self.post(card.address, &Post::Refused(stop));
         }
         let me = self.card().rank;
-        if card.rank != me {
-            self.learn(now, &claim);
-        } else if self.is_rival(&claim) {
+        // What a refused process knows is out of date, and could make every rank take a new name.
+        // If it wins its seat, it will say it again.
+        if card.rank != me && self.learn(now, &claim).is_some() {
+            return;
+        }
+        if self.is_rival(&claim) {
             self.meet(now, &claim, Time::ZERO);
-            self.post(card.address, &Post::Taken(self.own.claim(now), claim.age));
+            return self.post(card.address, &Post::Taken(self.own.claim(now), claim.stamp()));
         }
         for claim in &others {
             if claim.card.rank != me {

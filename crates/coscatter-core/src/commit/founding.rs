@@ -12,7 +12,7 @@
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
 use super::evidence::{Charter, Epoch, Evidence};
-use super::succession::Claim;
+use super::succession::{Claim, Held};
 use crate::channel::{Mail, Topic};
 use crate::model::{Incarnation, Rank, Roster, Stop};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ pub(super) struct Attempt {
     pub ballot: Ballot,
     pub roster: Arc<Roster>,
     /// The roster's claims, until the charter is stored.
-    pub claims: Vec<Claim>,
+    pub claims: Vec<Held>,
     pub step: Step,
     /// This rank and its children, as long as they have not done the step.
     pub awaited: BTreeSet<Rank>,
@@ -62,7 +62,7 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(ballot: Ballot, roster: Arc<Roster>, claims: Vec<Claim>) -> Attempt {
+    pub fn new(ballot: Ballot, roster: Arc<Roster>, claims: Vec<Held>) -> Attempt {
         Attempt {
             ballot,
             roster,

@@ -29,7 +29,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use succession::Claim;
+use succession::{Claim, Held};
 
 /// The least time between attempts to found, and between attempts to save on a failing disk.
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
@@ -70,6 +70,8 @@ pub(crate) struct Commit {
     ballot: Ballot,
     attempt: Option<Attempt>,
     attempt_at: Time,
+    /// A roll call that is not answered while this rank objects to it. Rank 0 will not repeat it.
+    refused: Option<(Ballot, Vec<Claim>)>,
     council: Option<Council>,
     savers: VecDeque<Saver>,
     resave: Option<(Time, Saver)>,
@@ -108,6 +110,7 @@ impl Commit {
             ballot: Ballot::default(),
             attempt: None,
             attempt_at: Time::ZERO,
+            refused: None,
             council: None,
             savers: VecDeque::new(),
             resave: None,
@@ -213,19 +216,26 @@ impl Commit {
 
     fn roll_call(&mut self, mail: &mut Mail, ballot: Ballot, claims: Vec<Claim>) -> Result<(), Malformed> {
         let cards: Vec<Card> = claims.iter().map(|claim| claim.card.clone()).collect();
-        if ballot <= self.ballot || cards.get(mail.me.index()) != Some(self.card()) {
+        let latest = self.refused.as_ref().map_or(self.ballot, |(refused, _)| *refused);
+        if ballot <= latest || cards.get(mail.me.index()) != Some(self.card()) {
             claims.first().into_iter().for_each(|founder| self.directory.question(mail.now, founder));
             return Ok(());
         }
         let roster = Roster::new(cards).filter(|_| claims.len() == self.settings.terms.size as usize);
         let roster = roster.ok_or(Malformed("a roster with gaps"))?;
         let roster = Arc::new(if self.settings.has(Bug::FlatTree) { roster.flattened() } else { roster });
+        self.refused = None;
         if !self.directory.enrol(mail.now, &claims) {
+            self.refused = Some((ballot, claims));
             return Ok(());
         }
         mail.channels.set_roster(mail.now, roster.clone());
         self.council.iter_mut().for_each(|council| council.note_cards(mail.now, roster.cards().iter()));
-        let attempt = Attempt::new(ballot, roster, claims.clone());
+        let attempt = Attempt::new(
+            ballot,
+            roster,
+            claims.iter().map(|claim| Held::new(mail.now, claim.clone())).collect(),
+        );
         (self.ballot, self.attempt, self.resave) = (ballot, Some(attempt), None);
         self.obey(mail, Order::RollCall(claims));
         Ok(())
@@ -238,7 +248,8 @@ impl Commit {
             Order::RollCall(_) => self.done(mail, mail.me, Step::RollCall, None),
             Order::Seal => self.seal(),
             // Every epoch needs every rank's promise, so another process has been this rank meanwhile.
-            Order::Promise(_, Some(last)) if self.last_yes.is_some() && self.memory.has_missed(&last) => {
+            // One that has begun no epoch has only an old disk to show for it.
+            Order::Promise(_, Some(last)) if self.council.is_some() && self.memory.has_missed(&last) => {
                 self.out.push_back(Output::Stopped(Stop::Superseded { rank: mail.me }));
             }
             Order::Promise(number, _) => {
@@ -309,6 +320,7 @@ impl Commit {
 
     fn start(&mut self, mail: &Mail, roster: Arc<Roster>, charter: Charter) {
         tracing::info!(epoch = charter.epoch.number, decided = %charter.ledger.decided(), "an epoch begins");
+        self.directory.begin(&charter.epoch);
         let council = self.council.insert(Council::new(mail, &self.settings, roster.clone(), &charter));
         let (epoch, ledger) = (charter.epoch.id, council.ledger.clone());
         self.out.push_back(Output::Started { epoch, roster, ledger, strays: charter.strays });
@@ -375,11 +387,14 @@ impl Commit {
         };
         self.out.extend(self.directory.tick(mail.now, voice).map(Output::Stopped));
         self.out.extend(self.directory.out.drain(..).map(|(to, post)| Output::Post(to, post)));
+        if let Some((ballot, claims)) = self.refused.take_if(|_| !self.directory.objects()) {
+            _ = self.roll_call(mail, ballot, claims);
+        }
         if self.wants_attempt() && mail.now >= self.attempt_at {
             self.attempt_at = mail.now + ATTEMPT_GAP;
             _ = self.roll_call(
                 mail,
-                (self.card().incarnation, self.ballot.1 + 1),
+                (self.card().incarnation, self.ballot.1.saturating_add(1)),
                 self.directory.claims(mail.now),
             );
         }
@@ -396,8 +411,13 @@ impl Commit {
     }
 
     /// Takes a name above a predecessor's whose clock was ahead. To the job, that is a restart.
+    ///
+    /// A channel can't go back to a lesser name, so a new one of our own is also the only way out of a jam.
     fn pass_rival(&mut self, mail: &mut Mail) {
-        let Some(rival) = self.directory.name_to_pass.take().filter(|_| !self.is_closed()) else { return };
+        let own = mail.channels.is_jammed().then_some(self.card().incarnation);
+        let Some(rival) = self.directory.name_to_pass.take().or(own).filter(|_| !self.is_closed()) else {
+            return;
+        };
         // Two successors of one predecessor must not take the same name.
         let name = Incarnation(rival.0.saturating_add(1 + self.entropy % (1 << 24)));
         self.directory.rename(name);
@@ -413,7 +433,12 @@ impl Commit {
             ranks.extend(self.directory.missing());
             Pulse { unreachable: ranks.into_iter().take(Fault::MAX_LISTED).collect(), ..Pulse::default() }
         };
-        self.council.as_ref().map_or_else(unreachable, |council| council.news(mail, own))
+        let mut news = self.council.as_ref().map_or_else(unreachable, |council| council.news(mail, own));
+        // Under a new name it has no channel that could fall silent, until rank 0 calls the roll.
+        if self.council.is_some() && !self.directory.is_on_roster() {
+            news.unreachable = vec![Rank(0)];
+        }
+        news
     }
 
     /// Whether the parent answers, and its caller too waits for the first undecided round.

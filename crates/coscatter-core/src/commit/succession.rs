@@ -32,7 +32,7 @@ enum Ground {
 pub(super) struct Claim {
     pub card: Card,
     /// The process is at least this old.
-    pub age: Duration,
+    age: Duration,
     /// The history and the number of the last epoch that it is known to have joined.
     joined: Option<(EpochId, u64)>,
     /// Whoever has this copy saw it join. Hearsay can understate an age by any amount.
@@ -44,9 +44,17 @@ pub(super) struct Claim {
     version: u32,
 }
 
+/// Which process a claim was of, and its age then. An answer quotes it, to show how fresh it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Stamp(Incarnation, Duration);
+
 impl Claim {
     pub fn name(&self) -> Incarnation {
         self.card.incarnation
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp(self.first_name, self.age)
     }
 
     /// The claim, for one who has only been told of it.
@@ -197,7 +205,13 @@ impl Contender {
         self.claim.version
     }
 
-    pub fn join(&mut self, epoch: &Epoch) {
+    /// The earliest time at which a post with this stamp was sent. It may be for a predecessor at this address.
+    pub fn date(&self, Stamp(process, age): Stamp) -> Time {
+        if process == self.claim.first_name { age } else { Time::ZERO }
+    }
+
+    /// It has begun `epoch`. To store one proves nothing: a rank 0 that wakes may finish a founding that all have left.
+    pub fn begin(&mut self, epoch: &Epoch) {
         (self.claim.joined, self.claim.is_witnessed) = (Some((epoch.history, epoch.number)), true);
     }
 
@@ -231,14 +245,16 @@ impl Contender {
         // Only fresh news counts: this process may have been paused or cut off, and old news understates an age.
         let waited = sent.saturating_sub(*self.doubts.entry(rival.name()).or_insert(now));
         // Of two starts that are closer than posts are slow, no message can show which was the first.
-        let is_close = rival.age.saturating_add(CLOSE) > sent;
+        let may_be_close = rival.age.saturating_add(CLOSE) > sent;
+        let may_win = may_be_close && rival.first_name < self.claim.first_name;
+        // A late post makes any two starts look close. Only the rival's age against our present one shows it.
+        let is_close = rival.age.saturating_add(2 * CLOSE) > now;
         match rival.is_witnessed {
             _ if waited < GRACE => Verdict::Undecided,
             false => self.settle(rival.name(), Ground::Silence),
-            true if is_close && waited < 3 * GRACE => Verdict::Undecided,
-            true if is_close && rival.first_name < self.claim.first_name => {
-                self.settle(rival.name(), Ground::Proof)
-            }
+            true if may_be_close && waited < 3 * GRACE => Verdict::Undecided,
+            true if may_win && is_close => self.settle(rival.name(), Ground::Proof),
+            true if may_win && waited < 10 * GRACE => Verdict::Undecided,
             true => Verdict::Yields,
         }
     }
@@ -318,6 +334,21 @@ mod tests {
     }
 
     #[test]
+    fn late_posts_do_not_let_wall_clocks_decide_between_starts_that_are_far_apart() {
+        // The member started 5 s later, and each post of the older process takes as long to arrive.
+        let (seat, mut older) = (seat_of(&process(1)), process(9));
+        let verdicts = [10, 20, 30].map(|now| older.meet(at(now), &seat.claim(at(now - 5)), at(now - 5)));
+        assert_eq!(verdicts, [Verdict::Undecided, Verdict::Undecided, Verdict::Yields]);
+    }
+
+    #[test]
+    fn an_answer_for_a_predecessor_at_the_same_address_is_no_fresh_news() {
+        let (predecessor, restart) = (process(1), process(2));
+        assert_eq!(restart.date(predecessor.claim(at(60)).stamp()), at(0));
+        assert_eq!(restart.date(restart.claim(at(3)).stamp()), at(3));
+    }
+
+    #[test]
     fn silence_does_not_count_against_a_process_that_has_joined_since() {
         let (newer, mut older) = (process(1), process(9));
         older.meet(at(30), &newer.claim(at(0)), at(30));
@@ -328,8 +359,8 @@ mod tests {
     #[test]
     fn a_member_of_an_earlier_epoch_yields_even_if_its_own_age_has_stood_still() {
         let (mut frozen, mut successor) = (process(9), process(1));
-        frozen.join(&epoch(1));
-        successor.join(&epoch(2));
+        frozen.begin(&epoch(1));
+        successor.begin(&epoch(2));
         assert_eq!(frozen.meet(at(1), &successor.claim(at(500)), at(0)), Verdict::Yields);
     }
 }

@@ -88,7 +88,7 @@ impl Context {
         Context { key, rank, terms, host, poll, now: Instant::now(), warned: Cell::new(None) }
     }
 
-    /// Asked anew each time, because a rank's incarnation can rise before it has joined.
+    /// Asked anew each time, because a rank's incarnation can rise.
     pub fn me(&self, node: &dyn Directory) -> Identity {
         (self.rank, node.card(self.rank).map(|card| card.incarnation).unwrap_or_default())
     }

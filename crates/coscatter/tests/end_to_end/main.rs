@@ -11,3 +11,4 @@ mod disks;
 mod housekeeping;
 mod restarts;
 mod rounds;
+mod succession;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// Restarts killed ranks after steps 1 and 2, and checks that the job has lost nothing and goes on.
 #[track_caller]
-fn restart_and_go_on(job: &mut Job, victims: &[usize]) {
+pub fn restart_and_go_on(job: &mut Job, victims: &[usize]) {
     job.restart(victims);
     assert_eq!(job.ask(victims, Order::LastCommitted), Got::Commit { round: Round(2), tag: 2 });
     if victims != job.all() {

@@ -1,5 +1,6 @@
 //! Starts jobs on pretend hosts, and knows the right answers.
 
+mod clock;
 pub mod processes;
 pub mod rank;
 pub mod reference;

@@ -2,7 +2,7 @@
 
 use super::rank::{self, BLOCK, Got, Order, receive, send};
 use super::reference::{assert_same, combine};
-use super::{PATIENCE, hosts_of, new_seed, wait_until};
+use super::{PATIENCE, clock, hosts_of, new_seed, wait_until};
 use coscatter::{Fault, Key, Rank, Round, Sum};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, WaitOptions, getrlimit, kill_process, prlimit, waitpid,
@@ -32,6 +32,8 @@ pub struct Job {
     running: BTreeMap<usize, Process>,
     /// Each rank's host, for its next start.
     pub hosts: Vec<String>,
+    /// By how many hours the wall clock of the next process is wrong.
+    pub clock_hours: i64,
     settings: Vec<(&'static str, String)>,
     pub folder: TempDir,
 }
@@ -48,14 +50,14 @@ impl Job {
     /// Like [`Job::start`], and `first` holds the seed's address.
     pub fn start_from(first: usize, shape: &[usize], settings: &[(&'static str, &str)]) -> Job {
         let mut job = Job::new(shape, settings);
-        job.spawn(first);
-        wait_until(|| TcpStream::connect(job.setting("COSCATTER_SEEDS")).is_ok());
+        job.spawn_seed(first);
         job.all_but(&[first]).into_iter().for_each(|rank| job.spawn(rank));
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
         job
     }
 
-    fn new(shape: &[usize], settings: &[(&'static str, &str)]) -> Job {
+    /// A job of which no rank has been started yet.
+    pub fn new(shape: &[usize], settings: &[(&'static str, &str)]) -> Job {
         let (hosts, folder) = (hosts_of(shape), TempDir::new().unwrap());
         let mut all = vec![
             ("COSCATTER_SIZE", hosts.len().to_string()),
@@ -65,7 +67,7 @@ impl Job {
             ("TMPDIR", folder.path().display().to_string()),
         ];
         all.extend(settings.iter().map(|&(name, value)| (name, value.to_owned())));
-        Job { running: BTreeMap::new(), hosts, settings: all, folder }
+        Job { running: BTreeMap::new(), hosts, clock_hours: 0, settings: all, folder }
     }
 
     pub fn all(&self) -> Vec<usize> {
@@ -80,16 +82,27 @@ impl Job {
         &self.settings.iter().rfind(|(known, _)| *known == name).unwrap().1
     }
 
+    /// Changes a setting for the processes that start from now on.
+    pub fn set(&mut self, name: &'static str, value: String) {
+        self.settings.push((name, value));
+    }
+
     pub fn spawn(&mut self, rank: usize) {
         let (line, its_end) = UnixStream::pair().unwrap();
         line.set_read_timeout(Some(PATIENCE)).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "harness::rank::main", "--ignored", "--nocapture"]).env(rank::MARK, "1");
-        command.envs(self.settings.iter().cloned());
+        command.envs(self.settings.iter().cloned()).env(clock::HOURS, self.clock_hours.to_string());
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_HOST", &self.hosts[rank]);
         let log = File::options().create(true).append(true).open(self.log_path(rank)).unwrap();
         let child = command.stdin(OwnedFd::from(its_end)).stdout(Stdio::null()).stderr(log).spawn().unwrap();
         self.running.insert(rank, Process { child, line });
+    }
+
+    /// Starts `rank`, and waits until it holds the seed's address.
+    pub fn spawn_seed(&mut self, rank: usize) {
+        self.spawn(rank);
+        wait_until(|| TcpStream::connect(self.setting("COSCATTER_SEEDS")).is_ok());
     }
 
     #[track_caller]

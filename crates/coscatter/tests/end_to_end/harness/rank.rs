@@ -99,6 +99,7 @@ fn main() {
     if std::env::var_os(MARK).is_none() {
         return;
     }
+    super::clock::set();
     // Some tests limit the size of files, and stderr is one.
     SigSet::from(Signal::SIGXFSZ).thread_block().unwrap();
     let line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned().unwrap());
