@@ -28,6 +28,7 @@ or a late one.
 | storm | 50% | all of them on top of each other, with partitions, lost disks, skewed clocks and older incarnations | |
 | hostile | 10% | the same, with forged messages and stores | only that nothing panics or queues without bound |
 | disaster | on request | the whole job crashes as a round is decided, and half its disks go bad | |
+| feud | on request | one rank is started up to four times in a row under wrong clocks, and each process is paused, cut off or killed soon after | |
 
 **Faults are aimed.** The nemesis waits for a cue (a save, a seal, a post, a bulk frame, an outcome) and strikes a
 moment later, at the rank that gave it or at one with a role. That was not enough for the planted reused voter: the
@@ -53,7 +54,7 @@ contract, and narrowed those that were wider than their reason. docs/guarantees.
 | After *history lost*, a dead process may have heard a commit that is gone. | The contract allows a new history, but the guarantees claimed promise 4 without exception. | Stated. |
 | An older incarnation that runs while a history is lost ends the judging. | A true limit: nothing is left to know it by. Values go unchecked from then on. | Stated. |
 | So does a replaced process that never joined, and is taken for a restart. | **It hid a breach** of promise 11, within the tolerance: see below. | Removed: the library was cured ([succession.md](succession.md)). |
-| A process whose clock is behind a predecessor's may stop as *superseded*, even after joining. | **A breach** of "a restarted rank catches up", which costs another restart. The judge also counted its intact disk as lost. | Only if an older process, started within 1 s of it, has joined. |
+| A process whose clock is behind a predecessor's may stop as *superseded*, even after joining. | **A breach** of "a restarted rank catches up", which costs another restart. The judge also counted its intact disk as lost. | Only beside a *twin*: a process that started under 1 s before it, by a later wall clock, when one of the two has joined. |
 | Reads may then be *unavailable*, or in bare mode *lost*. | Too wide: any read of any rank. | Removed. |
 | In bare mode a living rank's block may read as *lost* behind a firewall that refuses. | The error is untrue, but a refusal is the only sign of a death, and a dead rank's block must read as *lost*. Too wide: it lasted for ever, and covered *unavailable*. | Removed: the library was cured (see [bugs-found.md](bugs-found.md)). |
 | After the close, any read may fail. | Too wide: a stored block is never *lost* for that. | *Lost* only in bare mode, once the owner has exited. |
@@ -87,7 +88,7 @@ beyond the promises. Committed rounds had several sweeps in 22,195 jobs, several
 ranges in 23,697, resends in 24,932 and detours in 13,754. That was 616 simulated hours, in 12 minutes on 12 threads of a
 busy machine: 49 ms of CPU a seed. A seed of 2,048 ranks takes 2 to 7 minutes and over 3 GB.
 
-`cargo xtask test` runs the first 300 seeds and 50 disasters for each core, and two jobs of 128 ranks.
+`cargo xtask test` runs the first 300 seeds, 50 disasters and 50 feuds for each core, and two jobs of 128 ranks.
 
 The planted bugs are caught by `cargo test -p coscatter-sim`: an inexact sum at seed 0, a vote before the sync at 1, a
 doubled frame at 2, an uncommitted read at 3, a reused voter at 136. In a release build, planting them changes no frame of any run tried.

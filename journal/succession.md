@@ -52,4 +52,38 @@ Each line is from `--weather storm`, with the excuses gone. Failures fell from 4
 **What can't be cured.** If two starts are closer than a post is slow, no message shows which was the first. We
 had hoped to need no wall clock at all, but seed 15057 (starts 170 ms apart, a congested link) failed with true clocks,
 which the first version got right. So wall clocks decide between starts less than half a second apart, by the ages
-as they arrive. The judge lets either win if clocks differ and the starts are within 1 s, and goes on checking the run.
+as they arrive. The judge lets the older win if the starts are within 1 s and the clocks have them the wrong way round,
+and goes on checking the run.
+
+## What a second reader found
+
+Storms seldom have three processes of one rank, or two that have not joined. `--weather feud` has little else, and
+15 of its first 16,000 seeds failed, and 5 of 60,000 more as those were cured. None gave a wrong answer. A seed replays only on the code that had the bug.
+
+| found by | what showed | cause | cure |
+|---|---|---|---|
+| feud, 8 seeds | Both processes stopped | A rank 0 woke and finished a founding that all had left. It took itself for a member of an earlier epoch than the older process's, which had passed it for its silence. | A process counts an epoch as its own once it has begun it, not stored it. |
+| feud, 4 seeds | The newest stopped | An answer for a predecessor at the same address quoted that one's age, which passed for a long wait. | The answer says whose age it quotes. |
+| feud 6991 | No founding ended | A rank woke to two roll calls by different parents. It objected to the later, then to the earlier, and forgot the first objection. | It keeps the latest roll call, and answers it if the objection lapses. |
+| feud 20742 | Every round failed for ever | One last probe of a stopping process, under a greater name, took the channels of the member. No roll call followed, so nobody knew. | A rank whose channel stays jammed for 2 s takes a new name itself. |
+| feud 18488 | The newest stopped | A roll call's ages stood still until its charter came. | They age. |
+| reading | The older could win from seconds away | Starts looked close if the older one's own post had been slow. | Wall clocks decide only on a proof that the starts are within 1 s. |
+| reading | A healthy job failed a round | A leftover of an earlier start, whose clocks were ahead, announced its cards, and every rank took a new name. Each such post cost two answers a rank. | The other cards of a refused process are ignored. |
+| reading | The older won | Ages began after the store was opened, which a lock or a disk can hold up. | They begin before. |
+| renames forced at random | `close` never ended | A rank that took a new name as the job closed had no channel left that could fall silent. | It names rank 0 as unreachable until the roll is called. |
+
+Four seeds were the judge's. It failed a run if the older of two close starts won after the newer had joined, which
+promise 11 allows; it even took the loser's writes for the rank's. But it also let the older win when the wall clocks were in the right order, and let a
+member come back after its twin had replaced it. All three are corrected.
+
+**Tried for the jam, on paper.** The member could be told to take a greater name, by a frame addressed to one. But every
+older process gets such frames, and an older rank 0 that renamed itself would jam its successor.
+
+**Left.** A rank knows an age short by the time that the roll call took to reach it. If that was seconds, a start within
+those seconds looks the older one, and stops unless the member answers it. No seed has shown it; promise 11 states it.
+Names are on no disk, either. In feud 58643 all other ranks restarted while the member was paused, and an older process
+with an empty disk took its place. That was one disk too many, and the job stopped with *log lost*. The guarantees count
+such a process as an old disk, but the judge does not, and that seed still fails.
+
+Real processes now cover wrong clocks too (`tests/end_to_end/succession.rs`). The test program defines `clock_gettime`
+itself, so nothing needs installing. The links took a rename after joining without a change.

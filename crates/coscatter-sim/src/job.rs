@@ -12,8 +12,8 @@ use anyhow::{Result, ensure};
 use coscatter_core::Node;
 use coscatter_core::channel::Frame;
 use coscatter_core::model::{
-    BlockId, Card, DiskReply, DiskRequest, HostName, Incarnation, Ledger, Rank, Roster, Settings, Stop, Time,
-    mix,
+    BlockId, Card, DiskReply, DiskRequest, HostName, Incarnation, Ledger, Rank, Roster, Round, Settings,
+    Stop, Time, mix,
 };
 use coscatter_core::node::{Action, Answer, Boot, Event, Notice};
 use std::rc::Rc;
@@ -54,6 +54,7 @@ pub struct Process {
     /// The messages that it has sent and received for liveness, votes, the log and foundings.
     pub control_messages: u64,
     born: Time,
+    wall_clock: Time,
     inbox: Vec<Event>,
     turn_at: Time,
     free_at: Time,
@@ -125,13 +126,12 @@ impl Job {
         (0..self.processes.len()).filter(|&pid| self.processes[pid].node.is_some()).filter(is_older).collect()
     }
 
-    /// The processes that only wall clocks can tell from `pid`, if those differ: promise 11 lets either win.
-    pub fn twins(&self, pid: Pid) -> Vec<Pid> {
-        let is_twin = |&other: &Pid| {
-            let gap = self.processes[other].born.abs_diff(self.processes[pid].born);
-            other != pid && self.net.ends[other].rank == self.net.ends[pid].rank && gap < ms(1000)
-        };
-        (0..self.processes.len()).filter(|_| !self.scenario.hardware.skew.is_zero()).filter(is_twin).collect()
+    /// Whether promise 11 lets `older` win: the starts were close, and the wall clocks have them the wrong way round.
+    pub fn are_twins(&self, older: Pid, newer: Pid) -> bool {
+        let [first, second] = [older, newer].map(|pid| &self.processes[pid]);
+        let is_same_rank = self.net.ends[older].rank == self.net.ends[newer].rank;
+        let is_close = older < newer && second.born < first.born + ms(1000);
+        is_same_rank && is_close && first.wall_clock > second.wall_clock
     }
 
     pub fn start(&mut self, rank: Rank, machine: usize, disk: Disk) {
@@ -163,6 +163,7 @@ impl Job {
             exit: None,
             control_messages: 0,
             born,
+            wall_clock,
             inbox: Vec::new(),
             turn_at: Time::MAX,
             free_at: born,
@@ -439,8 +440,12 @@ impl Job {
                 let was_replaced = self.judge.enrol(rank, member);
                 // An older incarnation may begin, late, an epoch that was founded before it was replaced.
                 let is_wrong = was_replaced && self.judge.checks_answers() && !superseded.contains(&pid);
-                let is_wrong = is_wrong && !self.twins(member).contains(&self.judge.enrolled[rank.index()]);
-                ensure!(!is_wrong, "promise 11: {} has been let in again", self.name(member));
+                // A twin may win, but not come back once it has been replaced.
+                let twin = self.judge.enrolled[rank.index()].filter(|&it| self.are_twins(member, it));
+                let is_new = self.processes[member].caller.next == Round(0);
+                self.judge.beaten.extend(twin.filter(|_| is_new));
+                let is_excused = twin.is_some_and(|twin| self.judge.beaten.contains(&twin));
+                ensure!(!is_wrong || is_excused, "promise 11: {} has been let in again", self.name(member));
             }
         }
         Ok(())

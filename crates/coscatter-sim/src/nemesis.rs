@@ -31,6 +31,8 @@ enum Kind {
     BadDisk,
     /// All ranks crash, and about half of them lose their disks.
     Wipe,
+    /// A rank is started several times, and each process is held up soon after its start.
+    Feud,
 }
 
 const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
@@ -44,6 +46,9 @@ enum Step {
     Strike(Option<Pid>),
     Start(Rank),
     Restart(Pid, Fate),
+    /// Holds up the rank's newest process, and then starts this many more in turn.
+    Feud(Rank, u32),
+    Rival(Rank, u32),
     Resume(Pid),
     Heal(Cut),
     Mend(Pid),
@@ -71,6 +76,9 @@ impl Nemesis {
         let all = match scenario.weather {
             Weather::Mild => MILD.to_vec(),
             Weather::Disaster => vec![Kind::Wipe],
+            Weather::Feud => {
+                [&[Kind::Feud; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
+            }
             Weather::Single if scenario.is_stored() => [&DOWN[..], &[Kind::BadDisk]].concat(),
             Weather::Single => DOWN.to_vec(),
             _ => [&MILD[..], &DOWN, &OTHER].concat(),
@@ -85,7 +93,8 @@ impl Nemesis {
         };
         let mut nemesis =
             Nemesis { kinds, fates, left: scenario.faults, struck: 0, steps: Vec::new(), impatient_at: None };
-        job.net.fickle = matches!(scenario.weather, Weather::Storm | Weather::Hostile) && rng.bool();
+        job.net.fickle =
+            matches!(scenario.weather, Weather::Storm | Weather::Feud | Weather::Hostile) && rng.bool();
         job.forger = (scenario.weather == Weather::Hostile).then(|| Forger::new(rng, scenario.size() as u32));
         job.judge.losses.placed(&Topology::new(&scenario.places));
         let (spread, mut at) = (rng.any_scale(ms(1000)), Duration::ZERO);
@@ -138,6 +147,12 @@ impl Nemesis {
                 job.start(rank, job.scenario.places[rank.index()], disk);
             }
             Step::Restart(pid, fate) => restart(job, pid, fate, true),
+            Step::Feud(rank, left) => self.feud(job, rank, left),
+            Step::Rival(rank, left) => {
+                restart(job, job.newest(rank), Fate::Empty, true);
+                let delay = job.agenda.rng.any_scale(ms(500));
+                self.plan(job, delay, Step::Feud(rank, left));
+            }
             Step::Resume(pid) => job.set_paused(pid, false),
             Step::Heal(cut) => job.net.heal(job.agenda.now, &cut),
             Step::Mend(pid) => job.processes[pid].disk.health = Health::Sound,
@@ -264,7 +279,11 @@ impl Nemesis {
                     self.plan(job, about, Step::Restart(pid, fate));
                 }
                 // A world of one has nobody to tell it that it has been replaced.
-                Kind::Usurp if job.scenario.size() == 1 => {}
+                Kind::Usurp | Kind::Feud if job.scenario.size() == 1 => {}
+                Kind::Feud => {
+                    let starts = rng.u32(1..5);
+                    return self.feud(job, job.net.ends[pid].rank, starts);
+                }
                 Kind::Usurp => {
                     let soon = rng.up_to(lasts);
                     if rng.bool() {
@@ -283,6 +302,25 @@ impl Nemesis {
                 }
                 Kind::Cut | Kind::Partition => return self.cut(job, kind, victims, lasts),
             }
+        }
+    }
+
+    fn feud(&mut self, job: &mut Job, rank: Rank, starts: u32) {
+        let (pid, seed) =
+            (job.newest(rank), job.net.machines[job.scenario.seeds[0]].residents.first().copied());
+        let rng = &mut job.agenda.rng;
+        let (lasts, bystander) = (rng.up_to(ms(12_000)), rng.pick(&[None, None, seed]));
+        let (gap, brief) = (rng.up_to(ms(4000)), rng.up_to(ms(5000)));
+        match rng.u32(..6) {
+            0 if starts > 0 => job.kill(pid),
+            1 => {}
+            2 => self.cut(job, Kind::Cut, &[pid], lasts),
+            3 => self.cut(job, Kind::Partition, &[pid], lasts),
+            _ => self.inflict(job, Kind::LongPause, &[pid], lasts),
+        }
+        self.inflict(job, Kind::LongPause, bystander.as_slice(), brief);
+        if starts > 0 {
+            self.plan(job, gap, Step::Rival(rank, starts - 1));
         }
     }
 

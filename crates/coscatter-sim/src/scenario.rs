@@ -15,6 +15,9 @@ pub enum Weather {
     Single,
     /// Any faults, on top of each other: all must agree, and go on when it is over.
     Storm,
+    /// One rank is started again and again, under wrong clocks, while its other processes are held up.
+    /// No seed chooses this itself.
+    Feud,
     /// The whole job crashes as a round is decided, and voters lose their disks. No seed chooses this itself.
     Disaster,
     /// Peers that have the key, and disks, give nonsense with good checksums: nothing may panic.
@@ -167,14 +170,18 @@ fn terms(rng: &mut Rng, size: u32, heavy: bool) -> Terms {
 
 /// On the slowest link a `loaded` job would queue for longer than its timeout.
 fn hardware(rng: &mut Rng, weather: Weather, loaded: bool) -> Hardware {
-    let rough = weather == Weather::Storm;
+    let rough = matches!(weather, Weather::Storm | Weather::Feud);
     Hardware {
         latency: us(rng.pick(&[20, 200, 2000, if rough { 20_000 } else { 500 }])),
         link_bytes_per_s: rng.pick(&[if loaded { 12 } else { 1 }, 12, 125, 1250]) * 1_000_000,
         socket_bytes: rng.pick(&[1 << 10, 16 << 10, 256 << 10]),
         turn: us(rng.pick(&[10, 100, 1000])),
         sync: us(rng.pick(&[100, 2000, 10_000, if rough { 200_000 } else { 20_000 }])),
-        skew: if rough { ms(rng.pick(&[0, 0, 3000, 3_600_000])) } else { Duration::ZERO },
+        skew: match weather {
+            Weather::Storm => ms(rng.pick(&[0, 0, 3000, 3_600_000])),
+            Weather::Feud => ms(rng.pick(&[0, 3000, 3_600_000, 3_600_000])),
+            _ => Duration::ZERO,
+        },
     }
 }
 

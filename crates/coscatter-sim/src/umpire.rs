@@ -99,11 +99,15 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     let Some((Exit::Stopped(stop), _)) = process.exit.as_ref().filter(|_| process.node.is_none()) else {
         return Ok(None);
     };
-    let (twins, joined) = (job.twins(pid), job.judge.enrolled[job.net.ends[pid].rank.index()]);
+    // Wall clocks are asked only once one of the two has joined.
+    let joined = job.judge.enrolled[job.net.ends[pid].rank.index()];
+    let is_twin =
+        |&older: &Pid| job.are_twins(older, pid) && joined.is_some_and(|it| it == older || it == pid);
+    let twin = (0..pid).find(is_twin);
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
-        Stop::Superseded { .. } if twins.contains(&joined) => {
-            twins.into_iter().for_each(|twin| job.kill(twin));
+        Stop::Superseded { .. } if twin.is_some() => {
+            twin.into_iter().for_each(|twin| job.kill(twin));
             restart(job, pid, Fate::Intact, true);
             Ok(None)
         }
@@ -116,8 +120,9 @@ fn is_over(job: &Job, newest: &[Pid]) -> bool {
     let any_left = job.processes.iter().any(|process| matches!(process.exit, Some((Exit::Closed, _))));
     let is_disturbed = job.scenario.weather >= Weather::Storm && job.scenario.habits.close_at.is_some();
     let may_be_left = any_left && is_disturbed;
-    newest.iter().map(|&pid| &job.processes[pid]).all(|process| {
-        let is_stranded = process.caller.is_abandoned || !process.caller.has_joined;
+    newest.iter().map(|&pid| (pid, &job.processes[pid])).all(|(pid, process)| {
+        let is_beaten = job.judge.beaten.contains(&pid);
+        let is_stranded = process.caller.is_abandoned || !process.caller.has_joined || is_beaten;
         process.exit.is_some() || (may_be_left && is_stranded)
     })
 }

@@ -57,7 +57,9 @@ pub struct Judge {
     writers: BTreeMap<Round, Vec<Pid>>,
     results: Vec<(Record, Vec<u64>)>,
     /// By rank: the newest process that has been in an epoch.
-    pub enrolled: Vec<Pid>,
+    pub enrolled: Vec<Option<Pid>>,
+    /// The processes that an older twin has replaced.
+    pub beaten: BTreeSet<Pid>,
     /// An older incarnation runs, and nothing can show which history or process is the job's.
     is_split: bool,
     /// At some time, more voters' disks were lost than the log tolerates.
@@ -78,7 +80,7 @@ impl Judge {
     pub fn new(scenario: Rc<Scenario>) -> Judge {
         Judge {
             witnesses: vec![Witness::default(); scenario.size()],
-            enrolled: vec![0; scenario.size()],
+            enrolled: vec![None; scenario.size()],
             losses: Losses::new(!scenario.is_stored()),
             scenario,
             shapes: BTreeMap::new(),
@@ -88,6 +90,7 @@ impl Judge {
             hearers: BTreeMap::new(),
             writers: BTreeMap::new(),
             results: Vec::new(),
+            beaten: BTreeSet::new(),
             is_split: false,
             has_outlived_log: false,
             bad_disks: BTreeSet::new(),
@@ -117,8 +120,8 @@ impl Judge {
 
     /// A process is in the roster of an epoch. True if a successor has been.
     pub fn enrol(&mut self, rank: Rank, pid: Pid) -> bool {
-        let newest = self.enrolled[rank.index()].max(pid);
-        self.enrolled[rank.index()] = newest;
+        let newest = self.enrolled[rank.index()].map_or(pid, |known| known.max(pid));
+        self.enrolled[rank.index()] = Some(newest);
         if pid < newest {
             self.losses.lose(rank, true);
         }
@@ -143,7 +146,8 @@ impl Judge {
 
     pub fn called(&mut self, pid: Pid, rank: Rank, round: Round, call: Submission) {
         let calls = self.calls.entry(round).or_default();
-        if calls.get(&rank).is_none_or(|(other, _)| *other <= pid) {
+        let standing = |pid: Pid| (!self.beaten.contains(&pid), pid);
+        if calls.get(&rank).is_none_or(|(other, _)| standing(*other) <= standing(pid)) {
             calls.insert(rank, (pid, call));
         }
     }
