@@ -112,7 +112,13 @@ fn has_many_repeats<const N: usize>(entries: &[[u8; N]], slots: usize) -> bool {
         return false;
     }
     let mut seen = vec![0u64; slots.div_ceil(64).next_power_of_two()];
-    let mask = seen.len() - 1;
-    entries.iter().map(slot_of).for_each(|slot| seen[(slot as usize / 64) & mask] |= 1 << (slot % 64));
-    3 * seen.iter().map(|word| word.count_ones() as usize).sum::<usize>() < entries.len()
+    let (mask, count, mut distinct) = (seen.len() - 1, entries.len(), 0);
+    entries.chunks(64).all(|entries| {
+        for slot in entries.iter().map(slot_of) {
+            let (word, bit) = (&mut seen[(slot as usize / 64) & mask], 1 << (slot % 64));
+            distinct += usize::from(*word & bit == 0);
+            *word |= bit;
+        }
+        3 * distinct < count
+    })
 }

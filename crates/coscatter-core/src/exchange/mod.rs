@@ -4,6 +4,7 @@
 //! merger merges in one sweep. Every rank runs all four stages at once, a quantum at a time, each
 //! held back by the credit of the next, so memory does not depend on the skew or the input's size.
 
+mod bundles;
 mod intake;
 mod merger;
 mod message;

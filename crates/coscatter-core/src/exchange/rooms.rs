@@ -1,5 +1,6 @@
 //! Puts a rank's writes into the rooms of their lots. This is where most of a source's time goes.
 
+use super::bundles::Bundles;
 use super::scan::{self, CHUNK, OverValues};
 use super::schedule::Schedule;
 use crate::combine::{Accumulator, Element, NARROW, Packing, WIDE, pack};
@@ -35,7 +36,10 @@ pub(super) type Dense = (Box<dyn Accumulator>, u32);
 /// The memory of one pass.
 pub(super) struct Rooms {
     pub memory: Vec<u8>,
-    /// By lot.
+    pub packing: Packing,
+    /// Without these, each lot is the room of the same number.
+    pub bundles: Option<Bundles>,
+    /// By room.
     pub cursors: Vec<Cursor>,
     pub dense: BTreeMap<usize, Dense>,
     /// How much `dense` may still grow. None if it has outgrown that, and the pass must be planned again.
@@ -51,7 +55,7 @@ impl Rooms {
         span: Range<usize>,
         sieve: Option<&Sieve>,
     ) -> Result<(), Malformed> {
-        match schedule.packing {
+        match self.packing {
             Packing::Narrow => scan::over_values(
                 writes.values,
                 Fill::<NARROW> { rooms: self, schedule, writes, span, sieve },
@@ -62,19 +66,31 @@ impl Rooms {
         }
     }
 
-    /// Puts entries, as lot, slot and word, in their lots' room.
+    pub fn room(&self, lot: usize) -> usize {
+        self.bundles.as_ref().map_or(lot, |bundles| bundles.room(lot))
+    }
+
+    /// The room of each cell, and its slot there.
+    #[inline(always)]
+    fn locate(&self, schedule: &Schedule, cells: &[u64], rooms: &mut [u32], slots: &mut [u32]) {
+        schedule.routes.locate(cells, rooms, slots);
+        if let Some(bundles) = &self.bundles {
+            bundles.redirect(&mut rooms[..cells.len()], slots);
+        }
+    }
+
+    /// Puts entries, as room, slot and word, in their rooms.
     #[inline(always)]
     fn put<const N: usize>(
         &mut self,
-        packing: Packing,
         entries: impl Iterator<Item = (u32, u32, u64)>,
     ) -> Result<(), Malformed> {
         let (cursors, memory) = (&mut self.cursors[..], self.memory.as_chunks_mut::<N>().0);
-        for (lot, slot, word) in entries {
-            let cursor = &mut cursors[lot as usize];
+        for (room, slot, word) in entries {
+            let cursor = &mut cursors[room as usize];
             if cursor.at == cursor.end {
-                let dense = self.dense.get_mut(&(lot as usize));
-                flush(dense, cursor, (packing, memory.as_flattened()), &mut self.headroom_bytes)?;
+                let dense = self.dense.get_mut(&(room as usize));
+                flush(dense, cursor, (self.packing, memory.as_flattened()), &mut self.headroom_bytes)?;
             }
             let at = cursor.at as usize;
             cursor.at += u32::from(cursor.at != Cursor::SINK.at);
@@ -86,11 +102,12 @@ impl Rooms {
     }
 
     /// After the last write: empties a dense lot's buffer and gives its entries, or sees that a room is full.
-    pub fn close(&mut self, packing: Packing, lot: usize) -> Result<usize, Malformed> {
-        let cursor = &mut self.cursors[lot];
-        match self.dense.get_mut(&lot) {
+    pub fn close(&mut self, lot: usize) -> Result<usize, Malformed> {
+        let room = self.room(lot);
+        let cursor = &mut self.cursors[room];
+        match self.dense.get_mut(&room) {
             None if cursor.at == cursor.end => Ok(0),
-            dense => flush(dense, cursor, (packing, &self.memory), &mut self.headroom_bytes),
+            dense => flush(dense, cursor, (self.packing, &self.memory), &mut self.headroom_bytes),
         }
     }
 
@@ -153,12 +170,12 @@ impl<const N: usize> Fill<'_, N> {
         let (mut buffer, mut lots, mut slots) = ([0; CHUNK], [0; CHUNK], [0; CHUNK]);
         for chunk in scan::chunks(self.span, CHUNK) {
             let cells = scan::cells(self.writes, chunk.clone(), &mut buffer);
-            self.schedule.routes.locate(cells, &mut lots, &mut slots);
+            self.rooms.locate(self.schedule, cells, &mut lots, &mut slots);
             let entries = lots.iter().zip(&slots).zip(&values[chunk]).map(|((&lot, &slot), value)| {
                 prefetch_far(value, SIFTED);
                 (lot, slot, value.to_word())
             });
-            self.rooms.put::<N>(self.schedule.packing, entries)?;
+            self.rooms.put::<N>(entries)?;
         }
         Ok(())
     }
@@ -171,12 +188,12 @@ impl<const N: usize> Fill<'_, N> {
             let stride = components * size_of::<T>();
             let count =
                 sift(sieve, self.writes, span, (values.as_ptr().cast(), stride), &mut cells, &mut positions);
-            self.schedule.routes.locate(&cells[..count], &mut lots, &mut slots);
+            self.rooms.locate(self.schedule, &cells[..count], &mut lots, &mut slots);
             for component in 0..components {
                 let entries = lots.iter().zip(&slots).zip(&positions[..count]).map(|((&lot, &slot), &at)| {
                     (lot, slot + component as u32, values[usize::from(at) * components + component].to_word())
                 });
-                self.rooms.put::<N>(self.schedule.packing, entries)?;
+                self.rooms.put::<N>(entries)?;
             }
         }
         Ok(())
@@ -199,15 +216,24 @@ fn sift(
         || {
             let (passes, mut buffer, mut count) = (sieve.passes(), [0; CHUNK], 0);
             for chunk in scan::chunks(span.clone(), CHUNK) {
-                let mut at = chunk.start - span.start;
-                for group in scan::cells(writes, chunk, &mut buffer).chunks(8) {
-                    prefetch_far(values, at * stride);
-                    for &cell in group {
-                        (passed[count % SIFTED], positions[count % SIFTED]) = (cell, at as u16);
-                        count += usize::from(passes(cell));
-                        at += 1;
-                    }
+                let (first, cells) = (chunk.start - span.start, scan::cells(writes, chunk, &mut buffer));
+                // A byte can't run out of this list, so the loop needs no checks.
+                let (mut chosen, mut found) = ([0u8; 256], 0u8);
+                let mut sift = |at: usize, cell| {
+                    chosen[usize::from(found)] = at as u8;
+                    found += u8::from(passes(cell));
+                };
+                let (eights, rest) = cells.as_chunks::<8>();
+                for (at, eight) in (0..).step_by(8).zip(eights) {
+                    prefetch_far(values, (first + at) * stride);
+                    (0..8).for_each(|nth| sift(at + nth, eight[nth]));
                 }
+                (cells.len() - rest.len()..).zip(rest).for_each(|(at, &cell)| sift(at, cell));
+                let lists = passed[count..].iter_mut().zip(&mut positions[count..]);
+                for ((cell, position), &at) in lists.zip(&chosen[..found.into()]) {
+                    (*cell, *position) = (cells[usize::from(at)], first as u16 + u16::from(at));
+                }
+                count += usize::from(found);
             }
             count
         },

@@ -158,9 +158,9 @@ impl Source {
         Ok(bytes)
     }
 
-    /// Merges the staged entries of a turn in place, if a glance at them says that it pays.
+    /// Readies the staged entries of a turn, and merges them in place if a glance at them says that it pays.
     fn combine(&mut self, schedule: &Schedule, turn: usize) -> Result<(), Trouble> {
-        let entries = self.staging.entries(schedule, turn);
+        let entries = self.staging.open(schedule, turn)?;
         if !schedule.packing.has_many_repeats(entries, schedule.widest_lot) {
             return Ok(());
         }
@@ -179,7 +179,7 @@ impl Source {
         }
         if merged.len() < entries.len() {
             entries[..merged.len()].copy_from_slice(&merged);
-            self.staging.shorten(schedule, turn, merged.len());
+            self.staging.shorten(turn, merged.len());
         }
         Ok(())
     }
@@ -190,6 +190,11 @@ impl Source {
 
     pub fn holds_input(&self) -> bool {
         self.input.is_some()
+    }
+
+    #[cfg(test)]
+    pub fn is_bundled(&self) -> bool {
+        self.staging.is_bundled()
     }
 
     pub fn is_done(&self) -> bool {

@@ -4,11 +4,12 @@
 //! A lot with several writes for each of its slots gets accumulators instead, which need less.
 //! An input that does not fit is read once for each *pass*: a run of turns that do.
 
+use super::bundles::Bundles;
 use super::rooms::{Cursor, Rooms};
 use super::scan::{self, CHUNK};
 use super::schedule::{Schedule, Trouble};
 use super::tally::Tally;
-use crate::combine::{self, Run};
+use crate::combine::{self, Packing, Run};
 use crate::model::{Malformed, Writes, cpu};
 use crate::plan::Sieve;
 use std::ops::Range;
@@ -19,6 +20,8 @@ const DENSE_BUFFER_ENTRIES: u64 = 512;
 const SPARE_ENTRIES_A_SLOT: u64 = 2;
 /// What a slot takes while no sum has outgrown its pair of doubles.
 const USUAL_SLOT_BYTES: u64 = 17;
+/// A pass with more rooms than this would not find them in the cache.
+const MOST_ROOMS: u64 = 2 << 10;
 /// Entries are counted in 32 bits.
 const MOST_BYTES: u64 = 16 << 30;
 
@@ -29,8 +32,8 @@ struct Need {
 }
 
 impl Need {
-    fn bytes(&self, schedule: &Schedule) -> u64 {
-        self.entries * schedule.packing.bytes() as u64 + self.accumulator_bytes
+    fn bytes(&self, packing: Packing) -> u64 {
+        self.entries * packing.bytes() as u64 + self.accumulator_bytes
     }
 }
 
@@ -39,9 +42,9 @@ pub(super) struct Staging {
     rooms: Rooms,
     /// Picks out the writes of this pass, unless they are simply all the values.
     sieve: Option<Sieve>,
-    /// The turns of this pass, and the entry at which the room of each begins.
+    /// The turns of this pass, and the bytes in memory that each has left. A dense one has none.
     turns: Range<usize>,
-    starts: Vec<u32>,
+    spans: Vec<Range<usize>>,
     slot_bytes: u64,
     position: usize,
 }
@@ -49,14 +52,21 @@ pub(super) struct Staging {
 impl Staging {
     pub fn new(schedule: &Schedule, tally: Option<Tally>, memory: Vec<u8>) -> Staging {
         let lots = schedule.routes.sweeps() * schedule.topology().size();
-        let cursors = vec![Cursor::SINK; lots];
+        let cursors = vec![Cursor::SINK; lots + 1];
         Staging {
             position: if tally.is_some() { usize::MAX } else { 0 },
             tally: tally.unwrap_or_else(|| Tally::new(lots)),
-            rooms: Rooms { memory, cursors, dense: Default::default(), headroom_bytes: None },
+            rooms: Rooms {
+                memory,
+                packing: schedule.packing,
+                bundles: None,
+                cursors,
+                dense: Default::default(),
+                headroom_bytes: None,
+            },
             sieve: None,
             turns: 0..0,
-            starts: Vec::new(),
+            spans: Vec::new(),
             slot_bytes: USUAL_SLOT_BYTES,
         }
     }
@@ -90,19 +100,36 @@ impl Staging {
         let slots = schedule.routes.lot_slots(schedule.visit(turn).1) as u64;
         let raw = Need { entries, accumulator_bytes: 0 };
         let dense = Need { entries: DENSE_BUFFER_ENTRIES, accumulator_bytes: slots * self.slot_bytes };
-        if raw.bytes(schedule) > limit.min(2 * dense.bytes(schedule)) { dense } else { raw }
+        if raw.bytes(self.rooms.packing) > limit.min(2 * dense.bytes(self.rooms.packing)) {
+            dense
+        } else {
+            raw
+        }
+    }
+
+    /// Whether the average pass has too many lots to give each a room.
+    fn needs_bundles(&self, schedule: &Schedule, limit: u64) -> bool {
+        let lots = self.tally.counts.iter().filter(|&&count| count > 0).count() as u64;
+        let bytes = (0..schedule.turns()).map(|turn| self.need(schedule, turn, limit).bytes(Packing::Wide));
+        lots > MOST_ROOMS && lots > MOST_ROOMS * bytes.sum::<u64>() / limit
     }
 
     /// Makes room for as many turns from `first` on as the budget holds.
     pub fn plan_pass(&mut self, schedule: &Schedule, first: usize) -> Result<(), Trouble> {
         let limit = MOST_BYTES.min(schedule.settings.terms.staging_bytes() as u64);
+        if self.turns.end == 0 && self.needs_bundles(schedule, limit) {
+            self.rooms.packing = Packing::Wide;
+        }
         let (mut least, mut needs) = (0, Vec::new());
         for turn in first..schedule.turns() {
             let need = self.need(schedule, turn, limit);
-            if turn > first && need.bytes(schedule) > 0 && least + need.bytes(schedule) > limit {
+            if turn > first
+                && need.bytes(self.rooms.packing) > 0
+                && least + need.bytes(self.rooms.packing) > limit
+            {
                 break;
             }
-            least += need.bytes(schedule);
+            least += need.bytes(self.rooms.packing);
             needs.push(need);
         }
         (self.turns, self.position) = (first..first + needs.len(), 0);
@@ -132,20 +159,29 @@ impl Staging {
     fn lay_out(&mut self, schedule: &Schedule, needs: Vec<Need>, spare_bytes: u64) -> Result<u64, Trouble> {
         self.rooms.cursors.fill(Cursor::SINK);
         self.rooms.dense.clear();
-        self.starts.clear();
-        let entry_bytes = schedule.packing.bytes() as u64;
+        self.spans.clear();
+        let is_bundled = self.rooms.packing != schedule.packing;
+        self.rooms.bundles = is_bundled.then(|| Bundles::new(self.tally.counts.len()));
+        let entry_bytes = self.rooms.packing.bytes() as u64;
         let dense_lots = needs.iter().filter(|need| need.accumulator_bytes > 0).count() as u64;
         let spare_entries = spare_bytes / dense_lots.max(1) / entry_bytes;
         let mut at = Cursor::SINK.end;
         for (turn, mut need) in self.turns().zip(needs) {
             let (lot, slots) = (schedule.lot(turn), schedule.routes.lot_slots(schedule.visit(turn).1));
-            if need.accumulator_bytes > 0 {
+            let raw = (need.accumulator_bytes == 0).then_some(need.entries as usize);
+            let room = self.rooms.bundles.as_mut().map_or(lot, |bundles| bundles.add(lot, raw));
+            if raw.is_none() {
                 need.entries += spare_entries.min(SPARE_ENTRIES_A_SLOT * slots as u64);
-                self.rooms.dense.insert(lot, (schedule.accumulator(slots)?, at));
+                self.rooms.dense.insert(room, (schedule.accumulator(slots)?, at));
             }
-            self.starts.push(at);
-            self.rooms.cursors[lot] = Cursor { at, end: at + need.entries as u32 };
+            let start = (u64::from(at) * entry_bytes) as usize;
+            self.spans.push(start..start + raw.unwrap_or(0) * entry_bytes as usize);
+            let cursor = &mut self.rooms.cursors[room];
+            if cursor.at == Cursor::SINK.at {
+                cursor.at = at;
+            }
             at += need.entries as u32;
+            cursor.end = at;
         }
         Ok(u64::from(at) * entry_bytes)
     }
@@ -169,47 +205,51 @@ impl Staging {
             if flushed >= scan::QUANTUM {
                 return Ok(false);
             }
-            flushed += self.rooms.close(schedule.packing, schedule.lot(turn))?;
+            flushed += self.rooms.close(schedule.lot(turn))?;
         }
         Ok(true)
     }
 
-    /// Where the staged entries of a turn are, in bytes.
-    fn staged(&self, schedule: &Schedule, turn: usize) -> Range<usize> {
-        let (start, end) = (self.starts[turn - self.turns.start], self.rooms.cursors[schedule.lot(turn)].at);
-        start as usize * schedule.packing.bytes()..end as usize * schedule.packing.bytes()
-    }
-
-    /// The staged entries of a turn that is not dense, to be combined in place.
-    pub fn entries(&mut self, schedule: &Schedule, turn: usize) -> &mut [u8] {
-        let staged = self.staged(schedule, turn);
-        &mut self.rooms.memory[staged]
+    /// The staged entries of a turn, to be combined in place. This comes before any of them are taken.
+    pub fn open(&mut self, schedule: &Schedule, turn: usize) -> Result<&mut [u8], Malformed> {
+        if let Some(bundles) = &mut self.rooms.bundles {
+            bundles.sort(schedule.lot(turn), &mut self.rooms.memory, &mut self.spans)?;
+        }
+        Ok(&mut self.rooms.memory[self.spans[turn - self.turns.start].clone()])
     }
 
     /// Keeps only the first `bytes` of a turn's entries.
-    pub fn shorten(&mut self, schedule: &Schedule, turn: usize, bytes: usize) {
-        let entries = (bytes / schedule.packing.bytes()) as u32;
-        self.rooms.cursors[schedule.lot(turn)].at = self.starts[turn - self.turns.start] + entries;
+    pub fn shorten(&mut self, turn: usize, bytes: usize) {
+        let span = &mut self.spans[turn - self.turns.start];
+        span.end = span.start + bytes;
     }
 
     /// Hands at most `most` (64 or more) of a turn's entries to `take`, with whether they are its last.
     pub fn take(&mut self, schedule: &Schedule, turn: usize, most: usize, take: impl FnOnce(&[u8], bool)) {
-        if let Some((accumulator, _)) = self.rooms.dense.get_mut(&schedule.lot(turn)) {
+        let room = self.rooms.room(schedule.lot(turn));
+        if let Some((accumulator, _)) = self.rooms.dense.get_mut(&room) {
             let (mut run, mut packed) = (Run::default(), Vec::new());
             let last = accumulator.drain(most, &mut run);
             run.pack(schedule.packing, &mut packed);
             return take(&packed, last);
         }
-        let staged = &self.rooms.memory[self.staged(schedule, turn)];
-        let taken = &staged[..staged.len().min(most * schedule.packing.bytes())];
-        self.starts[turn - self.turns.start] += (taken.len() / schedule.packing.bytes()) as u32;
-        take(taken, taken.len() == staged.len());
+        let span = &mut self.spans[turn - self.turns.start];
+        let taken = span.start..span.end.min(span.start + most * schedule.packing.bytes());
+        span.start = taken.end;
+        take(&self.rooms.memory[taken], span.start == span.end);
     }
 
     pub fn bytes(&self) -> usize {
-        let tables =
-            self.tally.counts.len() * (8 + size_of::<Cursor>()) + self.sieve.as_ref().map_or(0, Sieve::bytes);
+        let tables = self.tally.counts.len() * (8 + size_of::<Cursor>())
+            + size_of_val(&self.spans[..])
+            + self.sieve.as_ref().map_or(0, Sieve::bytes)
+            + self.rooms.bundles.as_ref().map_or(0, Bundles::bytes);
         self.rooms.memory.len() + self.rooms.dense_bytes() + tables
+    }
+
+    #[cfg(test)]
+    pub fn is_bundled(&self) -> bool {
+        self.rooms.bundles.is_some()
     }
 
     pub fn take_memory(&mut self) -> Vec<u8> {

@@ -7,8 +7,16 @@ use crate::model::{
 };
 use std::time::Duration;
 
-const RANKS: u32 = 6;
-const CELLS: u64 = 90_000;
+/// Two ranks to a host, with a budget that takes several sweeps and passes.
+#[derive(Clone, Copy)]
+struct Job {
+    ranks: u32,
+    cells: u64,
+    /// Makes a cell from random bits.
+    aim: fn(u64) -> u64,
+}
+
+const USUAL: Job = Job { ranks: 6, cells: 90_000, aim: |random| random };
 
 struct Held(Vec<u64>, Vec<f64>);
 
@@ -19,15 +27,14 @@ impl Input for Held {
 }
 
 /// Whole numbers of 50 bits, so that sums need rounding, and 128-bit integers can check them.
-fn writes(rank: u32, cells: u64) -> Held {
+fn writes(job: Job, rank: u32) -> Held {
     let random = |salt: u64| (0..40_000).map(move |n| mix(n << 8 | u64::from(rank) << 1 | salt));
-    Held(random(0).map(|x| x % cells).collect(), random(1).map(|x| (x >> 14) as f64).collect())
+    Held(random(0).map(|x| (job.aim)(x) % job.cells).collect(), random(1).map(|x| (x >> 14) as f64).collect())
 }
 
-/// Six ranks on three hosts, with a budget that takes several sweeps and passes.
-fn exchanges(cells: u64, written_cells: u64) -> Vec<Exchange> {
+fn exchanges(job: Job) -> Vec<Exchange> {
     let (durability, policy) = (Durability::Bare, Policy::Direct);
-    let terms = Terms { size: RANKS, budget_bytes: 1 << 20, durability, keep: 2, policy };
+    let terms = Terms { size: job.ranks, budget_bytes: 1 << 20, durability, keep: 2, policy };
     let card = |rank: u32| Card {
         rank: Rank(rank),
         incarnation: Incarnation(1),
@@ -36,23 +43,22 @@ fn exchanges(cells: u64, written_cells: u64) -> Vec<Exchange> {
         store: 0,
         terms,
     };
-    let roster = Arc::new(Roster::new((0..RANKS).map(card).collect()).unwrap());
+    let roster = Arc::new(Roster::new((0..job.ranks).map(card).collect()).unwrap());
     let exchange = |rank: u32| {
-        let (timeout, layout) = (Duration::MAX, Layout::blocks(cells, RANKS as usize));
+        let (timeout, layout) = (Duration::MAX, Layout::blocks(job.cells, job.ranks as usize));
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
         let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
-        let (spec, input) =
-            (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(writes(rank, written_cells)));
+        let (spec, input) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(writes(job, rank)));
         let deposit = Deposit { spec, layout, input, block, tally: None };
         Exchange::new(&settings, roster.clone(), deposit, &Plan::default(), Default::default()).unwrap()
     };
-    (0..RANKS).map(exchange).collect()
+    (0..job.ranks).map(exchange).collect()
 }
 
 /// Runs a round, checks its answer and its conservation, and gives each rank's counts.
-fn run(cells: u64, written_cells: u64, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
-    let mut all = exchanges(cells, written_cells);
-    for step in 0..100_000 {
+fn run(job: Job, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
+    let mut all = exchanges(job);
+    for step in 0..20_000 * u64::from(job.ranks) {
         let at = step as usize % all.len();
         all[at].work(is_fast(step)).unwrap();
         while let Some((to, _, bytes)) = all[at].poll(true) {
@@ -60,8 +66,8 @@ fn run(cells: u64, written_cells: u64, is_fast: impl Fn(u64) -> bool) -> Vec<Sta
         }
     }
     assert!(all.iter().all(Exchange::is_done));
-    let mut exact = vec![0_u128; cells as usize];
-    for Held(cells, values) in (0..RANKS).map(|rank| writes(rank, written_cells)) {
+    let mut exact = vec![0_u128; job.cells as usize];
+    for Held(cells, values) in (0..job.ranks).map(|rank| writes(job, rank)) {
         cells.iter().zip(values).for_each(|(&cell, value)| exact[cell as usize] += value as u128);
     }
     let (blocks, balances): (Vec<Block>, Vec<u64>) = all.iter_mut().map(Exchange::take_result).unzip();
@@ -76,7 +82,7 @@ fn total(stats: &[Stats], count: fn(&Stats) -> u64) -> u64 {
 
 #[test]
 fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one() {
-    let [slow, mixed, fast] = [0, 1, 2].map(|speed| run(CELLS, CELLS, |step| mix(step) % 2 < speed));
+    let [slow, mixed, fast] = [0, 1, 2].map(|speed| run(USUAL, |step| mix(step) % 2 < speed));
     assert!(slow.iter().all(|stats| stats.sweeps > 2 && stats.passes > 1));
     let [slow, mixed, fast] = [slow, mixed, fast].map(|stats| total(&stats, |stats| stats.entries_sent));
     assert!(slow < mixed && mixed < fast, "{slow}, {mixed} and {fast} entries");
@@ -84,14 +90,24 @@ fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one() 
 
 #[test]
 fn lots_too_wide_for_short_slots_give_the_same_answers() {
-    const MANY: u64 = 60_000_000;
-    assert_eq!(exchanges(MANY, MANY)[0].schedule.packing, crate::combine::Packing::Wide);
-    run(MANY, MANY, |step| mix(step).is_multiple_of(2));
+    let job = Job { cells: 60_000_000, ..USUAL };
+    assert_eq!(exchanges(job)[0].schedule.packing, crate::combine::Packing::Wide);
+    run(job, |step| mix(step).is_multiple_of(2));
+}
+
+#[test]
+fn thousands_of_lots_are_bundled_beside_dense_ones_and_give_the_same_answers() {
+    let aim = |random: u64| if random >> 62 == 0 { 3_000_000 + random % 700 } else { random };
+    let job = Job { ranks: 64, cells: 12_800_000, aim };
+    let mut first = exchanges(job).remove(0);
+    first.work(false).unwrap();
+    assert!(first.source.is_bundled());
+    assert!(run(job, |step| mix(step).is_multiple_of(2)).iter().all(|stats| stats.passes > 1));
 }
 
 #[test]
 fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
-    let left = |cells| total(&run(CELLS, cells, |_| false), |stats| stats.entries_combined);
-    assert!(left(CELLS) > 239_000);
-    assert!(left(500) < 12_000);
+    let left = |aim| total(&run(Job { aim, ..USUAL }, |_| false), |stats| stats.entries_combined);
+    assert!(left(USUAL.aim) > 239_000);
+    assert!(left(|random| random % 500) < 12_000);
 }

@@ -1,8 +1,8 @@
-//! Locates cells by arithmetic alone, in the usual case of equal blocks and no moves.
+//! Locates cells by arithmetic alone, in the usual case of equal blocks that stay with their owners.
 //!
 //! The arithmetic is on doubles, which vector units can multiply, and is exact for these sizes.
 
-use crate::model::{HotRange, Layout};
+use crate::model::Layout;
 
 /// A double from here to twice this has no fraction, and its low bits are an integer's.
 const WHOLE: f64 = (3u64 << 51) as f64;
@@ -37,38 +37,33 @@ impl Divisor {
 pub(super) struct Even {
     block: Divisor,
     bucket: Divisor,
-    /// The number of cells in a bucket.
-    pub width: u64,
     ranks: f64,
     components: f64,
     last_cell: f64,
 }
 
 impl Even {
-    pub fn new(ranges: &[HotRange], layout: &Layout, sweeps: u64) -> Option<Even> {
+    pub fn new(layout: &Layout, sweeps: u64) -> Option<Even> {
         let (block, width) = (layout.largest_block(), layout.largest_block().div_ceil(sweeps));
-        let in_place = |range: &HotRange| Some(range.start) == block.checked_mul(range.merger.0.into());
-        ((1..=MOST_CELLS).contains(&layout.cells()) && ranges.iter().all(in_place)).then(|| Even {
+        let in_place =
+            |rank: usize| layout.block(rank).start == block.saturating_mul(rank as u64).min(layout.cells());
+        ((1..=MOST_CELLS).contains(&layout.cells()) && (0..layout.ranks()).all(in_place)).then(|| Even {
             block: Divisor::new(block),
             bucket: Divisor::new(width),
-            width,
             ranks: layout.ranks() as f64,
             components: layout.components().into(),
             last_cell: (layout.cells() - 1) as f64,
         })
     }
 
-    /// The lot and the slot of each cell. It is slow unless the processor can fuse a multiply and an add.
+    /// A cell's owner, lot and slot. It is slow unless the processor can fuse a multiply and an add.
     #[inline(always)]
-    pub fn locate(self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
+    pub fn locate(self, cell: u64) -> (u32, u32, u32) {
         let narrow = |raised: f64| raised.to_bits() as u32;
-        for ((&cell, lot), slot) in cells.iter().zip(lots).zip(slots) {
-            let cell = f64::from_bits(WHOLE.to_bits() | (cell % MOST_CELLS)) - WHOLE;
-            let (owner, offset) =
-                self.block.divide(if cell < self.last_cell { cell } else { self.last_cell });
-            let (sweep, within) = self.bucket.divide(offset);
-            *lot = narrow((sweep - WHOLE).mul_add(self.ranks, owner));
-            *slot = narrow(within.mul_add(self.components, WHOLE));
-        }
+        let cell = f64::from_bits(WHOLE.to_bits() | (cell % MOST_CELLS)) - WHOLE;
+        let (owner, offset) = self.block.divide(if cell < self.last_cell { cell } else { self.last_cell });
+        let (sweep, within) = self.bucket.divide(offset);
+        let lot = (sweep - WHOLE).mul_add(self.ranks, owner);
+        (narrow(owner), narrow(lot), narrow(within.mul_add(self.components, WHOLE)))
     }
 }

@@ -13,9 +13,8 @@ use crate::model::cpu::{at_full_speed, fuses_multiply_and_add};
 use crate::model::{HotRange, Layout, Malformed, Rank};
 use std::ops::Range;
 
-/// Enough that a sieve passes few cells of a narrow range's other sweeps, and few enough to stay in cache.
-const SIEVE_BYTES_A_ROUTE: usize = 64;
-const MOST_SIEVE_BYTES: usize = 512 << 10;
+/// How many cells are located together where some blocks have moves.
+const BATCH: usize = 256;
 
 /// Consecutive cells of one block that one merger merges in one sweep.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +66,8 @@ pub struct Routes {
     components: u32,
     sweeps: usize,
     even: Option<Even>,
+    /// By owner: whether `even` is wrong about its block. Empty if it is right about all.
+    irregular: Vec<bool>,
     routes: Vec<Route>,
     /// Where each route ends.
     ends: Vec<u64>,
@@ -89,22 +90,46 @@ impl Routes {
         let sweeps = sweeps(&ranges, layout.ranks(), widest_cells.ok_or(Malformed("cells hold nothing"))?);
         u32::try_from(sweeps.saturating_mul(layout.ranks() as u64)).map_err(|_| TOO_LARGE)?;
 
-        let even = Even::new(&ranges, layout, sweeps);
+        let (even, irregular) = arithmetic(&ranges, layout, sweeps);
+        let is_regular = |range: &HotRange| {
+            even.is_some()
+                && (irregular.is_empty() || !irregular[(range.start / layout.largest_block()) as usize])
+        };
+        let width = layout.largest_block().div_ceil(sweeps);
         let (mut lot_slots, mut routes) = (vec![0u32; layout.ranks()], Vec::with_capacity(ranges.len()));
-        for &HotRange { start, end, merger } in &ranges {
-            let width = even.map_or((end - start).div_ceil(sweeps), |even| even.width);
-            let first_slot = lot_slots[merger.index()];
-            let slots = width.saturating_mul(components).saturating_add(first_slot.into());
-            lot_slots[merger.index()] = u32::try_from(slots).map_err(|_| TOO_LARGE)?;
+        // A regular block comes first in its owner's lots.
+        for range in ranges.iter().filter(|range| is_regular(range)) {
+            lot_slots[range.merger.index()] =
+                u32::try_from(width.saturating_mul(components)).map_err(|_| TOO_LARGE)?;
+        }
+        for range @ &HotRange { start, end, merger } in &ranges {
+            let (mut width, mut first_slot) = (width, 0);
+            if !is_regular(range) {
+                (width, first_slot) = ((end - start).div_ceil(sweeps), lot_slots[merger.index()]);
+                let slots = width.saturating_mul(components).saturating_add(first_slot.into());
+                lot_slots[merger.index()] = u32::try_from(slots).map_err(|_| TOO_LARGE)?;
+            }
             routes.push(Route { start, width: Divisor::new(width), merger: merger.0, first_slot });
         }
         let even = even.filter(|_| fuses_multiply_and_add());
         let mut by_merger: Vec<u32> = (0..routes.len() as u32).collect();
-        by_merger.sort_by_key(|&route| routes[route as usize].merger);
+        by_merger.sort_by_key(|&route| (routes[route as usize].merger, routes[route as usize].first_slot));
         let ends: Vec<u64> = ranges.iter().map(|range| range.end).collect();
         let (ranks, sweeps, tiles) = (layout.ranks() as u32, sweeps as usize, Tiles::new(&ends));
         let (layout, components) = (layout.clone(), layout.components());
-        Ok(Routes { layout, ranks, components, sweeps, even, routes, ends, tiles, by_merger, lot_slots })
+        Ok(Routes {
+            layout,
+            ranks,
+            components,
+            sweeps,
+            even,
+            irregular,
+            routes,
+            ends,
+            tiles,
+            by_merger,
+            lot_slots,
+        })
     }
 
     /// The number of sweeps: at least one.
@@ -123,10 +148,7 @@ impl Routes {
     pub fn locate(&self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
         at_full_speed(
             #[inline(always)]
-            || match self.even {
-                Some(even) => even.locate(cells, lots, slots),
-                None => self.look_up(cells, lots, slots),
-            },
+            || self.find(cells, lots, slots),
         );
     }
 
@@ -134,11 +156,47 @@ impl Routes {
     pub fn lots<const N: usize>(&self, cells: &[u64], lots: &mut [u32; N]) {
         at_full_speed(
             #[inline(always)]
-            || match self.even {
-                Some(even) => even.locate(cells, lots, &mut [0; N]),
-                None => self.look_up(cells, lots, &mut [0; N]),
-            },
+            || self.find(cells, lots, &mut [0; N]),
         );
+    }
+
+    #[inline(always)]
+    fn find(&self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
+        match self.even {
+            None => self.look_up(cells, lots, slots),
+            Some(even) if self.irregular.is_empty() => {
+                for ((&cell, lot), slot) in cells.iter().zip(lots).zip(slots) {
+                    (_, *lot, *slot) = even.locate(cell);
+                }
+            }
+            Some(even) => {
+                for ((cells, lots), slots) in
+                    cells.chunks(BATCH).zip(lots.chunks_mut(BATCH)).zip(slots.chunks_mut(BATCH))
+                {
+                    self.calculate_most(even, cells, lots, slots);
+                }
+            }
+        }
+    }
+
+    /// Calculates all places, and looks up those in irregular blocks again. Most of the tables then stay cold.
+    #[inline(always)]
+    fn calculate_most(&self, even: Even, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
+        let mut owners = [0; BATCH];
+        for (((&cell, owner), lot), slot) in cells.iter().zip(&mut owners).zip(&mut *lots).zip(&mut *slots) {
+            (*owner, *lot, *slot) = even.locate(cell);
+        }
+        let (irregular, mut again, mut places, mut count) =
+            (&self.irregular[..], [0; BATCH], [0u8; BATCH], 0);
+        for (at, (&cell, &owner)) in cells.iter().zip(&owners).enumerate() {
+            (again[count % BATCH], places[count % BATCH]) = (cell, at as u8);
+            count += usize::from(irregular[owner as usize]);
+        }
+        let (true_lots, mut true_slots) = (&mut owners, [0; BATCH]);
+        self.look_up(&again[..count], true_lots, &mut true_slots);
+        for ((&at, &lot), &slot) in places[..count].iter().zip(&*true_lots).zip(&true_slots) {
+            (lots[usize::from(at)], slots[usize::from(at)]) = (lot, slot);
+        }
     }
 
     /// A sieve for the cells of some lots: those of each merger in its `sweeps`.
@@ -149,11 +207,7 @@ impl Routes {
             let sweeps = sweeps(Rank(route.merger));
             cell(sweeps.start)..cell(sweeps.end)
         });
-        Sieve::new(
-            self.layout.cells(),
-            ranges,
-            (SIEVE_BYTES_A_ROUTE * self.routes.len()).min(MOST_SIEVE_BYTES),
-        )
+        Sieve::new(self.layout.cells(), ranges)
     }
 
     /// In two loops, because each is short enough for the processor to run many cells at once.
@@ -213,7 +267,10 @@ impl Routes {
     /// The memory that the tables take.
     pub fn bytes(&self) -> usize {
         let per_route = size_of::<Route>() + size_of::<u64>() + size_of::<u32>();
-        self.routes.len() * per_route + size_of_val(&self.lot_slots[..]) + self.tiles.bytes()
+        self.routes.len() * per_route
+            + size_of_val(&self.lot_slots[..])
+            + self.irregular.len()
+            + self.tiles.bytes()
     }
 }
 
@@ -232,6 +289,22 @@ fn with_the_rest(moved: Vec<HotRange>, layout: &Layout) -> Vec<HotRange> {
         }
     }
     ranges
+}
+
+/// The arithmetic that locates most cells, if there is any, and the blocks for which it is wrong.
+fn arithmetic(ranges: &[HotRange], layout: &Layout, sweeps: u64) -> (Option<Even>, Vec<bool>) {
+    let Some(even) = Even::new(layout, sweeps) else { return (None, Vec::new()) };
+    let (block, mut irregular) = (layout.largest_block(), vec![false; layout.ranks()]);
+    let stays = |range: &HotRange| Some(range.start) == block.checked_mul(range.merger.0.into());
+    if ranges.iter().all(stays) {
+        return (Some(even), Vec::new());
+    }
+    // A short last block has no slots to spare for wide buckets, now that it may take others' ranges.
+    for range in ranges.iter().filter(|range| !stays(range) || range.end - range.start < block) {
+        irregular[(range.start / block) as usize] = true;
+    }
+    let are_few = 4 * irregular.iter().filter(|&&it| it).count() <= layout.ranks();
+    if are_few { (Some(even), irregular) } else { (None, Vec::new()) }
 }
 
 fn sweeps(ranges: &[HotRange], ranks: usize, widest_cells: u64) -> u64 {
