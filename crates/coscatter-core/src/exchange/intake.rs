@@ -5,10 +5,11 @@ use super::tally::Tally;
 use super::{Legacy, schedule};
 use crate::combine::Block;
 use crate::model::cpu::at_full_speed;
-use crate::model::{BadInput, Fault, Host, Input, Layout, Op, Policy, Round, Settings, Spec};
+use crate::model::{BadInput, Fault, Host, Input, Layout, Op, Policy, Round, Settings, Spec, Values};
 use crate::plan::{Plan, Routes, Sample, Sampler};
 
 const MAX_COMPONENTS: u32 = 1024;
+const GLANCED_VALUES: usize = 64;
 
 /// One rank's part in a scatter, checked.
 pub(crate) struct Deposit {
@@ -116,7 +117,29 @@ impl Intake {
     }
 
     pub fn finish(self) -> (Deposit, Option<Sample>) {
+        let mut sample = self.sampler.map(Sampler::finish);
+        if let Some(sample) = &mut sample {
+            sample.binades = binades(self.deposit.input.writes().values);
+        }
         let tally = self.unmoved.map(|(_, tally)| tally);
-        (Deposit { tally, ..self.deposit }, self.sampler.map(Sampler::finish))
+        (Deposit { tally, ..self.deposit }, sample)
     }
+}
+
+/// About how many binades some floats spread over: twice what the middle half of a few of them do.
+fn binades(values: Values) -> u16 {
+    fn exponents<T: Copy + Into<f64>>(values: &[T]) -> Vec<u16> {
+        let few = values.iter().step_by((values.len() / GLANCED_VALUES).max(1));
+        few.map(|&value| (value.into().to_bits() << 1 >> 53) as u16)
+            .filter(|&exponent| exponent > 0)
+            .collect()
+    }
+    let mut exponents = match values {
+        Values::F32(values) => exponents(values),
+        Values::F64(values) => exponents(values),
+        _ => Vec::new(),
+    };
+    exponents.sort_unstable();
+    let quartile = |nth: usize| exponents.get(exponents.len() * nth / 4).copied().unwrap_or(0);
+    2 * (quartile(3) - quartile(1))
 }

@@ -127,13 +127,15 @@ pub struct Sample {
     level: u8,
     /// For each cell in order: its distance from the one before, and its tally.
     gaps: Vec<(u64, Tally)>,
+    /// About how many binades the writes spread over, which decides how long their exact sums are.
+    pub binades: u16,
 }
 
 impl Sample {
     pub(super) fn new(salt: u64, level: u8, sorted: impl Iterator<Item = (u64, Tally)>) -> Sample {
         let mut last = 0;
         let gaps = sorted.map(|(cell, tally)| (cell - std::mem::replace(&mut last, cell), tally));
-        Sample { salt, level, gaps: gaps.collect() }
+        Sample { salt, level, gaps: gaps.collect(), binades: 0 }
     }
 
     /// How many cells a host may keep at `level`. The most are worth uniting only if each stands for many.
@@ -159,7 +161,8 @@ impl Sample {
             level += 1;
             cells.retain(|&(cell, _)| survives(hash(cell, salt), level));
         }
-        *self = Sample::new(salt, level, cells.into_iter().take(MOST_CELLS_OF_HOST));
+        let binades = self.binades.max(other.binades);
+        *self = Sample { binades, ..Sample::new(salt, level, cells.into_iter().take(MOST_CELLS_OF_HOST)) };
     }
 
     /// The sampled cells in order.

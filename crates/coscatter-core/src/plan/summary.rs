@@ -9,8 +9,10 @@ const FEWEST_POINTS: usize = 256;
 const MOST_POINTS: usize = 16_384;
 /// A point of one host's summary takes 2 bytes and stands for at least this many entries, of 8 bytes each.
 const LEAST_ENTRIES_A_POINT: f64 = 64.0;
-/// What a remainder costs a link, in entries: 13 bits against 61.
-const REMAINDER_ON_LINK: f64 = 0.2;
+/// The digits of a word, and the bits that a link needs for an entry, and for a remainder beside its digits.
+const WORD_DIGITS: f64 = 53.0;
+const ENTRY_BITS: f64 = 61.0;
+const REMAINDER_BITS: f64 = 8.0;
 
 /// Some entries, all put at one cell near those that they are for.
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +116,21 @@ impl Noise {
     }
 }
 
+/// What the exact sum of many values has beside its main word.
+#[derive(Clone, Copy, Default)]
+struct Remainders {
+    most: f64,
+    /// What each costs a link, in entries.
+    on_link: f64,
+}
+
+impl Remainders {
+    fn of_binades(binades: f64) -> Remainders {
+        let most = (binades / WORD_DIGITS).ceil().max(1.0);
+        Remainders { most, on_link: (binades / most + REMAINDER_BITS) / ENTRY_BITS }
+    }
+}
+
 /// What one host's writes to one cell come to, in entries.
 struct Weights {
     /// Merged and sent. On a lone host, the writes of the other ranks.
@@ -123,7 +140,7 @@ struct Weights {
 }
 
 impl Weights {
-    fn new(tally: Tally, at_home: bool, hosts: usize, remainders: bool) -> Weights {
+    fn new(tally: Tally, at_home: bool, hosts: usize, remainders: Remainders) -> Weights {
         if hosts == 1 {
             // A lone host has only ranks to balance, so they play the part of hosts. One writer of
             // each cell is taken to be its owner, which keeps spatially local input where it is.
@@ -131,8 +148,8 @@ impl Weights {
         }
         let handed = f64::from(tally.handed.max(1));
         // Two terms often fit one word, and more seldom do.
-        let remainder = if remainders { (handed - 1.0).min(2.0) / 2.0 } else { 0.0 };
-        let (on_link, merged) = (1.0 + REMAINDER_ON_LINK * remainder, 1.0 + remainder);
+        let count = ((handed - 1.0) / 2.0).min(remainders.most);
+        let (on_link, merged) = (1.0 + remainders.on_link * count, 1.0 + count);
         if at_home {
             return Weights { remote: 0.0, home: on_link, surplus: merged - on_link };
         }
@@ -160,7 +177,7 @@ pub struct Summary {
 impl Summary {
     /// The summary of one host, from the united sample of all its ranks.
     ///
-    /// With `remainders`, as in a float sum, a cell that is written several times makes two entries:
+    /// With `remainders`, as in a float sum, a cell that is written several times makes more entries:
     /// the exact sum of its values seldom fits one word.
     pub fn of_host(
         sample: &Sample,
@@ -169,6 +186,8 @@ impl Summary {
         topology: &Topology,
         remainders: bool,
     ) -> Summary {
+        let remainders =
+            if remainders { Remainders::of_binades(sample.binades.into()) } else { Remainders::default() };
         let (mut points, mut squares) = ([const { Vec::new() }; 3], [0.0; 3]);
         let (mut block_end, mut at_home, weight) = (0, false, sample.weight());
         for (cell, tally) in sample.cells() {

@@ -83,3 +83,17 @@ fn a_summary_tells_home_from_remote_and_keeps_both_totals() {
     assert!((many.remote.entries() / one.remote.entries() - 20.0).abs() < 0.2);
     assert!(codec::encode(&many).len() < 900);
 }
+
+#[test]
+fn sums_over_many_binades_weigh_more_on_a_link_and_on_a_merger() {
+    let (layout, topology) = (Layout::blocks(64_000, 64), Topology::new(0..64));
+    let weights = |binades| {
+        let mut united = Sample::default();
+        (0..4).for_each(|_| united.unite(sample(0, 1, &(3000..192_000).map(|n| n / 3).collect::<Vec<_>>())));
+        united.binades = binades;
+        let summary = Summary::of_host(&united, Host(0), &layout, &topology, true);
+        let (link, surplus) = (summary.remote.entries(), summary.surplus.entries());
+        [link, link + surplus].map(|entries| (entries / distinct(&united)).round())
+    };
+    assert_eq!([weights(6), weights(200)], [[1.0, 2.0], [5.0, 5.0]]);
+}

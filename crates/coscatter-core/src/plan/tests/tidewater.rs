@@ -15,6 +15,7 @@ const HOT_WRITES: f64 = 6.0;
 const COLD_WRITES: f64 = 28e6 / CELLS as f64;
 /// The level at which a rank's 30M distinct cells fit its table.
 const LEVEL: u8 = 13;
+const MASS_BINADES: u16 = 6;
 /// How often the sum of a cold cell's few writes has a remainder. That of a hot cell's always has.
 const COLD_REMAINDERS: f64 = 0.7;
 
@@ -50,7 +51,9 @@ fn sample_of_host(rng: &mut Rng, ranks: u16, shore: &Range<u64>) -> Sample {
             cells.push((cell, Tally { writers: writes, handed: writes }));
         }
     }
-    Sample::new(salt, level, cells.into_iter())
+    let mut sample = Sample::new(salt, level, cells.into_iter());
+    sample.binades = MASS_BINADES;
+    sample
 }
 
 impl Tidewater {
