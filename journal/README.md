@@ -22,6 +22,7 @@ again from here. A page tells how things stood when it was written. [ARCHITECTUR
 | [research-two-stage-routing](research-two-stage-routing.md) | What did others do, and what did we take? |
 | [sampling](sampling.md) | How are hot spots found without an all-to-all? |
 | [planning](planning.md) | Which ranges move, and where to? |
+| [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
 | [encodings](encodings.md) | How does an entry with its index fit in less than a double? |

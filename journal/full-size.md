@@ -29,10 +29,13 @@ job committed again 3.7 s after its restart, and the last commit read back the s
 **The busiest rank merged 1.33 to 1.39 times the mean, and the bar is 1.25.** Direct has 2.34, and the rehearsal had 1.11 to 1.14.
 The warm-up has the same pattern of writes with whole masses, and had 1.12. Whole masses leave no remainders, so we suspect the
 weight that the planner gives to [a hot cell's remainder](planning.md), or the writes of the merger's own host, which are counted
-before they are combined and are four times as many here. Neither guess was tested, and there is no fix and no cheap test of it yet.
+before they are combined and are four times as many here. It was the second: [surplus.md](surplus.md) has the proof, the cure and its tests.
 
 **A tenth of the input takes 1.80 times its floor.** The median host's cores were 23% busy and its link carried 500 to 600 Mbit/s, so neither
-was the limit there. We did not find out what was. The plan cut the link skew from 1.22 to 1.01, and the time by only 3 to 9%.
+was the limit there. A fixed cost explains it. These steps and the full-size ones fit 3 s a step plus the busiest link's bytes at 80% of its cap,
+and that predicts calm (74 s, against 73) and the small direct steps (9.8, against 9.5 and 8.8). The 3 s are 0.06 floors of a full step
+and 0.65 of a small one. About half is the tail: the first rank voted 1.4 to 1.7 s before the commit, and detours show that some connections
+stalled for 1.5 s. One machine does not show it: `bench/throttled 8x32 400 calm --writes 1.4e6 --cells 2.5e7` took 1.20 times its floor. The plan cut the link skew from 1.22 to 1.01, and the time by only 3 to 9%.
 
 **A wrong guess** was that this smaller input would do to compare the policies. It hides the difference, so direct was run at
 full size too: 73.8 s against 58.0, with the same bits. With hosts this large the hot owners' link takes only 1.34 times the mean.

@@ -48,6 +48,7 @@ link's inbound entries over the *direct* plan's mean, so they include the traffi
 | Tidewater, 1024 hosts | 6.64 | 1.09 | 1.044 | 1.044 | 1.050 | 1.150 | 2043 |
 
 Since this table, heavy ranks shed more and copies are counted: [scale.md](scale.md) has the figures.
+Links and mergers are now weighed apart, and noise shapes the pieces less: see [surplus.md](surplus.md).
 
 ## What went wrong first
 
@@ -129,4 +130,4 @@ the adaptive policy by loads, or on slow links.
 - Only inbound entries are evened out. No plan helps a host that *sends* far more than the others.
 - A host with more ranks than most is allowed its ranks' share, since it sends that much too.
 - Forwarded values count against a link, but not against the owner's rank.
-- Entries are counted, not bytes, and all links are taken to be equally fast.
+- Entries are counted, not bytes (but for what remainders add), and all links are taken to be equally fast.

@@ -7,10 +7,11 @@ under 1% of the entries that leave an 8-rank host (calculated), so a sample of w
 **Choice.** Distinct sampling (Gibbons): keep a cell if its hash is under a threshold, and halve the
 threshold when the table fills. Order and repeats can't change the result.
 
-- A rank keeps up to 4,096 cells, or a 16th of its writes, and a host up to 16,384.
+- A rank keeps up to 4,096 cells, or a 16th of its writes, and a host up to 16,384, or 65,536 when each stands for 1,024.
 - The ranks of a host share a salt, so their samples unite exactly. Hosts have different salts. With one
   salt, all hosts would make the same error about the shore, and it would not average out.
-- A host turns its sample into two lists of quantiles of equal weight: *remote* and *home* entries. Lists
+- A host turns its sample into two lists of quantiles of equal weight: *remote* and *home* entries (and
+  later a third, [the surplus](surplus.md)). Lists
   are merged up the tree, and cut back by systematic resampling to 8 points for each rank, or fewer
   when there is little traffic ([scale.md](scale.md)).
 - A summary carries the variances that sampling and resampling gave it. The planner needs them.

@@ -100,6 +100,7 @@ processor time was 166 s with that and 163 s without (1,024 ranks on 128 hosts),
 
 - Under zipf the busiest merger takes 1.3 to 1.5 times the mean on 64 hosts, and 2.0 on 8. It seems to be the
   rank that gets the hottest cells: its own host's writes reach it uncombined, and the summary counts them combined.
+  That was so: see [surplus.md](surplus.md).
 - With inputs this small, what a parent in the tree or a hot host *sends* can pass 1.15. We saw up to 1.29 in slow steps.
 
 ## 16,384 ranks (calculated)
