@@ -163,8 +163,10 @@ impl Terms {
     }
 
     /// The most values that all ranks together write in a small round, and the most in one of its blocks.
+    ///
+    /// A small round has no plan, so all of them may cross one link. See journal/small-rounds.md.
     pub fn small_values(&self) -> u64 {
-        (self.budget_bytes >> 12).min(64 << 10)
+        (self.budget_bytes >> 12).min(32 << 10)
     }
 
     /// The most values in one request of a read, so that all ranks can ask one owner twice at once.
