@@ -98,7 +98,7 @@ impl Outbox {
     pub fn piece(&mut self, schedule: &Schedule, to: Rank, message: &Message, piece: &[u8]) -> Bytes {
         let bytes = self.join(message, piece);
         self.count_sent(to, u64::MAX, piece.len());
-        if schedule.machines().host(to) == schedule.machines().host(self.me) {
+        if schedule.topology().host(to) == schedule.host {
             self.prompt.push_back((to, Lane::Bulk, bytes.clone()));
         } else {
             self.paced.push_back((to, bytes.clone(), 0));

@@ -28,7 +28,7 @@ pub(super) struct Owner {
 impl Owner {
     pub fn new(schedule: &Schedule, layout: &Layout, block: Block) -> Owner {
         let stored = schedule.settings.terms.durability == Durability::Stored;
-        let wards = if stored { schedule.machines().wards(schedule.me()) } else { Vec::new() };
+        let wards = if stored { schedule.topology().wards(schedule.me()) } else { Vec::new() };
         let sizes = wards.into_iter().chain([schedule.me()]).map(|rank| (rank, layout.values_of(rank)));
         let lacking: BTreeMap<Rank, u64> = sizes.collect();
         let empty = lacking.iter().filter(|(_, values)| stored && **values == 0);
@@ -83,7 +83,7 @@ impl Owner {
         piece: &Piece,
         bytes: &[u8],
     ) -> Result<(), Malformed> {
-        let bytes = match schedule.machines().partner(schedule.me()).filter(|_| self.stored) {
+        let bytes = match schedule.topology().partner(schedule.me()).filter(|_| self.stored) {
             Some(partner) => outbox.piece(schedule, partner, &Message::Copy, bytes),
             None => Bytes::copy_from_slice(bytes),
         };

@@ -55,8 +55,6 @@ pub(super) struct Schedule {
     pub routes: Routes,
     pub host: Host,
     roster: Arc<Roster>,
-    /// Every rank as a host of its own, so that it speaks for itself alone.
-    apart: Topology,
     /// The mergers, in the order in which this host visits them in each sweep: the next host's
     /// first and its own last. At any moment, then, each host is sending to a different one.
     pub mergers: Vec<Rank>,
@@ -77,15 +75,11 @@ impl Schedule {
         let host = topology.host(settings.rank);
         let hosts =
             (1..=topology.hosts()).map(|step| Host(((host.index() + step) % topology.hosts()) as u32));
-        // Each rank of a host begins at its own seat, so that they send to different mergers.
-        let seat = topology.seat(settings.rank);
-        let ranks = hosts.map(|host| topology.members(host));
-        let ranks = ranks.flat_map(|ranks| ranks.iter().copied().cycle().skip(seat + 1).take(ranks.len()));
+        let ranks = hosts.flat_map(|host| topology.members(host).iter().copied());
         let mergers: Vec<Rank> = ranks.filter(|&rank| routes.lot_slots(rank) > 0).collect();
         let widest_lot = mergers.iter().map(|&rank| routes.lot_slots(rank)).max().unwrap_or(0);
         let packing = Packing::for_lots_of(widest_lot);
-        let (apart, host) = (Topology::new(topology.ranks()), Host(settings.rank.0));
-        Ok(Schedule { settings: *settings, spec, routes, host, roster, apart, mergers, widest_lot, packing })
+        Ok(Schedule { settings: *settings, spec, routes, host, roster, mergers, widest_lot, packing })
     }
 
     pub fn me(&self) -> Rank {
@@ -93,11 +87,6 @@ impl Schedule {
     }
 
     pub fn topology(&self) -> &Topology {
-        &self.apart
-    }
-
-    /// The real hosts.
-    pub fn machines(&self) -> &Topology {
         self.roster.topology()
     }
 

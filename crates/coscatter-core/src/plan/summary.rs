@@ -146,15 +146,17 @@ impl Weights {
             // each cell is taken to be its owner, which keeps spatially local input where it is.
             return Weights { remote: f64::from(tally.writers.max(1) - 1), home: 1.0, surplus: 0.0 };
         }
-        let writers = f64::from(tally.writers.max(1));
-        let handed = (f64::from(tally.handed) / writers).max(1.0);
+        let handed = f64::from(tally.handed.max(1));
         // Two terms often fit one word, and more seldom do.
         let count = ((handed - 1.0) / 2.0).min(remainders.most);
-        let (on_link, merged) = (writers * (1.0 + remainders.on_link * count), writers * (1.0 + count));
+        let (on_link, merged) = (1.0 + remainders.on_link * count, 1.0 + count);
         if at_home {
             return Weights { remote: 0.0, home: on_link, surplus: merged - on_link };
         }
-        Weights { remote: on_link, home: 0.0, surplus: merged - on_link }
+        // A merger is its own speaker, so its host's entries reach it unmerged. One host's sample has too
+        // few cells of a block to show that, so each of the others vouches for a part of it.
+        let unmerged = (handed - merged) / (hosts - 1) as f64;
+        Weights { remote: on_link, home: 0.0, surplus: merged - on_link + unmerged }
     }
 }
 
