@@ -41,7 +41,6 @@ use owner::Owner;
 use schedule::Schedule;
 use source::Source;
 use speaker::Speaker;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What one round leaves to the next. It changes only how long that takes.
@@ -128,11 +127,6 @@ impl Exchange {
     /// The next message to send, perhaps to this rank itself. Bulk for other hosts waits for `room`.
     pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
         self.outbox.poll(room)
-    }
-
-    /// The ranks of whose blocks this one stores anything. For itself and its wards: who keeps the rest.
-    pub fn stores(&self) -> impl Iterator<Item = (Rank, Option<BTreeSet<Rank>>)> {
-        self.owner.owners().map(|owner| (owner, self.owner.elsewhere.get(&owner).cloned()))
     }
 
     /// The next thing to store.

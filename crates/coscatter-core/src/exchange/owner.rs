@@ -6,7 +6,7 @@ use super::schedule::Schedule;
 use crate::combine::{Block, Piece, Run};
 use crate::model::{Durability, Layout, Malformed, Rank};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// What must be stored: by this rank, of its own block or of a ward's.
 pub(crate) enum ToStore {
@@ -19,8 +19,6 @@ pub(super) struct Owner {
     block: Block,
     /// For this rank and each ward: how many values of its block have not come yet.
     lacking: BTreeMap<Rank, u64>,
-    /// For each ward: the other ranks that keep some of its copy.
-    pub elsewhere: BTreeMap<Rank, BTreeSet<Rank>>,
     stored: bool,
     run: Run,
     encoded: Vec<u8>,
@@ -32,26 +30,10 @@ impl Owner {
         let stored = schedule.settings.terms.durability == Durability::Stored;
         let wards = if stored { schedule.topology().wards(schedule.me()) } else { Vec::new() };
         let sizes = wards.into_iter().chain([schedule.me()]).map(|rank| (rank, layout.values_of(rank)));
-        let (me, mut lacking, mut elsewhere) = (schedule.me(), BTreeMap::new(), BTreeMap::new());
-        for (owner, mut values) in sizes {
-            let mut keepers = BTreeSet::new();
-            for range in schedule.routes.moved_from(owner).into_iter().filter(|_| owner != me) {
-                if range.merger != me && schedule.merger_keeps(range.merger, owner) {
-                    values -= (range.end - range.start) * u64::from(layout.components());
-                    keepers.insert(range.merger);
-                }
-            }
-            lacking.insert(owner, values);
-            elsewhere.insert(owner, keepers);
-        }
-        for bucket in (0..schedule.routes.sweeps()).flat_map(|sweep| schedule.routes.buckets(me, sweep)) {
-            if schedule.merger_keeps(me, bucket.owner) && !elsewhere.contains_key(&bucket.owner) {
-                *lacking.entry(bucket.owner).or_default() += bucket.slots.len() as u64;
-            }
-        }
+        let lacking: BTreeMap<Rank, u64> = sizes.collect();
         let empty = lacking.iter().filter(|(_, values)| stored && **values == 0);
         let to_store = empty.map(|(rank, _)| ToStore::Whole(*rank)).collect();
-        Owner { block, lacking, elsewhere, stored, run: Run::default(), encoded: Vec::new(), to_store }
+        Owner { block, lacking, stored, run: Run::default(), encoded: Vec::new(), to_store }
     }
 
     /// Takes finished values from this rank's merger, for `width` values from `offset` on of `to`'s block.
@@ -73,10 +55,7 @@ impl Owner {
             piece.apply(run, schedule.spec.fill, &mut self.block)?;
             self.keep(schedule, outbox, &piece, &encoded)?;
         } else {
-            let bytes = outbox.piece(schedule, to, &Message::Piece, &encoded);
-            if schedule.merger_keeps(schedule.me(), to) {
-                self.arrived(to, &piece, bytes)?;
-            }
+            outbox.piece(schedule, to, &Message::Piece, &encoded);
             outbox.stats.entries_forwarded += run.entries() as u64;
         }
         self.encoded = encoded;
@@ -94,9 +73,6 @@ impl Owner {
         let piece = Piece::decode(schedule.spec.ty, bytes, &mut self.run)?;
         piece.apply(&self.run, schedule.spec.fill, &mut self.block)?;
         outbox.count_merged(from, u64::MAX, bytes.len());
-        if schedule.merger_keeps(from, schedule.me()) {
-            return self.arrived(schedule.me(), &piece, Bytes::copy_from_slice(bytes));
-        }
         self.keep(schedule, outbox, &piece, bytes)
     }
 
@@ -130,11 +106,6 @@ impl Owner {
             self.to_store.extend((*lacking == 0).then_some(ToStore::Whole(owner)));
         }
         Ok(())
-    }
-
-    /// The ranks of whose blocks this one stores anything.
-    pub fn owners(&self) -> impl Iterator<Item = Rank> {
-        self.lacking.keys().copied()
     }
 
     pub fn is_done(&self) -> bool {

@@ -1,7 +1,7 @@
 //! What all the stages of one rank's exchange know: the routes, and the order in which lots are visited.
 
 use crate::combine::{self, Accumulator, Packing};
-use crate::model::{Bug, Durability, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
+use crate::model::{Bug, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
 use crate::plan::{Plan, Routes, Sieve};
 use std::ops::Range;
 use std::sync::Arc;
@@ -98,12 +98,6 @@ impl Schedule {
     /// The rank of this host that speaks to `merger`.
     pub fn speaker(&self, merger: Rank) -> Rank {
         self.topology().speaker(self.host, merger)
-    }
-
-    /// Whether the pieces that `merger` finishes for `owner` stay with it, as their second copy.
-    pub fn merger_keeps(&self, merger: Rank, owner: Rank) -> bool {
-        let stored = self.settings.terms.durability == Durability::Stored;
-        stored && self.topology().host(merger) != self.topology().host(owner)
     }
 
     /// The number of lots that this host visits. A lot's *turn* is its place among them.

@@ -7,11 +7,11 @@ use crate::commit::Commit;
 use crate::exchange::{Deposit, Exchange, Intake, Intent, Legacy, Report, ToStore, Trouble};
 use crate::model::codec::{decode, encode};
 use crate::model::{
-    BlockId, Bug, Durability, EpochId, Estimates, Fault, Layout, Ledger, Malformed, Rank, Roster, Round,
-    Settings, Spec, Stats, Time,
+    BlockId, Bug, Durability, EpochId, Estimates, Fault, Ledger, Malformed, Rank, Roster, Round, Settings,
+    Spec, Stats, Time,
 };
 use crate::plan::Plan;
-use crate::results::{Extent, Label, Shelf};
+use crate::results::{Label, Shelf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -240,7 +240,7 @@ impl Current {
             && let Stage::Planning(deposit) = std::mem::replace(&mut self.stage, Stage::Waiting)
         {
             self.marks.planned = Some(parts.mail.now);
-            self.label_blocks(parts, &exchange, deposit.spec, &deposit.layout);
+            self.label_blocks(parts, &deposit);
             self.stage = Stage::Exchanging(exchange, deposit.spec);
         }
         worked
@@ -329,7 +329,7 @@ impl Current {
             self.send(parts.mail, child, &message);
         }
         self.marks.planned = Some(parts.mail.now);
-        let layout = deposit.layout.clone();
+        self.label_blocks(parts, &deposit);
         if let Some(overtaken) = self.head_start.take() {
             *parts.legacy = overtaken.exchange.end().1;
         }
@@ -342,10 +342,7 @@ impl Current {
             &plan,
             (address, std::mem::take(parts.legacy)),
         ) {
-            Ok(exchange) => {
-                self.label_blocks(parts, &exchange, spec, &layout);
-                self.stage = Stage::Exchanging(Box::new(exchange), spec)
-            }
+            Ok(exchange) => self.stage = Stage::Exchanging(Box::new(exchange), spec),
             Err(trouble) => self.trouble(parts, trouble),
         }
         self.read_early(parts);
@@ -356,15 +353,14 @@ impl Current {
     }
 
     /// Begins the files of this rank's block and of its wards' copies.
-    fn label_blocks(&mut self, parts: &mut Parts, exchange: &Exchange, spec: Spec, layout: &Layout) {
+    fn label_blocks(&mut self, parts: &mut Parts, deposit: &Deposit) {
         if self.settings.terms.durability == Durability::Bare {
             return;
         }
-        let memory = parts.commit.memory_for_label();
-        for (owner, keepers) in exchange.stores() {
-            let extent = keepers
-                .map_or(Extent::Merged, |it| if it.is_empty() { Extent::Whole } else { Extent::AllBut(it) });
-            let label = Label { spec, values: layout.values_of(owner), extent, memory: memory.clone() };
+        let (me, memory) = (self.settings.rank, parts.commit.memory_for_label());
+        for owner in self.roster.topology().wards(me).into_iter().chain([me]) {
+            let label =
+                Label { spec: deposit.spec, values: deposit.layout.values_of(owner), memory: memory.clone() };
             parts.shelf.begin(self.block_id(owner), &label);
             self.unsealed.insert(self.block_id(owner));
         }

@@ -116,15 +116,14 @@ impl<'a> Loads<'a> {
         self.links.iter().map(|link| link.share).fold(self.ranks[0].share, f64::min)
     }
 
-    /// Charges the partners' links for the blocks' copies. An owner keeps about its share, and
-    /// what it sheds needs no copy.
+    /// Charges the partners' links for the blocks' copies. Those can't move, but they take room, and
+    /// under a wide hot spot the copy of a full block is far larger than that of a cold one.
     pub fn add_copies(&mut self, layout: &Layout, topology: &Topology) {
         let (before, mut added) = (self.links.iter().map(|link| link.entries).sum::<f64>(), 0.0);
         for (owner, partner) in topology.ranks().filter_map(|rank| Some((rank, topology.partner(rank)?))) {
             let block = layout.block(owner.index());
             let cells = ((block.end - block.start) as f64).max(1.0);
-            let copy = COPIED_VALUE
-                * touched(cells, self.written[owner.index()].min(self.ranks[owner.index()].share));
+            let copy = COPIED_VALUE * touched(cells, self.written[owner.index()]);
             self.links[topology.host(partner).index()].entries += copy;
             added += copy;
         }

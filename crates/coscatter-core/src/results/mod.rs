@@ -2,7 +2,6 @@
 
 mod deaths;
 mod debts;
-mod gather;
 mod message;
 mod reader;
 mod repair;
@@ -10,7 +9,7 @@ mod shelf;
 
 pub(crate) use message::Places;
 pub(crate) use reader::Reading;
-pub(crate) use shelf::{Extent, Label, Shelf};
+pub(crate) use shelf::{Label, Shelf};
 
 use crate::channel::{Lane, Mail, Topic};
 use crate::combine::Block;
@@ -38,7 +37,6 @@ pub(crate) struct Results {
     ledger: Arc<Ledger>,
     reader: Reader,
     repair: Repair,
-    gathers: gather::Gathers,
     /// The blocks that the disk is loading, and the questions that wait for each.
     loading: BTreeMap<BlockId, Vec<(Rank, Message)>>,
     /// Those that must be asked for again, and whether that has been warned of.
@@ -57,7 +55,6 @@ impl Results {
             ledger: Arc::default(),
             reader: Reader::new(settings),
             repair: Repair::default(),
-            gathers: Default::default(),
             loading: BTreeMap::new(),
             reloads: VecDeque::new(),
             is_short: false,
@@ -126,14 +123,8 @@ impl Results {
                 self.reader.values(mail, places, from, nonce, &values)
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
-            (Message::Record(nonce, record), _) => {
-                self.gathers.record(nonce, &record);
-                self.repair.record(nonce, record)
-            }
+            (Message::Record(nonce, record), _) => self.repair.record(nonce, record),
             (Message::End(nonce), _) => {
-                if let Some((id, records)) = self.gathers.end(from, nonce) {
-                    self.loaded(mail, id, Ok(records));
-                }
                 self.repair.end(mail, &mut self.shelf, nonce);
                 self.mend(mail);
             }
@@ -180,14 +171,7 @@ impl Results {
     }
 
     pub fn loaded(&mut self, mail: &mut Mail, id: BlockId, records: Result<Vec<Bytes>, String>) {
-        let found = records.as_deref().unwrap_or_default();
-        if self.gathers.begin(mail, id, found) {
-            return;
-        }
         let waiting = self.loading.remove(&id).unwrap_or_default();
-        if gather::label(found).is_some_and(|label| matches!(label.extent, Extent::Merged)) {
-            return self.serve_merged(mail, waiting, &found[1..]);
-        }
         (self.shelf.cached, self.is_short) = (None, false);
         let whole = |records: Vec<Bytes>| {
             Ok((shelf::assemble(&records).map_err(|error| error.to_string())?, records))
@@ -225,18 +209,6 @@ impl Results {
         }
         self.repair.loaded(id);
         self.mend(mail);
-    }
-
-    /// A merger's part of a block is of use only to the holder of the rest.
-    fn serve_merged(&mut self, mail: &mut Mail, waiting: Vec<(Rank, Message)>, pieces: &[Bytes]) {
-        for (to, question) in waiting {
-            if let Message::Fetch(nonce, _) = question {
-                self.outbox.extend(pieces.iter().map(|piece| (to, Message::Record(nonce, piece.clone()))));
-                self.outbox.push_back((to, Message::End(nonce)));
-            } else if let Message::Read { nonce, .. } = question {
-                mail.send(to, Topic::Results, &Message::Refusal(nonce, Refusal::Missing));
-            }
-        }
     }
 
     pub fn load_later(&mut self, now: Time, id: BlockId, error: &str) {

@@ -2,28 +2,17 @@
 
 use crate::combine::{Block, Piece, Run};
 use crate::model::codec::{decode, encode};
-use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Rank, Spec};
+use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Spec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-
-/// How much of a block one store holds.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Extent {
-    Whole,
-    /// A copy without the ranges that these mergers keep.
-    AllBut(BTreeSet<Rank>),
-    /// The ranges that this rank merged.
-    Merged,
-}
 
 /// The first record of a stored block. The others are its pieces.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Label {
     pub spec: Spec,
     pub values: u64,
-    pub extent: Extent,
     /// What the writer knew to be decided, which shows it up if the log's disks turn out to be old.
     pub memory: Bytes,
 }

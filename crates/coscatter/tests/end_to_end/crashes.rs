@@ -192,18 +192,3 @@ fn with_most_voters_dead_a_round_is_in_doubt_until_they_restart() {
     assert!(matches!(job.ask(&[2], Order::Outcome(Round(2))), Got::Failed { .. }));
     job.check_kept(Round(1), 1);
 }
-
-#[test]
-fn ranges_that_other_hosts_merged_are_read_from_them_once_their_owner_is_gone() {
-    use crate::harness::threads::{configs, each};
-    let worlds = each(configs(&[1; 6], |_| {}), |config| coscatter::World::join(config).unwrap());
-    let (layout, cells) = (coscatter::Layout::blocks(600_000, 6), (500_000..600_000).collect::<Vec<u64>>());
-    let mut results =
-        each(worlds, |world| (world.scatter(&layout, coscatter::Sum, &cells, &cells).unwrap(), world));
-    let (hot, owner) = results.pop().unwrap();
-    assert!(hot.stats().hot_ranges.iter().any(|range| range.merger != Rank(0)));
-    drop(owner);
-    for (result, _) in &results {
-        assert!(result.read(&cells).unwrap().into_iter().eq(cells.iter().map(|cell| 6 * cell)));
-    }
-}
