@@ -86,6 +86,16 @@ impl Link {
         matches!(self.state, State::Closed) && self.queue.is_empty()
     }
 
+    /// Whether it has nothing to do until it is given a frame or a report from the poll.
+    pub fn is_at_rest(&self) -> bool {
+        let is_quiet = match &self.state {
+            State::Closed => true,
+            State::Dialling { .. } => false,
+            State::Open(open) => !open.broken && open.transport.is_at_rest(),
+        };
+        is_quiet && self.queue.is_empty() && self.loss.is_none()
+    }
+
     /// Closes the link and drops its queue, and the core is not told.
     pub fn close(&mut self) {
         (self.state, self.queue, self.crossed, self.loss) = (State::Closed, Queue::default(), None, None);

@@ -19,6 +19,10 @@ pub(super) struct Links {
     /// Every rank that has ever been a neighbour. A link's number is its place here.
     all: Vec<Link>,
     numbers: BTreeMap<Rank, usize>,
+    /// The links that a turn looks at, in order. With hundreds of hosts, most are at rest.
+    stirred: Vec<usize>,
+    /// By number: whether a link is missing from that list.
+    rests: Vec<bool>,
     read_cursor: usize,
     write_cursor: usize,
     scratch: Vec<u8>,
@@ -32,6 +36,8 @@ impl Links {
         Links {
             all: Vec::new(),
             numbers: BTreeMap::new(),
+            stirred: Vec::new(),
+            rests: Vec::new(),
             read_cursor: 0,
             write_cursor: 0,
             scratch: Vec::with_capacity(SCRATCH_BYTES),
@@ -44,6 +50,14 @@ impl Links {
         let number = *self.numbers.entry(peer).or_insert(self.all.len());
         if number == self.all.len() {
             self.all.push(Link::new(peer, Source::Link(number)));
+            self.rests.push(true);
+        }
+        self.stir(number)
+    }
+
+    fn stir(&mut self, number: usize) -> &mut Link {
+        if std::mem::take(&mut self.rests[number]) {
+            self.stirred.insert(self.stirred.partition_point(|&other| other < number), number);
         }
         &mut self.all[number]
     }
@@ -86,34 +100,39 @@ impl Links {
     }
 
     pub fn notify(&mut self, context: &Context, number: usize, event: &mio::event::Event) {
-        if let Some(link) = self.all.get_mut(number) {
-            link.notify(context, event);
+        if number < self.all.len() {
+            self.stir(number).notify(context, event);
         }
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.all.iter().filter_map(Link::due).min()
+        self.stirred.iter().filter_map(|&number| self.all[number].due()).min()
     }
 
     pub fn run_due(&mut self, context: &Context, node: &dyn Directory) {
-        self.all.iter_mut().for_each(|link| link.run_due(context, node));
+        self.stirred.iter().for_each(|&number| self.all[number].run_due(context, node));
     }
 
     pub fn write(&mut self) {
-        take_turns(&mut self.all, &mut self.write_cursor, Link::write);
+        take_turns(&self.stirred, &mut self.write_cursor, |number| self.all[number].write());
     }
 
     pub fn read(&mut self, node: &dyn Directory, deliver: &mut Vec<Event>) {
-        take_turns(&mut self.all, &mut self.read_cursor, |link| link.read(node, &mut self.scratch, deliver));
+        let read = |number: usize| self.all[number].read(node, &mut self.scratch, deliver);
+        take_turns(&self.stirred, &mut self.read_cursor, read);
+        self.stirred.retain(|&number| {
+            self.rests[number] = self.all[number].is_at_rest();
+            !self.rests[number]
+        });
     }
 
     /// Asks to be signalled of anything new. False if there is something to do already.
     pub fn prepare_to_sleep(&mut self) -> bool {
-        self.all.iter_mut().all(Link::prepare_to_sleep)
+        self.stirred.iter().all(|&number| self.all[number].prepare_to_sleep())
     }
 
     pub fn wake_up(&mut self) {
-        self.all.iter_mut().for_each(Link::wake_up);
+        self.stirred.iter().for_each(|&number| self.all[number].wake_up());
     }
 
     pub fn all_written(&self) -> bool {
@@ -129,14 +148,15 @@ impl Links {
     }
 }
 
-/// Serves each link once, starting at `cursor`, unless the turn's bytes run out first.
-fn take_turns(links: &mut [Link], cursor: &mut usize, mut serve: impl FnMut(&mut Link) -> usize) {
+/// Serves each link once, starting with the first from number `cursor` on, unless the turn's bytes run out first.
+fn take_turns(numbers: &[usize], cursor: &mut usize, mut serve: impl FnMut(usize) -> usize) {
+    let (earlier, later) = numbers.split_at(numbers.partition_point(|number| number < cursor));
     let mut moved = 0;
-    for number in (*cursor..links.len()).chain(0..*cursor) {
+    for &number in later.iter().chain(earlier) {
         if moved >= TURN_BYTES {
             *cursor = number;
             return;
         }
-        moved += serve(&mut links[number]);
+        moved += serve(number);
     }
 }

@@ -18,7 +18,7 @@ pub(super) trait Transport: Send {
     /// The poll has reported the descriptor. Reports come only on a change, and may be false alarms.
     fn notify(&mut self, event: &mio::event::Event);
 
-    /// Whether a read may give bytes or an error. Every link is asked every turn, so this must be cheap.
+    /// Whether a read may give bytes or an error. It is asked every turn, so this must be cheap.
     fn readable(&self) -> bool;
 
     /// Whether a write may take bytes or give an error. As cheap.
@@ -32,6 +32,11 @@ pub(super) trait Transport: Send {
 
     /// Whether a read costs so much that it pays to fetch several frames at once, and copy them.
     fn reads_are_dear(&self) -> bool;
+
+    /// Whether there is nothing to read, and the poll will report it when there is.
+    fn is_at_rest(&self) -> bool {
+        false
+    }
 
     /// From now on, the descriptor must signal bytes to read, and with `wants_room` also room to write.
     fn prepare_to_sleep(&mut self, _wants_room: bool) {}

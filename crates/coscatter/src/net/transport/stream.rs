@@ -56,6 +56,10 @@ impl Transport for Stream {
         true
     }
 
+    fn is_at_rest(&self) -> bool {
+        !self.readable
+    }
+
     fn finish(&mut self) {
         self.socket.finish();
     }
