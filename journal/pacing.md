@@ -36,11 +36,23 @@ Differences under 5% are noise.
 The two want different things. The testbed's shallow queues punish a large window. On the machines, where eight ranks
 share two cores and acknowledge late, larger is better. We took the sum of 640 KiB and 30 ms, between the best of each.
 
+**A least time in flight.** That sum is 81 ms of a 100 Mbit/s link but only 35 ms of a gigabit's. So the window is now also
+at least 75 ms, which at 100 Mbit/s is less than before. On 8 machines of 4 cores and 16 ranks at 1000 Mbit/s, with
+`bench storm --writes 1e7 --cells 5e8`, three jobs of two steps each, in turn:
+
+| at least | x floor | |
+|---|---|---|
+| as before | 1.27, 1.19; 1.19, 1.18; 1.20, 1.18 | |
+| **75 ms** | 1.20, 1.16; 1.16, 1.13; 1.14, 1.11 | better in all six pairs |
+| 150 ms | 1.17, 1.13; 1.18, 1.17; 1.37, 1.39 | and 3% more bytes, probably because bursts made the link look fast |
+
 ## Wrong guesses
 
 - **Unequal shares.** The link dipped slowly before each pass, as if some rails finished alone. A window in
   proportion to a rank's own rate has nothing that makes shares equal, and adding a fixed amount does. We kept the
   sum for that reason, but the dips stayed. See [exchange.md](exchange.md) for what we tried next.
+- **Small packets.** The machines' tunnel took a fifth of their cores, and we blamed acknowledgements and credits.
+  Larger parcels and fewer of both cut the packets from 136,000 to 95,000, and system time only from 41 s to 38. It goes by bytes.
 - **BBR**, the machines' default, might pace short flows badly. Cubic gave 1.25 against 1.30, in one run each: too
   little to override a machine's setting for.
 - **One fast period means a fast link.** A longer period, with the same threshold in bytes, made a 500 Mbit/s link

@@ -11,6 +11,8 @@ use crate::model::Time;
 use std::time::Duration;
 
 const TARGET: Duration = Duration::from_millis(30);
+/// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
+const LEAST_FLIGHT: Duration = Duration::from_millis(75);
 /// The fixed amount, for all the ranks of a host together.
 const HOST_FLOOR_BYTES: usize = 640 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
@@ -87,8 +89,9 @@ impl Pacer {
             } else if was_full {
                 self.score = self.score.saturating_sub(1);
             }
+            let sent_in = |time: Duration| (rate * time.as_secs_f64()) as usize;
             // A pause in a fast flow says nothing about the link, so the window closes only by halves.
-            self.window = (self.floor + (rate * TARGET.as_secs_f64()) as usize).max(self.window / 2);
+            self.window = (self.floor + sent_in(TARGET)).max(sent_in(LEAST_FLIGHT)).max(self.window / 2);
             (self.period_start, self.delivered_in_period) = (now, 0);
         }
         self.window = self.window.min(self.ceiling);
