@@ -75,4 +75,5 @@ But the bytes came out of staging, so five passes became nine, and reading the i
   about 400 passes. Ordered input could skip most of each.
 - The link still dips between passes. Filling the next pass while the last is handed over would cure that, and
   double the passes.
-- Not built: the merger as the second copy, and a setting that never merges within a host.
+
+Never merging within a host, and the merger as the second copy, were built later: see [rivals](rivals.md).
