@@ -58,7 +58,7 @@ and goes on checking the run.
 ## What a second reader found
 
 Storms seldom have three processes of one rank, or two that have not joined. `--weather feud` has little else, and
-15 of its first 16,000 seeds failed, and 5 of 60,000 more as those were cured. None gave a wrong answer. A seed replays only on the code that had the bug.
+15 of its first 16,000 seeds failed, and 5 of 60,000 more as those were cured. No seed gave a wrong answer. A seed replays only on the code that had the bug.
 
 | found by | what showed | cause | cure |
 |---|---|---|---|
@@ -71,6 +71,8 @@ Storms seldom have three processes of one rank, or two that have not joined. `--
 | reading | A healthy job failed a round | A leftover of an earlier start, whose clocks were ahead, announced its cards, and every rank took a new name. Each such post cost two answers a rank. | The other cards of a refused process are ignored. |
 | reading | The older won | Ages began after the store was opened, which a lock or a disk can hold up. | They begin before. |
 | renames forced at random | `close` never ended | A rank that took a new name as the job closed had no channel left that could fall silent. | It names rank 0 as unreachable until the roll is called. |
+| the same | A block that had a copy opened as *lost* | A new name in the middle of a fetch dropped some of its records, and the rest passed for a damaged copy. | The holder is asked again. |
+| reading | **A read could give other cells' values** | Every process numbered its questions from 1. A holder that could not load a block for a while answered a dead process's question to its successor. Only a unit test has shown it. | Numbers start at a place of the incarnation's own, as those of fetches did. |
 
 Four seeds were the judge's. It failed a run if the older of two close starts won after the newer had joined, which
 promise 11 allows; it even took the loser's writes for the rank's. But it also let the older win when the wall clocks were in the right order, and let a

@@ -6,6 +6,8 @@ mod message;
 mod reader;
 mod repair;
 mod shelf;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use message::Places;
 pub(crate) use reader::Reading;

@@ -4,7 +4,7 @@ use super::deaths::Deaths;
 use super::debts::Debts;
 use super::message::{Message, Nonce, Places, Refusal};
 use crate::channel::{Health, Mail};
-use crate::model::{Durability, Layout, Rank, Record, Round, Settings, Time};
+use crate::model::{Durability, Layout, Rank, Record, Round, Settings, Time, mix};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -58,6 +58,7 @@ pub(super) struct Reader {
     questions: BTreeMap<Nonce, Question>,
     debts: Debts,
     pub deaths: Deaths,
+    /// Starts at a place of this incarnation's own: a holder may still owe a predecessor its values.
     next_nonce: Nonce,
     pub wake_at: Option<Time>,
     pub done: VecDeque<(u64, Reading)>,
@@ -78,6 +79,9 @@ impl Reader {
         layout: &Layout,
         mut cells: Vec<u64>,
     ) {
+        if self.next_nonce == 0 {
+            self.next_nonce = mix(at.roster.cards()[mail.me.index()].incarnation.0) / 2;
+        }
         let mut owners = BTreeMap::<Rank, Vec<usize>>::new();
         for (position, cell) in cells.iter_mut().enumerate() {
             let owner = layout.owner(*cell).unwrap_or(0).min(self.settings.terms.size as usize - 1);

@@ -3,7 +3,7 @@
 use super::message::{Message, Nonce, Places};
 use super::shelf::{Shelf, assemble};
 use crate::channel::{Mail, Topic};
-use crate::model::{BlockId, Durability, Ledger, Rank, mix};
+use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, mix};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -22,6 +22,7 @@ enum Step {
     /// The first of `holders` has been asked.
     Fetching {
         holders: VecDeque<Rank>,
+        ends: Option<[Incarnation; 2]>,
         records: Vec<Bytes>,
     },
     Sealing,
@@ -75,7 +76,7 @@ impl Repair {
             return self.next();
         };
         mail.send(holder, Topic::Results, &Message::Fetch(self.nonce, id));
-        self.step = Some(Step::Fetching { holders, records: Vec::new() });
+        self.step = Some(Step::Fetching { holders, ends: mail.channels.ends(holder), records: Vec::new() });
     }
 
     fn next(&mut self) {
@@ -97,12 +98,14 @@ impl Repair {
     /// The holder that was asked has sent all that it has, which may be nothing.
     pub fn end(&mut self, mail: &mut Mail, shelf: &mut Shelf, nonce: Nonce) {
         let fetching = self.step.take_if(|step| nonce == self.nonce && matches!(step, Step::Fetching { .. }));
-        let (Some(Step::Fetching { mut holders, records }), Some(&id)) = (fetching, self.wanted.front())
+        let (Some(Step::Fetching { mut holders, ends, records }), Some(&id)) =
+            (fetching, self.wanted.front())
         else {
             return;
         };
         let Ok(block) = assemble(&records) else {
-            holders.pop_front();
+            // If either has taken a new name, some records were lost with the channel.
+            holders.pop_front_if(|holder| mail.channels.ends(*holder) == ends);
             return self.fetch(mail, id, holders);
         };
         if id.owner == mail.me {
