@@ -149,6 +149,7 @@ Only the first bug let a caller hear something wrong. The others cost time, or h
 | 448 | A death was heard after more than 1 s. | The dead rank was the relay to a voter that the majority needed, and other ways were tried only after 1.5 s. | df493b6: at once, when the relay refuses. |
 | 4853 | An orphan heard of its parent's silence late. | Its plea to the voters went through that parent. | 2a92c34: a suspected relay is gone round at once. |
 | 50952 | A founding never ended. | A lost roll call is resent only after an echo. The receiver, by its older roster, sent every echo through a dead relay. | 9773e33: a quiet channel always probes the straight way too. |
+| 721 | A read across a cut was *unavailable*, though a detour existed. | Each commit wiped out the silence of a channel that only reads used, so it never grew quiet enough for a detour. | A commit counts as a sign of life, not as a sign that the way works. |
 | 4983 | A read was *unavailable* with every rank alive. | The reader counted its own pause against the owner. | 4ab7340 |
 | 1952 | After a `close` in doubt, asking for its outcome hung. | The job closed while nobody held a ticket. | 94119f2 |
 | 19774 | The same question waited for ever when the others had closed and left during a partition. | Only the call itself ended after three timeouts. | 3b61b3b |

@@ -111,8 +111,8 @@ pub(super) struct Peer {
     /// Since when we have been waiting for a sign that our frames arrive.
     quiet_since: Option<Time>,
     refused_since: Option<Time>,
-    /// When an echo last came by a way that was not taken: the peer is there, however slow its own way is.
-    echoed_at: Option<Time>,
+    /// When the peer was last known to be there, however slow its way: by an echo on another, or by its vote.
+    seen_at: Option<Time>,
     /// A link on the way has broken, and no probe has been echoed since.
     shaken: bool,
     /// The first relay on the way is gone or silent, and no probe has been echoed since.
@@ -133,7 +133,7 @@ impl Peer {
             ack_at: None,
             quiet_since: None,
             refused_since: None,
-            echoed_at: None,
+            seen_at: None,
             shaken: false,
             relay_lost: false,
             probed_at: None,
@@ -265,7 +265,7 @@ impl Peer {
             self.via = via;
             [true; 2]
         } else {
-            self.echoed_at = Some(now);
+            self.seen_at = Some(now);
             return [false; 2];
         };
         self.rewinds = self.rewinds.wrapping_add((rewind != [false; 2]).into());
@@ -293,7 +293,7 @@ impl Peer {
     /// When the peer will count as silent, if it stays as it is.
     pub fn silent_at(&self, patience: &Patience) -> Option<Time> {
         let since = self.quiet_since?;
-        Some(since.max(self.echoed_at.unwrap_or(since)).saturating_add(patience.silence))
+        Some(since.max(self.seen_at.unwrap_or(since)).saturating_add(patience.silence))
     }
 
     /// When the peer will count as gone, if it stays as it is.
@@ -309,9 +309,11 @@ impl Peer {
     }
 
     /// Counts silence from `earliest` at most, and asks the peer again at once if that changes anything.
+    ///
+    /// Its way still counts as quiet: rounds that commit without this channel must not put off its detour.
     pub fn reprieve(&mut self, earliest: Time) {
-        if let Some(since) = self.quiet_since.as_mut().filter(|since| **since < earliest) {
-            (*since, self.probed_at) = (earliest, None);
+        if self.quiet_since.is_some_and(|since| since < earliest) && self.seen_at < Some(earliest) {
+            (self.seen_at, self.probed_at) = (Some(earliest), None);
         }
     }
 

@@ -96,6 +96,17 @@ fn a_cut_in_one_direction_is_gone_round_through_a_third_host() {
 }
 
 #[test]
+fn rounds_that_commit_meanwhile_do_not_put_off_a_detour() {
+    let mut ranks = Ranks::on(&[0, 1, 2]);
+    ranks.send(0, 1, 0..3);
+    for _ in 0..20 {
+        ranks.channels[0].reprieve(ranks.now, ranks.now);
+        ranks.run(TIMEOUT / 20, |link, _| usize::from(link != (0, 1)));
+    }
+    assert_eq!(ranks.got[1], [0, 1, 2]);
+}
+
+#[test]
 fn a_relay_that_is_gone_is_gone_round_without_waiting() {
     let mut ranks = Ranks::on(&[0, 0, 1, 1]);
     ranks.send(0, 3, 0..3);
