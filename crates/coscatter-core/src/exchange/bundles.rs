@@ -18,8 +18,8 @@ pub(super) struct Bundles {
     places: Vec<u32>,
     /// By room: its lots, as places in the pass, until it has been sorted.
     unsorted: Vec<Range<usize>>,
-    /// The entries of the last room, or none if it is for one lot alone.
-    entries: Option<usize>,
+    /// The entries of the last room, unless it is for one lot alone.
+    entries: Option<Range<u32>>,
     copy: Vec<u8>,
 }
 
@@ -28,15 +28,16 @@ impl Bundles {
         Bundles { places: vec![0; lots], unsorted: vec![Range::default()], entries: None, copy: Vec::new() }
     }
 
-    /// Gives the next lot of the pass a room: one of its own, unless its number of `entries` is known.
-    pub fn add(&mut self, lot: usize, entries: Option<usize>) -> usize {
+    /// Gives the next lot of the pass a room that has its `entries`.
+    pub fn add(&mut self, lot: usize, entries: Range<u32>, is_alone: bool) -> usize {
         let last = self.unsorted[self.unsorted.len() - 1].clone();
-        let shared = self.entries.zip(entries).map(|(before, more)| before + more);
-        let shared = shared.filter(|&all| all <= MOST_ENTRIES && last.len() < MOST_LOTS);
+        let before = self.entries.take().filter(|before| before.end == entries.start && !is_alone);
+        let shared = before.map(|before| before.start..entries.end);
+        let shared = shared.filter(|all| all.len() <= MOST_ENTRIES && last.len() < MOST_LOTS);
         if shared.is_none() {
             self.unsorted.push(last.end..last.end);
         }
-        self.entries = shared.or(entries);
+        self.entries = shared.or(Some(entries)).filter(|_| !is_alone);
         let room = self.unsorted.len() - 1;
         self.places[lot] = (room * MOST_LOTS + self.unsorted[room].len()) as u32;
         self.unsorted[room].end += 1;
@@ -108,7 +109,7 @@ mod tests {
     fn sorted(counts: &[usize], written: &[u32]) -> Result<Vec<Vec<u8>>, Malformed> {
         let (mut bundles, mut spans, mut end) = (Bundles::new(counts.len()), Vec::new(), 0);
         for (lot, &count) in counts.iter().enumerate() {
-            assert_eq!(bundles.add(lot, Some(count)), 1);
+            assert_eq!(bundles.add(lot, (end / WIDE) as u32..(end / WIDE + count) as u32, false), 1);
             spans.push(end..end + count * WIDE);
             end += count * WIDE;
         }

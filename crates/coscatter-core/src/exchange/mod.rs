@@ -10,6 +10,7 @@ mod merger;
 mod message;
 mod outbox;
 mod owner;
+mod pass;
 mod rooms;
 mod scan;
 mod schedule;

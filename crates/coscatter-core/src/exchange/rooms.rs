@@ -33,9 +33,8 @@ impl Cursor {
 /// A dense lot's accumulators, and where its buffer begins.
 pub(super) type Dense = (Box<dyn Accumulator>, u32);
 
-/// The memory of one pass.
+/// Where the writes of one pass go.
 pub(super) struct Rooms {
-    pub memory: Vec<u8>,
     pub packing: Packing,
     /// Without these, each lot is the room of the same number.
     pub bundles: Option<Bundles>,
@@ -51,17 +50,18 @@ impl Rooms {
     pub fn fill(
         &mut self,
         schedule: &Schedule,
-        writes: &Writes,
-        span: Range<usize>,
+        memory: &mut [u8],
+        (writes, span): (&Writes, Range<usize>),
         sieve: Option<&Sieve>,
     ) -> Result<(), Malformed> {
         match self.packing {
-            Packing::Narrow => scan::over_values(
-                writes.values,
-                Fill::<NARROW> { rooms: self, schedule, writes, span, sieve },
-            ),
+            Packing::Narrow => {
+                let memory = memory.as_chunks_mut::<NARROW>().0;
+                scan::over_values(writes.values, Fill { rooms: self, memory, schedule, writes, span, sieve })
+            }
             Packing::Wide => {
-                scan::over_values(writes.values, Fill::<WIDE> { rooms: self, schedule, writes, span, sieve })
+                let memory = memory.as_chunks_mut::<WIDE>().0;
+                scan::over_values(writes.values, Fill { rooms: self, memory, schedule, writes, span, sieve })
             }
         }
     }
@@ -83,9 +83,10 @@ impl Rooms {
     #[inline(always)]
     fn put<const N: usize>(
         &mut self,
+        memory: &mut [[u8; N]],
         entries: impl Iterator<Item = (u32, u32, u64)>,
     ) -> Result<(), Malformed> {
-        let (cursors, memory) = (&mut self.cursors[..], self.memory.as_chunks_mut::<N>().0);
+        let cursors = &mut self.cursors[..];
         for (room, slot, word) in entries {
             let cursor = &mut cursors[room as usize];
             if cursor.at == cursor.end {
@@ -102,12 +103,12 @@ impl Rooms {
     }
 
     /// After the last write: empties a dense lot's buffer and gives its entries, or sees that a room is full.
-    pub fn close(&mut self, lot: usize) -> Result<usize, Malformed> {
+    pub fn close(&mut self, lot: usize, memory: &[u8]) -> Result<usize, Malformed> {
         let room = self.room(lot);
         let cursor = &mut self.cursors[room];
         match self.dense.get_mut(&room) {
             None if cursor.at == cursor.end => Ok(0),
-            dense => flush(dense, cursor, (self.packing, &self.memory), &mut self.headroom_bytes),
+            dense => flush(dense, cursor, (self.packing, memory), &mut self.headroom_bytes),
         }
     }
 
@@ -143,6 +144,7 @@ fn flush(
 /// Staging for entries of `N` bytes.
 struct Fill<'a, const N: usize> {
     rooms: &'a mut Rooms,
+    memory: &'a mut [[u8; N]],
     schedule: &'a Schedule,
     writes: &'a Writes<'a>,
     span: Range<usize>,
@@ -175,7 +177,7 @@ impl<const N: usize> Fill<'_, N> {
                 prefetch_far(value, SIFTED);
                 (lot, slot, value.to_word())
             });
-            self.rooms.put::<N>(entries)?;
+            self.rooms.put(self.memory, entries)?;
         }
         Ok(())
     }
@@ -193,7 +195,7 @@ impl<const N: usize> Fill<'_, N> {
                 let entries = lots.iter().zip(&slots).zip(&positions[..count]).map(|((&lot, &slot), &at)| {
                     (lot, slot + component as u32, values[usize::from(at) * components + component].to_word())
                 });
-                self.rooms.put::<N>(entries)?;
+                self.rooms.put(self.memory, entries)?;
             }
         }
         Ok(())

@@ -105,6 +105,11 @@ impl Schedule {
         self.routes.sweeps() * self.mergers.len()
     }
 
+    /// One more than the highest number of a [`lot`](Self::lot).
+    pub fn lots(&self) -> usize {
+        self.routes.sweeps() * self.topology().size()
+    }
+
     /// The sweep and the merger of a turn.
     pub fn visit(&self, turn: usize) -> (usize, Rank) {
         (turn / self.mergers.len(), self.mergers[turn % self.mergers.len()])

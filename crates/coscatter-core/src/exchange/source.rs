@@ -17,8 +17,8 @@ const MIN_SEGMENT_ENTRIES: usize = 64;
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Counting,
-    Filling,
-    Handing,
+    /// Reading passes, and handing them over.
+    Feeding,
     Done,
 }
 
@@ -57,24 +57,22 @@ impl Source {
 
     /// Does one quantum of work, if there is any.
     pub fn work(&mut self, schedule: &Schedule, outbox: &mut Outbox) -> Result<bool, Trouble> {
-        match (self.phase, self.input.as_ref().map(|input| input.writes())) {
+        let writes = self.input.as_ref().map(|input| input.writes());
+        let worked = match (self.phase, writes) {
             (Phase::Counting, Some(writes)) => {
-                if self.staging.count(schedule, &writes) {
-                    outbox.stats.writes = writes.values.shape().1 as u64;
-                    self.announce(schedule, outbox);
-                    self.next_pass(schedule, outbox)?;
+                if !self.staging.count(schedule, &writes) {
+                    return Ok(true);
                 }
+                (self.phase, outbox.stats.writes) = (Phase::Feeding, writes.values.shape().1 as u64);
+                self.announce(schedule, outbox);
+                true
             }
-            (Phase::Filling, Some(writes)) => {
-                if self.staging.fill(schedule, &writes)? {
-                    self.phase = Phase::Handing;
-                    self.input.take_if(|_| self.staging.is_last_pass(schedule));
-                }
-            }
-            (Phase::Handing, _) => return self.hand_over(schedule, outbox),
+            (Phase::Feeding, Some(writes)) => self.staging.fill(schedule, &writes)?,
+            (Phase::Feeding, None) => false,
             _ => return Ok(false),
-        }
-        Ok(true)
+        };
+        self.input.take_if(|_| !self.staging.needs_input());
+        Ok(worked | self.hand_over(schedule, outbox)? | self.advance(schedule, outbox)?)
     }
 
     /// Tells each speaker what to expect, so that nobody waits for, or sends, an empty lot.
@@ -88,18 +86,20 @@ impl Source {
         }
     }
 
-    fn next_pass(&mut self, schedule: &Schedule, outbox: &mut Outbox) -> Result<(), Trouble> {
-        let Some(first) = self.feeds.iter().filter_map(|feed| feed.turns.front()).min() else {
-            (self.phase, self.input, self.scratch) = (Phase::Done, None, None);
-            return Ok(());
-        };
-        self.phase = Phase::Filling;
-        outbox.stats.passes += 1;
-        self.staging.plan_pass(schedule, *first as usize)
+    /// Begins another pass, or ends, if enough has been handed over.
+    fn advance(&mut self, schedule: &Schedule, outbox: &mut Outbox) -> Result<bool, Trouble> {
+        let oldest = self.feeds.iter().filter_map(|feed| feed.turns.front()).min().map(|&turn| turn as usize);
+        // Overlapping takes more passes, which is a loss where the cores are the limit.
+        let begun = self.staging.advance(schedule, oldest.unwrap_or(usize::MAX), !outbox.link_is_fast)?;
+        outbox.stats.passes += u64::from(begun);
+        if oldest.is_none() {
+            (self.phase, self.scratch) = (Phase::Done, None);
+        }
+        Ok(begun || oldest.is_none())
     }
 
     fn has_staged(&self, seat: usize) -> bool {
-        self.feeds[seat].turns.front().is_some_and(|&turn| (turn as usize) < self.staging.turns().end)
+        self.feeds[seat].turns.front().is_some_and(|&turn| self.staging.is_staged(turn as usize))
     }
 
     fn hand_over(&mut self, schedule: &Schedule, outbox: &mut Outbox) -> Result<bool, Trouble> {
@@ -113,10 +113,7 @@ impl Source {
             handed += self.send_batch(schedule, outbox, seat, batch_bytes)?;
             outbox.stats.credit_stalls += u64::from(self.feeds[seat].credit < batch_bytes);
         }
-        if (0..self.feeds.len()).any(|seat| self.has_staged(seat)) {
-            return Ok(handed > 0);
-        }
-        self.next_pass(schedule, outbox).map(|()| true)
+        Ok(handed > 0)
     }
 
     fn send_batch(
@@ -193,8 +190,8 @@ impl Source {
     }
 
     #[cfg(test)]
-    pub fn is_bundled(&self) -> bool {
-        self.staging.is_bundled()
+    pub fn staging(&self) -> &Staging {
+        &self.staging
     }
 
     pub fn is_done(&self) -> bool {

@@ -3,15 +3,16 @@
 //! The writes are counted first, so each lot gets exactly the room that it needs, whatever the skew.
 //! A lot with several writes for each of its slots gets accumulators instead, which need less.
 //! An input that does not fit is read once for each *pass*: a run of turns that do.
+//! While the link is the limit, a pass is read into the memory that the one before has already freed.
 
-use super::bundles::Bundles;
-use super::rooms::{Cursor, Rooms};
+use super::pass::{Berth, Pass};
+use super::rooms::Cursor;
 use super::scan::{self, CHUNK};
 use super::schedule::{Schedule, Trouble};
 use super::tally::Tally;
-use crate::combine::{self, Packing, Run};
+use crate::combine::{self, Packing};
 use crate::model::{Malformed, Writes, cpu};
-use crate::plan::Sieve;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 /// A dense lot collects at least this many entries before it adds them to its accumulators.
@@ -24,6 +25,8 @@ const USUAL_SLOT_BYTES: u64 = 17;
 const MOST_ROOMS: u64 = 2 << 10;
 /// Entries are counted in 32 bits.
 const MOST_BYTES: u64 = 16 << 30;
+/// A pass that begins early leaves at least one part in so many to the one before, which feeds the link meanwhile.
+const OVERLAP: u64 = 5;
 
 /// What a lot takes in a pass.
 struct Need {
@@ -37,37 +40,40 @@ impl Need {
     }
 }
 
+/// The pass after those that have been planned.
+#[derive(Clone, Copy)]
+struct Next {
+    first: usize,
+    /// It may begin early once so many entries are free. Never if a lot is dense: those need other memory.
+    early_entries: Option<u64>,
+}
+
 pub(super) struct Staging {
     tally: Tally,
-    rooms: Rooms,
-    /// Picks out the writes of this pass, unless they are simply all the values.
-    sieve: Option<Sieve>,
-    /// The turns of this pass, and the bytes in memory that each has left. A dense one has none.
-    turns: Range<usize>,
-    spans: Vec<Range<usize>>,
-    slot_bytes: u64,
+    /// How far the count has come.
     position: usize,
+    memory: Vec<u8>,
+    limit_bytes: u64,
+    packing: Packing,
+    slot_bytes: u64,
+    /// The complete passes that have turns left, oldest first.
+    ready: VecDeque<Pass>,
+    filling: Option<Pass>,
+    next: Option<Next>,
 }
 
 impl Staging {
     pub fn new(schedule: &Schedule, tally: Option<Tally>, memory: Vec<u8>) -> Staging {
-        let lots = schedule.routes.sweeps() * schedule.topology().size();
-        let cursors = vec![Cursor::SINK; lots + 1];
         Staging {
             position: if tally.is_some() { usize::MAX } else { 0 },
-            tally: tally.unwrap_or_else(|| Tally::new(lots)),
-            rooms: Rooms {
-                memory,
-                packing: schedule.packing,
-                bundles: None,
-                cursors,
-                dense: Default::default(),
-                headroom_bytes: None,
-            },
-            sieve: None,
-            turns: 0..0,
-            spans: Vec::new(),
+            tally: tally.unwrap_or_else(|| Tally::new(schedule.lots())),
+            memory,
+            limit_bytes: MOST_BYTES.min(schedule.settings.terms.staging_bytes() as u64),
+            packing: schedule.packing,
             slot_bytes: USUAL_SLOT_BYTES,
+            ready: VecDeque::new(),
+            filling: None,
+            next: None,
         }
     }
 
@@ -77,30 +83,31 @@ impl Staging {
         for chunk in scan::chunks(scan::quantum(writes, &mut self.position, 1), CHUNK) {
             self.tally.add(&schedule.routes, scan::cells(writes, chunk, &mut buffer));
         }
-        self.position >= writes.cells.count()
+        if self.position < writes.cells.count() {
+            return false;
+        }
+        if self.needs_bundles(schedule) {
+            self.packing = Packing::Wide;
+        }
+        self.next = self.first_with_writes(schedule, 0).map(|first| Next { first, early_entries: None });
+        true
     }
 
     pub fn has_writes(&self, schedule: &Schedule, turn: usize) -> bool {
         self.tally.counts[schedule.lot(turn)] > 0
     }
 
-    /// The turns of this pass.
-    pub fn turns(&self) -> Range<usize> {
-        self.turns.clone()
+    fn first_with_writes(&self, schedule: &Schedule, from: usize) -> Option<usize> {
+        (from..schedule.turns()).find(|&turn| self.has_writes(schedule, turn))
     }
 
-    /// Whether no writes belong to later passes.
-    pub fn is_last_pass(&self, schedule: &Schedule) -> bool {
-        self.turns.end == schedule.turns()
-    }
-
-    /// The least that a turn needs, if a pass has `limit` bytes.
-    fn need(&self, schedule: &Schedule, turn: usize, limit: u64) -> Need {
+    /// The least that a turn needs.
+    fn need(&self, schedule: &Schedule, turn: usize) -> Need {
         let entries = self.tally.counts[schedule.lot(turn)] * u64::from(schedule.spec.components);
         let slots = schedule.routes.lot_slots(schedule.visit(turn).1) as u64;
         let raw = Need { entries, accumulator_bytes: 0 };
         let dense = Need { entries: DENSE_BUFFER_ENTRIES, accumulator_bytes: slots * self.slot_bytes };
-        if raw.bytes(self.rooms.packing) > limit.min(2 * dense.bytes(self.rooms.packing)) {
+        if raw.bytes(self.packing) > self.limit_bytes.min(2 * dense.bytes(self.packing)) {
             dense
         } else {
             raw
@@ -108,152 +115,180 @@ impl Staging {
     }
 
     /// Whether the average pass has too many lots to give each a room.
-    fn needs_bundles(&self, schedule: &Schedule, limit: u64) -> bool {
+    fn needs_bundles(&self, schedule: &Schedule) -> bool {
         let lots = self.tally.counts.iter().filter(|&&count| count > 0).count() as u64;
-        let bytes = (0..schedule.turns()).map(|turn| self.need(schedule, turn, limit).bytes(Packing::Wide));
-        lots > MOST_ROOMS && lots > MOST_ROOMS * bytes.sum::<u64>() / limit
+        let bytes = (0..schedule.turns()).map(|turn| self.need(schedule, turn).bytes(Packing::Wide));
+        lots > MOST_ROOMS && lots > MOST_ROOMS * bytes.sum::<u64>() / self.limit_bytes
     }
 
-    /// Makes room for as many turns from `first` on as the budget holds.
-    pub fn plan_pass(&mut self, schedule: &Schedule, first: usize) -> Result<(), Trouble> {
-        let limit = MOST_BYTES.min(schedule.settings.terms.staging_bytes() as u64);
-        if self.turns.end == 0 && self.needs_bundles(schedule, limit) {
-            self.rooms.packing = Packing::Wide;
-        }
-        let (mut least, mut needs) = (0, Vec::new());
-        for turn in first..schedule.turns() {
-            let need = self.need(schedule, turn, limit);
-            if turn > first
-                && need.bytes(self.rooms.packing) > 0
-                && least + need.bytes(self.rooms.packing) > limit
-            {
-                break;
+    /// Forgets the turns before `oldest`, and says whether that lets another pass begin.
+    pub fn advance(
+        &mut self,
+        schedule: &Schedule,
+        oldest: usize,
+        may_overlap: bool,
+    ) -> Result<bool, Trouble> {
+        self.ready.retain(|pass| pass.turns.end > oldest);
+        let Some(next) = self.next.filter(|_| self.filling.is_none()) else { return Ok(false) };
+        match (self.ready.front(), next.early_entries) {
+            (None, _) => self.plan_pass(schedule, next.first)?,
+            (Some(last), Some(enough)) if may_overlap && self.ready.len() == 1 => {
+                let (live, entries) =
+                    (last.start_of(oldest)..last.end, self.memory.len() / self.packing.bytes());
+                let free = match live.is_empty() {
+                    false => [live.end..entries as u32, Cursor::SINK.end..live.start],
+                    true => [live.end..live.start, live.start..live.start],
+                };
+                if (free.iter().map(Range::len).sum::<usize>() as u64) < enough {
+                    return Ok(false);
+                }
+                self.begin(schedule, next.first, self.berths_in(schedule, next.first, free))?;
             }
-            least += need.bytes(self.rooms.packing);
-            needs.push(need);
-        }
-        (self.turns, self.position) = (first..first + needs.len(), 0);
-        let takes_all =
-            self.is_last_pass(schedule) && !(0..first).any(|turn| self.has_writes(schedule, turn));
-        self.sieve = (!takes_all || schedule.spec.components > 1).then(|| schedule.sieve(self.turns()));
-
-        let dense = needs.iter().map(|need| need.accumulator_bytes).sum::<u64>();
-        let raw = self.lay_out(schedule, needs, limit.saturating_sub(least))?;
-        let widest_slot = combine::widest_slot_bytes(schedule.spec.op, schedule.spec.ty);
-        let widest = schedule.widest_lot * widest_slot;
-        let most = widest.max(dense as usize + widest / 2);
-        let may_outgrow = self.slot_bytes < widest_slot as u64;
-        self.rooms.headroom_bytes =
-            Some(if may_outgrow { most.saturating_sub(self.rooms.dense_bytes()) } else { usize::MAX });
-        let memory = &mut self.rooms.memory;
-        if memory.len() < raw as usize || memory.len() as u64 + dense > limit.max(raw + dense) {
-            // Untouched pages cost nothing, so leave slack for the next pass or round.
-            let bytes = (raw + raw / 4).min(limit.saturating_sub(dense)).max(raw) as usize;
-            *memory = Vec::new();
-            *memory = cpu::zeroed(bytes).ok_or(Trouble::NoMemory(bytes))?;
-        }
-        Ok(())
-    }
-
-    /// Gives each turn of the pass its room, and the dense ones `spare_bytes` more. Says what the rooms take.
-    fn lay_out(&mut self, schedule: &Schedule, needs: Vec<Need>, spare_bytes: u64) -> Result<u64, Trouble> {
-        self.rooms.cursors.fill(Cursor::SINK);
-        self.rooms.dense.clear();
-        self.spans.clear();
-        let is_bundled = self.rooms.packing != schedule.packing;
-        self.rooms.bundles = is_bundled.then(|| Bundles::new(self.tally.counts.len()));
-        let entry_bytes = self.rooms.packing.bytes() as u64;
-        let dense_lots = needs.iter().filter(|need| need.accumulator_bytes > 0).count() as u64;
-        let spare_entries = spare_bytes / dense_lots.max(1) / entry_bytes;
-        let mut at = Cursor::SINK.end;
-        for (turn, mut need) in self.turns().zip(needs) {
-            let (lot, slots) = (schedule.lot(turn), schedule.routes.lot_slots(schedule.visit(turn).1));
-            let raw = (need.accumulator_bytes == 0).then_some(need.entries as usize);
-            let room = self.rooms.bundles.as_mut().map_or(lot, |bundles| bundles.add(lot, raw));
-            if raw.is_none() {
-                need.entries += spare_entries.min(SPARE_ENTRIES_A_SLOT * slots as u64);
-                self.rooms.dense.insert(room, (schedule.accumulator(slots)?, at));
-            }
-            let start = (u64::from(at) * entry_bytes) as usize;
-            self.spans.push(start..start + raw.unwrap_or(0) * entry_bytes as usize);
-            let cursor = &mut self.rooms.cursors[room];
-            if cursor.at == Cursor::SINK.at {
-                cursor.at = at;
-            }
-            at += need.entries as u32;
-            cursor.end = at;
-        }
-        Ok(u64::from(at) * entry_bytes)
-    }
-
-    /// Stages one quantum. True when the pass is complete.
-    pub fn fill(&mut self, schedule: &Schedule, writes: &Writes) -> Result<bool, Trouble> {
-        let span = scan::quantum(writes, &mut self.position, schedule.spec.components as usize);
-        self.rooms.fill(schedule, writes, span, self.sieve.as_ref())?;
-        let complete = self.position >= writes.cells.count() && self.close_some(schedule)?;
-        if self.rooms.headroom_bytes.is_none() {
-            self.slot_bytes = combine::widest_slot_bytes(schedule.spec.op, schedule.spec.ty) as u64;
-            return self.plan_pass(schedule, self.turns.start).map(|()| false);
-        }
-        Ok(complete)
-    }
-
-    /// After the last write, empties one quantum of the dense lots' buffers. True when all are empty.
-    fn close_some(&mut self, schedule: &Schedule) -> Result<bool, Malformed> {
-        let mut flushed = 0;
-        for turn in self.turns() {
-            if flushed >= scan::QUANTUM {
-                return Ok(false);
-            }
-            flushed += self.rooms.close(schedule.lot(turn))?;
+            _ => return Ok(false),
         }
         Ok(true)
     }
 
-    /// The staged entries of a turn, to be combined in place. This comes before any of them are taken.
+    /// Berths for as many turns from `first` on as these stretches of memory hold.
+    fn berths_in(&self, schedule: &Schedule, first: usize, [mut free, later]: [Range<u32>; 2]) -> Vec<Berth> {
+        let mut later = Some(later);
+        let berth = |turn| {
+            let entries = self.need(schedule, turn).entries as usize;
+            if entries > free.len() {
+                free = later.take().filter(|later| entries <= later.len())?;
+            }
+            let start = free.start;
+            free.start += entries as u32;
+            Some(Berth { entries: start..free.start, is_dense: false })
+        };
+        (first..schedule.turns()).map_while(berth).collect()
+    }
+
+    /// Begins a pass with as many turns from `first` on as the budget holds. No other is left.
+    fn plan_pass(&mut self, schedule: &Schedule, first: usize) -> Result<(), Trouble> {
+        let (limit, entry_bytes) = (self.limit_bytes, self.packing.bytes() as u64);
+        let (mut least, mut needs) = (0, Vec::new());
+        for need in (first..schedule.turns()).map(|turn| self.need(schedule, turn)) {
+            let bytes = need.bytes(self.packing);
+            if !needs.is_empty() && bytes > 0 && least + bytes > limit {
+                break;
+            }
+            least += bytes;
+            needs.push(need);
+        }
+        let dense = needs.iter().map(|need| need.accumulator_bytes).sum::<u64>();
+        let dense_lots = needs.iter().filter(|need| need.accumulator_bytes > 0).count() as u64;
+        let spare_entries = limit.saturating_sub(least) / dense_lots.max(1) / entry_bytes;
+        let mut end = Cursor::SINK.end;
+        let berth = |need: Need| {
+            let (start, slots) = (end, need.accumulator_bytes / self.slot_bytes);
+            end += (need.entries + spare_entries.min(SPARE_ENTRIES_A_SLOT * slots)) as u32;
+            Berth { entries: start..end, is_dense: slots > 0 }
+        };
+        let (berths, raw) = (needs.into_iter().map(berth).collect(), u64::from(end) * entry_bytes);
+        if self.memory.len() < raw as usize || self.memory.len() as u64 + dense > limit.max(raw + dense) {
+            // Untouched pages cost nothing, so leave slack for the next pass or round.
+            let bytes = (raw + raw / 4).min(limit.saturating_sub(dense)).max(raw) as usize;
+            self.memory = Vec::new();
+            self.memory = cpu::zeroed(bytes).ok_or(Trouble::NoMemory(bytes))?;
+        }
+        self.begin(schedule, first, berths)
+    }
+
+    fn begin(&mut self, schedule: &Schedule, first: usize, berths: Vec<Berth>) -> Result<(), Trouble> {
+        let has_dense = berths.iter().any(|berth| berth.is_dense);
+        self.next = self.first_with_writes(schedule, first + berths.len()).map(|first| Next {
+            first,
+            early_entries: self.early_entries(schedule, first).filter(|_| !has_dense),
+        });
+        let is_the_only_one = self.next.is_none() && self.first_with_writes(schedule, 0) == Some(first);
+        let pass = self.filling.insert(Pass::new(schedule, self.packing, (first, berths), is_the_only_one)?);
+        if self.slot_bytes < widest_slot_bytes(schedule) {
+            pass.watch_growth(schedule);
+        }
+        Ok(())
+    }
+
+    /// An equal share of the turns from `first` on, for the fewest passes that can overlap.
+    fn early_entries(&self, schedule: &Schedule, first: usize) -> Option<u64> {
+        let (mut all, mut longest) = (0, 0);
+        for need in (first..schedule.turns()).map(|turn| self.need(schedule, turn)) {
+            if need.accumulator_bytes > 0 {
+                return None;
+            }
+            (all, longest) = (all + need.entries, longest.max(need.entries));
+        }
+        let most = self.limit_bytes / self.packing.bytes() as u64 / OVERLAP * (OVERLAP - 1);
+        // Less than a lot is wasted at the end of each of the two free stretches.
+        Some(all.div_ceil(all.div_ceil(most.max(1))) + 2 * longest)
+    }
+
+    /// Stages one quantum, if a pass is being read.
+    pub fn fill(&mut self, schedule: &Schedule, writes: &Writes) -> Result<bool, Trouble> {
+        let Some(pass) = &mut self.filling else { return Ok(false) };
+        let complete = pass.fill(schedule, writes, &mut self.memory)?;
+        if pass.is_outgrown() {
+            let first = pass.turns.start;
+            (self.filling, self.slot_bytes) = (None, widest_slot_bytes(schedule));
+            self.plan_pass(schedule, first)?;
+        } else if complete {
+            self.ready.extend(self.filling.take());
+        }
+        Ok(true)
+    }
+
+    pub fn needs_input(&self) -> bool {
+        self.filling.is_some() || self.next.is_some()
+    }
+
+    pub fn is_staged(&self, turn: usize) -> bool {
+        self.ready.back().is_some_and(|pass| turn < pass.turns.end)
+    }
+
+    /// The pass that has staged a turn, and the memory.
+    fn pass_of(&mut self, turn: usize) -> (&mut Pass, &mut [u8]) {
+        let at = self.ready.partition_point(|pass| pass.turns.end <= turn);
+        (&mut self.ready[at], &mut self.memory)
+    }
+
+    /// See [`Pass::open`].
     pub fn open(&mut self, schedule: &Schedule, turn: usize) -> Result<&mut [u8], Malformed> {
-        if let Some(bundles) = &mut self.rooms.bundles {
-            bundles.sort(schedule.lot(turn), &mut self.rooms.memory, &mut self.spans)?;
-        }
-        Ok(&mut self.rooms.memory[self.spans[turn - self.turns.start].clone()])
+        let (pass, memory) = self.pass_of(turn);
+        pass.open(schedule.lot(turn), turn, memory)
     }
 
-    /// Keeps only the first `bytes` of a turn's entries.
+    /// See [`Pass::shorten`].
     pub fn shorten(&mut self, turn: usize, bytes: usize) {
-        let span = &mut self.spans[turn - self.turns.start];
-        span.end = span.start + bytes;
+        self.pass_of(turn).0.shorten(turn, bytes);
     }
 
-    /// Hands at most `most` (64 or more) of a turn's entries to `take`, with whether they are its last.
+    /// See [`Pass::take`].
     pub fn take(&mut self, schedule: &Schedule, turn: usize, most: usize, take: impl FnOnce(&[u8], bool)) {
-        let room = self.rooms.room(schedule.lot(turn));
-        if let Some((accumulator, _)) = self.rooms.dense.get_mut(&room) {
-            let (mut run, mut packed) = (Run::default(), Vec::new());
-            let last = accumulator.drain(most, &mut run);
-            run.pack(schedule.packing, &mut packed);
-            return take(&packed, last);
-        }
-        let span = &mut self.spans[turn - self.turns.start];
-        let taken = span.start..span.end.min(span.start + most * schedule.packing.bytes());
-        span.start = taken.end;
-        take(&self.rooms.memory[taken], span.start == span.end);
+        let (pass, memory) = self.pass_of(turn);
+        pass.take(schedule, memory, (turn, most), take);
     }
 
     pub fn bytes(&self) -> usize {
-        let tables = self.tally.counts.len() * (8 + size_of::<Cursor>())
-            + size_of_val(&self.spans[..])
-            + self.sieve.as_ref().map_or(0, Sieve::bytes)
-            + self.rooms.bundles.as_ref().map_or(0, Bundles::bytes);
-        self.rooms.memory.len() + self.rooms.dense_bytes() + tables
+        let passes = self.ready.iter().chain(&self.filling).map(Pass::bytes).sum::<usize>();
+        self.memory.len() + size_of_val(&self.tally.counts[..]) + passes
     }
 
     #[cfg(test)]
     pub fn is_bundled(&self) -> bool {
-        self.rooms.bundles.is_some()
+        self.packing == Packing::Wide
+    }
+
+    /// The number of passes that hold memory.
+    #[cfg(test)]
+    pub fn passes(&self) -> usize {
+        self.ready.len() + usize::from(self.filling.is_some())
     }
 
     pub fn take_memory(&mut self) -> Vec<u8> {
-        self.rooms.dense.clear();
-        std::mem::take(&mut self.rooms.memory)
+        std::mem::take(&mut self.memory)
     }
+}
+
+fn widest_slot_bytes(schedule: &Schedule) -> u64 {
+    combine::widest_slot_bytes(schedule.spec.op, schedule.spec.ty) as u64
 }

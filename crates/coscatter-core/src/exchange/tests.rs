@@ -12,11 +12,12 @@ use std::time::Duration;
 struct Job {
     ranks: u32,
     cells: u64,
+    writes: u64,
     /// Makes a cell from random bits.
     aim: fn(u64) -> u64,
 }
 
-const USUAL: Job = Job { ranks: 6, cells: 90_000, aim: |random| random };
+const USUAL: Job = Job { ranks: 6, cells: 90_000, writes: 40_000, aim: |random| random };
 
 struct Held(Vec<u64>, Vec<f64>);
 
@@ -28,7 +29,7 @@ impl Input for Held {
 
 /// Whole numbers of 50 bits, so that sums need rounding, and 128-bit integers can check them.
 fn writes(job: Job, rank: u32) -> Held {
-    let random = |salt: u64| (0..40_000).map(move |n| mix(n << 8 | u64::from(rank) << 1 | salt));
+    let random = |salt: u64| (0..job.writes).map(move |n| mix(n << 8 | u64::from(rank) << 1 | salt));
     Held(random(0).map(|x| (job.aim)(x) % job.cells).collect(), random(1).map(|x| (x >> 14) as f64).collect())
 }
 
@@ -57,10 +58,15 @@ fn exchanges(job: Job) -> Vec<Exchange> {
 
 /// Runs a round, checks its answer and its conservation, and gives each rank's counts.
 fn run(job: Job, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
+    watch(job, is_fast, |_| {})
+}
+
+fn watch(job: Job, is_fast: impl Fn(u64) -> bool, mut look: impl FnMut(&Exchange)) -> Vec<Stats> {
     let mut all = exchanges(job);
     for step in 0..20_000 * u64::from(job.ranks) {
         let at = step as usize % all.len();
         all[at].work(is_fast(step)).unwrap();
+        look(&all[at]);
         while let Some((to, _, bytes)) = all[at].poll(true) {
             all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
         }
@@ -98,11 +104,29 @@ fn lots_too_wide_for_short_slots_give_the_same_answers() {
 #[test]
 fn thousands_of_lots_are_bundled_beside_dense_ones_and_give_the_same_answers() {
     let aim = |random: u64| if random >> 62 == 0 { 3_000_000 + random % 700 } else { random };
-    let job = Job { ranks: 64, cells: 12_800_000, aim };
+    let job = Job { ranks: 64, cells: 12_800_000, aim, ..USUAL };
     let mut first = exchanges(job).remove(0);
     first.work(false).unwrap();
-    assert!(first.source.is_bundled());
+    assert!(first.source.staging().is_bundled());
     assert!(run(job, |step| mix(step).is_multiple_of(2)).iter().all(|stats| stats.passes > 1));
+}
+
+#[test]
+fn on_a_slow_link_each_pass_is_read_while_the_last_is_handed_over() {
+    let plain = Job { cells: 3_000_000, writes: 200_000, ..USUAL };
+    let bundled = Job { ranks: 128, cells: 25_600_000, writes: 100_000, ..USUAL };
+    for (job, is_fast, expected) in [(plain, true, 0), (plain, false, 6), (bundled, false, 3)] {
+        let (mut overlaps, mut before) = (0, 0);
+        let count = |exchange: &Exchange| {
+            if exchange.schedule.me() == Rank(0) {
+                let staging = exchange.source.staging();
+                assert_eq!(staging.is_bundled(), job.ranks > 100);
+                overlaps += u32::from(std::mem::replace(&mut before, staging.passes()) == 1 && before == 2);
+            }
+        };
+        let passes = watch(job, |_| is_fast, count)[0].passes;
+        assert_eq!(overlaps, expected, "in {passes} passes");
+    }
 }
 
 #[test]
