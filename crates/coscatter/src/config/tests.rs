@@ -72,6 +72,7 @@ fn each_mistake_names_its_setting_and_the_cure() {
         ("COSCATTER_PORTS=9-8", "such as 7000-7100"),
         ("COSCATTER_SEEDS=127.0.0.1:1,127.0.0.1", "seed 2 is not a host:port"),
         ("COSCATTER_KEY_FILE=/dev/null", "COSCATTER_KEY_FILE: holds no secret"),
+        ("COSCATTER_KEY_FILE=secret", "COSCATTER_KEY_FILE: cannot read that file"),
         ("COSCATTER_RANK=0", "COSCATTER_SIZE: is needed"),
         ("COSCATTER_SIZE=2", "COSCATTER_RANK: is needed"),
         ("COSCATTER_RANK=0 COSCATTER_SIZE=0", "cannot have 0 ranks"),

@@ -82,5 +82,6 @@ pub(super) fn key_file(path: &str) -> Parsed<Key> {
     let mut secret = Vec::new();
     let read =
         std::fs::File::open(path).and_then(|file| file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut secret));
-    read.map_err(|error| format!("cannot read {path}: {error}")).and_then(|_| key(&secret))
+    // The path is not repeated: it could be the key itself, given by mistake.
+    read.map_err(|error| format!("cannot read that file: {error}")).and_then(|_| key(&secret))
 }

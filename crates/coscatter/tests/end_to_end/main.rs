@@ -11,4 +11,5 @@ mod disks;
 mod housekeeping;
 mod restarts;
 mod rounds;
+mod statistics;
 mod succession;
