@@ -30,7 +30,7 @@ that: it hangs with that rank, and with no other. It now runs once for each of t
 
 After both cures, 19 runs of the suite in a row passed, one of them on two cores. Over 100,000 rounds
 (`-- --ignored 100_000 --nocapture`) the private memory of three ranks grew by 36 to 44 KiB each, and no store
-ended with more than 16 files.
+ended with more than 16 files. Run again later, they grew by 68 to 96 KiB, with the same files.
 
 ## By the model check
 
