@@ -134,6 +134,11 @@ Times count from when a fault, or its undoing, was certainly complete, so they c
 otherwise. The replaced machine's records were copied off after its power loss. In the first job 431 rounds committed during the cut of 15 s, the first after 3.3 s.
 That job's log of faults has no `fetch`, so its restarts were timed but not held against promise 9's limit.
 
+**A third job**, at `4d469e3`, followed the new [rule of succession](succession.md): 8 machines of 3 ranks at 100 Mbit/s, and
+[four faults](../docs/results/chaos-8x3-faults.jsonl). Rank 0's host lost power, two hosts were partitioned off, all lost power, and a
+machine was destroyed with its records and replaced. There was no violation in 2,232 commits, 285 failures, 109,166 blocks and 46,754 reads.
+Refusals came 0.47 s after the power loss and 10.3 s after a silence, and a commit at most 0.2 s after a restart.
+
 **The checker seemed to hang** on the first record: nothing in 500 s on a crowded machine. Fast links had let the job commit 10,599
 rounds, and one oracle made all their inputs again, which is about ten minutes of one core. Now each core runs an oracle (5dceb94), and
 the check took 70 s. No check changed, and `short.py` still caught every falsified record and planted bug.

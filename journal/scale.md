@@ -143,6 +143,6 @@ So a step would take about 1.23 times its floor, against 1.16, if the plan were 
 2. **Tables that grow with the ranks.** The fullest rank grew by 2 KiB for each rank of the job (measured above, with the
    benchmark's own gathering). That would be 32 MiB, beside 11 MB of tables, in a share of 24 MiB.
 3. **Walks over all links.** Each turn of the engine visits every link. That was about 7% of the processor's
-   time with 256 hosts (`perf`, 1,024 ranks), and grows with H. A list of ready links would remove it.
+   time with 256 hosts (`perf`, 1,024 ranks), and grows with H. Cured since: a turn looks only at the links that stir.
 4. **Small parcels.** Beyond 6,144 hosts the credit's floor of 4 KiB outgrows its share. Before that, a third stage
    (hosts in groups) or fewer sweeps would pay.
