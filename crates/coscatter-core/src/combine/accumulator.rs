@@ -7,9 +7,6 @@ use std::ops::Range;
 
 pub(super) const OUTSIDE: Malformed = Malformed("a slot lies outside its lot");
 
-/// A slot and a word.
-pub(super) type Entry = (u32, u64);
-
 /// Merges the writes to one lot. It is meant to be reused: emptying it costs only what was touched.
 ///
 /// After an error it holds some of the refused entries, and should be dropped.

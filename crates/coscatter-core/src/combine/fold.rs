@@ -1,8 +1,8 @@
 //! Operations whose state is one word a slot. A new one is an impl of [`Fold`].
 
-use super::accumulator::{Accumulator, Entry, OUTSIDE};
+use super::accumulator::{Accumulator, OUTSIDE};
 use super::element::{Element, NAN_WORD, SIGN};
-use super::packing::{NARROW, Packing, WIDE, unpack};
+use super::packing::{Entry, NARROW, Packing, WIDE, unpack};
 use super::run::Run;
 use super::touched::Touched;
 use crate::model::{Malformed, Op, Type, cpu};

@@ -1,8 +1,10 @@
 //! The plain form of entries: in staging, within a host, and on a fast link.
 
-use super::accumulator::Entry;
 use crate::model::Malformed;
 use crate::model::cpu::{prefetch, prefetch_far};
+
+/// A slot and a word.
+pub(super) type Entry = (u32, u64);
 
 /// The bytes of a [`Packing::Narrow`] entry.
 pub(crate) const NARROW: usize = 10;

@@ -1,7 +1,6 @@
 //! Merged writes to one lot.
 
-use super::accumulator::Entry;
-use super::packing::Packing;
+use super::packing::{Entry, Packing};
 use crate::model::Malformed;
 
 /// Writes to one lot, sorted by slot and merged.

@@ -3,8 +3,8 @@
 //! A slot is a pair of doubles whose exact sum is the slot's. The rare slot whose sum stops fitting a
 //! pair moves to a [`Wide`] until it is next drained.
 
-use super::accumulator::{Accumulator, Entry, OUTSIDE};
-use super::packing::{NARROW, Packing, WIDE, unpack};
+use super::accumulator::{Accumulator, OUTSIDE};
+use super::packing::{Entry, NARROW, Packing, WIDE, unpack};
 use super::pair::{Pair, two_sum};
 use super::run::Run;
 use super::touched::Touched;

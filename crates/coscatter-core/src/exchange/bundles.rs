@@ -3,9 +3,10 @@
 //! So many rooms cannot all have a line in the cache, and each write would wait for memory. So the lots
 //! of consecutive turns share the room of a *bundle*. It is sorted when it is handed over, within the cache.
 
-use super::rooms::CHANGED;
 use crate::combine::{NARROW, WIDE};
 use crate::model::Malformed;
+
+pub(super) const CHANGED: Malformed = Malformed("the input changed while the round was open");
 use std::ops::Range;
 
 /// A bundle of several lots has at most this many entries.

@@ -1,6 +1,6 @@
 //! Puts a rank's writes into the rooms of their lots. This is where most of a source's time goes.
 
-use super::bundles::Bundles;
+use super::bundles::{Bundles, CHANGED};
 use super::scan::{self, CHUNK, OverValues};
 use super::schedule::Schedule;
 use crate::combine::{Accumulator, Element, NARROW, Packing, WIDE, pack};
@@ -10,7 +10,6 @@ use crate::plan::Sieve;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub(super) const CHANGED: Malformed = Malformed("the input changed while the round was open");
 /// Wide sums can appear by the thousand, so their growth is looked at after this many entries.
 const WATCHED_ENTRIES: usize = 8 << 10;
 /// How many writes are sifted before those that passed are located.
