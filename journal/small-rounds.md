@@ -22,7 +22,15 @@ row is three runs, taken alternately with its neighbours.
 | a head start for small inputs (368203e) | 1.25-1.34 | 1.55-1.67 | 0.47-0.51 |
 | the engine's thread stays asleep (7a681cc) | 0.96-1.06 | 1.29-1.36 | 0.47-0.51 |
 
-So bare rounds went from 3.0 times MPI's time to 2.0-2.1, and stored ones from 4.1-4.2 to 2.6-2.7.
+So bare rounds went from 3.0 times MPI's time to 2.0-2.1, and stored ones from 4.1-4.2 to 2.6-2.7. Later we ran
+f28897c and 263eaa6 in turn, three times each, on other sizes too. As multiples of the best MPI's time in the same run:
+
+| run | bare: before | after | stored: before | after |
+|---|---|---|---|---|
+| `8x2 0 storm 1e3 5e4 200`, against all four | 2.83-3.00 | 1.92-1.96 | 4.33-4.57 | 2.79-2.83 |
+| `8x4 0 storm 1e3 5e4 50`: no core to spare | 3.19-3.35 | 1.94-1.98 | 4.46-4.71 | 2.76-2.84 |
+| `16x4 0 storm 5e2 5e4 30`: two ranks a core, against mpi-host | 2.20-2.34 | 1.77-2.03 | 2.60-2.81 | 2.02-2.18 |
+| `8x2 0 storm 4e3 2e5 50`: too large for a head start | 2.84-2.97 | 2.52-2.65 | 3.87-4.13 | 3.31-3.49 |
 
 ## Why spinning was not enough
 
