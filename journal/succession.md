@@ -58,7 +58,7 @@ and goes on checking the run.
 ## What a second reader found
 
 Storms seldom have three processes of one rank, or two that have not joined. `--weather feud` has little else, and
-15 of its first 16,000 seeds failed, and 5 of 60,000 more as those were cured. No seed gave a wrong answer. A seed replays only on the code that had the bug.
+15 of its first 16,000 seeds failed, and 5 of 60,000 while those were cured. No seed gave a wrong answer. A seed replays only on the code that had the bug.
 
 | found by | what showed | cause | cure |
 |---|---|---|---|
@@ -85,7 +85,11 @@ older process gets such frames, and an older rank 0 that renamed itself would ja
 those seconds looks the older one, and stops unless the member answers it. No seed has shown it; promise 11 states it.
 Names are on no disk, either. In feud 58643 all other ranks restarted while the member was paused, and an older process
 with an empty disk took its place. That was one disk too many, and the job stopped with *log lost*. The guarantees count
-such a process as an old disk, but the judge does not, and that seed still fails.
+such a process as an old disk, but the judge does not. Nor does it always allow that replaced voters, who are a majority,
+fail a round whose number the job then commits (feud 4306 at 46f28e8). So about 1 feud in 30,000 fails on a stated limit.
+
+Posts do not grow with the square of the ranks: five runs of `--weather feud --ranks 2048` sent 13,500 to 28,300 in all,
+the start included, by a count added for the purpose. A sixth was still committing rounds when it was stopped.
 
 Real processes now cover wrong clocks too (`tests/end_to_end/succession.rs`). The test program defines `clock_gettime`
 itself, so nothing needs installing. The links took a rename after joining without a change.
