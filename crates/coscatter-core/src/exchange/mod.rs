@@ -114,8 +114,11 @@ impl Exchange {
     pub fn work(&mut self, link_is_fast: bool) -> Result<bool, Trouble> {
         self.outbox.link_is_fast = link_is_fast;
         let (schedule, outbox) = (&self.schedule, &mut self.outbox);
+        // Working far ahead of a slow link only takes cores from ranks that have yet to start theirs.
+        // But while the input must be read again, a full outbox is what keeps the link busy.
+        let speaker_rests = outbox.is_ahead() && !self.source.holds_input();
         let worked = self.source.work(schedule, outbox)?
-            | self.speaker.work(schedule, outbox, &mut self.merger)?
+            | (!speaker_rests && self.speaker.work(schedule, outbox, &mut self.merger)?)
             | self.merger.work(schedule, outbox, &mut self.owner)?;
         if worked {
             let stages = self.source.bytes() + self.speaker.bytes() + self.merger.bytes();

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A fast link takes this much in a millisecond or two, so it is no backlog.
 const IDLE_BYTES: usize = 2 << 20;
+/// A slow link is kept busy by so much from each speaker, beside what it has in flight.
+const LEAD_BYTES: usize = 128 << 10;
 
 /// The parcels for one merger.
 #[derive(Default)]
@@ -26,13 +28,19 @@ pub(super) struct Outbox {
     address: Vec<u8>,
     /// Messages that need not wait for room on a link.
     prompt: VecDeque<(Rank, Lane, Bytes)>,
-    /// Bulk for other hosts, with the bytes that each adds to `parcel_bytes`.
+    /// Finished values for their owners on other hosts. They go first, since they have a copy still to make.
+    forwarded: VecDeque<(Rank, Bytes)>,
+    /// Other bulk for other hosts, with the bytes that each adds to `parcel_bytes`.
     paced: VecDeque<(Rank, Bytes, usize)>,
+    /// The part of `parcel_bytes` that waits only for the link.
+    ready_bytes: usize,
     accounts: BTreeMap<Rank, Account>,
     parcel_bytes: usize,
     limit_bytes: usize,
     credit_bytes: usize,
     pub link_is_fast: bool,
+    /// As of the last poll.
+    link_is_full: bool,
     /// A token for all that was sent, less one for all that was merged. Over all ranks it must be zero.
     pub balance: u64,
     pub stats: Stats,
@@ -49,12 +57,15 @@ impl Outbox {
             me: schedule.me(),
             address,
             prompt: VecDeque::new(),
+            forwarded: VecDeque::new(),
             paced: VecDeque::new(),
+            ready_bytes: 0,
             accounts: BTreeMap::new(),
             parcel_bytes: 0,
             limit_bytes: unless_planted(schedule.settings.terms.outbox_bytes()),
             credit_bytes: unless_planted(schedule.remote_credit()),
             link_is_fast: false,
+            link_is_full: false,
             balance: 0,
             stats: Stats::default(),
         }
@@ -100,6 +111,8 @@ impl Outbox {
         self.count_sent(to, u64::MAX, piece.len());
         if schedule.topology().host(to) == schedule.host {
             self.prompt.push_back((to, Lane::Bulk, bytes.clone()));
+        } else if matches!(message, Message::Piece) {
+            self.forwarded.push_back((to, bytes.clone()));
         } else {
             self.paced.push_back((to, bytes.clone(), 0));
         }
@@ -126,6 +139,7 @@ impl Outbox {
         {
             account.owed += cost;
             let held = bytes.len();
+            self.ready_bytes += held;
             self.paced.push_back((to, bytes, held));
         }
         account.waiting.is_empty()
@@ -134,6 +148,11 @@ impl Outbox {
     /// Whether the link could take more bytes than we are giving it.
     pub fn link_is_idle(&self) -> bool {
         self.link_is_fast && self.parcel_bytes < self.limit_bytes.min(IDLE_BYTES)
+    }
+
+    /// Whether a slow link has enough to go on with.
+    pub fn is_ahead(&self) -> bool {
+        self.link_is_full && !self.link_is_fast && self.ready_bytes >= LEAD_BYTES
     }
 
     pub fn is_full(&self) -> bool {
@@ -151,9 +170,12 @@ impl Outbox {
 
     /// The next message. Bulk for other hosts comes only if the links have room.
     pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
+        self.link_is_full = !room;
         self.prompt.pop_front().or_else(|| {
-            let (to, bytes, held) = self.paced.pop_front_if(|_| room)?;
+            let forwarded = self.forwarded.pop_front_if(|_| room).map(|(to, bytes)| (to, bytes, 0));
+            let (to, bytes, held) = forwarded.or_else(|| self.paced.pop_front_if(|_| room))?;
             self.parcel_bytes -= held;
+            self.ready_bytes -= held;
             Some((to, Lane::Bulk, bytes))
         })
     }
