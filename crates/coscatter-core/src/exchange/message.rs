@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// Source to speaker, first of all: the turns for which it has entries, in order.
-    Manifest(Vec<u32>),
+    /// Source to speaker, first of all: the turns for which it has entries, in order, and the credit it uses.
+    Manifest { turns: Vec<u32>, credit: u32 },
     /// Source to speaker: [`Segment`]s follow.
     Batch,
     /// Speaker to source: this many bytes of batches have been merged.

@@ -96,7 +96,9 @@ impl Exchange {
         let (host, seat) = (schedule.topology().host(from), schedule.topology().seat(from));
         let near = host == schedule.host;
         match Message::read(bytes)? {
-            (Message::Manifest(turns), _) if near => self.speaker.manifest(schedule, seat, &turns)?,
+            (Message::Manifest { turns, credit }, _) if near => {
+                self.speaker.manifest(schedule, seat, &turns, credit)?
+            }
             (Message::Batch, batch) if near => self.speaker.batch(seat, batch)?,
             (Message::BatchCredit(bytes), _) if near => self.source.credit(seat, bytes as usize),
             (Message::Parcel { sweep, next, form }, run) if !near => {
@@ -114,8 +116,8 @@ impl Exchange {
     pub fn work(&mut self, link_is_fast: bool) -> Result<bool, Trouble> {
         self.outbox.link_is_fast = link_is_fast;
         let (schedule, outbox) = (&self.schedule, &mut self.outbox);
-        // Working far ahead of a slow link only takes cores from ranks that have yet to start theirs.
-        // But while the input must be read again, a full outbox is what keeps the link busy.
+        // While the input must be read again, a full outbox keeps the link busy. After that it would only
+        // hold up the pieces, and take cores from ranks that are behind.
         let speaker_rests = outbox.is_ahead() && !self.source.holds_input();
         let worked = self.source.work(schedule, outbox)?
             | (!speaker_rests && self.speaker.work(schedule, outbox, &mut self.merger)?)

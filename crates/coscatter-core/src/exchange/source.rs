@@ -11,6 +11,8 @@ use crate::model::{Bug, Input};
 use std::collections::VecDeque;
 
 const MAX_BATCH_BYTES: usize = 128 << 10;
+/// The credit that is enough to keep a slow link busy.
+const SLOW_CREDIT_BYTES: usize = 2 * MAX_BATCH_BYTES;
 /// The fewest entries for which a segment is begun.
 const MIN_SEGMENT_ENTRIES: usize = 64;
 
@@ -81,8 +83,17 @@ impl Source {
             let seat = schedule.topology().seat(schedule.speaker(schedule.visit(turn).1));
             self.feeds[seat].turns.push_back(turn as u32);
         }
-        for (feed, &speaker) in self.feeds.iter().zip(schedule.neighbours()) {
-            outbox.share(speaker, outbox.begin(&Message::Manifest(feed.turns.iter().copied().collect()), 0));
+        // Running far ahead of a slow link only takes cores from ranks that have yet to start theirs.
+        // But a large input is read several times, and what waits at the speakers covers the gaps.
+        let bytes = outbox.stats.writes.saturating_mul(schedule.packing.bytes() as u64);
+        let is_slow = schedule.topology().hosts() > 1 && !outbox.link_is_fast;
+        let holds_back = is_slow && bytes <= schedule.settings.terms.staging_bytes() as u64;
+        let credit = schedule.local_credit().min(if holds_back { SLOW_CREDIT_BYTES } else { usize::MAX });
+        for (feed, &speaker) in self.feeds.iter_mut().zip(schedule.neighbours()) {
+            feed.credit -= schedule.local_credit() - credit;
+            let manifest =
+                Message::Manifest { turns: feed.turns.iter().copied().collect(), credit: credit as u32 };
+            outbox.share(speaker, outbox.begin(&manifest, 0));
         }
     }
 

@@ -24,6 +24,8 @@ const UNANNOUNCED: Malformed = Malformed("a batch that was not in the manifest")
 struct Queue {
     announced: bool,
     segments: VecDeque<Segment>,
+    /// How much the source sends before it waits.
+    credit_bytes: usize,
     merged_bytes: usize,
 }
 
@@ -58,7 +60,13 @@ impl Speaker {
         }
     }
 
-    pub fn manifest(&mut self, schedule: &Schedule, seat: usize, turns: &[u32]) -> Result<(), Malformed> {
+    pub fn manifest(
+        &mut self,
+        schedule: &Schedule,
+        seat: usize,
+        turns: &[u32],
+        credit: u32,
+    ) -> Result<(), Malformed> {
         let ours = |&turn: &u32| {
             (turn as usize) < schedule.turns()
                 && schedule.speaker(schedule.visit(turn as usize).1) == schedule.me()
@@ -66,6 +74,7 @@ impl Speaker {
         if std::mem::replace(&mut self.queues[seat].announced, true) || !turns.iter().all(ours) {
             return Err(Malformed("a manifest for another speaker"));
         }
+        self.queues[seat].credit_bytes = credit as usize;
         turns.iter().for_each(|&turn| *self.turns.entry(turn).or_default() += 1);
         Ok(())
     }
@@ -171,7 +180,7 @@ impl Speaker {
             outbox.count_merged(from, turn.into(), segment.packed.len());
             self.queued_bytes -= Segment::HEADER_BYTES + segment.packed.len();
             queue.merged_bytes += Segment::HEADER_BYTES + segment.packed.len();
-            if queue.merged_bytes >= schedule.local_credit() / 4 {
+            if queue.merged_bytes >= queue.credit_bytes / 4 {
                 outbox.credit(from, &Message::BatchCredit(std::mem::take(&mut queue.merged_bytes) as u32));
             }
             return Ok(Some(segment.packed));
