@@ -180,9 +180,7 @@ impl Channels {
 
     /// Whether the links to other hosts can take more bulk.
     pub fn has_room(&self) -> bool {
-        const MAX_PEERS: usize = 4;
-        let peers = self.peers.values().filter(|peer| peer.paced_bytes() > 0).count();
-        self.pacer.has_room() && peers < MAX_PEERS && self.strangers.len() < MAX_STRANGERS
+        self.pacer.has_room() && self.strangers.len() < MAX_STRANGERS
     }
 
     /// Whether the links to other hosts have been seen to take data as fast as a core can encode it.

@@ -14,7 +14,7 @@ const TARGET: Duration = Duration::from_millis(30);
 /// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
 const LEAST_FLIGHT: Duration = Duration::from_millis(75);
 /// The fixed amount, for all the ranks of a host together.
-const HOST_FLOOR_BYTES: usize = 32 << 20;
+const HOST_FLOOR_BYTES: usize = 640 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
 /// A link that delivers this much of one rank's keeps up with its encoding.
 const FAST_BYTES_PER_S: f64 = 64e6;
@@ -68,7 +68,7 @@ impl Pacer {
     /// Counts a frame in, and says whether its acknowledgement is needed soon.
     pub fn sent(&mut self, bytes: usize) -> bool {
         self.in_flight += bytes;
-        true
+        self.in_flight > self.floor / 4
     }
 
     pub fn abandoned(&mut self, bytes: usize) {
