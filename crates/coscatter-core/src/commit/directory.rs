@@ -142,7 +142,9 @@ impl Directory {
 
     /// Takes in a claim that another rank holds, and says whether it holds its seat here too.
     fn overhear(&mut self, now: Time, claim: &Claim) -> bool {
-        let Some(holder) = self.learn(now, claim) else { return true };
+        let is_refused = self.learn(now, claim);
+        let Some(seat) = self.seats.get(&claim.card.rank).filter(|_| is_refused) else { return true };
+        let holder = seat.claim(now);
         // Whoever has seen the greater name drops the holder's frames, until it takes a greater one still.
         if claim.name() > holder.name() {
             self.post(holder.card.address, &Post::Taken(claim.as_hearsay(), holder.stamp()));
@@ -166,12 +168,12 @@ impl Directory {
         self.own.begin(epoch);
     }
 
-    /// Takes in a claim for another rank. If it is refused, tells its process, and gives the rival.
-    fn learn(&mut self, now: Time, claim: &Claim) -> Option<Box<Claim>> {
+    /// Takes in a claim for another rank. True if it is refused, and then its process is told.
+    fn learn(&mut self, now: Time, claim: &Claim) -> bool {
         let claim = claim.as_hearsay();
         let (Card { rank, address, terms, .. }, stamp) = (claim.card.clone(), claim.stamp());
         if terms != self.card().terms || rank.0 >= terms.size {
-            return None;
+            return false;
         }
         let change = match self.seats.get_mut(&rank) {
             Some(seat) => seat.offer(now, claim),
@@ -182,9 +184,9 @@ impl Directory {
         };
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
-        let Change::Refused(rival) = change else { return None };
-        self.post(address, &Post::Taken(Claim::clone(&rival), stamp));
-        Some(rival)
+        let Change::Refused(rival) = change else { return false };
+        self.post(address, &Post::Taken(*rival, stamp));
+        true
     }
 
     fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
@@ -288,7 +290,7 @@ impl Directory {
         let me = self.card().rank;
         // What a refused process knows is out of date, and could make every rank take a new name.
         // If it wins its seat, it will say it again.
-        if card.rank != me && self.learn(now, &claim).is_some() {
+        if card.rank != me && self.learn(now, &claim) {
             return;
         }
         if self.is_rival(&claim) {
