@@ -88,6 +88,10 @@ with an empty disk took its place. That was one disk too many, and the job stopp
 such a process as an old disk, but the judge does not. Nor does it always allow that replaced voters, who are a majority,
 fail a round whose number the job then commits (feud 4306 at 46f28e8). So about 1 feud in 30,000 fails on a stated limit.
 
+**60,000 more feuds** had two that never founded an epoch. In 51702 a seed warned the dead member of a leftover's greater name,
+and not the living holder of the seat. 50805 was the simulator's: a connection whose reset was lost in a cut kept its buffer
+full for ever, where TCP would write again. After both cures, `--seeds 60000 --weather feud` fails only seed 4306.
+
 Posts do not grow with the square of the ranks: five runs of `--weather feud --ranks 2048` sent 13,500 to 28,300 in all,
 the start included, by a count added for the purpose. A sixth was still committing rounds when it was stopped.
 

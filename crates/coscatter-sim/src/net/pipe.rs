@@ -120,8 +120,9 @@ impl Net {
             return self.pipes[number].parked = true;
         }
         if !self.is_held(number ^ 1) {
-            // Nobody reads there any more, so the kernel answers with a reset.
+            // Nobody reads there any more, so the kernel answers with a reset. If that is lost, the next write draws another.
             self.pipes[number].flight.clear();
+            self.pipes[number].bytes = 0;
             if self.is_held(number) {
                 self.launch(agenda, number ^ 1, None);
             }
