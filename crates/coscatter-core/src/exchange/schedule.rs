@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 /// Accumulators alive at once: two sweeps at the merger, the speaker's, and two at the source.
 const ACCUMULATORS: u64 = 5;
+const SOURCE_ACCUMULATORS: u64 = 2;
 /// A lot of this many slots has accumulators that fit the second-level cache.
 const CACHED_SLOTS: u64 = 48 << 10;
 /// Each sweep costs messages, so very large blocks get wider lots instead of more sweeps.
@@ -35,6 +36,10 @@ impl Trouble {
     }
 }
 
+fn block_values(layout: &Layout) -> u64 {
+    layout.largest_block().saturating_mul(layout.components().into())
+}
+
 /// The routes of `plan`, with lots as wide as the cache and the budget allow.
 pub(super) fn routes(
     settings: &Settings,
@@ -42,7 +47,7 @@ pub(super) fn routes(
     layout: &Layout,
     plan: &Plan,
 ) -> Result<Routes, Malformed> {
-    let block_values = layout.largest_block().saturating_mul(layout.components().into());
+    let block_values = block_values(layout);
     let slot_bytes = combine::widest_slot_bytes(spec.op, spec.ty) as u64;
     let affordable = settings.terms.accumulator_bytes(block_values) / ACCUMULATORS / slot_bytes;
     let cached = CACHED_SLOTS.max(block_values / MAX_SWEEPS_FOR_CACHE);
@@ -60,6 +65,8 @@ pub(super) struct Schedule {
     pub mergers: Vec<Rank>,
     pub widest_lot: usize,
     pub packing: Packing,
+    /// The part of the accumulators' share that the speaker and the merger can never need.
+    pub source_accumulator_bytes: u64,
 }
 
 impl Schedule {
@@ -79,7 +86,21 @@ impl Schedule {
         let mergers: Vec<Rank> = ranks.filter(|&rank| routes.lot_slots(rank) > 0).collect();
         let widest_lot = mergers.iter().map(|&rank| routes.lot_slots(rank)).max().unwrap_or(0);
         let packing = Packing::for_lots_of(widest_lot);
-        Ok(Schedule { settings: *settings, spec, routes, host, roster, mergers, widest_lot, packing })
+        let widest_bytes = widest_lot as u64 * combine::widest_slot_bytes(spec.op, spec.ty) as u64;
+        let share = settings.terms.accumulator_bytes(block_values(layout));
+        let source_accumulator_bytes =
+            share.saturating_sub((ACCUMULATORS - SOURCE_ACCUMULATORS) * widest_bytes);
+        Ok(Schedule {
+            settings: *settings,
+            spec,
+            routes,
+            host,
+            roster,
+            mergers,
+            widest_lot,
+            packing,
+            source_accumulator_bytes,
+        })
     }
 
     pub fn me(&self) -> Rank {

@@ -21,6 +21,8 @@ const DENSE_BUFFER_ENTRIES: u64 = 512;
 const SPARE_ENTRIES_A_SLOT: u64 = 2;
 /// What a slot takes while no sum has outgrown its pair of doubles.
 const USUAL_SLOT_BYTES: u64 = 17;
+/// The same, with its place in the table of those that have.
+const TABLED_SLOT_BYTES: u64 = USUAL_SLOT_BYTES + 8;
 /// A pass with more rooms than this would not find them in the cache.
 const MOST_ROOMS: u64 = 2 << 10;
 /// Entries are counted in 32 bits.
@@ -63,12 +65,17 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    pub fn new(schedule: &Schedule, tally: Option<Tally>, memory: Vec<u8>) -> Staging {
+    pub fn new(schedule: &Schedule, tally: Option<Tally>, mut memory: Vec<u8>) -> Staging {
+        let limit_bytes = MOST_BYTES.min(schedule.settings.terms.staging_bytes() as u64);
+        if memory.len() as u64 > limit_bytes.saturating_add(schedule.source_accumulator_bytes) {
+            // The last round borrowed what this one's merger may need.
+            memory = Vec::new();
+        }
         Staging {
             position: if tally.is_some() { usize::MAX } else { 0 },
             tally: tally.unwrap_or_else(|| Tally::new(schedule.lots())),
             memory,
-            limit_bytes: MOST_BYTES.min(schedule.settings.terms.staging_bytes() as u64),
+            limit_bytes,
             packing: schedule.packing,
             slot_bytes: USUAL_SLOT_BYTES,
             ready: VecDeque::new(),
@@ -89,6 +96,7 @@ impl Staging {
         if self.needs_bundles(schedule) {
             self.packing = Packing::Wide;
         }
+        self.limit_bytes = MOST_BYTES.min(self.limit_bytes.saturating_add(self.loan_bytes(schedule)));
         self.next = self.first_with_writes(schedule, 0).map(|first| Next { first, early_entries: None });
         true
     }
@@ -119,6 +127,25 @@ impl Staging {
         let lots = self.tally.counts.iter().filter(|&&count| count > 0).count() as u64;
         let bytes = (0..schedule.turns()).map(|turn| self.need(schedule, turn).bytes(Packing::Wide));
         lots > MOST_ROOMS && lots > MOST_ROOMS * bytes.sum::<u64>() / self.limit_bytes
+    }
+
+    /// What the counts show that the source's accumulators cannot need, whatever the values. It saves passes.
+    fn loan_bytes(&self, schedule: &Schedule) -> u64 {
+        let Some((_, longest)) = self.raw_entries(schedule, 0) else { return 0 };
+        // With no dense lot, one accumulator is used, and only for entries that fall on a third as many slots.
+        let slots = schedule.widest_lot as u64;
+        let scratch = slots * TABLED_SLOT_BYTES + slots.min(longest / 3) * widest_slot_bytes(schedule);
+        schedule.source_accumulator_bytes.saturating_sub(scratch)
+    }
+
+    /// The entries of the turns from `first` on, and of the longest, unless one of them is dense.
+    fn raw_entries(&self, schedule: &Schedule, first: usize) -> Option<(u64, u64)> {
+        (first..schedule.turns()).map(|turn| self.need(schedule, turn)).try_fold(
+            (0, 0),
+            |(all, longest), need| {
+                (need.accumulator_bytes == 0).then_some((all + need.entries, need.entries.max(longest)))
+            },
+        )
     }
 
     /// Forgets the turns before `oldest`, and says whether that lets another pass begin.
@@ -211,13 +238,7 @@ impl Staging {
 
     /// An equal share of the turns from `first` on, for the fewest passes that can overlap.
     fn early_entries(&self, schedule: &Schedule, first: usize) -> Option<u64> {
-        let (mut all, mut longest) = (0, 0);
-        for need in (first..schedule.turns()).map(|turn| self.need(schedule, turn)) {
-            if need.accumulator_bytes > 0 {
-                return None;
-            }
-            (all, longest) = (all + need.entries, longest.max(need.entries));
-        }
+        let (all, longest) = self.raw_entries(schedule, first)?;
         let most = self.limit_bytes / self.packing.bytes() as u64 / OVERLAP * (OVERLAP - 1);
         // Less than a lot is wasted at the end of each of the two free stretches.
         Some(all.div_ceil(all.div_ceil(most.max(1))) + 2 * longest)

@@ -88,7 +88,8 @@ fn total(stats: &[Stats], count: fn(&Stats) -> u64) -> u64 {
 
 #[test]
 fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one() {
-    let [slow, mixed, fast] = [0, 1, 2].map(|speed| run(USUAL, |step| mix(step) % 2 < speed));
+    let [slow, mixed, fast] =
+        [0, 1, 2].map(|speed| run(Job { writes: 60_000, ..USUAL }, |step| mix(step) % 2 < speed));
     assert!(slow.iter().all(|stats| stats.sweeps > 2 && stats.passes > 1));
     let [slow, mixed, fast] = [slow, mixed, fast].map(|stats| total(&stats, |stats| stats.entries_sent));
     assert!(slow < mixed && mixed < fast, "{slow}, {mixed} and {fast} entries");
@@ -113,19 +114,19 @@ fn thousands_of_lots_are_bundled_beside_dense_ones_and_give_the_same_answers() {
 
 #[test]
 fn on_a_slow_link_each_pass_is_read_while_the_last_is_handed_over() {
-    let plain = Job { cells: 3_000_000, writes: 200_000, ..USUAL };
-    let bundled = Job { ranks: 128, cells: 25_600_000, writes: 100_000, ..USUAL };
-    for (job, is_fast, expected) in [(plain, true, 0), (plain, false, 6), (bundled, false, 3)] {
+    let plain = Job { cells: 3_000_000, writes: 1_000_000, ..USUAL };
+    let bundled = Job { ranks: 128, cells: 6_400_000, writes: 150_000, ..USUAL };
+    for (job, is_fast) in [(plain, true), (plain, false), (bundled, false)] {
         let (mut overlaps, mut before) = (0, 0);
         let count = |exchange: &Exchange| {
             if exchange.schedule.me() == Rank(0) {
                 let staging = exchange.source.staging();
-                assert_eq!(staging.is_bundled(), job.ranks > 100);
-                overlaps += u32::from(std::mem::replace(&mut before, staging.passes()) == 1 && before == 2);
+                assert!(staging.passes() == 0 || staging.is_bundled() == (job.ranks > 100));
+                overlaps += u64::from(std::mem::replace(&mut before, staging.passes()) == 1 && before == 2);
             }
         };
         let passes = watch(job, |_| is_fast, count)[0].passes;
-        assert_eq!(overlaps, expected, "in {passes} passes");
+        assert!(passes > 2 && overlaps == if is_fast { 0 } else { passes - 1 }, "{overlaps} of {passes}");
     }
 }
 

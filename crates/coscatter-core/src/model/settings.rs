@@ -89,7 +89,7 @@ impl Settings {
 /// | holder | 32nds |
 /// |---|---|
 /// | staged writes | 12 |
-/// | accumulators, at their widest | 6 |
+/// | accumulators, at their widest; staging borrows what its own cannot need | 6 |
 /// | outbox | 2 |
 /// | frames in flight, and their image in socket buffers | 1 + 1 |
 /// | parcels from other hosts, in socket buffers or waiting for their sweep | 3 |
