@@ -68,9 +68,9 @@ pub fn prefetch_far<T>(start: *const T, at: usize) {
     let _ = address;
 }
 
-/// Fetches all of `table`, as by [`prefetch_far`].
-pub fn warm<T>(table: &[T]) {
-    (0..size_of_val(table)).step_by(64).for_each(|at| prefetch_far(table.as_ptr().cast::<u8>(), at));
+/// Brings all of `table` into the cache. It reads it, since some processors drop most of so many prefetches.
+pub fn warm<T: Copy>(table: &[T]) {
+    table.iter().step_by(64 / size_of::<T>()).for_each(|&item| _ = std::hint::black_box(item));
 }
 
 /// Zeroed memory, unless there is none. A large stretch asks for huge pages: it is about to be written

@@ -214,10 +214,10 @@ impl Routes {
     #[inline(always)]
     fn look_up(&self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
         let (ends, routes, last) = (&self.ends[..], &self.routes[..], self.layout.cells() - 1);
-        let (ranks, components) = (self.ranks, self.components);
+        let (ranks, components, at_or_before) = (self.ranks, self.components, self.tiles.at_or_before());
         for (&cell, route) in cells.iter().zip(&mut *lots) {
             let cell = cell.min(last);
-            let mut at = self.tiles.at_or_before(cell);
+            let mut at = at_or_before(cell);
             at += usize::from(cell >= ends[at]);
             *route = if cell < ends[at] { at } else { self.search(cell) } as u32;
         }

@@ -46,11 +46,14 @@ impl Tiles {
         Tiles { shift, mask, tiles, parts }
     }
 
-    /// The range that holds `cell` or an earlier one. Seldom is it more than one too early.
-    #[inline]
-    pub fn at_or_before(&self, cell: u64) -> usize {
-        let tile = self.tiles[(cell >> self.shift) as usize];
-        self.parts[tile.first_part as usize + ((cell & self.mask) >> tile.part_shift) as usize] as usize
+    /// A function that gives the range that holds a cell, or an earlier one. Seldom is it more than one too early.
+    #[inline(always)]
+    pub fn at_or_before(&self) -> impl Fn(u64) -> usize {
+        let (shift, mask, tiles, parts) = (self.shift, self.mask, &self.tiles[..], &self.parts[..]);
+        move |cell| {
+            let tile = tiles[(cell >> shift) as usize];
+            parts[tile.first_part as usize + ((cell & mask) >> tile.part_shift) as usize] as usize
+        }
     }
 
     pub fn bytes(&self) -> usize {
