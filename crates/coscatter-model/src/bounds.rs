@@ -36,6 +36,8 @@ pub(crate) struct Bounds {
     pub old_disks: u8,
     /// How many voters may have had a bad disk since an epoch last started. Other ranks always may.
     pub bad_voters: usize,
+    /// Whether saves can fail, and rounds with them.
+    pub failing_disks: bool,
     pub bare: bool,
     pub flaw: Option<Flaw>,
 }
@@ -51,6 +53,7 @@ impl Bounds {
             elections,
             old_disks: 0,
             bad_voters: ranks / 2,
+            failing_disks: false,
             bare: false,
             flaw: None,
         }
@@ -62,6 +65,10 @@ impl Bounds {
 
     pub fn with_old_disks(self, old_disks: u8) -> Bounds {
         Bounds { old_disks, ..self }
+    }
+
+    pub fn with_failing_disks(self) -> Bounds {
+        Bounds { failing_disks: true, ..self }
     }
 
     pub fn with_flaw(self, flaw: Flaw) -> Bounds {
@@ -90,7 +97,8 @@ impl fmt::Display for Bounds {
         let Bounds { voters, restarts, old_disks, bad_voters, proposals, elections, .. } = self;
         write!(f, "voters {voters}+{}, bad {bad_voters}, ", self.ranks - voters)?;
         write!(f, "restarts {restarts} (old {old_disks}), proposals {proposals}, elections {elections}")?;
-        f.write_str(if self.bare { ", bare" } else { "" })?;
+        let modes = [(self.bare, "bare"), (self.failing_disks, "failing disks")];
+        modes.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, mode)| write!(f, ", {mode}"))?;
         self.flaw.iter().try_for_each(|flaw| write!(f, ", {flaw:?}"))
     }
 }

@@ -60,7 +60,7 @@ impl fmt::Display for Case {
 
 /// Every case, by claim.
 pub fn cases() -> Vec<Case> {
-    [tolerated(), lost(), bare(), old(), flawed()].into_iter().flatten().collect()
+    [tolerated(), failing(), lost(), bare(), old(), flawed()].into_iter().flatten().collect()
 }
 
 /// Voters, restarts, proposals and elections. It takes three proposals to reuse a number: two failures
@@ -111,6 +111,16 @@ fn tolerated() -> Vec<Case> {
         RUN(5, 2, 1, 0),
     ];
     exhaustive("tolerated", &[], &small, &large)
+}
+
+/// Rounds that fail for want of a disk are saved like any others, so nothing is forgotten.
+fn failing() -> Vec<Case> {
+    let small = [RUN(1, 2, 3, 0).with_failing_disks()];
+    let large = [RUN(2, 2, 3, 0).with_failing_disks()];
+    let mut cases = exhaustive("failing", &[], &small, &large);
+    let large = [RUN(2, 1, 2, 1), RUN(3, 2, 2, 0)].map(Bounds::with_failing_disks);
+    cases.extend(exhaustive("failing", &[], &[], &large));
+    cases
 }
 
 /// However many disks are empty or damaged, no commit is lost or made up.

@@ -105,9 +105,11 @@ fn replication(state: &State, bounds: &Bounds, link: Link, offer: &mut impl FnMu
     }
     let round = leaders.ledger.len() + 1;
     let missing = missing_votes(state, bounds, link.epoch, round);
+    let is_refused = state.epochs[link.epoch].refused & bit(round) != 0;
     let verdicts = [
         (Verdict::Timeout, true),
-        (Verdict::Commit(link.epoch as u8), missing <= bounds.has(Flaw::MissingVote).into()),
+        (Verdict::Disk, bounds.failing_disks && missing > 0),
+        (Verdict::Commit(link.epoch as u8), missing <= bounds.has(Flaw::MissingVote).into() && !is_refused),
     ];
     for (verdict, _) in verdicts.into_iter().filter(|(_, is_possible)| *is_possible) {
         links().for_each(|link| offer(Step::Propose(link, verdict)));
@@ -153,8 +155,10 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             let is_unanimous = missing_votes(state, bounds, link.epoch, round) == 0;
             let epoch = &mut state.epochs[link.epoch];
             epoch.reigns[usize::from(link.term - 1)] = log;
-            if matches!(verdict, Verdict::Commit(_)) && !is_unanimous {
-                epoch.unvoted |= bit(round);
+            match verdict {
+                Verdict::Commit(_) if !is_unanimous => epoch.unvoted |= bit(round),
+                Verdict::Disk => epoch.refused |= bit(round),
+                _ => {}
             }
             state.proposals += 1;
             accept(state, bounds, link, log.terms.len());

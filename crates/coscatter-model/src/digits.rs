@@ -41,8 +41,8 @@ impl Digits {
 /// A round's outcome, as one digit of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
-    /// Stands for every fault that a rank proposes, a disk's included: the log treats them alike.
     Timeout,
+    Disk,
     Restarted,
     HistoryLost,
     /// With the epoch in which the round ran.
@@ -50,20 +50,22 @@ pub(crate) enum Verdict {
 }
 
 impl Verdict {
-    const FAILURES: [Verdict; 3] = [Verdict::Timeout, Verdict::Restarted, Verdict::HistoryLost];
+    const FAILURES: [Verdict; 4] =
+        [Verdict::Timeout, Verdict::Disk, Verdict::Restarted, Verdict::HistoryLost];
 
     pub fn digit(self) -> u8 {
         match self {
             Verdict::Timeout => 1,
-            Verdict::Restarted => 2,
-            Verdict::HistoryLost => 3,
-            Verdict::Commit(epoch) => 4 + epoch,
+            Verdict::Disk => 2,
+            Verdict::Restarted => 3,
+            Verdict::HistoryLost => 4,
+            Verdict::Commit(epoch) => 5 + epoch,
         }
     }
 
     pub fn of(digit: u8) -> Option<Verdict> {
         let failure = Verdict::FAILURES.get(usize::from(digit.checked_sub(1)?));
-        Some(failure.copied().unwrap_or_else(|| Verdict::Commit(digit - 4)))
+        Some(failure.copied().unwrap_or_else(|| Verdict::Commit(digit - 5)))
     }
 }
 

@@ -26,6 +26,7 @@ fn outcome(round: Round, verdict: Verdict) -> Outcome {
     Outcome::Failed(match verdict {
         Verdict::Commit(epoch) => return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC }),
         Verdict::Timeout => Fault::Unreachable { rank: Rank(0) },
+        Verdict::Disk => Fault::Disk { rank: Rank(0), error: String::new() },
         Verdict::Restarted => Fault::Restarted { ranks: Vec::new() },
         Verdict::HistoryLost => Fault::HistoryLost { ranks: Vec::new() },
     })
@@ -43,6 +44,7 @@ fn pack(ledger: &Ledger) -> Digits {
     let verdict = |round| match ledger.outcome(Round(round)) {
         Some(Outcome::Committed(record)) => Verdict::Commit(place(record.epoch)),
         Some(Outcome::Failed(Fault::Unreachable { .. })) => Verdict::Timeout,
+        Some(Outcome::Failed(Fault::Disk { .. })) => Verdict::Disk,
         Some(Outcome::Failed(Fault::Restarted { .. })) => Verdict::Restarted,
         Some(Outcome::Failed(Fault::HistoryLost { .. })) => Verdict::HistoryLost,
         other => panic!("round {round} has an outcome that nobody proposed: {other:?}"),

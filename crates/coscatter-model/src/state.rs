@@ -74,8 +74,9 @@ pub(crate) struct Epoch {
     pub started: bool,
     /// Its first ledger, and then all that a majority has acknowledged: what any caller may have heard.
     pub decided: Digits,
-    /// A bit for each round whose commit was proposed without every vote.
+    /// A bit for each round whose commit was proposed without every vote, and for each that a disk has refused.
     pub unvoted: u8,
+    pub refused: u8,
     /// The log of each term's leader. Empty until it is elected.
     pub reigns: [Log; MAX_TERMS],
 }

@@ -9,7 +9,7 @@ pub(crate) fn tidy(state: &mut State, bounds: &Bounds) {
     }
     for epoch in 0..state.epochs().len() {
         if !state.is_served(epoch) && !can_decide(state, bounds, epoch) {
-            state.epochs[epoch].reigns = Default::default();
+            (state.epochs[epoch].reigns, state.epochs[epoch].refused) = Default::default();
             state.members.iter_mut().for_each(|member| member.seats[epoch] = Seat::default());
         }
     }

@@ -18,6 +18,11 @@ fn within_the_tolerance_all_hear_the_same_and_no_founding_stops() {
 }
 
 #[test]
+fn failing_disks_forget_nothing() {
+    check("failing");
+}
+
+#[test]
 fn any_number_of_empty_disks_gives_the_right_commits_or_an_error() {
     check("lost");
 }
