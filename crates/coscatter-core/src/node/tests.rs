@@ -92,6 +92,27 @@ impl Alone {
     }
 }
 
+#[test]
+fn a_head_start_reads_only_the_messages_of_its_own_call() {
+    // Nonsense that is read fails the round. It comes before the call, or so many turns into it.
+    let commits = |tag, turns: Option<usize>| {
+        let mut alone = Alone::start(Store::default());
+        alone.scatter(30);
+        let (epoch, round) = alone.node.current.as_ref().map(|it| (it.epoch, it.round)).unwrap();
+        let spec = Spec::new(&Layout::blocks(8, 1), Op::Sum, Type::F64, tag, 0);
+        let nonsense = [encode(&Topic::HeadStart(epoch, round, spec)), vec![99]].concat().into();
+        turns.into_iter().for_each(|turns| alone.scatter(turns));
+        alone.node.deliver(Rank(0), &nonsense);
+        if turns.is_none() {
+            alone.scatter(0);
+        }
+        alone.turns(30);
+        alone.commits == 2
+    };
+    assert!(!commits(0, None) && !commits(0, Some(1)));
+    assert!(commits(1, None) && (0..12).all(|turns| commits(1, Some(turns))));
+}
+
 /// Mostly small bytes, which are the tags and lengths that get past a decoder's first look.
 fn garbage(most: usize) -> impl Strategy<Value = Vec<u8>> {
     prop::collection::vec(prop_oneof![4 => 0..3u8, 2 => 0..10u8, 1 => Just(255), 1 => any::<u8>()], 0..most)

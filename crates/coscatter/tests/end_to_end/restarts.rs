@@ -220,6 +220,26 @@ fn a_woken_older_process_is_shut_out() {
     (0..3).for_each(shuts_out_a_woken_rank_3);
 }
 
+#[test]
+fn a_woken_older_process_that_holds_the_only_seed_lets_its_successor_in_and_is_shut_out() {
+    let mut job = Job::start_from(3, &[2, 2], &[("COSCATTER_TIMEOUT", "2s")]);
+    assert_eq!([job.commit(1), job.commit(2)], [Round(1), Round(2)]);
+    job.pause(3);
+    job.move_aside(3, 4);
+    fs::rename(job.store(3), job.store(4)).unwrap();
+    job.spawn(3);
+    std::thread::sleep(Duration::from_secs(3));
+    job.resume(4);
+    assert_eq!(job.got(3), Got::Joined { restarted: true });
+    job.hear_of_restart(&[3], Round(2));
+    let got = job.ask(&[4], Order::Step(3));
+    assert!(matches!(&got, Got::Other(text) if text.contains("shut out")), "{got:?}");
+    job.check_kept(Round(1), 1);
+    job.check_kept(Round(2), 2);
+    job.commit(3);
+    job.close();
+}
+
 fn shuts_out_a_woken_rank_3(seed_holder: usize) {
     let mut job = Job::start_from(seed_holder, &[2, 2], &[("COSCATTER_TIMEOUT", "2s")]);
     assert_eq!([job.commit(1), job.commit(2)], [Round(1), Round(2)]);

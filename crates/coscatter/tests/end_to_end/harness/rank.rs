@@ -100,13 +100,13 @@ fn main() {
         return;
     }
     super::clock::set();
-    // Some tests limit the size of files, and stderr is one.
-    SigSet::from(Signal::SIGXFSZ).thread_block().unwrap();
     let line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned().unwrap());
     let world = match Config::from_env().and_then(World::join) {
         Ok(world) => world,
         Err(error) => return send(&line, &Got::from(error)).unwrap(),
     };
+    // Some tests limit the size of files, and stderr is one. Not sooner: the library's threads must see to themselves.
+    SigSet::from(Signal::SIGXFSZ).thread_block().unwrap();
     send(&line, &Got::Joined { restarted: world.restarted() }).unwrap();
     let layout = Layout::blocks(BLOCK * world.size() as u64, world.size());
     let mut caller = Caller { world, layout, held: BTreeMap::new() };
