@@ -89,7 +89,7 @@ with the hosts, the expiry of kept rounds, `close`, the blocks' contents, and li
 ## Results
 
 `cargo xtask model` takes about 3 minutes on six busy cores (noisy). `--small` is what `cargo test` runs, in about
-12 s, and `--traces` prints a run for each finding. Each row is exhaustive, 139 million states in all.
+12 s, and `--traces` prints a run for each finding. Each row is exhaustive, 153 million states in all.
 *Voters* 3+1 has a fourth rank that does not vote. *Bad* is the most voters with a bad disk between two starts of an
 epoch. The next four are totals for a run: restarts (a power loss of all is one), how many of them may be on old disks,
 outcomes proposed (each founding fails a round besides), and changes of leader.
@@ -119,6 +119,10 @@ outcomes proposed (each founding fails a round besides), and changes of leader.
 | tolerated | 4 | 2 | 1 | 0 | 1 | 1 | 5,399,568 | nothing |
 | tolerated | 4 | 2 | 2 | 1 | 1 | 0 | 8,254,730 | nothing |
 | tolerated | 5 | 2 | 2 | 0 | 1 | 0 | 15,945,081 | nothing |
+| failing | 1 | 0 | 2 | 0 | 3 | 0 | 15,637 | nothing |
+| failing | 2 | 1 | 2 | 0 | 3 | 0 | 1,448,591 | nothing |
+| failing | 2 | 1 | 1 | 0 | 2 | 1 | 113,305 | nothing |
+| failing | 3 | 1 | 2 | 0 | 2 | 0 | 12,319,227 | nothing |
 | lost | 1+1 | 1 | 2 | 0 | 3 | 0 | 266,392 | Stop, OtherFault, ReusedNumber |
 | lost | 2+1 | 2 | 2 | 0 | 3 | 0 | 8,710,680 | Stop, OtherFault, ReusedNumber |
 | lost | 3 | 3 | 2 | 0 | 1 | 0 | 175,687 | Stop, OtherFault |
@@ -134,8 +138,8 @@ outcomes proposed (each founding fails a round besides), and changes of leader.
 - **With any number of empty or damaged disks**, no commit is lost, made up or contradicted. The job may *Stop*, or
   a bare one be told *HistoryLost*. Failures can be forgotten: a replaced process heard an *OtherFault*, or a failure
   under a *ReusedNumber*. The guarantees had not said so.
-  Failing disks did the same, until voters stopped acknowledging what they could not save. Since then a failed save
-  is only a late one, which every row covers, so their four rows are gone.
+  Failing disks did the same, until voters stopped acknowledging what they could not save. Their four rows stay:
+  only there can two leaders propose different faults for one round.
 - **One bad disk too many, if one is old** (`cargo xtask model old:`), silently loses a commit with 1, 2 and 3 voters.
   With 2 it also commits a round that had failed: its undecided commit comes back on the old disk.
 

@@ -74,6 +74,28 @@ In storms, reads are held to succeed only at the end. Their values are always ch
 The narrowed judge passed `--seeds 3000`. Before its last change, the one about clocks, it also passed `--seeds 1000 --weather disaster`
 and `--seeds 3000 --from 3600 --weather storm`, in which the takeover showed three times (5639, 5990, 6468). The results below are of the wider judge.
 
+## A second review of changed tests
+
+A developer who wrote none of them held every change to a fault test since b2deb9b against the tests as they were then.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| Twins (c7115a5) | Too wide: an older process that got in under any skew ended all judging. | Stricter. Each run that it excuses was excused or unjudged before. Once a twin has won, the two may change places again unnoticed; values and outcomes are still checked. |
+| The woken process (bd21798) | Yes: with the sleeper holding the only seed, it waited for what promise 9 excludes. | It dropped that case. A new test has it: the sleeper wakes, its successor joins, and it is shut out. |
+| Writing after a lost reset (7c8d3e4) | Yes. TCP repeats unacknowledged bytes, each repeat draws a reset, and `TCP_USER_TIMEOUT` ends it in 5 s. It never hangs with a full buffer. | Yes, and still harsher than TCP: only a new write draws the next reset. |
+| Loads that answer *not now* (541006b) | No; this is one more fault. | Yes. It excuses nothing. Seeds that load from a bad disk now take another course. |
+| `SIGXFSZ` blocked in the tests' ranks (541006b) | No. | **No:** the library's threads inherited the mask, so a full disk no longer showed that they block it themselves. It is now blocked after joining. |
+| The model's failing disks dropped (845490d) | No, and they passed. | **No:** with one kind of fault left to propose, two leaders could not differ on a round's fault. They are back, at 6 s. |
+
+**Feud 4306 still fails, within a stated limit.** Two of three voters are started on empty disks, which is one too many, and the
+job goes on by the third's word. Their older processes still run, cut off from the seed. Being a majority, they fail rounds 18 to 56 among
+themselves and commit none. The job later commits its own 36 and 37. The judge excuses that only if the job's outcome is heard first.
+It was not widened; the guarantees now spell the case out.
+
+The same reader found no wrong answer in the new data path. Two tests were added: a head start ignores the messages of
+another call (it fails if the address is not compared), and sums added four at a time equal those added singly.
+240 random exchanges, 192 of them with overlapping passes, gave exact answers; that test was not kept, at 50 s on ten threads.
+
 ## Results
 
 | `cargo xtask sim` | at commit | passed | faults | rounds committed, refused |

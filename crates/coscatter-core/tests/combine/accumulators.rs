@@ -194,3 +194,25 @@ fn the_planted_bug_loses_a_term_in_debug_builds_only() {
     let expected: f64 = if cfg!(debug_assertions) { 0.0 } else { 1.0 };
     assert_eq!(drained(&mut *accumulator, 64)[0].words, [expected.to_word()]);
 }
+
+proptest! {
+    #![proptest_config(config(2048))]
+
+    /// A lone entry is added by plain code, and four to different slots by vectors.
+    #[test]
+    fn sums_added_four_at_a_time_equal_those_added_one_by_one(
+        cells in prop::collection::vec(terms(Type::F64), 4),
+    ) {
+        let longest = cells.iter().map(Vec::len).max().unwrap();
+        let term = |at: usize| (at as u32 % 4, cells[at % 4].get(at / 4).copied().unwrap_or(0));
+        let writes: Vec<_> = (0..4 * longest).map(term).collect();
+        let mut singly = loaded(Op::Sum, Type::F64, 4, &[]);
+        writes.chunks(1).for_each(|one| singly.add_packed(Packing::Wide, &packed(one)).unwrap());
+        let [together, singly] = [loaded(Op::Sum, Type::F64, 4, &writes), singly].map(|mut sums| {
+            let mut run = Run::default();
+            sums.finish(0..4, &mut run);
+            run
+        });
+        prop_assert_eq!(together, singly);
+    }
+}
