@@ -120,7 +120,8 @@ impl Exchange {
         // hold up the pieces, and take cores from ranks that are behind.
         let speaker_rests = outbox.is_ahead() && !self.source.holds_input();
         let worked = self.source.work(schedule, outbox)?
-            | (!speaker_rests && self.speaker.work(schedule, outbox, &mut self.merger)?)
+            | (!speaker_rests
+                && self.speaker.work(schedule, outbox, (&mut self.source, &mut self.merger))?)
             | self.merger.work(schedule, outbox, &mut self.owner)?;
         if worked {
             let stages = self.source.bytes() + self.speaker.bytes() + self.merger.bytes();

@@ -7,6 +7,7 @@ use super::schedule::{Schedule, Trouble};
 use crate::combine::{self, Packing, Run};
 use crate::model::{Malformed, Writes};
 use crate::plan::Sieve;
+use std::borrow::Cow;
 use std::ops::Range;
 
 /// Where a turn's entries go.
@@ -122,25 +123,25 @@ impl Pass {
         span.end = span.start + bytes;
     }
 
-    /// Hands at most `most` (64 or more) of a turn's entries to `take`, with whether they are its last.
-    pub fn take(
+    /// At most `most` (64 or more) of a turn's entries, and whether they are its last.
+    pub fn take<'a>(
         &mut self,
         schedule: &Schedule,
-        memory: &[u8],
-        (turn, most): (usize, usize),
-        take: impl FnOnce(&[u8], bool),
-    ) {
+        memory: &'a [u8],
+        turn: usize,
+        most: usize,
+    ) -> (Cow<'a, [u8]>, bool) {
         let room = self.rooms.room(schedule.lot(turn));
         if let Some((accumulator, _)) = self.rooms.dense.get_mut(&room) {
             let (mut run, mut packed) = (Run::default(), Vec::new());
             let last = accumulator.drain(most, &mut run);
             run.pack(schedule.packing, &mut packed);
-            return take(&packed, last);
+            return (packed.into(), last);
         }
         let span = &mut self.spans[turn - self.turns.start];
         let taken = span.start..span.end.min(span.start + most * schedule.packing.bytes());
         span.start = taken.end;
-        take(&memory[taken], span.start == span.end);
+        (memory[taken].into(), span.start == span.end)
     }
 
     /// What it holds beside the staging memory.

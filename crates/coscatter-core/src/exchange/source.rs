@@ -8,6 +8,7 @@ use super::staging::Staging;
 use super::tally::Tally;
 use crate::combine::{Accumulator, Run};
 use crate::model::{Bug, Input};
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 const MAX_BATCH_BYTES: usize = 128 << 10;
@@ -23,6 +24,9 @@ enum Phase {
     Feeding,
     Done,
 }
+
+/// Packed entries of one turn, and whether they are its last.
+type Entries<'a> = (Cow<'a, [u8]>, bool);
 
 /// What is on its way to one speaker.
 struct Feed {
@@ -115,10 +119,11 @@ impl Source {
 
     fn hand_over(&mut self, schedule: &Schedule, outbox: &mut Outbox) -> Result<bool, Trouble> {
         let batch_bytes = (schedule.local_credit() / 2).min(MAX_BATCH_BYTES);
-        let mut handed = 0;
+        let (mut handed, fetcher) = (0, self.fetcher(schedule, outbox));
         // The speaker that is furthest behind goes first: the others can't finish a sweep without it.
         while handed < QUANTUM * schedule.packing.bytes() / 4 {
             let able = (0..self.feeds.len())
+                .filter(|&seat| Some(seat) != fetcher)
                 .filter(|&seat| self.has_staged(seat) && self.feeds[seat].credit >= batch_bytes);
             let Some(seat) = able.min_by_key(|&seat| self.feeds[seat].turns.front()) else { break };
             handed += self.send_batch(schedule, outbox, seat, batch_bytes)?;
@@ -143,19 +148,9 @@ impl Source {
             if room < MIN_SEGMENT_ENTRIES {
                 break;
             }
-            if !std::mem::replace(&mut self.feeds[seat].begun, true) {
-                self.combine(schedule, turn as usize)?;
-            }
-            let feed = &mut self.feeds[seat];
-            self.staging.take(schedule, turn as usize, room, |packed, last| {
-                Segment::write(&mut batch, turn, last, packed);
-                outbox.count_sent(speaker, turn.into(), packed.len());
-                outbox.stats.entries_combined += (packed.len() / schedule.packing.bytes()) as u64;
-                if last {
-                    feed.turns.pop_front();
-                    feed.begun = false;
-                }
-            });
+            let (packed, last) = self.take(schedule, outbox, (seat, turn), room)?;
+            Segment::write(&mut batch, turn, last, &packed);
+            outbox.count_sent(speaker, turn.into(), packed.len());
         }
         let bytes = batch.len() - start;
         if bytes < most / 2 {
@@ -164,6 +159,41 @@ impl Source {
         self.feeds[seat].credit -= bytes;
         outbox.share(speaker, batch);
         Ok(bytes)
+    }
+
+    /// The next entries of `turn` for this rank's own speaker, if it is to fetch them itself.
+    pub fn lend(
+        &mut self,
+        schedule: &Schedule,
+        outbox: &mut Outbox,
+        turn: u32,
+    ) -> Result<Option<Entries<'_>>, Trouble> {
+        let has_turn = |&seat: &usize| self.feeds[seat].turns.front() == Some(&turn) && self.has_staged(seat);
+        let Some(seat) = self.fetcher(schedule, outbox).filter(has_turn) else { return Ok(None) };
+        self.take(schedule, outbox, (seat, turn), MAX_BATCH_BYTES / schedule.packing.bytes()).map(Some)
+    }
+
+    /// Our own seat, if there is only one pass: its speaker then needs no batches, which saves a copy.
+    /// Otherwise it could hold up the next pass, while it waits for a neighbour that is reading its own.
+    fn fetcher(&self, schedule: &Schedule, outbox: &Outbox) -> Option<usize> {
+        (outbox.stats.passes == 1 && !self.holds_input()).then(|| schedule.topology().seat(schedule.me()))
+    }
+
+    fn take(
+        &mut self,
+        schedule: &Schedule,
+        outbox: &mut Outbox,
+        (seat, turn): (usize, u32),
+        most: usize,
+    ) -> Result<Entries<'_>, Trouble> {
+        if !self.feeds[seat].begun {
+            self.combine(schedule, turn as usize)?;
+        }
+        let (packed, last) = self.staging.take(schedule, turn as usize, most);
+        outbox.stats.entries_combined += (packed.len() / schedule.packing.bytes()) as u64;
+        self.feeds[seat].begun = !last;
+        self.feeds[seat].turns.pop_front_if(|_| last);
+        Ok((packed, last))
     }
 
     /// Readies the staged entries of a turn, and merges them in place if a glance at them says that it pays.

@@ -9,6 +9,7 @@ use super::message::{Form, Message, Segment};
 use super::outbox::Outbox;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
+use super::source::Source;
 use crate::combine::{Accumulator, Run};
 use crate::model::Malformed;
 use bytes::Bytes;
@@ -124,7 +125,7 @@ impl Speaker {
         &mut self,
         schedule: &Schedule,
         outbox: &mut Outbox,
-        merger: &mut Merger,
+        (source, merger): (&mut Source, &mut Merger),
     ) -> Result<bool, Trouble> {
         if !self.started {
             let ready = self.queues.iter().all(|queue| queue.announced);
@@ -141,12 +142,22 @@ impl Speaker {
                 if own && merger.accumulator(schedule, sweep)?.is_none() {
                     break;
                 }
-                let Some(packed) = self.take_segment(schedule, outbox, turn)? else { break };
+                let (queued, lent);
+                let packed: &[u8] = if let Some(segment) = self.take_segment(schedule, outbox, turn)? {
+                    queued = segment;
+                    &queued
+                } else if let Some(entries) = source.lend(schedule, outbox, turn)? {
+                    lent = entries;
+                    self.turns.insert(turn, sources - u32::from(lent.1));
+                    &lent.0
+                } else {
+                    break;
+                };
                 effort += 1 + packed.len() / schedule.packing.bytes();
                 if own {
-                    merger.add_packed(schedule, outbox, sweep, &packed)?;
+                    merger.add_packed(schedule, outbox, sweep, packed)?;
                 } else {
-                    self.gather(schedule, outbox, turn, &packed)?;
+                    self.gather(schedule, outbox, turn, packed)?;
                 }
             } else if own {
                 self.turns.pop_first();

@@ -12,6 +12,7 @@ use super::schedule::{Schedule, Trouble};
 use super::tally::Tally;
 use crate::combine::{self, Packing};
 use crate::model::{Malformed, Writes, cpu};
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -284,9 +285,9 @@ impl Staging {
     }
 
     /// See [`Pass::take`].
-    pub fn take(&mut self, schedule: &Schedule, turn: usize, most: usize, take: impl FnOnce(&[u8], bool)) {
+    pub fn take(&mut self, schedule: &Schedule, turn: usize, most: usize) -> (Cow<'_, [u8]>, bool) {
         let (pass, memory) = self.pass_of(turn);
-        pass.take(schedule, memory, (turn, most), take);
+        pass.take(schedule, memory, turn, most)
     }
 
     pub fn bytes(&self) -> usize {
