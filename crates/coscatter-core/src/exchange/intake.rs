@@ -62,7 +62,7 @@ impl Intake {
             Block::zeroed(spec.ty, layout.values_of(rank)).ok_or(Fault::OutOfMemory { rank, bytes })?;
         let sampled = settings.terms.policy == Policy::Adaptive && settings.terms.size > 1;
         let sampler = sampled.then(|| Sampler::new(host, round, indices));
-        let routes = (!legacy.moved).then(|| schedule::routes(settings, spec, &layout, &Plan::default()));
+        let routes = (!legacy.moved).then(|| schedule::routes(settings, &layout, &Plan::default()));
         let unmoved = routes.and_then(Result::ok).and_then(|routes| {
             let lots = routes.sweeps() * layout.ranks();
             (lots <= indices).then(|| (routes, Tally::new(lots)))

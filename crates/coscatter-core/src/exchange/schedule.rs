@@ -1,7 +1,7 @@
 //! What all the stages of one rank's exchange know: the routes, and the order in which lots are visited.
 
 use crate::combine::{self, Accumulator, Packing};
-use crate::model::{Bug, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
+use crate::model::{Bug, Fault, Host, Layout, Malformed, Op, Rank, Roster, Settings, Spec, Topology, Type};
 use crate::plan::{Plan, Routes, Sieve};
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,15 +40,12 @@ fn block_values(layout: &Layout) -> u64 {
     layout.largest_block().saturating_mul(layout.components().into())
 }
 
-/// The routes of `plan`, with lots as wide as the cache and the budget allow.
-pub(super) fn routes(
-    settings: &Settings,
-    spec: Spec,
-    layout: &Layout,
-    plan: &Plan,
-) -> Result<Routes, Malformed> {
+/// The routes of `plan`, with lots as wide as the cache and the budget allow for exact sums.
+///
+/// Other operations could afford fewer sweeps, but then less of a block's copy would overlap the round.
+pub(super) fn routes(settings: &Settings, layout: &Layout, plan: &Plan) -> Result<Routes, Malformed> {
     let block_values = block_values(layout);
-    let slot_bytes = combine::widest_slot_bytes(spec.op, spec.ty) as u64;
+    let slot_bytes = combine::widest_slot_bytes(Op::Sum, Type::F64) as u64;
     let affordable = settings.terms.accumulator_bytes(block_values) / ACCUMULATORS / slot_bytes;
     let cached = CACHED_SLOTS.max(block_values / MAX_SWEEPS_FOR_CACHE);
     Routes::new(plan, layout, affordable.min(cached))
@@ -77,7 +74,7 @@ impl Schedule {
         layout: &Layout,
         plan: &Plan,
     ) -> Result<Schedule, Malformed> {
-        let routes = routes(settings, spec, layout, plan)?;
+        let routes = routes(settings, layout, plan)?;
         let topology = roster.topology();
         let host = topology.host(settings.rank);
         let hosts =
