@@ -24,6 +24,7 @@ again from here. A page tells how things stood when it was written. [ARCHITECTUR
 | [planning](planning.md) | Which ranges move, and where to? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
+| [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
 | [encodings](encodings.md) | How does an entry with its index fit in less than a double? |

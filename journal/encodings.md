@@ -65,9 +65,26 @@ The same command, on main:
 - A dense constant run would take a few bytes whatever its length, so a few bytes from a peer could claim
   gigabytes. Runs are padded to one bit an entry, and the decoder refuses more than that.
 
+## Why or, max and min were slower than sum
+
+`bench/throttled 64x4 100 storm --writes 4e5 --op OP`, medians of 3 or 5 steps, on a shared machine. It was not the cores.
+
+| | busiest link, MB | seconds |
+|---|--:|---|
+| sum | 10.7 | 1.14, 1.12, 1.13, 1.09, 1.10, 1.12 |
+| or, as numbers | 12.2 | 1.25 |
+| **or, as lists of ones** (f18392e) | 5.8 | 0.65, 0.68 |
+| max, with lots as wide as it can afford | 10.5 | 1.22, 1.21, 1.16, 1.16, 1.13, 1.15 |
+| **max, with the lots of a sum** | 10.6 | 1.08, 1.05, 1.08 |
+
+- **Or was bytes.** A flag in any of 64 places is a 64-bit number, and a mass takes 55. Now a run of integers with few ones
+  lists them, at about 7 bits each. Random words still take 64 bits, and no code can make those as quick as masses.
+- **Max was sweeps.** We took it for noise, until it had lost six times out of six. Its accumulators are small, so it got wider
+  lots and fewer sweeps. Presumably more of each block's copy was then left to the end. Now all operations get the same lots.
+
 ## What falls short
 
 - We aimed at 3 ns to encode, and take 4.8.
 - One huge outlier among small integers lengthens its whole column, because the split follows the mean.
 - The components of a cell share one column. If they lie many binades apart, each costs a few bits more.
-- A run of one mass takes up to 17 bytes, against 12 plain.
+- A run of one mass takes up to 17 bytes, against 10 plain.

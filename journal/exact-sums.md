@@ -56,6 +56,10 @@ The same command, on main. With masses at 0.05 writes a slot: add 3.2 ns, drain 
 entry, and a slot sends 3.6 entries. Exactness also costs bytes: remainders add 0.25 bits an entry at 0.05
 writes a slot, 0.5 at 0.12, and 7.6 at 3.5. A finished block has none.
 
+Since c2f07f0 four terms are added at a time with AVX2, if their slots differ: add 2.2 ns, from 3.2. Plain `f64` takes 1.3.
+The compiler did not find that form by itself (2.5 against 2.2 in a throwaway program, where one at a time took 2.7).
+Marking slots with bytes in place of bits was slower (3.0).
+
 ## Wrong guesses
 
 - We thought that the arithmetic would be the cost. It was the drain, at 14 ns an entry: a loop over a

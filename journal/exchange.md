@@ -69,11 +69,7 @@ But the bytes came out of staging, so five passes became nine, and reading the i
 | without marks | 19.7, 19.2 |
 | with marks | 19.0, 19.4 |
 
-## Left open
+## Since then
 
-- Passes grow with the input, so the time to group it grows with its square. At 100 times the budget it is
-  about 400 passes. Ordered input could skip most of each.
-- The link still dips between passes. Filling the next pass while the last is handed over would cure that, and
-  double the passes.
-
+How the passes were made cheap, and to overlap, is in [grouping](grouping.md).
 Never merging within a host, and the merger as the second copy, were built later: see [rivals](rivals.md).

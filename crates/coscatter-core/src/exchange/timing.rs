@@ -1,4 +1,4 @@
-//! Prints what a write costs one host of Tidewater at full size, for journal/fast-links.md. It asserts nothing.
+//! Prints what a write costs one host of Tidewater at full size, for journal/grouping.md. It asserts nothing.
 //!
 //! One thread takes the host's ranks in turn. There is no network, and the other 255 hosts are silent,
 //! so each parcel that leaves is merged here in place of one that would come.
