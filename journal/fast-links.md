@@ -9,6 +9,8 @@ export PKG_CONFIG_PATH=$PWD/target/prefix/lib/pkgconfig
 bench/run 8x2 0 halo 1e7 1.6e7 3 coscatter-bare mpi-direct      # calm and storm have 3.2e7 cells
 ```
 
+## The first attempts
+
 Median seconds on a quiet virtual machine with 32 AMD cores, as ranges over runs. The rows for 5e8cbbe and 5650148
 are three runs each of three steps, taken alternately.
 
@@ -23,9 +25,10 @@ are three runs each of three steps, taken alternately.
 | halo | 5650148 | 0.28-0.32 | 0.28-0.36 |
 | storm | before 5e8cbbe | 0.52-0.59 | 0.71-0.77 |
 
-Halo is level with MPI: 0.87, 1.01 and 1.02 times its time. **Calm misses its bar**, at 1.3-1.4 times.
+Halo was then level with MPI: 0.87, 1.01 and 1.02 times its time. Calm took 1.3-1.4 times.
+[The second attempt](#the-second-attempt) has the present figures.
 
-## Calm
+### Calm
 
 Three changes made the step from 5d67c92 to 989e882: prefetching in staging and in the accumulators, locating
 cells a chunk at a time with arithmetic on doubles, and passing packed entries on unmerged while a fast link is idle.
@@ -44,7 +47,7 @@ The wall time is also 1.3 times the CPU time, so ranks wait for each other betwe
 ahead was worse on slow links (2833588). Recycling blocks was not tried: four are kept, so the first five rounds
 need fresh ones anyway. Nor was passing staged entries on without a copy.
 
-## Halo
+### Halo
 
 Nearly all of a rank's writes go to its own block, about ten to a cell, so its lots are dense. Adding took 40% of
 the time. Each lot collected 512 entries and then added them to accumulators that 20 other lots had pushed out of
@@ -62,3 +65,59 @@ One flush can now make a whole lot's sums wide, so their growth is checked insid
 
 Compiling the hot loops for AVX-512 cut locating from 15% of the profile to 10% on the Intel machine, but the
 whole did not gain (19.8 ns a write, one run), and the AMD machine lacks it. It was dropped.
+
+## The second attempt
+
+Our time over mpi-direct's in the same run, which is the best MPI on these rows. Every run of 3 to 5 steps on a quiet
+machine is here, some of them under `perf record`. The Intel machine was shared; its two rows are from calm moments.
+
+| machine | version | calm (bar 1) | storm (bar 0.77) | halo (bar 1) |
+|---|---|---|---|---|
+| AMD Zen 3 | f7f125f, before | 1.42, 1.28, 1.27 | 0.85, 0.79, 0.76 | 0.96, 1.01, 0.85 |
+| | 9132684 | 0.76, 0.96, **1.09** | | 0.91, 0.79, 0.82 |
+| | f18392e | 0.93 | | 0.74 |
+| | acc4fc3 | **1.11** | | |
+| Intel | b2deb9b, before | 0.93, 1.14 | 0.68 | 1.45 |
+| | aef2eb5 | **1.06, 1.08** | 0.58 | 0.95 |
+
+**Calm is level with MPI, and does not pass its bar reliably.** MPI's own time moved from 0.34 to 0.47 s on the Intel machine, and from 0.46
+to 0.78 s on the AMD one. CPU time says more about a change: on Intel, calm went from 33 ns a write to 27, storm from 32 to 22, and halo from 18.3 to 14.7.
+
+| change | what it saved, ns a write |
+|---|---|
+| [Entries of 10 bytes](grouping.md), so a sixth less to copy and one pass in place of two (6a45f96) | calm 33 to 26 |
+| [Four terms at a time](exact-sums.md) (c2f07f0) | about 1 of every add |
+| Counting during intake, if the last plan moved nothing, and fused multiply-adds in locating (ab161ad) | calm's checking, counting and locating: 5.2 to 3.5-3.7 |
+| Reading a dense lot's accumulators in order before a flush (9132684, d1cf6c1) | halo's adding: 5.1 to 4.4 on Intel, 7.4 to 6.3 on AMD |
+| A speaker fetches its own rank's entries from staging (08f2c50) | calm's copies: 3.6 to 3.0 |
+
+The last applies only to a round of one pass. With several, two ranks whose passes end a turn apart would read their next ones one after the other.
+
+### What is left of calm
+
+On AMD, of 42 ns: the kernel 11, adding 7.7, staging 7.4, copies 5.6, intake 3.7, checksums 2.5. Every stage that reads memory
+takes about a third of a nanosecond a byte there, so we believe that 16 ranks use up the memory's bandwidth. There are no counters
+in these virtual machines to show it.
+
+### Wrong guesses
+
+- **Ranks do not wait for each other between sweeps.** We had read that from a wall time of 1.3 times the mean CPU time. But the
+  slowest rank is busy for 85 to 97% of a step. It does the same work as the others, up to twice as slowly, probably on a shared core.
+- **Fresh pages are not a fifth of the time.** That profile included the untimed first step. In timed steps they take 1 to 3 ns a
+  write, for the new block, and only until as many rounds have run as are kept.
+- **Warming by prefetch did nothing on AMD**, which seems to drop most of a long burst: adding stayed at 7.2 ns. Loads work on both.
+
+### What did not help
+
+These were settings changed by hand. Steps vary by 10%, so a gain of a few percent could hide in any of them.
+
+| tried | with it | without |
+|---|---|---|
+| credit within a host and rings of 256 KiB, to keep batches in the cache (Intel, calm, s) | 0.40, 0.37 | 0.37, 0.37 |
+| 1 MiB of credit between hosts (AMD, calm, s) | 0.52, 0.51 | 0.57, 0.46 |
+| never merging at the speaker (AMD, calm, s) | 0.52, 0.60 | 0.57, 0.46 |
+| lots of 24,576 slots, for AMD's smaller cache (calm, s) | 0.49, 0.55 | 0.57, 0.46 |
+| no dense lots while the raw entries fit (Intel, halo, ns) | 17.1, and 116 MB | 17.6, and 62 MB |
+
+Not built: a second thread. The race leaves half of the cores idle, so it could well pass calm's bar. But most jobs have a rank for each
+core, and there a helper that loses its core would hold up its engine. Two copies could also still go, if a frame's payload could be in two parts.
