@@ -215,6 +215,58 @@ def a_commit_without_the_copy(history):
         call.made["owns"] = False
 
 
+@breaks("F5")
+def a_commit_on_a_failing_disk(history):
+    invent_fault(history, "failing-disk", history.began, history.ended, [0])
+
+
+@breaks(4)
+def forgotten_without_lagging(history):
+    next(it for it in history.rounds.values() if it.failure).failure["fault"] = "Forgotten"
+
+
+@breaks(17)
+def a_thread_panics(history):
+    history.processes[0].all.append({"is": "panic", "text": "panicked at", "t": history.ended})
+
+
+def a_bare_read(history, error, victims):
+    """Makes the job bare, and has a read of rank 0's last block give this error, long after these were killed."""
+    history.processes[0].start["bare"] = True
+    reader, late = history.by_rank[-1][-1], history.ended + 100
+    holder = history.by_rank[0][-1]
+    close = min(it.made["call"] for it in holder.calls if it.made.get("close"))
+    holder.all[:] = [it for it in holder.all if it.get("call", 0) < close]
+    asked = history.commits[-1].number
+    reader.all.append({"is": "open", "asked": asked, "began": late, "error": error, "owner": 0, "t": late})
+    struck = history.ended + 1
+    history.faults.append(
+        {
+            "kind": "kill",
+            "ranks": victims,
+            "begin": struck,
+            "struck": struck,
+            "healing": late + 1,
+            "end": late + 1,
+        }
+    )
+
+
+@breaks("B")
+def lost_without_a_death(history):
+    a_bare_read(history, "Lost", [1])
+
+
+@breaks("B")
+def lost_without_a_witness(history):
+    a_bare_read(history, "Lost", history.hosts.ranks[0])
+
+
+@breaks("B")
+def unavailable_beside_a_witness(history):
+    a_bare_read(history, "Unavailable", [0])
+
+
 @breaks("F6")
 def nothing_commits_during_a_cut(history):
     invent_fault(history, "cut", history.began - 100, history.began, [0])

@@ -1,9 +1,9 @@
 """Holds a job's records against the promises of PROMISES.md. It shares no code with the library."""
 
-from . import answers, faults, outcomes
+from . import answers, faults, losses, outcomes
 from .history import History
 
-CHECKS = [*outcomes.CHECKS, *answers.CHECKS, *faults.CHECKS]
+CHECKS = [*outcomes.CHECKS, *answers.CHECKS, *faults.CHECKS, *losses.CHECKS]
 
 
 def violations(history: History):

@@ -104,9 +104,8 @@ def survivors_hear_in_time(history):
 
 
 def nothing_commits_that_lacks_a_vote(history):
-    for fault in (
-        it for it in history.faults or [] if it["kind"] in ("partition", "stalled-disk") and "struck" in it
-    ):
+    kinds = ("partition", "stalled-disk", "failing-disk")
+    for fault in (it for it in history.faults or [] if it["kind"] in kinds and "struck" in it):
         beside = next(it.faults for it in history.episodes if fault in it.faults)
         if fault["kind"] == "partition" and any(it.get("moved") for it in beside):
             continue  # A rank may have come back on the other side.
@@ -121,7 +120,7 @@ def nothing_commits_that_lacks_a_vote(history):
                 yield "F4", f"round {commit.number} was begun and committed during {fault}"
             owners = {it.process.rank for it in late if it.made.get("owns")}
             keepers = owners | {history.hosts.partner(owner) for owner in owners}
-            if fault["kind"] == "stalled-disk" and keepers & set(fault["ranks"]):
+            if fault["kind"] != "partition" and keepers & set(fault["ranks"]):
                 yield "F5", f"round {commit.number} was begun and committed during {fault}"
 
 

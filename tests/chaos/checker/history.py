@@ -18,7 +18,14 @@ def read_lines(path):
 def read_records(folders):
     """The events of each process, by its name."""
     paths = [path for folder in folders for path in Path(folder).rglob("*.record")]
-    return {path.stem: events for path in sorted(paths) if (events := read_lines(path))}
+    return {path.stem: with_panics(events, path) for path in sorted(paths) if (events := read_lines(path))}
+
+
+def with_panics(events, path):
+    """A panic on one of the library's threads may end no process, and show only in the log beside the record."""
+    log = path.with_suffix(".log")
+    lines = log.read_text(errors="replace").splitlines() if log.exists() else []
+    return events + [{"is": "panic", "text": it, "t": events[-1]["t"]} for it in lines if "panicked at" in it]
 
 
 @dataclass
@@ -48,6 +55,7 @@ class Process:
         for event in events:
             self.events[event["is"]].append(event)
         self.joined = next(iter(self.events["joined"]), None)
+        self.clock = next((it["ahead"] for it in self.events["clock"]), 0)
         self.replaced = math.inf  # when a later incarnation started
         self.superseded = math.inf  # when a later incarnation had joined
         calls = {made["call"]: Call(self, made) for made in self.events["call"]}

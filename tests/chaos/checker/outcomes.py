@@ -1,6 +1,7 @@
 """Promises about outcomes and their order. None of them needs the log of faults."""
 
 import bisect
+import itertools
 
 
 def one_outcome_everywhere(history):
@@ -17,6 +18,28 @@ def one_outcome_everywhere(history):
         }
         if len(faults) > 1:
             yield 4, f"round {it.number} failed in several ways: {faults}"
+
+
+def only_laggards_hear_forgotten(history):
+    """Nothing commits while a rank lags, so the 24 runs of failures must come before the next commit."""
+    numbers = [commit.number for commit in history.commits] + [max(history.rounds, default=0) + 1]
+    ruins = [
+        it for it in history.faults or [] if it.get("ruin") and not history.hosts.may_lose_log(it["ranks"])
+    ]
+    for it in history.rounds.values():
+        for call in (call for call in it.failures if call.outcome["fault"] == "Forgotten"):
+            behind = range(it.number + 1, numbers[bisect.bisect_right(numbers, it.number)])
+            reasons = [reason_of(history, number) for number in behind]
+            excused = any(ruin["begin"] < call.outcome["t"] for ruin in ruins)
+            excused |= history.bare and any(str(reason).startswith("HistoryLost") for reason in reasons)
+            if (runs := len(list(itertools.groupby(reasons)))) < 24 and not excused:
+                yield 4, f"{call} heard round {it.number} as forgotten, only {runs} runs of failures behind"
+
+
+def reason_of(history, number):
+    """Why a round failed. If nobody heard why, its number, which is like no other reason."""
+    failures = history.rounds[number].failures if number in history.rounds else []
+    return next((it.outcome["text"] for it in failures if it.outcome["fault"] != "Forgotten"), number)
 
 
 def rounds_come_in_order(history):
@@ -170,8 +193,14 @@ def all_ends_well(history):
         yield "L1", f"ranks {left} never {'stopped, though the log was lost' if lost else 'closed'}"
 
 
+def nothing_panics(history):
+    for process in history.processes:
+        yield from ((17, f"{process} logged: {it['text']}") for it in process.events["panic"])
+
+
 CHECKS = [
     one_outcome_everywhere,
+    only_laggards_hear_forgotten,
     rounds_come_in_order,
     no_commit_without_every_rank,
     failures_cancel_what_is_behind,
@@ -181,4 +210,5 @@ CHECKS = [
     restarted_ranks_catch_up,
     survivors_are_told,
     all_ends_well,
+    nothing_panics,
 ]

@@ -16,6 +16,8 @@ class Report:
         self.counts.update(history.counts)
         self.counts["faults on their own"] += sum(1 for episode in history.episodes if episode.single)
         self.counts["restarted processes"] += len(history.processes) - history.size
+        for before, after in (pair for them in history.by_rank for pair in zip(them, them[1:])):
+            self.counts.update(["restarts with a clock behind"] * (after.clock < before.clock))
         self.counts["calls in doubt"] += sum(
             1 for it in history.processes for call in it.calls if call.doubts
         )

@@ -11,6 +11,7 @@ import time
 from checker.faults import recovery_limit
 from checker.hosts import Hosts
 
+from .clocks import Clocks
 from .machines import SCRATCH, Disk, Machine, make_switch, numbers
 
 RECORDS = SCRATCH / "records"
@@ -28,9 +29,8 @@ class Process:
         machine, name = guest_of or (job.machines[host], job.names[host])
         settings = job.settings | {"RANK": rank, "HOST": name, "STORE": job.disks[rank].folder}
         options = {"records": RECORDS, "name": self.name, "until": time.time() + 1e5, "seed": job.seed}
-        self.child = job.run_client(
-            machine.enter, settings, options | {"cells": topology.cells, "writes": topology.writes}
-        )
+        options |= {"cells": topology.cells, "writes": topology.writes}
+        self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
         self.record, self.rest, self.calls = None, "", {}
         self.committed_call = self.refused = 0  # when the last call that committed was made; the last refusal
         self.leader, self.hot = None, 0
@@ -78,10 +78,12 @@ class Job:
         }
         self.limit = recovery_limit(topology.timeout) + 5
         self.lock, self.down, self.ending = threading.RLock(), set(), False
+        self.clocks = Clocks(topology.clocks, seed)
         self.processes = [Process(self, rank) for rank in self.ranks]
 
-    def run_client(self, enter, settings, options):
+    def run_client(self, enter, settings, options, clock=()):
         environment = os.environ | {f"COSCATTER_{name}": str(value) for name, value in settings.items()}
+        environment.update(clock)
         command = [*enter, self.client, *(f"--{name}={value}" for name, value in options.items())]
         with open(RECORDS / f"{options['name']}.log", "w") as log:
             # In a session of its own, since the kernel may hang up on a group that has a paused member.

@@ -15,6 +15,7 @@ class Topology:
     durability: str = "stored"
     policy: str = "adaptive"
     budget: str = "256MiB"
+    clocks: tuple = ()  # the seconds by which a process's wall clock may be ahead
 
     def fetch_seconds(self):
         """What the fullest host's link needs for the kept blocks and copies, and for the largest round."""
@@ -48,8 +49,18 @@ SMALL = [
     Topology("4x2-small", (2, 2, 2, 2), mbit=5, cells=2000, writes=2000),
     Topology("uneven-small-bare", (3, 1, 2), mbit=5, cells=2000, writes=2000, durability="bare"),
 ]
+# Each process has a wall clock of its own, from seconds to a year off.
+FIRST_CLOCK_SEED = 3_000_000
+OFFSETS = (0, 3, -3, 60, -60, 3600, -3600, 31_536_000, -31_536_000)
+CLOCKS = [
+    Topology("4x2-clocks", (2, 2, 2, 2), clocks=OFFSETS),
+    Topology("3x2-bare-clocks", (2, 2, 2), durability="bare", clocks=OFFSETS),
+    Topology("6x1-clocks", (1,) * 6, mbit=10, keep=2, clocks=OFFSETS),
+]
 
 
 def topology_of(seed):
+    if seed >= FIRST_CLOCK_SEED:
+        return CLOCKS[seed % len(CLOCKS)]
     choices = SMALL if seed >= FIRST_SMALL_SEED else LARGE if seed >= FIRST_LARGE_SEED else TOPOLOGIES
     return choices[seed % len(choices)]

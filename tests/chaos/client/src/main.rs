@@ -10,7 +10,7 @@ use anyhow::Result;
 use chaos_workload::Job;
 use clap::Parser;
 use coscatter::{Config, World};
-use record::{Record, describe, now};
+use record::{CLOCK_AHEAD, Record, describe, now};
 use serde_json::json;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
@@ -68,6 +68,7 @@ fn main() -> Result<()> {
         "start",
         json!({"rank": config.rank, "job": job, "keep": keep, "bare": bare, "timeout": timeout}),
     );
+    record.put("clock", json!({"ahead": *CLOCK_AHEAD}));
     let (clock, give_up) = (record.clone(), args.until + args.patience);
     std::thread::spawn(move || watch::stalls(&clock, give_up));
 

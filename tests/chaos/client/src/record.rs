@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 use std::time::SystemTime;
 
 pub struct Record {
@@ -34,8 +34,13 @@ impl Record {
     }
 }
 
+/// By how many seconds libfaketime has put this process's wall clock ahead.
+pub static CLOCK_AHEAD: LazyLock<f64> =
+    LazyLock::new(|| std::env::var("FAKETIME").ok().and_then(|text| text.parse().ok()).unwrap_or(0.0));
+
+/// The true time, whatever the library is told.
 pub fn now() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() - *CLOCK_AHEAD
 }
 
 /// An object with the fields of both.
