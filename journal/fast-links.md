@@ -68,8 +68,9 @@ whole did not gain (19.8 ns a write, one run), and the AMD machine lacks it. It 
 
 ## The second attempt
 
-Our time over mpi-direct's in the same run, which is the best MPI on these rows. Every run of 3 to 5 steps on a quiet
-machine is here, some of them under `perf record`. The Intel machine was shared; its two rows are from calm moments.
+Our time over mpi-direct's in the same run, which is the best MPI on these rows. Runs have 3 to 5 steps, and some
+were under `perf record`. The AMD machine was quiet, and all its runs are here. The Intel one was shared: under heavy load calm
+ranged from 0.67 to 1.8, and those runs are left out.
 
 | machine | version | calm (bar 1) | storm (bar 0.77) | halo (bar 1) |
 |---|---|---|---|---|
@@ -104,7 +105,7 @@ in these virtual machines to show it.
 - **Ranks do not wait for each other between sweeps.** We had read that from a wall time of 1.3 times the mean CPU time. But the
   slowest rank is busy for 85 to 97% of a step. It does the same work as the others, up to twice as slowly, probably on a shared core.
 - **Fresh pages are not a fifth of the time.** That profile included the untimed first step. In timed steps they take 1 to 3 ns a
-  write, for the new block, and only until as many rounds have run as are kept.
+  write, for the new block.
 - **Warming by prefetch did nothing on AMD**, which seems to drop most of a long burst: adding stayed at 7.2 ns. Loads work on both.
 
 ### What did not help
