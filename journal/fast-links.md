@@ -79,9 +79,9 @@ ranged from 0.67 to 1.8, and those runs are left out.
 | | f18392e | 0.93 | | 0.74 |
 | | acc4fc3 | **1.11** | | |
 | Intel | b2deb9b, before | 0.93, 1.14 | 0.68 | 1.45 |
-| | aef2eb5 | **1.06, 1.08** | 0.58 | 0.95 |
+| | aef2eb5 | **1.06, 1.08, 1.39** | 0.58, 0.53 | 0.95, **1.22, 1.15** |
 
-**Calm is level with MPI, and does not pass its bar reliably.** MPI's own time moved from 0.34 to 0.47 s on the Intel machine, and from 0.46
+**Storm passes. Calm does not pass reliably on either machine, nor halo on Intel.** MPI's own time on calm moved from 0.30 to 0.47 s on the Intel machine, and from 0.46
 to 0.78 s on the AMD one. CPU time says more about a change: on Intel, calm went from 33 ns a write to 27, storm from 32 to 22, and halo from 18.3 to 14.7.
 
 | change | what it saved, ns a write |
@@ -104,6 +104,7 @@ in these virtual machines to show it.
 
 - **Ranks do not wait for each other between sweeps.** We had read that from a wall time of 1.3 times the mean CPU time. But the
   slowest rank is busy for 85 to 97% of a step. It does the same work as the others, up to twice as slowly, probably on a shared core.
+  On halo the median rank is busy for 0.14 s, the slowest for 0.17 to 0.20, and MPI takes 0.18 in all.
 - **Fresh pages are not a fifth of the time.** That profile included the untimed first step. In timed steps they take 1 to 3 ns a
   write, for the new block.
 - **Warming by prefetch did nothing on AMD**, which seems to drop most of a long burst: adding stayed at 7.2 ns. Loads work on both.
