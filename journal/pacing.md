@@ -46,6 +46,21 @@ at least 75 ms, which at 100 Mbit/s is less than before. On 8 machines of 4 core
 | **75 ms** | 1.20, 1.16; 1.16, 1.13; 1.14, 1.11 | better in all six pairs |
 | 150 ms | 1.17, 1.13; 1.18, 1.17; 1.37, 1.39 | and 3% more bytes, probably because bursts made the link look fast |
 
+## Peers or bytes?
+
+The tables above only vary the bytes, so we built the other way too (356b953, removed in fe17d10): no window to speak of,
+and at most so many peers with unacknowledged data for each rank. `bench/throttled 64x4 100 storm --writes 4e5` on a
+quiet machine, one run of four steps each:
+
+| limit | 1 peer | 4 peers | 16 peers | none: all 63 at once | the window |
+|---|---|---|---|---|---|
+| times the floor | 1.51 | 1.34 | 1.25 | 1.33 | 1.30, 1.35, 1.40 in three runs |
+
+One peer is clearly worse, since a rank then waits for each acknowledgement. The rest is within the noise. Sixteen of these parcels are
+about as many bytes as the window, and would be 25 times too few or 3 times too many at other sizes, so we kept the window.
+The testbed dropped no packet even with no limit: its sender's own queue holds TCP back. So it can't show the flood
+that the design notes measured on real machines, and that figure is still our only evidence against *all at once*.
+
 ## Wrong guesses
 
 - **Unequal shares.** The link dipped slowly before each pass, as if some rails finished alone. A window in
