@@ -57,7 +57,7 @@ quiet machine, one run of four steps each:
 | times the floor | 1.51 | 1.34 | 1.25 | 1.33 | 1.30, 1.35, 1.40 in three runs |
 
 One peer is clearly worse, since a rank then waits for each acknowledgement. The rest is within the noise. Sixteen of these parcels are
-about as many bytes as the window, and would be 25 times too few or 3 times too many at other sizes, so we kept the window.
+about as many bytes as the window, but parcels of other jobs are much smaller or larger, so we kept the window.
 The testbed dropped no packet even with no limit: its sender's own queue holds TCP back. So it can't show the flood
 that the design notes measured on real machines, and that figure is still our only evidence against *all at once*.
 
