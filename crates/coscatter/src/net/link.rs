@@ -257,6 +257,13 @@ impl Link {
         }
     }
 
+    /// Gives up a connection that carries nothing any more, and says whether it did. The next read tells the core.
+    pub fn break_if_stuck(&mut self, now: Instant) -> bool {
+        let State::Open(open) = &mut self.state else { return false };
+        open.broken |= open.transport.is_stuck(now);
+        open.broken
+    }
+
     /// Writes up to the link's share, and gives the number of bytes.
     pub fn write(&mut self) -> usize {
         let State::Open(open) = &mut self.state else { return 0 };

@@ -8,12 +8,14 @@ use coscatter_core::channel::{Frame, Urgency};
 use coscatter_core::model::{Rank, Terms};
 use coscatter_core::node::Event;
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// About the most that a turn moves each way. The next turn goes on with the link whose turn it was.
 const TURN_BYTES: usize = 4 << 20;
 /// Each link may always hold this much that is expendable, so one stalled link cannot stop all probes.
 const OWN_EXPENDABLE_BYTES: usize = 512;
+/// Nobody wakes for an audit: a rank that waits for a link keeps probing it, and so takes turns.
+const BETWEEN_AUDITS: Duration = Duration::from_millis(500);
 
 pub(super) struct Links {
     /// Every rank that has ever been a neighbour. A link's number is its place here.
@@ -29,6 +31,7 @@ pub(super) struct Links {
     relay_bytes: usize,
     /// At least the expendable bytes that wait. It is counted afresh only when it reaches `relay_bytes`.
     expendable_bound: usize,
+    next_audit: Instant,
 }
 
 impl Links {
@@ -43,6 +46,7 @@ impl Links {
             scratch: Vec::with_capacity(SCRATCH_BYTES),
             relay_bytes: terms.relay_bytes(),
             expendable_bound: 0,
+            next_audit: Instant::now(),
         }
     }
 
@@ -111,6 +115,20 @@ impl Links {
 
     pub fn run_due(&mut self, context: &Context, node: &dyn Directory) {
         self.stirred.iter().for_each(|&number| self.all[number].run_due(context, node));
+        self.audit(context.now);
+    }
+
+    /// Looks for connections that are stuck, among those at rest too.
+    pub fn audit(&mut self, now: Instant) {
+        if now < self.next_audit {
+            return;
+        }
+        self.next_audit = now + BETWEEN_AUDITS;
+        for number in 0..self.all.len() {
+            if self.all[number].break_if_stuck(now) {
+                self.stir(number);
+            }
+        }
     }
 
     pub fn write(&mut self) {

@@ -15,7 +15,11 @@ const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 1 << 16;
 /// TCP doubles its pause after each loss, so it would notice late that a cut has healed. Start afresh instead.
-const UNACKNOWLEDGED_MS: u32 = 5000;
+pub(super) const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
+/// TCP takes a cut for a long round trip, and then waits as long to repeat a loss. This is the least cap allowed.
+const LONGEST_PAUSE_MS: libc::c_int = 1000;
+/// Since Linux 6.15. `libc` lacks the name.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// How long the kernel keeps a connection to itself while it has sent nothing.
 const DEFER_SECONDS: libc::c_int = 3;
 
@@ -32,26 +36,26 @@ impl Socket {
         let socket = Socket::new(if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 })?;
         sockopt::set_tcp_nodelay(&socket, true)?;
         // Some sandboxes lack this option, and it only saves time.
-        let _ = sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_MS);
+        let _ = sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32);
+        socket.wish(TCP_RTO_MAX_MS, LONGEST_PAUSE_MS);
         Ok(socket)
+    }
+
+    /// Sets a TCP option that we can do without.
+    fn wish(&self, option: libc::c_int, value: libc::c_int) {
+        let (fd, size) = (self.0.as_raw_fd(), size_of::<libc::c_int>() as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the pointer is to a live `c_int` of `size` bytes.
+        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, option, (&raw const value).cast(), size) };
     }
 
     pub fn listen(address: SocketAddr) -> io::Result<Socket> {
         let socket = Socket::tcp(address)?;
         sockopt::set_socket_reuseaddr(&socket, address.port() != 0)?;
         net::bind(&socket, &address)?;
-        socket.defer_accepts();
+        // With this an honest peer arrives with its hello, and is never mistaken for an idle stranger.
+        socket.wish(libc::TCP_DEFER_ACCEPT, DEFER_SECONDS);
         net::listen(&socket, BACKLOG)?;
         Ok(socket)
-    }
-
-    /// With this an honest peer arrives with its hello, and is never mistaken for an idle stranger.
-    fn defer_accepts(&self) {
-        let (value, size) = (DEFER_SECONDS, size_of::<libc::c_int>() as libc::socklen_t);
-        let (fd, value) = (self.0.as_raw_fd(), (&raw const value).cast());
-        // SAFETY: the descriptor is open, and `value` points to a live `c_int` of `size` bytes.
-        // A failure does no harm: the door copes with idle connections by itself.
-        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, value, size) };
     }
 
     /// Starts to connect. Until that has ended, `send` would block; if it failed, `send` says why.
@@ -133,6 +137,14 @@ impl Socket {
             *file = files.next();
         }
         not_the_end(received.bytes)
+    }
+
+    /// How much of what was sent the other end has not acknowledged. Zero if the kernel does not say.
+    pub fn unacknowledged(&self) -> u64 {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and this request writes one `c_int`.
+        unsafe { libc::ioctl(self.0.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        bytes.try_into().unwrap_or(0)
     }
 
     /// Tells the peer that nothing follows what has been sent.

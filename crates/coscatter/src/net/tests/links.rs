@@ -336,3 +336,32 @@ fn a_drain_gives_up_on_a_peer_that_does_not_read() {
     run(&mut peers, |peers| peers[1].losses == [(0, false)]);
     assert_eq!(peers[1].frames, []);
 }
+
+#[test]
+fn a_connection_is_given_up_if_its_bytes_stand_still_but_not_if_they_move_or_have_arrived() {
+    let mut peers = linked(["a", "b"]);
+    let mut now = Instant::now();
+    let mut audit = |peers: &mut [Peer]| {
+        now += crate::net::socket::UNACKNOWLEDGED;
+        peers[0].net.links.audit(now);
+        peers[0].turn(Duration::ZERO);
+    };
+    for number in 0..3 {
+        peers[0].send(1, frame(number, 1 << 20), ORDINARY);
+        run(&mut peers, |peers| peers[1].frames.len() > number as usize);
+        settle(&mut peers);
+        audit(&mut peers);
+    }
+    (0..3).for_each(|_| audit(&mut peers));
+    assert_eq!(peers[0].losses, []);
+
+    // Rank 1 reads no more. The audits' clock runs fast, so they come long before the kernel's own limit.
+    peers[0].send(1, frame(3, 16 << 20), ORDINARY);
+    for _ in 0..20 {
+        peers[0].turn(Duration::from_millis(5));
+        audit(&mut peers);
+    }
+    assert_eq!(peers[0].losses, [(1, false)]);
+    peers[0].send(1, frame(4, 10), ORDINARY);
+    run(&mut peers, |peers| peers[1].numbers().contains(&4));
+}

@@ -9,6 +9,7 @@ pub(super) use stream::Stream;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::BorrowedFd;
+use std::time::Instant;
 
 /// An ordered stream of bytes each way. No call blocks, and after an error that direction is dead.
 pub(super) trait Transport: Send {
@@ -35,6 +36,11 @@ pub(super) trait Transport: Send {
 
     /// Whether there is nothing to read, and the poll will report it when there is.
     fn is_at_rest(&self) -> bool {
+        false
+    }
+
+    /// Whether written bytes have stood still for too long, judging by this call and the earlier ones.
+    fn is_stuck(&mut self, _now: Instant) -> bool {
         false
     }
 

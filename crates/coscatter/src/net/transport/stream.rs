@@ -1,10 +1,11 @@
 //! A link over a plain socket: TCP, between hosts.
 
 use super::Transport;
-use crate::net::socket::{Socket, if_ready};
+use crate::net::socket::{Socket, UNACKNOWLEDGED, if_ready};
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Instant;
 
 pub(in crate::net) struct Stream {
     socket: Socket,
@@ -12,11 +13,23 @@ pub(in crate::net) struct Stream {
     writable: bool,
     /// The end of the stream has been signalled, and will not be again.
     ending: bool,
+    written: u64,
+    /// How many of those bytes had arrived at the last look, and since when the rest has been seen waiting.
+    arrived: u64,
+    waiting_since: Option<Instant>,
 }
 
 impl Stream {
     pub fn new(socket: Socket) -> Stream {
-        Stream { socket, readable: true, writable: true, ending: false }
+        Stream {
+            socket,
+            readable: true,
+            writable: true,
+            ending: false,
+            written: 0,
+            arrived: 0,
+            waiting_since: None,
+        }
     }
 }
 
@@ -49,6 +62,7 @@ impl Transport for Stream {
     fn write(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         let count = if_ready(self.socket.send(parts, None))?;
         self.writable = count.is_some();
+        self.written += count.unwrap_or(0) as u64;
         Ok(count.unwrap_or(0))
     }
 
@@ -58,6 +72,18 @@ impl Transport for Stream {
 
     fn is_at_rest(&self) -> bool {
         !self.readable
+    }
+
+    /// The kernel's own limit counts only from its first repeat, and it may put that off.
+    fn is_stuck(&mut self, now: Instant) -> bool {
+        if self.arrived == self.written {
+            return false;
+        }
+        let arrived = self.written.wrapping_sub(self.socket.unacknowledged());
+        if std::mem::replace(&mut self.arrived, arrived) != arrived {
+            self.waiting_since = None;
+        }
+        arrived != self.written && now >= *self.waiting_since.get_or_insert(now) + UNACKNOWLEDGED
     }
 
     fn finish(&mut self) {
