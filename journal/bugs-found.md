@@ -108,6 +108,26 @@ that have a roster who is missing, since those ignored it. The longest time betw
 to 5.2 and 6.6 s, faults included, on a busy machine. The two cures were not measured apart. Posts still fill a seed's
 link of 2 Mbit/s for as long as a founding lasts.
 
+**One link stayed dead for 17 s after a partition had healed** (seed 3000100). **The cause is not proven.** It showed
+as a lone cut, from host 0 to host 1, that got no detour for rank 3: 39 refusals, and no wrong answer. The records show
+that ranks 3 and 5 could not read each other either, and rank 5 was the relay. Their link had carried nothing since
+host 1 went mute for 2.6 s in the middle of a large round. A detour through host 0 hid that until the cut.
+
+We suspected a stuck dial, and the choice of ways, but reading found no run of either that fits. So we tried plain TCP
+(BBR, two namespaces, 20 Mbit/s) with such a mute spell during a transfer. Some connections were left with a hole that
+only the retransmission timer fills, and that timer had grown to the length of the spell. `TCP_USER_TIMEOUT` ended none.
+
+| | directions | stalled over 2.5 s after the healing | longest |
+|---|---|---|---|
+| as before | 4,824 | 162 | 4.9 s |
+| `TCP_RTO_MAX_MS` at 1 s | 4,816 | 0 | 1.6 s |
+
+That is the same kind of stall, but we never saw one of 17 s. There are two cures. Sockets now have that cap, where the
+kernel offers it (Linux 6.15). And on any kernel, a link whose written bytes have stood still for 5 s is dialled afresh:
+`a_connection_is_given_up_if_its_bytes_stand_still_but_not_if_they_move_or_have_arrived`. The cap has no test of its own,
+and its cost on a network whose round trip exceeds a second was not measured. Left as it is: a detour tries only one
+relay on each third host, so a dead link to that relay and a cut together still refuse rounds.
+
 ## By reading
 
 **A restarted rank could take its predecessor's records.** A holder queues a fetched block by rank, and every
