@@ -4,7 +4,7 @@
 of 82 billion writes keeps to its floor and its memory bound has to be seen on real machines.
 [docs/performance.md](../docs/performance.md#on-real-machines) has the commands and every figure. This page has the choices, and what is open.
 
-## 64 hosts, not 256
+## The first run: 64 hosts, not 256
 
 The rehearsal on 16 hosts of the intended kind took 1.35 to 1.46 times its floor, and decided [two designs](exchange.md).
 Then a request for 256 machines could not be met, and we did not ask for as many again.
@@ -18,13 +18,13 @@ The rehearsal had been the first kind, so we took the second. Links of 500 Mbit/
 (calculated), and cores so idle that the ratio would flatter us. We capped them at 1000, for a floor of 48 s. A rank then still
 has half of the intended bandwidth. The run held 512 cores for 14 minutes.
 
-## What held
+### What held
 
 Nothing had to be changed to make it run: this was the first attempt, at `50dcaae`. Storm took 1.20 to 1.25 times its floor and
 calm 1.19. Links were even to 1%, the fullest rank used 162 MiB of its 345, and no answer was wrong. After a host's power loss the
 job committed again 3.7 s after its restart, and the last commit read back the same.
 
-## What did not
+### What did not
 
 **The busiest rank merged 1.33 to 1.39 times the mean, and the bar is 1.25.** Direct has 2.34, and the rehearsal had 1.11 to 1.14.
 The warm-up has the same pattern of writes with whole masses, and had 1.12. Whole masses leave no remainders, so we suspect the
@@ -46,8 +46,37 @@ was the last job, so the two are not a fair pair.
 
 **Full links cause a few detours without any fault**: 3 to 95 in an adaptive step at full size, and 5,894 under direct. None led to a refusal.
 
-## Not run
+## The second and third runs: 128 hosts
 
-- 256 hosts. By [calculation](../docs/performance.md#256-hosts-calculated) the slowest host's cores would put a step at the bar or beyond.
-- An undisturbed step 4. The retried one passed its checks, but its digest has no twin to be compared with.
-- A second run of anything, so the spread between runs is unknown.
+A second request for 256 machines failed too. 128 hosts of 4 cores and 16 ranks at 1000 Mbit/s give a rank the intended cores
+*and* bandwidth, which the first run had not. That showed what it had hidden: storm took **1.80 to 1.96** times its floor, at `640004d`.
+
+We read each machine's counters every second, and profiled two of them.
+
+| seconds of a host's four cores in one step | programs | kernel | stolen | of a step of |
+|---|--:|--:|--:|--:|
+| second run, the fastest host | 10.5 | 12.5 | 0.2 | 52.0 |
+| the median | 17.5 | 14.8 | 2.4 | |
+| the slowest | 24.4 | 16.8 | 5.8 | |
+| third run, the fastest | 10.9 | 11.7 | 0.8 | 39.5 |
+| the median | 15.0 | 12.0 | 3.6 | |
+| the slowest | 17.8 | 12.3 | 5.3 | |
+
+The slowest host was nearly always busy, and all others waited for its credit. Every link also stood still for 2 to 3 s in each of four
+passes over the input, and for up to 7 s on slow hosts. So the cures were for the cores, and for those gaps:
+
+- A write is grouped more cheaply, and the next pass is read while the link still sends the last ([grouping.md](grouping.md)).
+- A turn looks only at the links that stir. Asking all 143 had taken about 5% of a rank's time.
+- More is kept in flight, for ranks that acknowledge late ([pacing.md](pacing.md)): 3 to 5% on 8 such hosts.
+
+The third run, at `2e8683c`, took **1.48 to 1.62** times the floor. It had other machines, so not all of that gain need be ours.
+
+**A wrong guess** was that small packets caused the kernel's share. Most of it is the machines' tunnel, and goes by bytes.
+
+## What is left
+
+- Storm misses 1.5 by up to 8%, and the goal of 1.2 by far. The link is idle for the first 2 to 3 s, during the count and the first pass, and
+  halves in each later pass, when the cores are full. A short first pass would start it sooner. A slow host could also merge less than its share,
+  at the price of moving cold ranges.
+- 256 hosts have not been run.
+- Each job ran once, so the spread between runs is unknown.
