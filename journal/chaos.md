@@ -142,3 +142,51 @@ Refusals came 0.47 s after the power loss and 10.3 s after a silence, and a comm
 **The checker seemed to hang** on the first record: nothing in 500 s on a crowded machine. Fast links had let the job commit 10,599
 rounds, and one oracle made all their inputs again, which is about ten minutes of one core. Now each core runs an oracle (5dceb94), and
 the check took 70 s. No check changed, and `short.py` still caught every falsified record and planted bug.
+
+## The check repeated at `84b620b`
+
+The promises were listed afresh, again without reading the library's source. The checker gained five checks, each with a falsified
+record (`2e8683c`): a bare block is *lost* only after a death and with a witness; it is not *unavailable* beside a witness; *forgotten*
+needs a lag of 24 runs; nothing commits on a failing disk; and no thread panics. Seeds from 3000000 are new, and give each process
+a wall clock up to a year off. Nothing was loosened, and the older seeds' workloads are unchanged.
+
+Each command ran once. No value was wrong, and no stall was allowed for (at most 0.00 s). **One job broke a limit of time.**
+
+| `cargo xtask chaos` | jobs passed | faults | rounds committed | failed | blocks checked | reads checked |
+|---|---|---|---|---|---|---|
+| `--seconds 120 --testbeds 20 --seed 100` | 40 of 40 | 2,470 | 16,790 | 3,110 | 333,722 | 173,120 |
+| `--seconds 30 --testbeds 2 --seed 1000005` (40 and 64 ranks) | 2 of 2 | 45 | 130 | 68 | 40,354 | 28,756 |
+| `--seconds 60 --testbeds 2 --seed 2000000` (small rounds) | 2 of 2 | 119 | 657 | 153 | 10,866 | 5,151 |
+| `--seconds 120 --testbeds 6 --seed 3000100` (clocks apart) | **11 of 12** | 826 | 3,986 | 907 | 70,675 | 35,977 |
+
+| seconds, as median / most | first run | large | small | clocks |
+|---|---|---|---|---|
+| from a kill to a survivor's refusal | 0.51 / 1.04 | no sample | 0.83 / 0.87 | 0.56 / **2.46** |
+| from a power loss to a refusal (timeout 2 s, or 10 s in a tenth of the first run's jobs) | 2.48 / 10.46 | 2.45 / 2.45 | 2.48 / 2.50 | 2.46 / 2.51 |
+| from a partition to a refusal | 2.48 / 10.50 | no sample | 2.46 / 2.46 | 2.47 / 2.57 |
+| from a restart after a kill to the next commit | 0.15 / 1.58 | 1.55 / 3.29 | 0.13 / 0.43 | 0.15 / 0.86 |
+| from a partition's end to the next commit | 0.46 / 1.80 | no sample | 0.14 / 0.79 | 0.21 / 1.30 |
+| from the end of overlapping faults to the next commit | 0.23 / 1.72 | 1.39 / 4.37 | 0.14 / 1.01 | 0.16 / 1.79 |
+
+The 1.04 s passed, so its victim may have led, or the caller spent part of it outside the library. The large jobs recovered more slowly
+than at `c6077ab` (3.29 s against 1.11 s after a kill), on few samples.
+
+`RUST_BACKTRACE=0 cargo xtask sim --seeds 100000` passed every seed: 395,257 faults, 4,119,789 commits and 841,890 refusals in 625.5
+simulated hours. 733 jobs rightly lost their log, and 13,312 were hostile or beyond the promises.
+
+**Three findings.**
+
+- **Seed 3000110, open at `84b620b` (F2).** Rank 0 was killed 0.64 s after a short partition of its host had healed. It no longer led.
+  The four other voters heard the refusal within 0.63 s. Rank 5, the only rank that is no voter, heard it after 2.46 s, about the
+  timeout plus half a second, where 1 s is promised. Its reads were answered meanwhile.
+- **Seed 3000100, at `2e8683c` (F1, 14).** A one-way cut began 1.6 s after a partition healed, and one rank took no detour for 13 s.
+  39 rounds were refused and 77 reads were *unavailable*. It showed in 1 job of 12, and not in 14 more aimed at it.
+  `37b83db` is [the cure](bugs-found.md). The seed passes now, which is weak evidence for so rare a race.
+- **Seed 601, at `2e8683c` (3, 4): a mistake of the test.** With `--seconds 180 --job-seconds 180 --only cut replace kill partition`,
+  five of a bare job's six ranks were killed or replaced just after a commit, and the survivor heard that round as *history lost*.
+  The documents allow that a replaced process heard such a commit. The checker forgives only dead ones, and one was merely paused;
+  the documents also want it dead by then, which the nemesis does not ensure. The checker is unchanged, so this false alarm can recur.
+
+**Still unchecked from outside:** the memory bound (15), the key in command lines (16), forged messages (17), `Drop` (18), who is
+named while disks or a death hold up the log or a founding (12), the corners of 11, a firewall that rejects, and the launcher.
+[PROMISES.md](../tests/chaos/PROMISES.md#not-checked-here) has the whole list.
