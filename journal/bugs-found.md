@@ -128,6 +128,13 @@ kernel offers it (Linux 6.15). And on any kernel, a link whose written bytes hav
 and its cost on a network whose round trip exceeds a second was not measured. Left as it is: a detour tries only one
 relay on each third host, so a dead link to that relay and a cut together still refuse rounds.
 
+**One rank heard of a death only after the timeout** (seed 3000110: 2.46 s, where 1 s is promised). Its parent was killed
+just after a partition had healed, and we infer that their channel was still on a detour. No socket of such a channel closes when
+the peer dies. The others refused the round at once, but outcomes come through the parent, and a rank pleaded with the voters only
+once it had given that up. Now a rank whose parent is behind a detour asks the voters for each outcome as well.
+`a_rank_whose_parent_dies_behind_a_detour_hears_of_it_with_the_others` waits 10.5 s without that. Pleading whenever the parent is
+merely slow would cover more, but under load it would send hundreds of ranks to the five voters.
+
 ## By reading
 
 **A restarted rank could take its predecessor's records.** A holder queues a fetched block by rank, and every

@@ -4,6 +4,7 @@ use crate::agenda::{Due, ms, us};
 use crate::disk::{Disk, Fate};
 use crate::job::{Cue, Job};
 use crate::nemesis::restart;
+use crate::net::Cut;
 use crate::scenario::{Habits, Hardware, Scenario, Weather};
 use anyhow::{Context, Result, ensure};
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Round, Terms, Topology};
@@ -174,6 +175,11 @@ impl Trial {
             }
         }
         floors
+    }
+
+    /// From now on, drops all packets between two hosts.
+    pub fn cut(&mut self, hosts: [usize; 2]) {
+        self.job.net.cuts.push(Cut { sides: hosts.map(|host| vec![host]), one_way: false, refuses: false });
     }
 
     /// Kills a rank in the middle of a round, or cuts the power of its host, and starts them again.

@@ -110,3 +110,13 @@ fn a_dead_rank_and_then_a_dead_host_fail_the_round_everywhere_and_the_retries_co
         );
     }
 }
+
+#[test]
+fn a_rank_whose_parent_dies_behind_a_detour_hears_of_it_with_the_others() {
+    let mut trial = Trial::join(Size { hosts: 10, ..SIZE }).unwrap();
+    // Host 1 has no voter, and its first rank is a child of rank 0, which leads.
+    trial.cut([0, 1]);
+    trial.step().unwrap();
+    let [refusal, _] = trial.kill_and_retry(Rank(0), false).unwrap();
+    assert!(refusal <= Duration::from_secs(3), "{refusal:?}");
+}

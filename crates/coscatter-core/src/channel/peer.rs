@@ -146,7 +146,7 @@ impl Peer {
         self.shaken || self.streams.iter().any(|stream| !stream.unacked.is_empty())
     }
 
-    fn is_detoured(&self) -> bool {
+    pub fn is_detoured(&self) -> bool {
         self.via.is_some_and(|via| via != STRAIGHT)
     }
 

@@ -31,6 +31,11 @@ impl Channels {
         self.out.push_back(Output::Send(hop, frame, Urgency { urgent, expendable }));
     }
 
+    /// Whether frames for `rank` go through a third host.
+    pub fn is_detoured(&self, rank: Rank) -> bool {
+        self.peers.get(&rank).is_some_and(Peer::is_detoured)
+    }
+
     /// Looks for another way to `to` at once, if its relay is already known not to answer.
     pub(super) fn avoid_suspects(&mut self, now: Time, to: Rank) {
         if self.suspects.is_empty() {

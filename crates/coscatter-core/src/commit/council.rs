@@ -60,6 +60,7 @@ struct Tally {
     yes_sent: bool,
     no_sent: bool,
     plead_at: Time,
+    has_subscribed: bool,
 }
 
 pub(super) struct Council {
@@ -289,6 +290,7 @@ impl Council {
         self.spread(mail);
         if !self.ledger.is_closed() {
             self.suspect(mail, &away);
+            self.subscribe(mail);
             self.vote(mail);
         }
         self.run_log(mail);
@@ -317,6 +319,17 @@ impl Council {
         self.blamed.is_none_or(|(blamed, until)| rank == blamed || mail.now >= until)
             || self.replaced.contains_key(&rank)
             || mail.channels.health(mail.now, rank) == Health::Gone
+    }
+
+    /// No socket closes when a parent dies behind a detour. So the voters are asked for each outcome too.
+    fn subscribe(&mut self, mail: &mut Mail) {
+        let parent = self.parent.filter(|&parent| self.log.is_none() && mail.channels.is_detoured(parent));
+        if parent.is_some() && !std::mem::replace(&mut self.tally.has_subscribed, true) {
+            let plea = Message::Plea(self.ledger.decided(), None);
+            for &voter in self.voters.iter().filter(|&&voter| Some(voter) != parent) {
+                mail.offer(voter, self.topic(), &plea);
+            }
+        }
     }
 
     fn vote(&mut self, mail: &mut Mail) {
