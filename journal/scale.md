@@ -41,6 +41,11 @@ Every check held at each size, with no refusal that had no fault. At 2,048 ranks
 Sockets are the kernel's count, read twice a second from the first step on. A briefer peak can be missed.
 Answers are checked by a fingerprint of all cells, and about 4,800 cells a step against exact sums.
 
+**Again, at 84b620b, one check of 51 failed:** at 2,048 ranks the busiest host received **1.157** times the mean, against 1.15 (direct: 2.339).
+The ranks joined in 2.1 s, and the busiest merger took 1.10. To see why, four more steps were run with each host's bytes printed. They gave 1.08 to 1.11, and
+the busiest hosts were mostly parents in the tree. Summaries and pulses are up to a tenth of a link's 1.2 MB here, pulses go by the clock, and
+the failing run's steps took 2.5 s against 1.5. The plan does not charge a parent's link for them. That is not cured.
+
 ## What broke
 
 **Healthy ranks were refused while the rails were dialled.** The first round that needed every rail was open
@@ -106,7 +111,7 @@ processor time was 166 s with that and 163 s without (1,024 ranks on 128 hosts),
 ## 16,384 ranks (calculated)
 
 Nothing here was run. The job is Tidewater grown eightfold: 8 ranks a host, 40M writes and a block of 976,563
-cells a rank, the default budget, links of 500 Mbit/s. Counts come from the constants at 7f63e90. Two figures are
+cells a rank, the default budget, links of 500 Mbit/s. Counts come from the constants at 7f63e90, before [grouping](grouping.md) changed passes and tables. Two figures are
 taken from smaller runs: 8 bytes an entry, and 4.5 bytes a moved range. A parcel is taken to cost 200 bytes more,
 with its header, its credit and their acknowledgements.
 

@@ -128,6 +128,8 @@ for each written cell of its own. Bytes are of frames in the busier direction, w
 | 200 | 500 | 20,000 | adaptive | 300 | 64 | 567 | 384 | 438 / 321 |
 | 200 | 500 | 20,000 | direct | 300 | 64 | 1,445 | 384 | 427 / 321 |
 | 1,000 | 2,500 | 20,000 | adaptive | 1,500 | 52 | 864 | 348 | 625 / 290 |
+| the same, at 84b620b | | | adaptive | 1,500 | 53 | 765 | 348 | 595 / 290 |
+| the same, at 84b620b | | | direct | 1,500 | 54 | 6,379 | 348 | 628 / 290 |
 
 Control messages are those that one rank sent and received in the round for sampling, planning, liveness and the commit.
 They don't grow. A rank has 1.5 links a host because one of a host of two also speaks to the third seats.
@@ -137,6 +139,7 @@ each other host a parcel and an acknowledgement, of about 14 entries here. No li
 for each other host, or 173 for each of its three ranks. With that job, in simulated time: the ranks joined in 60 ms; all
 heard of a killed rank after 0.51 s, and of its silent host after 10.5 s; the retries committed 0.13 s and 0.21 s after the restarts,
 on empty disks. Computing takes almost no simulated time, so these are not predictions. The run took 11 minutes and 15 GB.
+At 84b620b the refusals took as long, and the retries 0.15 s and 0.23 s.
 
 **16,384 ranks, calculated**, as 2,048 hosts of 8:
 
