@@ -96,7 +96,7 @@ def draw_bar(bar, y, x_of):
         yield line(
             x_of(min(bar.floors)), middle, x_of(max(bar.floors)), middle, 'stroke="#222" stroke-width="1.5"'
         )
-    label = f"{floors:.1f}×, {median(bar.seconds):.1f} s"
+    label = f"{floors:.2f}×, {median(bar.seconds):.2f} s"
     if bar.contender != bar.side.lower():
         label += f" ({bar.contender})"
     yield text(x_of(max(bar.floors)) + 6, middle + 4, label, weight)
