@@ -176,9 +176,9 @@ simulated hours. 733 jobs rightly lost their log, and 13,312 were hostile or bey
 
 **Three findings.**
 
-- **Seed 3000110, open at `84b620b` (F2).** Rank 0 was killed 0.64 s after a short partition of its host had healed. It no longer led.
+- **Seed 3000110, at `84b620b` (F2).** Rank 0 was killed 0.64 s after a short partition of its host had healed. It no longer led.
   The four other voters heard the refusal within 0.63 s. Rank 5, the only rank that is no voter, heard it after 2.46 s, about the
-  timeout plus half a second, where 1 s is promised. Its reads were answered meanwhile.
+  timeout plus half a second, where 1 s is promised. Its reads were answered meanwhile. `ee975bb` is [the cure](bugs-found.md).
 - **Seed 3000100, at `2e8683c` (F1, 14).** A one-way cut began 1.6 s after a partition healed, and one rank took no detour for 13 s.
   39 rounds were refused and 77 reads were *unavailable*. It showed in 1 job of 12, and not in 14 more aimed at it.
   `37b83db` is [the cure](bugs-found.md). The seed passes now, which is weak evidence for so rare a race.
@@ -190,3 +190,49 @@ simulated hours. 733 jobs rightly lost their log, and 13,312 were hostile or bey
 **Still unchecked from outside:** the memory bound (15), the key in command lines (16), forged messages (17), `Drop` (18), who is
 named while disks or a death hold up the log or a founding (12), the corners of 11, a firewall that rejects, and the launcher.
 [PROMISES.md](../tests/chaos/PROMISES.md#not-checked-here) has the whole list.
+
+## The check repeated at `ee975bb`
+
+This is the library's last change. Someone who had not read its source ran each command once, with the checker unchanged. No value was
+wrong, no commit lost and no limit of time broken. No stall was allowed for (at most 0.00 s), and no refusal was put down to one.
+**It was not clean: one job of 56 failed, on a read that the documents allow to fail.**
+
+| `cargo xtask chaos` | jobs passed | faults | rounds committed | failed | blocks checked | reads checked |
+|---|---|---|---|---|---|---|
+| `--seconds 120 --testbeds 20 --seed 100` | **39 of 40** | 2,433 | 16,263 | 3,107 | 329,720 | 172,286 |
+| `--seconds 120 --testbeds 6 --seed 3000100` (clocks apart) | 12 of 12 | 825 | 4,206 | 879 | 73,073 | 36,661 |
+| `--seconds 30 --testbeds 2 --seed 1000005` (40 and 64 ranks) | 2 of 2 | 46 | 124 | 65 | 40,090 | 29,307 |
+| `--seconds 60 --testbeds 2 --seed 2000000` (small rounds) | 2 of 2 | 118 | 625 | 124 | 10,474 | 4,831 |
+
+| seconds, as median / most | first run | clocks | large | small |
+|---|---|---|---|---|
+| from a kill to a survivor's refusal | 0.50 / 0.91 | 0.59 / 0.90 | no sample | 0.90 / 0.90 |
+| from a power loss to a refusal (timeout 2 s, or 10 s in a tenth of the first run's jobs) | 2.48 / 10.47 | 2.46 / 2.49 | 2.47 / 2.53 | 2.48 / 2.49 |
+| from a partition to a refusal | 2.48 / 10.51 | 2.48 / 2.55 | no sample | 2.47 / 2.47 |
+| from a restart after a kill to the next commit | 0.16 / 1.43 | 0.14 / 0.81 | 0.94 / 2.72 | 0.17 / 0.39 |
+| from a partition's end to the next commit | 0.45 / 1.51 | 0.18 / 0.76 | no sample | 0.24 / 0.90 |
+| from the end of overlapping faults to the next commit | 0.23 / 2.31 | 0.15 / 1.75 | 0.77 / 4.33 | 0.16 / 0.94 |
+
+Seed 3000110 passes, and all 904 timed refusals of a kill came within the second. That is weak evidence for the cure: the race showed
+once in 56 jobs, and the seed's timing is the machine's.
+
+`RUST_BACKTRACE=0 cargo xtask sim --seeds 100000` passed every seed: 395,256 faults, 4,120,964 commits and 842,196 refusals in 625.6
+simulated hours. 733 jobs rightly lost their log, and 13,311 were hostile or beyond the promises.
+
+**Seed 136 (14): judged a mistake of the test.** The job, of 9 hosts with 2 ranks each, closed during a one-way cut from host 0 to host 4.
+Rank 9, on host 4, called `close` 0.505 s into the cut, and rank 5's `close` returned at 0.509 s. At 0.552 s another thread of rank 9 began to
+read rank 5's cells. Rank 7, which had the copy, closed at 0.562 s, and at 1.154 s the read was *unavailable*. Promise 3 has long said that this
+"is usual once others have closed", but the checker excuses *unavailable* only by a fault. Ranks 8 and 9 closed at 3.6 s, after the cut had healed.
+The job was not run again and the checker is unchanged, so this false alarm can recur, as can that of seed 601. A check as strict
+would excuse such a read only if the owner and its partner had both closed before the answer.
+
+**The promises, listed afresh,** differ from PROMISES.md in these ways.
+
+- `ee975bb` also narrowed a promise: a killed rank that a cut hides from all its neighbours "only falls silent", so it gets the timeout and
+  not 1 s. F2 has no such exception, and was not loosened. But it times only kills on their own, so no kill during a cut is timed at all.
+  The documents don't say there who a rank's neighbours are, so a user can't tell which limit holds.
+- PROMISES.md names two places where the checker allows less than the documents. Reads after others have closed are a third, and a
+  bare job's replaced but paused process (seed 601) is a fourth.
+- Neither checked nor listed as unchecked: that a join which
+  times out names the missing ranks; `COSCATTER_DEADLINE` on reads and `close`; what `coscatter status` says; that no round waits for a
+  recording; and that the launcher leaves nothing behind. Even load and cheap planning are the [benchmarks'](../docs/performance.md) to show.
