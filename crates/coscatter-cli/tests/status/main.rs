@@ -172,7 +172,8 @@ fn a_frozen_rank_is_named_though_it_holds_the_only_seed() {
 
 #[test]
 fn a_merger_that_gives_no_credit_is_named_and_asking_does_the_round_no_harm() {
-    let settings = [("CELLS", "1000000"), ("COSCATTER_BUDGET", "9MiB"), ("COSCATTER_DURABILITY", "bare")];
+    // Senders get only three lots ahead of a stopped rank, and lots grow with the blocks.
+    let settings = [("CELLS", "8000000"), ("COSCATTER_BUDGET", "9MiB"), ("COSCATTER_DURABILITY", "bare")];
     // Rank 2 holds the seed, so it is the one that says when it has reported its call.
     let job = Scripted::with_seed_at(2, &settings);
     job.hold(3);
