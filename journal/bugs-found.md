@@ -24,6 +24,10 @@ fail as *restarted*. If the restart is slower than the notice of the death, one 
 *unreachable* before it. They now allow exactly that one, naming a victim, and also check that the
 restarted ranks know the same outcomes.
 
+**One lost its premise.** `a_merger_that_gives_no_credit_is_named_and_asking_does_the_round_no_harm` needs senders to run out of credit. After
+aef2eb5 its lots were too small for that: a speaker gets only three ahead of a stopped rank, which `status` rightly named as not answering.
+We first blamed the resting speaker, and a cure for that changed nothing. The test now has larger blocks and the same assertions; a second reader checked the sums.
+
 **Another left a race to chance.** `a_woken_older_process_is_shut_out` hung once on a busy machine. The rank that it
 pauses had won the only seed, so its successor could find nobody, which promise 9 excludes. Choosing the holder showed
 that: it hangs with that rank, and with no other. It now runs once for each of the others.

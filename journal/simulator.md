@@ -162,5 +162,7 @@ Clocks differ in their offset, never in their rate.
 
 ## Repeated after the last change to the library
 
+At ee975bb, `--seeds 100000` passed all seeds: [chaos.md](chaos.md) has the counts.
+
 At f7f125f, with the tightened judge, `cargo xtask sim --seeds 100000` passed all seeds in one run: 395,183 faults,
 4.1 million commits and 842,214 refusals. 13,271 seeds were hostile or went beyond the promises, and so were not fully judged.
