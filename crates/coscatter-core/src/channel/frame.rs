@@ -1,7 +1,7 @@
 //! The unit that travels over a link: a fixed header and a payload, each with its own checksum.
 
 use crate::model::codec::checksum;
-use crate::model::{Host, Incarnation, Malformed, Rank};
+use crate::model::{Incarnation, Malformed, Rank};
 use bytes::{Buf, BufMut, Bytes};
 
 /// The size of every frame's header.
@@ -54,12 +54,41 @@ pub(super) enum Kind {
     Ack,
     /// Asks for an echo. It follows all that was sent before it, so the echo shows what was lost.
     Probe,
-    /// Answers the probe with the same number, by the same way.
+    /// Brings a probe's payload back, by the same way.
     Echo,
 }
 
-/// In place of a detour's third host: no relay at all, but a link of its own, off the rails.
-pub(super) const STRAIGHT: Host = Host(u32::MAX - 1);
+/// How a frame gets from one end of a channel to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Way {
+    /// Along the receiver's rail.
+    Usual,
+    /// Along the rail of this rank of a third host, and through it.
+    Detour(Rank),
+    /// With no relay at all, but a link of its own, off the rails.
+    Straight,
+}
+
+impl Way {
+    fn code(self) -> u32 {
+        match self {
+            Way::Usual => u32::MAX,
+            Way::Straight => u32::MAX - 1,
+            Way::Detour(pivot) => pivot.0,
+        }
+    }
+
+    pub fn of(code: u32) -> Way {
+        [Way::Usual, Way::Straight]
+            .into_iter()
+            .find(|way| way.code() == code)
+            .unwrap_or(Way::Detour(Rank(code)))
+    }
+
+    pub fn is_detour(self) -> bool {
+        matches!(self, Way::Detour(_))
+    }
+}
 
 /// The fields of a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,8 +100,7 @@ pub(super) struct Header {
     pub eager: bool,
     pub from: (Rank, Incarnation),
     pub to: (Rank, Incarnation),
-    /// The third host of a detour, or [`STRAIGHT`].
-    pub via: Option<Host>,
+    pub way: Way,
     pub number: u32,
     /// For each lane, the number of the next frame that the sender expects.
     pub acks: [u32; 2],
@@ -89,8 +117,7 @@ impl Header {
             out.put_u32_le(rank.0);
             out.put_u64_le(incarnation.0);
         }
-        let via = self.via.map_or(u32::MAX, |host| host.0);
-        for field in [via, self.number, self.acks[0], self.acks[1], self.payload_sum] {
+        for field in [self.way.code(), self.number, self.acks[0], self.acks[1], self.payload_sum] {
             out.put_u32_le(field);
         }
         let sum = checksum(&header[..HEADER_BYTES - 4]);
@@ -109,7 +136,7 @@ impl Header {
             eager: frame.header[6] != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
-            via: Some(Host(rest.get_u32_le())).filter(|host| host.0 != u32::MAX),
+            way: Way::of(rest.get_u32_le()),
             number: rest.get_u32_le(),
             acks: [rest.get_u32_le(), rest.get_u32_le()],
             payload_sum: rest.get_u32_le(),

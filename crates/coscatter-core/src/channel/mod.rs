@@ -20,9 +20,9 @@ pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};
 
 use crate::model::codec::{checksum, decode};
-use crate::model::{Host, Incarnation, Rank, Roster, Settings, Time};
+use crate::model::{Incarnation, Rank, Roster, Settings, Time};
 use bytes::Bytes;
-use frame::{Header, Kind};
+use frame::{Header, Kind, Way};
 use pacer::Pacer;
 use peer::{Marks, Patience, Peer, Unacked};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -119,10 +119,10 @@ impl Channels {
         }
         let topology = roster.topology();
         self.pacer.share_link(topology.members(topology.host(self.me.0)).len());
-        // Hosts may have new numbers, so detours must be found again.
+        // Ranks may have moved to other hosts, so detours must be found again.
         for peer in self.peers.values_mut() {
-            peer.came_via = None;
-            if peer.via.take().is_some() {
+            peer.came_by = Way::Usual;
+            if std::mem::replace(&mut peer.way, Way::Usual) != Way::Usual {
                 peer.shake(now, false);
             }
         }
@@ -171,8 +171,8 @@ impl Channels {
         let peer = self.peers.get_mut(&to)?;
         let greets = paced > 0 && peer.came_from.is_none() && self.strangers.insert(to);
         let number = peer.push(now, lane, Unacked { payload: payload.clone(), sum, paced });
-        let via = peer.via;
-        self.emit(to, via, (lane.kind(), number, eager || greets), payload, sum);
+        let way = peer.way;
+        self.emit(to, way, (lane.kind(), number, eager || greets), payload, sum);
         self.look_by(now + self.patience.probe);
         self.avoid_suspects(now, to);
         Some(number)
@@ -242,9 +242,9 @@ impl Channels {
         let mut message = None;
         match header.kind {
             Kind::Ack => {}
-            Kind::Probe => self.emit(from, header.via, (Kind::Echo, 0, false), payload, header.payload_sum),
+            Kind::Probe => self.emit(from, header.way, (Kind::Echo, 0, false), payload, header.payload_sum),
             Kind::Echo => {
-                let rewind = peer.echoed(now, header.via, &marks?, may_leave);
+                let rewind = peer.echoed(now, header.way, &marks?, may_leave);
                 Lane::BOTH
                     .into_iter()
                     .filter(|&lane| rewind[lane as usize])
@@ -252,7 +252,7 @@ impl Channels {
             }
             Kind::Control | Kind::Bulk => {
                 let lane = if header.kind == Kind::Control { Lane::Control } else { Lane::Bulk };
-                peer.came_via = header.via;
+                peer.came_by = header.way;
                 message = peer.accept(lane, header.number).then_some(payload);
                 let ack_at = *peer.ack_at.get_or_insert(now + self.patience.ack);
                 self.look_by(ack_at);
@@ -270,33 +270,26 @@ impl Channels {
 
     fn resend(&mut self, to: Rank, lane: Lane) {
         let Some(peer) = self.peers.get(&to) else { return };
-        let (stream, via) = (&peer.streams[lane as usize], peer.via);
+        let (stream, way) = (&peer.streams[lane as usize], peer.way);
         let first = stream.acked;
         let frames: Vec<_> = stream.unacked.iter().map(|frame| (frame.payload.clone(), frame.sum)).collect();
         for (at, (payload, sum)) in frames.into_iter().enumerate() {
             self.traffic.resends += 1;
-            self.emit(to, via, (lane.kind(), first.wrapping_add(at as u32), true), payload, sum);
+            self.emit(to, way, (lane.kind(), first.wrapping_add(at as u32), true), payload, sum);
         }
     }
 
-    fn emit(
-        &mut self,
-        to: Rank,
-        via: Option<Host>,
-        what: (Kind, u32, bool),
-        payload: Bytes,
-        payload_sum: u32,
-    ) {
+    fn emit(&mut self, to: Rank, way: Way, what: (Kind, u32, bool), payload: Bytes, payload_sum: u32) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let (kind, number, eager) = what;
-        if kind != Kind::Probe && via == peer.came_via {
+        if kind != Kind::Probe && way == peer.came_by {
             peer.ack_at = None;
         }
         let acks = [0, 1].map(|lane| peer.streams[lane].expected);
         let to = (to, peer.incarnation);
-        let header = Header { kind, hops: 0, eager, from: self.me, to, via, number, acks, payload_sum };
+        let header = Header { kind, hops: 0, eager, from: self.me, to, way, number, acks, payload_sum };
         let numbered = matches!(kind, Kind::Control | Kind::Bulk);
-        self.traffic.detours += u64::from(numbered && via.is_some());
+        self.traffic.detours += u64::from(numbered && way.is_detour());
         self.route(&header, payload, !numbered);
     }
 
@@ -340,7 +333,7 @@ impl Channels {
 
     fn acknowledge(&mut self, rank: Rank) {
         if let Some(peer) = self.peers.get(&rank).filter(|peer| peer.ack_at.is_some()) {
-            self.emit(rank, peer.came_via, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
+            self.emit(rank, peer.came_by, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
         }
     }
 

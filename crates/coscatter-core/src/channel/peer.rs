@@ -3,8 +3,8 @@
 //! Nothing is sent again on a timer, which would make a full link fuller. A stalled sender sends a
 //! probe instead. It travels behind all earlier frames, so what its echo does not acknowledge is lost.
 
-use super::frame::{Kind, STRAIGHT};
-use crate::model::{Host, Incarnation, Rank, Time};
+use super::frame::{Kind, Way};
+use crate::model::{Incarnation, Rank, Time};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -102,9 +102,9 @@ impl Stream {
 pub(super) struct Peer {
     pub incarnation: Incarnation,
     pub streams: [Stream; 2],
-    /// The detour that our frames take, and the one that its frames last took.
-    pub via: Option<Host>,
-    pub came_via: Option<Host>,
+    /// The way that our frames take, and the one that its frames last took.
+    pub way: Way,
+    pub came_by: Way,
     /// The neighbour that last handed us a frame of this peer's.
     pub came_from: Option<Rank>,
     pub ack_at: Option<Time>,
@@ -118,7 +118,9 @@ pub(super) struct Peer {
     /// The first relay on the way is gone or silent, and no probe has been echoed since.
     relay_lost: bool,
     probed_at: Option<Time>,
+    /// The probes since the last echo that counted, and how many of them also looked for a detour.
     pub probes: u32,
+    pub searches: u32,
     rewinds: u32,
 }
 
@@ -127,8 +129,8 @@ impl Peer {
         Peer {
             incarnation,
             streams: Default::default(),
-            via: None,
-            came_via: None,
+            way: Way::Usual,
+            came_by: Way::Usual,
             came_from: None,
             ack_at: None,
             quiet_since: None,
@@ -138,16 +140,13 @@ impl Peer {
             relay_lost: false,
             probed_at: None,
             probes: 0,
+            searches: 0,
             rewinds: 0,
         }
     }
 
     fn is_waiting(&self) -> bool {
         self.shaken || self.streams.iter().any(|stream| !stream.unacked.is_empty())
-    }
-
-    pub fn is_detoured(&self) -> bool {
-        self.via.is_some_and(|via| via != STRAIGHT)
     }
 
     /// Keeps a frame until it is acknowledged, and gives its number.
@@ -235,10 +234,10 @@ impl Peer {
     /// Whether the present way has been quiet for so long that others should be tried.
     pub fn wants_detour(&self, now: Time, patience: &Patience) -> bool {
         let quiet = self.quiet_since.is_some_and(|since| now >= since + patience.detour);
-        quiet || self.relay_lost || (self.refused_since.is_some() && !self.is_detoured())
+        quiet || self.relay_lost || (self.refused_since.is_some() && !self.way.is_detour())
     }
 
-    /// Whether to leave the present way for one by which a probe took `round_trip`.
+    /// Whether to leave the present way for the one by which these `marks` have come back.
     ///
     /// A slow echo means that a link at one of the two ends is full. A detour passes the same links, and
     /// sending everything again would only fill them further.
@@ -252,24 +251,24 @@ impl Peer {
         self.relay_lost || self.quiet_since.is_some_and(|since| now >= since + patience.silence / 2)
     }
 
-    /// Takes in an echo that came by `via`, and says which lanes must be sent again.
-    pub fn echoed(&mut self, now: Time, via: Option<Host>, marks: &Marks, may_leave: bool) -> [bool; 2] {
-        let rewind = if via == self.via {
+    /// Takes in an echo that came by `way`, and says which lanes must be sent again.
+    pub fn echoed(&mut self, now: Time, way: Way, marks: &Marks, may_leave: bool) -> [bool; 2] {
+        let rewind = if way == self.way {
             let behind = |lane: usize| (marks.sent[lane].wrapping_sub(self.streams[lane].acked) as i32) > 0;
             // After a rewind, an older probe no longer travels behind everything.
             if marks.rewinds != self.rewinds {
                 return [false; 2];
             }
             [behind(0), behind(1)]
-        } else if via.is_none() || may_leave {
-            self.via = via;
+        } else if way == Way::Usual || may_leave {
+            self.way = way;
             [true; 2]
         } else {
             self.seen_at = Some(now);
             return [false; 2];
         };
         self.rewinds = self.rewinds.wrapping_add((rewind != [false; 2]).into());
-        (self.shaken, self.relay_lost, self.probes) = (false, false, 0);
+        (self.shaken, self.relay_lost, self.probes, self.searches) = (false, false, 0, 0);
         self.quiet_since = self.is_waiting().then_some(now);
         rewind
     }
@@ -277,12 +276,12 @@ impl Peer {
     pub fn health(&self, now: Time, patience: &Patience) -> Health {
         let lasted =
             |since: Option<Time>, limit| since.is_some_and(|since| now.saturating_sub(since) >= limit);
-        if !self.is_detoured() && lasted(self.refused_since, patience.refusal) {
+        if !self.way.is_detour() && lasted(self.refused_since, patience.refusal) {
             Health::Gone
         } else if self.silent_at(patience).is_some_and(|at| now >= at) {
             Health::Silent
         } else if lasted(self.quiet_since, patience.probe)
-            || (!self.is_detoured() && self.refused_since.is_some())
+            || (!self.way.is_detour() && self.refused_since.is_some())
         {
             Health::Slow
         } else {

@@ -96,6 +96,39 @@ fn a_cut_in_one_direction_is_gone_round_through_a_third_host() {
 }
 
 #[test]
+fn a_cut_is_gone_round_whichever_other_rank_is_down() {
+    for hosts in [&[0, 0, 1, 1, 2, 2][..], &[0, 0, 0, 1, 1, 2, 2, 2], &[0, 0, 1, 1, 2, 2, 3, 3, 4, 4]] {
+        let on_host = |host| (0..hosts.len() as u32).filter(move |&rank| hosts[rank as usize] == host);
+        let pairs = on_host(0).flat_map(|from| on_host(1).map(move |to| (from, to)));
+        for ((from, to), down) in pairs.flat_map(|pair| (0..hosts.len() as u32).map(move |it| (pair, it))) {
+            if down == from || down == to {
+                continue;
+            }
+            let mut ranks = Ranks::on(hosts);
+            ranks.send(from as usize, to, 0..3);
+            let is_cut = |(one, other): (u32, u32)| hosts[one as usize] + hosts[other as usize] == 1;
+            ranks.run(TIMEOUT / 2, |link, _| usize::from(!is_cut(link) && link.1 != down));
+            assert_eq!(ranks.got[to as usize], [0, 1, 2], "{from} to {to} without {down}, on {hosts:?}");
+        }
+    }
+}
+
+#[test]
+fn every_rank_of_the_other_hosts_is_tried_as_the_relay_and_only_along_rails() {
+    let hosts = [0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5];
+    for relay in 4..12 {
+        let mut ranks = Ranks::on(&hosts);
+        ranks.send(0, 2, 0..3);
+        ranks.run(TIMEOUT, |(from, to), _| {
+            let ends = [from, to].map(|rank| hosts[rank as usize]);
+            assert!(ends[0] == ends[1] || from % 2 == to % 2, "{from} dials {to}");
+            usize::from(ends[0] + ends[1] != 1 && (to < 4 || to == relay))
+        });
+        assert_eq!(ranks.got[2], [0, 1, 2], "through {relay}");
+    }
+}
+
+#[test]
 fn rounds_that_commit_meanwhile_do_not_put_off_a_detour() {
     let mut ranks = Ranks::on(&[0, 1, 2]);
     ranks.send(0, 1, 0..3);
@@ -198,11 +231,11 @@ fn any_frame() -> impl Strategy<Value = Frame> {
     let kind = prop::sample::select(vec![Kind::Control, Kind::Bulk, Kind::Ack, Kind::Probe, Kind::Echo]);
     let number = || prop_oneof![4 => 0..5u32, 1 => u32::MAX - 2.., 1 => any::<u32>()];
     let end = || (number().prop_map(Rank), prop_oneof![4 => Just(1), 1 => 0..3u64].prop_map(Incarnation));
-    let way = (end(), end(), prop::option::of(number().prop_map(Host)), any::<u8>());
+    let route = (end(), end(), prop_oneof![Just(Way::Usual), number().prop_map(Way::of)], any::<u8>());
     let contents = (kind, [number(), number(), number()], prop::collection::vec(0..4u8, 0..5));
-    (way, contents).prop_map(|((from, to, via, hops), (kind, [number, acks @ ..], payload))| {
+    (route, contents).prop_map(|((from, to, way, hops), (kind, [number, acks @ ..], payload))| {
         let payload_sum = checksum(&payload);
-        Header { kind, hops, eager: hops % 2 == 0, from, to, via, number, acks, payload_sum }
+        Header { kind, hops, eager: hops % 2 == 0, from, to, way, number, acks, payload_sum }
             .frame(payload.into())
     })
 }

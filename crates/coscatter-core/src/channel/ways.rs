@@ -1,28 +1,39 @@
 //! The way that a frame takes, and the search for another when that one is cut.
 
-use super::frame::{Header, Kind, STRAIGHT};
+use super::frame::{Header, Kind, Way};
 use super::peer::Peer;
 use super::{Channels, Output, Urgency};
 use crate::model::codec::{checksum, encode};
-use crate::model::{Host, Rank, Time, mix};
+use crate::model::{Host, Rank, Time, Topology, mix};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 
+/// How many detours one probe tries.
+const DETOURS_A_SEARCH: usize = 2;
+
 impl Channels {
-    fn next_hop(&self, from: Rank, to: Rank, via: Option<Host>) -> Option<Rank> {
+    /// A detour keeps to its pivot's rail from one end's host to the other's. So an echo passes the same
+    /// relays as its probe, and detours on different rails have none in common.
+    fn next_hop(&self, from: Rank, to: Rank, way: Way) -> Option<Rank> {
         let Some(roster) = &self.roster else { return self.peers.get(&to)?.came_from };
-        if via == Some(STRAIGHT) {
-            return Some(to);
-        }
         let (topology, me) = (roster.topology(), self.me.0);
-        let ahead =
-            via.filter(|via| via.index() < topology.hosts() && topology.host(me) == topology.host(from));
-        let target = ahead.map_or(to, |via| topology.speaker(via, to));
-        Some(topology.next_hop(me, target)).filter(|&hop| hop != me)
+        let hop = match way {
+            Way::Straight => to,
+            Way::Detour(pivot) if pivot == me => {
+                Some(topology.next_hop(to, me)).filter(|&it| it != me).unwrap_or(to)
+            }
+            Way::Detour(pivot)
+                if pivot.index() < topology.size() && topology.host(me) == topology.host(from) =>
+            {
+                topology.next_hop(me, pivot)
+            }
+            _ => topology.next_hop(me, to),
+        };
+        Some(hop).filter(|&hop| hop != me)
     }
 
     pub(super) fn route(&mut self, header: &Header, payload: Bytes, expendable: bool) {
-        let Some(hop) = self.next_hop(header.from.0, header.to.0, header.via) else { return };
+        let Some(hop) = self.next_hop(header.from.0, header.to.0, header.way) else { return };
         let frame = header.frame(payload);
         let far = self.is_far(hop);
         *(if far { &mut self.traffic.sent_bytes } else { &mut self.traffic.shared_bytes }) +=
@@ -33,7 +44,7 @@ impl Channels {
 
     /// Whether frames for `rank` go through a third host.
     pub fn is_detoured(&self, rank: Rank) -> bool {
-        self.peers.get(&rank).is_some_and(Peer::is_detoured)
+        self.peers.get(&rank).is_some_and(|peer| peer.way.is_detour())
     }
 
     /// Looks for another way to `to` at once, if its relay is already known not to answer.
@@ -41,7 +52,7 @@ impl Channels {
         if self.suspects.is_empty() {
             return;
         }
-        let relay = self.peers.get(&to).and_then(|peer| self.next_hop(self.me.0, to, peer.via));
+        let relay = self.peers.get(&to).and_then(|peer| self.next_hop(self.me.0, to, peer.way));
         if relay.is_some_and(|relay| relay != to && self.suspects.contains(&relay)) {
             self.peers.entry(to).and_modify(|peer| peer.lose_relay(now));
             self.look_by(now);
@@ -53,7 +64,7 @@ impl Channels {
         if neighbour.0 >= self.size || neighbour == self.me.0 {
             return;
         }
-        let hop = |rank: Rank, peer: &Peer| self.next_hop(self.me.0, rank, peer.via);
+        let hop = |rank: Rank, peer: &Peer| self.next_hop(self.me.0, rank, peer.way);
         let through = self.peers.iter().filter(|(rank, peer)| hop(**rank, peer) == Some(neighbour));
         for rank in through.map(|(rank, _)| *rank).collect::<Vec<_>>() {
             let Some(peer) = self.peers.get_mut(&rank) else { continue };
@@ -73,23 +84,20 @@ impl Channels {
         let doubts_relay = is_stalled && self.test_relays(now, rank);
         let Some(peer) = self.peers.get_mut(&rank) else { return };
         let marks = Bytes::from(encode(&peer.probe(now)));
-        let mut ways = BTreeSet::from([peer.via, None]);
+        let mut ways = BTreeSet::from([peer.way, Way::Usual]);
         if let Some(roster) = self.roster.as_ref().filter(|_| peer.wants_detour(now, &self.patience)) {
             let topology = roster.topology();
-            let ends = [topology.host(self.me.0), topology.host(rank)];
-            let start = mix(u64::from(self.me.0.0) << 32 | u64::from(rank.0)) as u32 as usize;
-            let hosts = (0..topology.hosts()).map(|n| start + 2 * peer.probes as usize + n);
-            let hosts = hosts.map(|n| Host((n % topology.hosts()) as u32));
-            ways.extend(hosts.filter(|host| !ends.contains(host) && ends[0] != ends[1]).take(2).map(Some));
-            // Every detour begins with the relay of our own host, so none of them helps if that is down.
+            ways.extend(pivots(topology, [self.me.0, rank], peer.searches).map(Way::Detour));
+            peer.searches = peer.searches.wrapping_add(1);
+            // With two hosts there is no detour, so a relay that is down can only be left out.
             // A neighbour on our rails can need this for its echo too, if it has an older roster.
             let is_neighbour = topology.next_hop(self.me.0, rank) == rank;
             if is_neighbour || doubts_relay || peer.wants_straight(now, &self.patience) {
-                ways.insert(Some(STRAIGHT));
+                ways.insert(Way::Straight);
             }
         }
-        for via in ways {
-            self.emit(rank, via, (Kind::Probe, 0, false), marks.clone(), checksum(&marks));
+        for way in ways {
+            self.emit(rank, way, (Kind::Probe, 0, false), marks.clone(), checksum(&marks));
         }
     }
 
@@ -113,12 +121,32 @@ impl Channels {
 
     /// Asks every peer that is reached by a detour whether the direct way is back.
     pub fn retry_direct(&mut self, now: Time) {
-        let detoured = self.peers.iter().filter(|(_, peer)| peer.via.is_some());
+        let detoured = self.peers.iter().filter(|(_, peer)| peer.way != Way::Usual);
         for (rank, marks) in
             detoured.map(|(rank, peer)| (*rank, encode(&peer.marks(now)))).collect::<Vec<_>>()
         {
             let sum = checksum(&marks);
-            self.emit(rank, None, (Kind::Probe, 0, false), marks.into(), sum);
+            self.emit(rank, Way::Usual, (Kind::Probe, 0, false), marks.into(), sum);
         }
     }
+}
+
+/// The ranks of third hosts through which the search with this `number` goes. In time, each has its turn.
+///
+/// The first search keeps to the receiver's rail, which needs the fewest relays. Each later one moves on to other
+/// hosts and to the next rail, since a relay on the host of either end may be what is down.
+fn pivots(topology: &Topology, [from, to]: [Rank; 2], number: u32) -> impl Iterator<Item = Rank> {
+    let mut ends = [from, to].map(|end| topology.host(end).index());
+    ends.sort();
+    let thirds = if ends[0] == ends[1] { 0 } else { topology.hosts() - 2 };
+    let (width, start) =
+        (DETOURS_A_SEARCH.min(thirds), mix(u64::from(from.0) << 32 | u64::from(to.0)) as u32);
+    (0..width).map(move |at| {
+        let turn = width * number as usize + at;
+        let (lap, place) = (turn / thirds, turn % thirds);
+        let third = (start as usize + place) % thirds;
+        let host = ends.into_iter().fold(third, |host, end| host + usize::from(host >= end));
+        let members = topology.members(Host(host as u32));
+        members[(topology.seat(to) + lap + place / width) % members.len()]
+    })
 }
