@@ -20,6 +20,8 @@ pub(super) const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE_MS: libc::c_int = 1000;
 /// Since Linux 6.15. `libc` lacks the name.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// How often a dial that waits for an answer asks the other kernel whether it still knows the connection.
+const KEEPALIVE_SECONDS: libc::c_int = 1;
 /// How long the kernel keeps a connection to itself while it has sent nothing.
 const DEFER_SECONDS: libc::c_int = 3;
 
@@ -63,6 +65,10 @@ impl Socket {
         let socket = Socket::tcp(to)?;
         // The kernel may give this socket a seed's port. This lets a rank bind that port all the same.
         sockopt::set_socket_reuseaddr(&socket, true)?;
+        // A dial that waits has nothing to repeat. If its other end gave up during a cut, only this shows it.
+        socket.wish(libc::TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+        socket.wish(libc::TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+        let _ = sockopt::set_socket_keepalive(&socket, true);
         match net::connect(&socket, &to) {
             Ok(()) | Err(rustix::io::Errno::INPROGRESS) => {}
             Err(error) => return Err(error.into()),
@@ -73,6 +79,11 @@ impl Socket {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         Ok(socket)
+    }
+
+    /// The dial has become a link, which the core probes when it must. Idle, it sends nothing.
+    pub fn stop_keepalives(&self) {
+        let _ = sockopt::set_socket_keepalive(self, false);
     }
 
     /// Listens for the ranks of this host, under a name that goes with the TCP address `beside`.

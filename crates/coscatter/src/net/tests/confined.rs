@@ -1,11 +1,15 @@
 //! Tests that change the limits or the network of their process. Each runs itself again in one of its own.
 
 use super::*;
+use crate::net::handshake::HANDSHAKE_TIMEOUT;
 use crate::net::socket::Socket;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::Write;
 use std::process::Command;
 
 const NAMESPACE: &str = "unshare --user --map-root-user --net";
+const CUT: &str = "tc qdisc add dev lo root pfifo limit 0";
+const HEAL: &str = "tc qdisc del dev lo root";
 
 /// True in the new process, which is started through `wrapper`. In the old one, false once the test has passed.
 fn confined(wrapper: &str, test: &str) -> bool {
@@ -14,10 +18,20 @@ fn confined(wrapper: &str, test: &str) -> bool {
     }
     let mut again = Command::new("env");
     again.arg("CONFINED_TEST=1").args(wrapper.split_whitespace()).arg(std::env::current_exe().unwrap());
-    let output = again.args([test, "--include-ignored"]).output().unwrap();
+    let output = again.arg(test).output().unwrap();
     let [said, complained] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
     assert!(said.contains("ok. 1 passed"), "{said}{complained}");
     false
+}
+
+/// The same, with a network of its own. Without user namespaces and iproute2 the test is skipped, and says so.
+fn in_namespace(test: &str) -> bool {
+    let trial = Command::new("sh").args(["-c", &format!("{NAMESPACE} {CUT}")]).output().unwrap();
+    if !trial.status.success() {
+        _ = writeln!(std::io::stderr(), "{test}: skipped: {}", String::from_utf8_lossy(&trial.stderr).trim());
+        return false;
+    }
+    confined(NAMESPACE, test)
 }
 
 fn shell(command: &str) {
@@ -51,29 +65,52 @@ fn running_out_of_descriptors_neither_spins_nor_lasts() {
 }
 
 #[test]
-#[ignore = "needs user namespaces and iproute2"]
 fn a_black_holed_link_is_lost_without_a_refusal_and_remade_when_the_cut_heals() {
-    if !confined(NAMESPACE, "a_black_holed_link") {
+    if !in_namespace("a_black_holed_link") {
         return;
     }
     shell("ip link set lo up");
     let mut peers = linked(["a", "b"]);
-    shell("tc qdisc add dev lo root pfifo limit 0");
+    shell(CUT);
     // First the open link, and then a dial.
     for losses in 1..=2 {
         peers[0].send(1, frame(1, 100), ORDINARY);
         run(&mut peers, |peers| peers[0].losses.len() == losses);
     }
-    shell("tc qdisc del dev lo root");
+    shell(HEAL);
     peers[0].send(1, frame(2, 100), ORDINARY);
     run(&mut peers, |peers| peers[1].numbers() == [2]);
     assert_eq!((&peers[0].losses, &peers[1].losses), (&vec![(1, false); 2], &vec![(0, false)]));
 }
 
 #[test]
-#[ignore = "needs user namespaces and iproute2"]
+fn a_dial_whose_other_end_vanished_in_a_cut_does_not_hold_off_the_peers_until_its_deadline() {
+    if !in_namespace("a_dial_whose_other_end") {
+        return;
+    }
+    shell("ip link set lo up");
+    // This listener stands for the peer's kernel. It takes the hello, and gives up during the cut.
+    let (mut peers, kernel) = (job(&["a", "b"]), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (card, dialled) =
+        (Card { address: kernel.local_addr().unwrap(), ..peers[1].card.clone() }, Instant::now());
+    peers[0].learn(&card);
+    peers[0].send(1, frame(1, 0), ORDINARY);
+    settle(&mut peers);
+    shell(CUT);
+    drop(kernel);
+    shell(HEAL);
+
+    peers[1].send(0, frame(2, 0), ORDINARY);
+    run(&mut peers, |peers| peers[0].numbers() == [2] || dialled.elapsed() >= HANDSHAKE_TIMEOUT);
+    assert_eq!(
+        (peers[0].numbers(), &peers[0].losses, &peers[1].losses),
+        (vec![2], &vec![(1, false)], &vec![])
+    );
+}
+
+#[test]
 fn no_dial_or_listener_keeps_a_seed_port_that_the_kernel_hands_it() {
-    if !confined(NAMESPACE, "no_dial_or_listener_keeps") {
+    if !in_namespace("no_dial_or_listener_keeps") {
         return;
     }
     shell("ip link set lo up; echo 40000 40000 > /proc/sys/net/ipv4/ip_local_port_range");

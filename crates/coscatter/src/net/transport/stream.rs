@@ -21,6 +21,7 @@ pub(in crate::net) struct Stream {
 
 impl Stream {
     pub fn new(socket: Socket) -> Stream {
+        socket.stop_keepalives();
         Stream {
             socket,
             readable: true,
