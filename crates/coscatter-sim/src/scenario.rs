@@ -138,7 +138,7 @@ impl Scenario {
     }
 }
 
-pub fn even_places(ranks: usize, each: usize) -> Vec<usize> {
+fn even_places(ranks: usize, each: usize) -> Vec<usize> {
     (0..ranks).map(|rank| rank / each).collect()
 }
 

@@ -1,0 +1,271 @@
+//! The processes of a job. Each drives a [`Node`] in turns, as the runtime's engine does.
+
+mod notices;
+mod store;
+mod turn;
+
+use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
+use crate::caller::{Caller, Surroundings};
+use crate::disk::Disk;
+use crate::judge::Judge;
+use crate::mangle::Forger;
+use crate::net::{Cards, Life, Net, seed_address};
+use crate::scenario::{Habits, Scenario};
+use anyhow::Result;
+use coscatter_core::Node;
+use coscatter_core::model::{Card, HostName, Incarnation, Rank, Roster, Settings, Stop, Time};
+use coscatter_core::node::{Boot, Event};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a process that is done may spend on sending its last frames.
+const DRAIN_PATIENCE: Duration = ms(2000);
+
+/// A moment at which a fault can be aimed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cue {
+    Bulk,
+    Control,
+    Post,
+    Save,
+    Seal,
+    Load,
+    Ledger,
+    Roster,
+}
+
+/// Why a process has stopped of itself.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Exit {
+    Closed,
+    Stopped(Stop),
+}
+
+pub struct Process {
+    /// Until it is dead.
+    pub node: Option<Box<Node>>,
+    pub caller: Caller,
+    pub disk: Disk,
+    pub roster: Option<Arc<Roster>>,
+    pub exit: Option<(Exit, Time)>,
+    /// The messages that it has sent and received for liveness, votes, the log and foundings.
+    pub control_messages: u64,
+    born: Time,
+    wall_clock: Time,
+    inbox: Vec<Event>,
+    turn_at: Time,
+    free_at: Time,
+    disk_is_busy: bool,
+}
+
+impl Cards for Vec<Process> {
+    fn card(&self, pid: Pid, rank: Rank) -> Option<&Card> {
+        self[pid].node.as_ref()?.card(rank)
+    }
+}
+
+pub struct Job {
+    pub scenario: Rc<Scenario>,
+    pub habits: Habits,
+    pub agenda: Agenda,
+    pub net: Net,
+    pub processes: Vec<Process>,
+    pub judge: Judge,
+    /// The cue that the nemesis waits for, and how many of them it lets pass. Then, who gave it.
+    pub awaited: Option<(Cue, u32)>,
+    pub cued_by: Option<Pid>,
+    /// How many frames are still to be damaged.
+    pub to_damage: u32,
+    pub forger: Option<Forger>,
+    /// Differs between runs that differ in any frame or its time.
+    pub digest: u64,
+    pub trace: u8,
+}
+
+impl Job {
+    pub fn new(scenario: Scenario, trace: u8) -> Job {
+        let scenario = Rc::new(scenario);
+        Job {
+            habits: scenario.habits,
+            agenda: Agenda::new(scenario.seed),
+            net: Net::new(&scenario),
+            processes: Vec::new(),
+            judge: Judge::new(scenario.clone()),
+            awaited: None,
+            cued_by: None,
+            to_damage: 0,
+            forger: None,
+            digest: 0,
+            trace,
+            scenario,
+        }
+    }
+
+    pub fn say(&self, level: u8, what: impl FnOnce() -> String) {
+        if self.trace >= level {
+            println!("{:11.6} {}", self.agenda.now.as_secs_f64(), what());
+        }
+    }
+
+    /// A process, as the trace calls it.
+    pub fn name(&self, pid: Pid) -> String {
+        format!("r{}p{pid}", self.net.ends[pid].rank)
+    }
+
+    /// The last process that was started for `rank`.
+    pub fn newest(&self, rank: Rank) -> Pid {
+        self.judge.witnesses[rank.index()].pid
+    }
+
+    /// The living processes whose ranks have been started again.
+    pub fn superseded(&self) -> Vec<Pid> {
+        let is_older = |&pid: &Pid| self.newest(self.net.ends[pid].rank) != pid;
+        (0..self.processes.len()).filter(|&pid| self.processes[pid].node.is_some()).filter(is_older).collect()
+    }
+
+    /// Whether promise 11 lets `older` win: the starts were close, and the wall clocks have them the wrong way round.
+    pub fn are_twins(&self, older: Pid, newer: Pid) -> bool {
+        let [first, second] = [older, newer].map(|pid| &self.processes[pid]);
+        let is_same_rank = self.net.ends[older].rank == self.net.ends[newer].rank;
+        let is_close = older < newer && second.born < first.born + ms(1000);
+        is_same_rank && is_close && first.wall_clock > second.wall_clock
+    }
+
+    pub fn start(&mut self, rank: Rank, machine: usize, disk: Disk) {
+        let (scenario, rng, pid) = (&self.scenario, &mut self.agenda.rng, self.processes.len());
+        let (terms, born) = (scenario.terms, self.agenda.now);
+        let wall_clock = ms(1 << 40) + born + us(pid as u64) + rng.up_to(scenario.hardware.skew);
+        let card = Card {
+            rank,
+            incarnation: Incarnation(wall_clock.as_nanos() as u64),
+            address: self.net.bind(rank, machine, scenario.seed.is_multiple_of(2)),
+            host: HostName { name: String::new(), machine: machine as u64 },
+            store: if scenario.is_stored() { disk.image.id } else { rng.u64(..) },
+            terms,
+        };
+        let boot = Boot {
+            card,
+            seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
+            saved: disk.image.saved.clone(),
+            blocks: disk.image.sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect(),
+            entropy: rng.u64(..),
+        };
+        let settings =
+            Settings { rank, terms, timeout: scenario.timeout, estimates: true, planted: scenario.planted };
+        self.processes.push(Process {
+            node: Some(Box::new(Node::new(settings, boot))),
+            caller: Caller::new(pid, rank),
+            disk,
+            roster: None,
+            exit: None,
+            control_messages: 0,
+            born,
+            wall_clock,
+            inbox: Vec::new(),
+            turn_at: Time::MAX,
+            free_at: born,
+            disk_is_busy: false,
+        });
+        self.judge.started(rank, pid);
+        self.say(1, || format!("{} starts on machine {machine} at {wall_clock:?}", self.name(pid)));
+        self.wake(pid, born);
+    }
+
+    pub fn kill(&mut self, pid: Pid) {
+        let (process, end) = (&mut self.processes[pid], &self.net.ends[pid]);
+        let (Some(_), rank) = (process.node.take(), end.rank) else { return };
+        (process.inbox, process.roster) = (Vec::new(), None);
+        process.disk.crash(&mut self.agenda.rng, self.net.machines[end.machine].is_down);
+        self.net.unbind(&mut self.agenda, pid);
+        if !self.scenario.is_stored() {
+            self.lose_disk(rank, false);
+        }
+        self.judge.died(rank, pid);
+        self.say(1, || format!("{} is dead", self.name(pid)));
+    }
+
+    pub fn lose_disk(&mut self, rank: Rank, is_old: bool) {
+        self.judge.lose_disk(rank, is_old, !self.superseded().is_empty());
+    }
+
+    pub fn set_paused(&mut self, pid: Pid, paused: bool) {
+        if self.processes[pid].node.is_some() {
+            self.net.set_life(&mut self.agenda, pid, if paused { Life::Paused } else { Life::Running });
+            self.processes[pid].turn_at = Time::MAX;
+            self.wake(pid, Time::ZERO);
+            self.agenda.after(Duration::ZERO, Due::Caller(pid));
+        }
+    }
+
+    fn is_running(&self, pid: Pid) -> bool {
+        self.net.ends[pid].life == Life::Running && self.processes[pid].exit.is_none()
+    }
+
+    fn wake(&mut self, pid: Pid, at: Time) {
+        let process = &mut self.processes[pid];
+        let at = at.max(process.free_at).max(self.agenda.now);
+        if at < process.turn_at {
+            process.turn_at = at;
+            self.agenda.at(at, Due::Turn(pid));
+        }
+    }
+
+    fn give(&mut self, pid: Pid, event: Event) {
+        if self.processes[pid].node.is_some() {
+            self.processes[pid].inbox.push(event);
+            self.wake(pid, Time::ZERO);
+        }
+    }
+
+    /// Passes on what a caller has asked for.
+    pub fn submit(&mut self, pid: Pid) {
+        for request in std::mem::take(&mut self.processes[pid].caller.requests) {
+            self.give(pid, Event::Request(request));
+        }
+    }
+
+    pub fn attend(&mut self, due: Due) -> Result<()> {
+        match due {
+            Due::Turn(pid) if self.processes[pid].turn_at == self.agenda.now && self.is_running(pid) => {
+                self.turn(pid)?
+            }
+            Due::Caller(pid) if self.is_running(pid) => {
+                let Job { scenario, habits, agenda, judge, .. } = self;
+                self.processes[pid].caller.act(&mut Surroundings {
+                    scenario,
+                    habits: *habits,
+                    agenda,
+                    judge,
+                })?;
+                self.submit(pid);
+            }
+            Due::Disk(pid) => self.spin_disk(pid)?,
+            Due::Exit(pid) => match &self.processes[pid].exit {
+                Some((_, at)) if !self.net.is_drained(pid) && self.agenda.now < *at + DRAIN_PATIENCE => {
+                    self.agenda.after(ms(5), due)
+                }
+                _ => self.kill(pid),
+            },
+            Due::Dial(pid, peer) => self.net.dial(&mut self.agenda, &self.processes, pid, peer),
+            Due::Pipe(number) => self.net.flow(&mut self.agenda, number),
+            Due::Post(number) => self.net.deliver_post(self.agenda.now, number),
+            _ => {}
+        }
+        let mut arrived = std::mem::take(&mut self.net.arrived);
+        arrived.drain(..).for_each(|(pid, event)| self.give(pid, event));
+        self.net.arrived = arrived;
+        Ok(())
+    }
+
+    fn cue(&mut self, pid: Pid, cue: Cue) {
+        match &mut self.awaited {
+            Some((awaited, 0)) if *awaited == cue => {
+                (self.awaited, self.cued_by) = (None, Some(pid));
+                self.agenda.after(Duration::ZERO, Due::Nemesis);
+            }
+            Some((awaited, passes)) if *awaited == cue => *passes -= 1,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Takes what a node tells its caller to that caller, and to the judge.
+
+use super::{Cue, Exit, Job};
+use crate::agenda::{Due, Pid, us};
+use crate::net::Cards;
+use crate::trace::summarise;
+use anyhow::{Result, ensure};
+use coscatter_core::model::{Ledger, Roster, Round, mix};
+use coscatter_core::node::{Answer, Notice};
+use std::sync::Arc;
+
+impl Job {
+    pub(super) fn notice(&mut self, pid: Pid, notice: Notice) -> Result<()> {
+        self.say(1, || format!("{} {}", self.name(pid), summarise(&notice)));
+        let (process, now) = (&mut self.processes[pid], self.agenda.now);
+        match notice {
+            Notice::Roster(roster) => {
+                self.judge.losses.placed(roster.topology());
+                process.roster = Some(roster.clone());
+                self.enrol(pid, &roster)?;
+                self.cue(pid, Cue::Roster);
+            }
+            Notice::Ledger(ledger) => self.hear_ledger(pid, ledger)?,
+            Notice::Joined { .. } => process.caller.has_joined = true,
+            Notice::Answer(_, Answer::Closed) => _ = process.exit.get_or_insert((Exit::Closed, now)),
+            Notice::Answer(ticket, answer) => {
+                if let Answer::Committed { stats, .. } = &answer {
+                    self.judge.stats(stats)?;
+                }
+                process.caller.answered(&mut self.judge, ticket, answer)?
+            }
+            Notice::Stopped(stop) => process.exit = Some((Exit::Stopped(stop), now)),
+        }
+        let due = if self.processes[pid].exit.is_some() { Due::Exit(pid) } else { Due::Caller(pid) };
+        self.agenda.after(us(5), due);
+        Ok(())
+    }
+
+    /// Tells the judge of a process that begins an epoch, and of the older incarnations in its roster.
+    fn enrol(&mut self, pid: Pid, roster: &Roster) -> Result<()> {
+        let superseded = self.superseded();
+        for &member in superseded.iter().chain([&pid]) {
+            let rank = self.net.ends[member].rank;
+            if self.processes.card(member, rank) == roster.cards().get(rank.index()) {
+                let was_replaced = self.judge.enrol(rank, member);
+                // An older incarnation may begin, late, an epoch that was founded before it was replaced.
+                let is_wrong = was_replaced && self.judge.checks_answers() && !superseded.contains(&pid);
+                // A twin may win, but not come back once it has been replaced.
+                let twin = self.judge.enrolled[rank.index()].filter(|&it| self.are_twins(member, it));
+                let is_new = self.processes[member].caller.next == Round(0);
+                self.judge.beaten.extend(twin.filter(|_| is_new));
+                let is_excused = twin.is_some_and(|twin| self.judge.beaten.contains(&twin));
+                ensure!(!is_wrong || is_excused, "promise 11: {} has been let in again", self.name(member));
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_ledger(&mut self, pid: Pid, ledger: Arc<Ledger>) -> Result<()> {
+        self.cue(pid, Cue::Ledger);
+        self.digest = mix(self.digest ^ self.agenda.now.as_nanos() as u64);
+        let (process, rank) = (&mut self.processes[pid], self.net.ends[pid].rank);
+        let (roster, earlier) =
+            (process.roster.clone().expect("a roster comes first"), &process.caller.ledger);
+        let (topology, had_losses) = (roster.topology(), !self.judge.losses.is_empty());
+        let commits = self.judge.heard((pid, rank), [earlier, &ledger], topology)?;
+        process.caller.hear(ledger);
+        for record in commits.iter().filter(|_| self.scenario.is_stored() && !had_losses) {
+            for owner in topology.ranks() {
+                let (id, copies) = (record.block(owner), self.copies(record.block(owner)));
+                let is_durable = copies >= topology.size().min(2) || self.judge.losses.may_have_spoiled(id);
+                ensure!(is_durable, "promise 13: {id:?} committed while it was on {copies} disk(s)");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! Gives each process's disk its requests, and the time that they take.
+
+use super::{Cue, Job};
+use crate::agenda::{Draw, Due, Pid, us};
+use crate::disk::Health;
+use crate::mangle;
+use anyhow::{Result, ensure};
+use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
+use coscatter_core::node::Event;
+
+const MAX_SAVED_BYTES: usize = 60 << 10;
+
+impl Job {
+    pub(super) fn request_disk(&mut self, pid: Pid, request: DiskRequest) -> Result<()> {
+        ensure!(self.scenario.is_stored(), "a bare rank touched its disk");
+        match &request {
+            DiskRequest::Save(state) => {
+                ensure!(state.len() <= MAX_SAVED_BYTES, "a saved state of {} bytes", state.len());
+                self.cue(pid, Cue::Save);
+            }
+            DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
+            DiskRequest::Load(_) => self.cue(pid, Cue::Load),
+            _ => {}
+        }
+        self.processes[pid].disk.queue.push_back(request);
+        self.start_disk(pid);
+        Ok(())
+    }
+
+    fn start_disk(&mut self, pid: Pid) {
+        let process = &mut self.processes[pid];
+        if !process.disk.queue.is_empty() && !std::mem::replace(&mut process.disk_is_busy, true) {
+            let most = if process.disk.next_is_slow() { self.scenario.hardware.sync } else { us(20) };
+            let takes = self.agenda.rng.up_to(most);
+            self.agenda.after(takes, Due::Disk(pid));
+        }
+    }
+
+    pub(super) fn spin_disk(&mut self, pid: Pid) -> Result<()> {
+        let process = &mut self.processes[pid];
+        process.disk_is_busy = false;
+        let Some(mut reply) = process.disk.step(&mut self.agenda.rng) else {
+            self.start_disk(pid);
+            return Ok(());
+        };
+        let is_sound = process.disk.health == Health::Sound;
+        let is_kept = |id: &BlockId| id.round <= process.caller.ledger.decided();
+        match &mut reply {
+            DiskReply::Loaded(id, Err(_)) if !is_sound => self.judge.losses.spoil(*id),
+            DiskReply::Sealed(id, Err(_)) if is_kept(id) => self.judge.losses.spoil(*id),
+            DiskReply::Loaded(_, Ok(records)) if self.forger.is_some() && self.agenda.rng.one_in(4) => {
+                let at = self.agenda.rng.u32(..records.len() as u32) as usize;
+                records[at] = mangle::mutate(&mut self.agenda.rng, &records[at]);
+            }
+            _ => {}
+        }
+        self.say(2, || format!("{} disk: {:.100}", self.name(pid), format!("{reply:?}")));
+        self.give(pid, Event::Disk(reply));
+        self.start_disk(pid);
+        Ok(())
+    }
+
+    /// On how many disks a block is.
+    pub fn copies(&self, id: BlockId) -> usize {
+        self.processes.iter().filter(|process| process.disk.image.sealed.contains_key(&id)).count()
+    }
+}

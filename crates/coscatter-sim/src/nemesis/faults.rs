@@ -1,0 +1,150 @@
+//! What each kind of fault does to its victims.
+
+use super::{Kind, Nemesis, Step};
+use crate::agenda::{Draw, Pid, ms};
+use crate::disk::{Disk, Fate, Health};
+use crate::job::Job;
+use crate::mangle;
+use crate::net::Cut;
+use crate::scenario::Weather;
+use coscatter_core::model::{Rank, Topology};
+use std::time::Duration;
+
+impl Nemesis {
+    pub(super) fn inflict(&mut self, job: &mut Job, kind: Kind, victims: &[Pid], lasts: Duration) {
+        let fate = job.agenda.rng.pick(&self.fates);
+        for &pid in victims.iter().filter(|_| kind == Kind::PowerLoss) {
+            job.net.machines[job.net.ends[pid].machine].is_down = true;
+        }
+        for &pid in victims {
+            let rng = &mut job.agenda.rng;
+            let about = lasts
+                - rng.any_scale(lasts.min(ms(300))) * u32::from(job.scenario.weather != Weather::Single);
+            match kind {
+                Kind::Reset => reset(job, pid),
+                Kind::Damage => job.to_damage = rng.u32(1..8),
+                Kind::ShortPause | Kind::LongPause => {
+                    job.set_paused(pid, true);
+                    self.plan(job, lasts, Step::Resume(pid));
+                }
+                Kind::Crash | Kind::PowerLoss => {
+                    // Of many ranks, mostly only some lose their disks.
+                    let fate = if rng.u32(..victims.len() as u32) < 2 || rng.one_in(8) {
+                        fate
+                    } else {
+                        Fate::Intact
+                    };
+                    let is_spared = job.scenario.weather == Weather::Single && victims.len() > 1;
+                    job.kill(pid);
+                    self.plan(job, about, Step::Restart(pid, if is_spared { Fate::Intact } else { fate }));
+                }
+                Kind::Wipe => {
+                    let fate = if rng.bool() { fate } else { Fate::Intact };
+                    job.kill(pid);
+                    self.plan(job, about, Step::Restart(pid, fate));
+                }
+                // A world of one has nobody to tell it that it has been replaced.
+                Kind::Usurp | Kind::Feud if job.scenario.size() == 1 => {}
+                Kind::Feud => {
+                    let starts = rng.u32(1..5);
+                    return self.feud(job, job.net.ends[pid].rank, starts);
+                }
+                Kind::Usurp => {
+                    let soon = rng.up_to(lasts);
+                    if rng.bool() {
+                        job.set_paused(pid, true);
+                        self.plan(job, lasts, Step::Resume(pid));
+                    } else {
+                        self.cut(job, Kind::Partition, &[pid], lasts);
+                    }
+                    self.plan(job, soon, Step::Restart(pid, Fate::Empty));
+                }
+                Kind::BadDisk => {
+                    let fails = job.scenario.weather != Weather::Single && rng.bool();
+                    job.processes[pid].disk.health = if fails { Health::Failing } else { Health::Full };
+                    job.judge.bad_disks.insert(job.net.ends[pid].rank);
+                    self.plan(job, about, Step::Mend(pid));
+                }
+                Kind::Cut | Kind::Partition => return self.cut(job, kind, victims, lasts),
+            }
+        }
+    }
+
+    pub(super) fn feud(&mut self, job: &mut Job, rank: Rank, starts: u32) {
+        let (pid, seed) =
+            (job.newest(rank), job.net.machines[job.scenario.seeds[0]].residents.first().copied());
+        let rng = &mut job.agenda.rng;
+        let (lasts, bystander) = (rng.up_to(ms(12_000)), rng.pick(&[None, None, seed]));
+        let (gap, brief) = (rng.up_to(ms(4000)), rng.up_to(ms(5000)));
+        match rng.u32(..6) {
+            0 if starts > 0 => job.kill(pid),
+            1 => {}
+            2 => self.cut(job, Kind::Cut, &[pid], lasts),
+            3 => self.cut(job, Kind::Partition, &[pid], lasts),
+            _ => self.inflict(job, Kind::LongPause, &[pid], lasts),
+        }
+        self.inflict(job, Kind::LongPause, bystander.as_slice(), brief);
+        if starts > 0 {
+            self.plan(job, gap, Step::Rival(rank, starts - 1));
+        }
+    }
+
+    fn cut(&mut self, job: &mut Job, kind: Kind, victims: &[Pid], lasts: Duration) {
+        let (net, rng) = (&job.net, &mut job.agenda.rng);
+        let mut near: Vec<usize> = victims.iter().map(|&pid| net.ends[pid].machine).collect();
+        near.truncate(if kind == Kind::Cut { 1 } else { usize::MAX });
+        let mut far: Vec<usize> = (0..net.machines.len()).filter(|machine| !near.contains(machine)).collect();
+        if kind == Kind::Cut {
+            far.retain(|&machine| !net.machines[machine].residents.is_empty());
+            // A detour needs a third host, and until the job has a roster there is none.
+            let has_begun = job.processes.iter().all(|process| process.caller.has_joined);
+            if far.is_empty() || (job.scenario.weather == Weather::Mild && (far.len() < 2 || !has_begun)) {
+                return;
+            }
+            far = vec![if rng.bool() { far[0] } else { rng.pick(&far) }];
+        }
+        let sides = if rng.bool() { [near, far] } else { [far, near] };
+        let cut = Cut { sides, one_way: rng.one_in(3), refuses: rng.one_in(6) };
+        job.say(1, || format!("nemesis: {cut:?}"));
+        job.net.cuts.push(cut.clone());
+        self.plan(job, lasts, Step::Heal(cut));
+    }
+}
+
+fn reset(job: &mut Job, pid: Pid) {
+    let all = job.agenda.rng.bool();
+    for peer in job.net.neighbours(pid) {
+        if all || job.agenda.rng.one_in(3) {
+            job.net.lose(&mut job.agenda, pid, peer, false);
+        }
+    }
+}
+
+/// Starts `old`'s rank again, unless that has been done. A living `old` keeps its disk.
+pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
+    let (rank, mut machine) = (job.net.ends[old].rank, job.net.ends[old].machine);
+    if job.newest(rank) != old {
+        return;
+    }
+    let mut places: Vec<usize> = job.judge.witnesses.iter().map(|it| job.net.ends[it.pid].machine).collect();
+    let (rng, stored) = (&mut job.agenda.rng, job.scenario.is_stored());
+    // A seed must stay within reach.
+    let is_needed =
+        machine == job.scenario.seeds[0] && places.iter().filter(|&&it| it == machine).count() == 1;
+    let elsewhere = rng.u32(..job.net.machines.len() as u32) as usize;
+    if may_move && !is_needed && !job.net.machines[elsewhere].is_down && rng.one_in(4) {
+        (machine, places[rank.index()]) = (elsewhere, elsewhere);
+    }
+    let is_locked = job.processes[old].node.is_some();
+    let mut disk = if is_locked { Disk::empty(rng) } else { std::mem::take(&mut job.processes[old].disk) };
+    disk.health = Health::Sound;
+    disk.suffer(rng, fate);
+    if job.forger.is_some() && rng.one_in(3) {
+        disk.image.saved = disk.image.saved.map(|saved| mangle::mutate(rng, &saved));
+    }
+    job.judge.losses.placed(&Topology::new(places));
+    job.start(rank, machine, disk);
+    if fate != Fate::Intact || !stored {
+        job.lose_disk(rank, fate == Fate::Old && stored);
+    }
+}

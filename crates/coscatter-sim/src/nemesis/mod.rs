@@ -1,0 +1,222 @@
+//! Chooses faults, aims them at ranks and moments, and undoes them again.
+
+mod bounds;
+mod faults;
+mod victims;
+
+pub use faults::restart;
+
+use crate::agenda::{Draw, Due, Pid, ms};
+use crate::disk::{Disk, Fate, Health};
+use crate::job::{Cue, Job};
+use crate::mangle::Forger;
+use crate::net::Cut;
+use crate::scenario::Weather;
+use anyhow::{Result, ensure};
+use bounds::{RESTART_BOUND, expect_blame};
+use coscatter_core::model::{Rank, Round, Time, Topology};
+use std::time::Duration;
+use victims::victims;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Reset,
+    Damage,
+    ShortPause,
+    Cut,
+    Crash,
+    PowerLoss,
+    LongPause,
+    Partition,
+    /// A rank is started again while its older incarnation is only paused or cut off.
+    Usurp,
+    BadDisk,
+    /// All ranks crash, and about half of them lose their disks.
+    Wipe,
+    /// A rank is started several times, and each process is held up soon after its start.
+    Feud,
+}
+
+const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
+const DOWN: [Kind; 4] = [Kind::Crash, Kind::Crash, Kind::PowerLoss, Kind::LongPause];
+const OTHER: [Kind; 5] = [Kind::Crash, Kind::Partition, Kind::Usurp, Kind::BadDisk, Kind::PowerLoss];
+
+#[derive(Debug)]
+enum Step {
+    /// Waits for a cue, and then strikes.
+    Aim,
+    Strike(Option<Pid>),
+    Start(Rank),
+    Restart(Pid, Fate),
+    /// Holds up the rank's newest process, and then starts this many more in turn.
+    Feud(Rank, u32),
+    Rival(Rank, u32),
+    Resume(Pid),
+    Heal(Cut),
+    Mend(Pid),
+    /// All but these ranks must have heard of a failure after this round that names one of them.
+    ExpectBlame(Vec<Rank>, Round),
+    /// The count of failed rounds must have passed this one.
+    ExpectFailure(u64),
+    /// The count of recoveries must have passed this one.
+    ExpectCommit(u64),
+}
+
+pub struct Nemesis {
+    kinds: Vec<Kind>,
+    fates: Vec<Fate>,
+    left: u32,
+    pub struck: u32,
+    steps: Vec<(Time, Step)>,
+    /// When to strike if the cue has not come.
+    impatient_at: Option<Time>,
+}
+
+impl Nemesis {
+    pub fn new(job: &mut Job) -> Nemesis {
+        let (scenario, rng) = (job.scenario.clone(), &mut job.agenda.rng);
+        let all = match scenario.weather {
+            Weather::Mild => MILD.to_vec(),
+            Weather::Disaster => vec![Kind::Wipe],
+            Weather::Feud => {
+                [&[Kind::Feud; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
+            }
+            Weather::Single if scenario.is_stored() => [&DOWN[..], &[Kind::BadDisk]].concat(),
+            Weather::Single => DOWN.to_vec(),
+            _ => [&MILD[..], &DOWN, &OTHER].concat(),
+        };
+        let kinds = (0..rng.u32(1..8)).map(|_| rng.pick(&all)).collect();
+        let lossy = [Fate::Intact, Fate::Empty, Fate::Old, Fate::Damaged];
+        let fates = vec![Fate::Intact, rng.pick(&lossy), rng.pick(&lossy)];
+        let fates = match scenario.weather {
+            Weather::Disaster => lossy[1..].to_vec(),
+            _ if rng.one_in(3) => vec![Fate::Intact],
+            _ => fates,
+        };
+        let mut nemesis =
+            Nemesis { kinds, fates, left: scenario.faults, struck: 0, steps: Vec::new(), impatient_at: None };
+        job.net.fickle =
+            matches!(scenario.weather, Weather::Storm | Weather::Feud | Weather::Hostile) && rng.bool();
+        job.forger = (scenario.weather == Weather::Hostile).then(|| Forger::new(rng, scenario.size() as u32));
+        job.judge.losses.placed(&Topology::new(&scenario.places));
+        let (spread, mut at) = (rng.any_scale(ms(1000)), Duration::ZERO);
+        for rank in 0..scenario.size() as u32 {
+            at += job.agenda.rng.up_to(spread / scenario.size() as u32);
+            nemesis.plan(job, at, Step::Start(Rank(rank)));
+        }
+        at += if job.agenda.rng.one_in(4) {
+            Duration::ZERO
+        } else {
+            job.agenda.rng.up_to(job.habits.think * 3)
+        };
+        nemesis.plan(job, at, Step::Aim);
+        nemesis
+    }
+
+    /// Whether all faults have struck, and all have been undone.
+    pub fn is_done(&self) -> bool {
+        self.steps.is_empty() && self.impatient_at.is_none()
+    }
+
+    fn plan(&mut self, job: &mut Job, delay: Duration, step: Step) {
+        self.steps.push((job.agenda.now + delay, step));
+        job.agenda.after(delay, Due::Nemesis);
+    }
+
+    pub fn attend(&mut self, job: &mut Job) -> Result<()> {
+        let now = job.agenda.now;
+        if self.impatient_at.take_if(|at| *at <= now || job.cued_by.is_some()).is_some() {
+            let hardware = job.scenario.hardware;
+            let delay = job.agenda.rng.any_scale(4 * (hardware.sync + hardware.latency));
+            let (cued_by, _) = (job.cued_by.take(), job.awaited.take());
+            self.plan(job, delay, Step::Strike(cued_by));
+        }
+        while let Some(at) = self.steps.iter().position(|(at, _)| *at <= now) {
+            let step = self.steps.remove(at).1;
+            job.say(1, || format!("nemesis: {step:?}"));
+            self.take(job, step)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, job: &mut Job, step: Step) -> Result<()> {
+        match step {
+            Step::Aim if self.left == 0 || job.judge.is_closed => {}
+            Step::Aim => self.aim(job),
+            Step::Strike(cued_by) => self.strike(job, cued_by),
+            Step::Start(rank) => {
+                let disk = Disk::empty(&mut job.agenda.rng);
+                job.start(rank, job.scenario.places[rank.index()], disk);
+            }
+            Step::Restart(pid, fate) => restart(job, pid, fate, true),
+            Step::Feud(rank, left) => self.feud(job, rank, left),
+            Step::Rival(rank, left) => {
+                restart(job, job.newest(rank), Fate::Empty, true);
+                let delay = job.agenda.rng.any_scale(ms(500));
+                self.plan(job, delay, Step::Feud(rank, left));
+            }
+            Step::Resume(pid) => job.set_paused(pid, false),
+            Step::Heal(cut) => job.net.heal(job.agenda.now, &cut),
+            Step::Mend(pid) => job.processes[pid].disk.health = Health::Sound,
+            Step::ExpectBlame(victims, after) => expect_blame(job, &victims, after)?,
+            Step::ExpectFailure(before) => {
+                ensure!(job.judge.failures > before, "a full disk has failed no round")
+            }
+            Step::ExpectCommit(before) => {
+                ensure!(job.judge.recoveries > before, "promise 9: no commit within {RESTART_BOUND:?}");
+            }
+        }
+        Ok(())
+    }
+
+    fn aim(&mut self, job: &mut Job) {
+        use Cue::*;
+        // The time bounds are for a job that is running.
+        if job.scenario.weather == Weather::Single && job.judge.witnesses.iter().any(|it| it.committed.0 == 0)
+        {
+            return self.plan(job, ms(500), Step::Aim);
+        }
+        let (rng, size) = (&mut job.agenda.rng, job.scenario.size() as u32);
+        let cue = rng.pick(&[Bulk, Bulk, Control, Post, Save, Save, Save, Seal, Load, Ledger, Roster]);
+        let cue = if job.scenario.weather == Weather::Disaster { Ledger } else { cue };
+        let most = rng.pick(&[1, size, 4 * size]);
+        job.awaited = Some((cue, rng.u32(..most)));
+        let patience = rng.up_to(2 * job.habits.think);
+        self.impatient_at = Some(job.agenda.now + patience);
+        job.agenda.after(patience, Due::Nemesis);
+    }
+
+    fn strike(&mut self, job: &mut Job, cued_by: Option<Pid>) {
+        let (kind, weather, timeout) =
+            (job.agenda.rng.pick(&self.kinds), job.scenario.weather, job.scenario.timeout);
+        let victims = victims(job, kind, cued_by);
+        let rng = &mut job.agenda.rng;
+        let mut lasts = match kind {
+            Kind::Reset | Kind::Damage => Duration::ZERO,
+            Kind::ShortPause => rng.up_to(timeout).max(timeout * rng.u32(..2) * 99 / 100),
+            Kind::LongPause | Kind::Cut | Kind::Partition => rng.up_to(3 * timeout),
+            _ if rng.bool() => rng.up_to(2 * timeout),
+            _ => rng.any_scale(ms(500)),
+        };
+        if weather == Weather::Single {
+            lasts = self.expect(job, kind, &victims);
+        }
+        job.say(1, || {
+            format!(
+                "nemesis: {kind:?} on {:?} for {lasts:?}",
+                victims.iter().map(|&pid| job.name(pid)).collect::<Vec<_>>()
+            )
+        });
+        self.inflict(job, kind, &victims, lasts);
+        (self.left, self.struck) = (self.left - 1, self.struck + 1);
+        let rng = &mut job.agenda.rng;
+        let next = match weather {
+            Weather::Mild if lasts.is_zero() => rng.any_scale(timeout),
+            // A detour or a healed link must have been found before the next fault counts as a single one.
+            Weather::Mild => lasts + timeout + ms(3000),
+            Weather::Single => lasts + RESTART_BOUND,
+            _ => rng.pick(&[Duration::ZERO, lasts, lasts, 2 * timeout]) + rng.any_scale(timeout / 4),
+        };
+        self.plan(job, next, Step::Aim);
+    }
+}
