@@ -1,17 +1,22 @@
 """Ways to falsify a clean record, each with the promise that the checker must then find broken.
 
-Each takes the clean job's history, and changes the events and faults that it was made from.
+A few give a record that the documents allow, and must not be found to break it. Each takes the clean job's
+history, and changes the events and faults that it was made from.
 """
 
 DOCTORS = []
 
 
-def breaks(promise):
+def breaks(promise, broken=True):
     def register(doctor):
-        DOCTORS.append((doctor, promise))
+        DOCTORS.append((doctor, promise, broken))
         return doctor
 
     return register
+
+
+def keeps(promise):
+    return breaks(promise, broken=False)
 
 
 def a_commit(history):
@@ -162,6 +167,33 @@ def a_block_is_unavailable_without_a_fault(history):
     an_answer(history).update(error="Unavailable", owner=0)
     for stall in (stall for process in history.processes for stall in process.events["stall"]):
         stall["ended"] = stall["began"]
+
+
+def a_read_beside_a_close(history, still_open):
+    """Rank 0's block is unavailable when all have called close, and all but these have returned from it."""
+    history.faults.clear()
+    late, asked = history.ended + 100, history.commits[-1].number
+    for them in history.by_rank:
+        them[-1].all.append({"is": "call", "call": 0, "close": True, "t": late - 2})
+        them[-1].all[:] = [it for it in them[-1].all if it["is"] != "closed"]
+        them[-1].all.append({"is": "closed", "t": late + (0.5 if them[-1].rank in still_open else -0.5)})
+    read = {"is": "open", "asked": asked, "began": late - 1, "error": "Unavailable", "owner": 0, "t": late}
+    history.by_rank[-1][-1].all.append(read)
+
+
+@keeps(14)
+def unavailable_once_owner_and_partner_have_closed(history):
+    a_read_beside_a_close(history, [history.size - 1])
+
+
+@breaks(14)
+def unavailable_before_the_owner_has_closed(history):
+    a_read_beside_a_close(history, [0, history.size - 1])
+
+
+@breaks(14)
+def unavailable_before_the_partner_has_closed(history):
+    a_read_beside_a_close(history, [history.hosts.partner(0), history.size - 1])
 
 
 @breaks("F1")

@@ -57,14 +57,14 @@ def doctored_records_are_caught(out):
             *summarise(violations),
         )
     ]
-    for doctor, promise in DOCTORS:
+    for doctor, promise, broken in DOCTORS:
         records, faults = copy.deepcopy(({it.name: it.all for it in clean.processes}, clean.faults))
         doctor(History(records, faults, clean.oracle))
         found = [
             it for it in checker.violations(History(records, faults, clean.oracle)) if it not in violations
         ]
-        name = f"{doctor.__name__.replace('_', ' ')} breaks promise {promise}"
-        verdicts.append(verdict(name, any(it[0] == promise for it in found), *summarise(found)))
+        name = f"{doctor.__name__.replace('_', ' ')} {'breaks' if broken else 'keeps'} promise {promise}"
+        verdicts.append(verdict(name, any(it[0] == promise for it in found) == broken, *summarise(found)))
     return verdicts
 
 

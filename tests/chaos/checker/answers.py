@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .faults import CAUSES
 
+HANGING_UP = 0.1
+
 
 class Oracle:
     """Asks chaos-oracle for the right digests."""
@@ -136,6 +138,7 @@ def read_errors_are_justified(history):
             excused = any(
                 not it.single or out_of_reach(history, it.single, process, got["owner"]) for it in episodes
             )
+            excused |= have_closed(history, got["owner"], got["t"])
             if history.faults is not None and not excused and not history.starved(got["t"]):
                 yield 14, f"{what}, during {[it.single for it in episodes]}"
         elif got.get("log lost"):
@@ -143,6 +146,18 @@ def read_errors_are_justified(history):
                 yield 13, what
         elif error != "Usage" or got["t"] < process.closing:
             yield 3, what
+
+
+def have_closed(history, owner, time):
+    """Whether both a block and its copy had gone with the job. A close returns a moment after it hangs up."""
+    holders = {owner} if history.bare else {owner, history.hosts.partner(owner)}
+    closed = {
+        process.rank
+        for process in history.processes
+        if process.closing < time + history.skew
+        and any(it["t"] < time + HANGING_UP + history.skew for it in process.events["closed"])
+    }
+    return holders <= closed
 
 
 def may_be_lost(history, commit, owner, time):
