@@ -97,6 +97,48 @@ def rounds_out_of_order(history):
     a_commit(history).hearers[0].outcome["round"] += 1
 
 
+def a_commit_that_the_history_lacks(history):
+    """Makes the job bare and a restart a loss of its history. A replaced process, still alive, saw that round commit."""
+    history.processes[0].start["bare"] = True
+    lost = next(it for it in history.rounds.values() if it.failure and it.failure["fault"] == "Restarted")
+    for call in lost.failures:
+        call.outcome["fault"] = "HistoryLost"
+    old = [it for it in history.by_rank[lost.failure["ranks"][0]] if it.replaced < lost.heard][-1]
+    saw = {
+        "is": "open",
+        "asked": lost.number,
+        "round": lost.number,
+        "tag": 0,
+        "began": old.ended,
+        "t": old.ended,
+    }
+    old.all += [saw, {"is": "stop", "superseded": True, "t": history.ended}]
+    return lost, old, saw
+
+
+@keeps(4)
+def a_lost_commit_heard_before_the_replacement(history):
+    a_commit_that_the_history_lacks(history)
+
+
+@breaks(4)
+def a_lost_commit_heard_after_the_replacement(history):
+    _, old, saw = a_commit_that_the_history_lacks(history)
+    saw["t"] = old.replaced + 0.001
+
+
+@breaks(4)
+def a_lost_commit_heard_by_a_survivor(history):
+    lost, _, saw = a_commit_that_the_history_lacks(history)
+    lost.failures[0].process.all.insert(1, dict(saw))
+
+
+@breaks(4)
+def a_lost_commit_in_a_stored_job(history):
+    a_commit_that_the_history_lacks(history)
+    history.processes[0].start["bare"] = False
+
+
 @breaks(5)
 def a_commit_before_a_call(history):
     a_commit(history).hearers[0].made["t"] += 1

@@ -1,4 +1,6 @@
-"""The two cases in which the documents give up what only dead processes had heard."""
+"""The two cases in which the documents give up what only replaced processes had heard."""
+
+import math
 
 
 def forgettable(history):
@@ -19,13 +21,19 @@ def forgettable(history):
         yield lost["ranks"], lost["round"], lost["t"]
 
 
-def without_hearing(events, first_round):
-    """A process's events, less what it was told of this round and later ones."""
+def last_heard(events, before):
+    """The last round of which a process had the outcome by this time."""
+    told = (it for it in events if it["is"] in ("outcome", "open") and it["t"] < before)
+    return max((it["round"] for it in told if "tag" in it or it.get("error") == "Failed"), default=0)
+
+
+def without_hearing(events, first_round, last_round=math.inf):
+    """A process's events, less what it was told of these rounds."""
     # A forgotten commit made an earlier round expire, for those who knew of it.
     knew_commit = any("tag" in it and it.get("round", 0) >= first_round for it in events)
 
     def is_forgotten(number, told):
-        return number >= first_round or knew_commit and told.get("error") == "Expired"
+        return first_round <= number <= last_round or knew_commit and told.get("error") == "Expired"
 
     reads, answers = ([it for it in events if it["is"] == kind] for kind in ("read", "answer"))
     dropped = set()

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .forgetting import forgettable, without_hearing
+from .forgetting import forgettable, last_heard, without_hearing
 from .hosts import Hosts
 
 
@@ -132,9 +132,17 @@ class History:
         self.counts, self.times = Counter(), defaultdict(list)
         for ranks, first_round, dead_by in list(forgettable(self)):
             for n, process in enumerate(self.processes):
-                replaced = any(it.rank == process.rank for it in self.processes[n + 1 :])
-                if process.rank in ranks and replaced and process.ended < dead_by:
+                successor = next((it for it in self.processes[n + 1 :] if it.rank == process.rank), None)
+                if process.rank not in ranks or not successor:
+                    continue
+                if process.ended < dead_by:
                     self.processes[n] = Process(process.name, without_hearing(process.all, first_round))
+                elif self.bare and successor.started < dead_by:
+                    # It lingers, so it answers for every round that it first hears of once it is replaced.
+                    last = last_heard(process.all, successor.started)
+                    if last >= first_round:
+                        events = without_hearing(process.all, first_round, last)
+                        self.processes[n] = Process(process.name, events)
         self.by_rank = [[it for it in self.processes if it.rank == rank] for rank in range(self.size)]
         for incarnations in self.by_rank:
             for n, process in enumerate(incarnations[:-1]):
