@@ -98,7 +98,7 @@ def rounds_out_of_order(history):
 
 
 def a_commit_that_the_history_lacks(history):
-    """Makes the job bare and a restart a loss of its history. A replaced process, still alive, saw that round commit."""
+    """Makes the job bare and a restart a loss of history. A replaced process, still alive, saw a commit there."""
     history.processes[0].start["bare"] = True
     lost = next(it for it in history.rounds.values() if it.failure and it.failure["fault"] == "Restarted")
     for call in lost.failures:
@@ -214,6 +214,9 @@ def a_block_is_unavailable_without_a_fault(history):
 def a_read_beside_a_close(history, still_open):
     """Rank 0's block is unavailable when all have called close, and all but these have returned from it."""
     history.faults.clear()
+    for event in (it for process in history.processes for it in process.all):
+        if event.get("error") == "Unavailable":
+            del event["error"]
     late, asked = history.ended + 100, history.commits[-1].number
     for them in history.by_rank:
         them[-1].all.append({"is": "call", "call": 0, "close": True, "t": late - 2})
