@@ -46,7 +46,7 @@ def make_out(built, out):
     """A folder for this run, with its own copy of the programs, so that a rebuild cannot change them."""
     out.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix="run-", dir=out)).resolve()
-    for program in ("chaos-client", "chaos-oracle"):
+    for program in ("chaos-client", "chaos-oracle", "coscatter"):
         shutil.copy(built / program, folder)
     return folder
 
@@ -78,7 +78,7 @@ def run_job(out, seed, seconds, kinds=(), planted=None):
     return folder, history, violations
 
 
-def judge_job(out, seed, seconds, kinds):
+def judge_job(out, seed, seconds, kinds, keep):
     folder, history, violations = run_job(out, seed, seconds, kinds)
     report = Report()
     report.add(history)
@@ -88,7 +88,8 @@ def judge_job(out, seed, seconds, kinds):
         print("\n".join([f"{line}, FAILED; kept in {folder}", *summarise(violations)]), flush=True)
     else:
         print(f"{line}, ok", flush=True)
-        shutil.rmtree(folder)
+        if not keep:
+            shutil.rmtree(folder)
     return report, bool(violations)
 
 
@@ -99,8 +100,13 @@ def main():
     parser.add_argument("--testbeds", type=int, default=1, help="how many jobs run at once")
     parser.add_argument("--job-seconds", type=float, default=60, help="of faults, before a new job begins")
     parser.add_argument(
-        "--only", nargs="*", default=[], metavar="KIND", help="kinds of fault, such as kill or power_loss"
+        "--only",
+        nargs="*",
+        default=[],
+        metavar="KIND",
+        help="kinds of fault or scenes, such as kill or power_loss",
     )
+    parser.add_argument("--keep", action="store_true", help="the records of jobs that pass, too")
     parser.add_argument(
         "--out", type=Path, default=HERE.parents[1] / "out/chaos", help="where failed jobs are kept"
     )
@@ -115,13 +121,13 @@ def main():
     total, failed = Report(), 0
     with ProcessPoolExecutor(args.testbeds) as testbeds:
         for job in as_completed(
-            testbeds.submit(judge_job, out, it, args.seconds / turns, args.only) for it in seeds
+            testbeds.submit(judge_job, out, it, args.seconds / turns, args.only, args.keep) for it in seeds
         ):
             report, broken = job.result()
             total.merge(report)
             failed += broken
     print(f"\n{total}\n\n{len(seeds) - failed} passed, {failed} failed")
-    if not failed:
+    if not failed and not args.keep:
         shutil.rmtree(out)
     sys.exit(bool(failed))
 

@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import checker
+import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
 from checker.history import History
 from checker.report import summarise
 from doctored import DOCTORS

@@ -1,4 +1,4 @@
-//! `cargo xtask chaos`: builds the client and the oracle. tests/chaos/README.md tells the rest.
+//! `cargo xtask chaos`: builds the client, the oracle and the command. tests/chaos/README.md tells the rest.
 
 use crate::workspace::{on_path, target_dir};
 use anyhow::{Result, ensure};
@@ -36,7 +36,7 @@ pub fn short(sh: &Shell) -> Result<()> {
 fn script(sh: &Shell, name: &str, options: &[String]) -> Result<()> {
     ensure!(on_path("python3"), "the chaos test needs python3, 3.9 or later");
     // The debug profile is optimised, and only it keeps the assertions and the planted bugs.
-    cmd!(sh, "cargo build --locked --package chaos-client --package chaos-workload").run()?;
+    cmd!(sh, "cargo build --locked -p chaos-client -p chaos-workload -p coscatter-cli").run()?;
     let built = target_dir()?.join("debug");
     Ok(cmd!(sh, "python3 tests/chaos/{name} --built {built} {options...}").run()?)
 }

@@ -138,6 +138,7 @@ def read_errors_are_justified(history):
             excused = any(
                 not it.single or out_of_reach(history, it.single, process, got["owner"]) for it in episodes
             )
+            excused |= any(met_its_deadline(process, began, got, it.single) for it in episodes if it.single)
             excused |= have_closed(history, got["owner"], got["t"])
             if history.faults is not None and not excused and not history.starved(got["t"]):
                 yield 14, f"{what}, during {[it.single for it in episodes]}"
@@ -146,6 +147,12 @@ def read_errors_are_justified(history):
                 yield 13, what
         elif error != "Usage" or got["t"] < process.closing:
             yield 3, what
+
+
+def met_its_deadline(reader, began, got, fault):
+    """Whether a job's deadline passed during a pause, which may delay any read."""
+    deadline = reader.settings.get("deadline")
+    return bool(deadline) and fault["kind"] == "pause" and got["t"] >= began + deadline
 
 
 def have_closed(history, owner, time):

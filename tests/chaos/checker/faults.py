@@ -8,7 +8,7 @@ CAUSES = {
     "Unreachable": RESTARTS | {"pause", "partition"},
     "Restarted": RESTARTS,
     "HistoryLost": RESTARTS,
-    "Disk": {"full-disk", "failing-disk"},
+    "Disk": {"full-disk", "failing-disk", "dead-disks"},
 }
 ELECTION = 2
 
@@ -104,7 +104,7 @@ def survivors_hear_in_time(history):
 
 
 def nothing_commits_that_lacks_a_vote(history):
-    kinds = ("partition", "stalled-disk", "failing-disk")
+    kinds = ("partition", "stalled-disk", "failing-disk", "dead-disks")
     for fault in (it for it in history.faults or [] if it["kind"] in kinds and "struck" in it):
         beside = next(it.faults for it in history.episodes if fault in it.faults)
         if fault["kind"] == "partition" and any(it.get("moved") for it in beside):

@@ -56,6 +56,7 @@ class Process:
             self.events[event["is"]].append(event)
         self.joined = next(iter(self.events["joined"]), None)
         self.clock = next((it["ahead"] for it in self.events["clock"]), 0)
+        self.settings = next(iter(self.events["settings"]), {})
         self.replaced = math.inf  # when a later incarnation started
         self.superseded = math.inf  # when a later incarnation had joined
         calls = {made["call"]: Call(self, made) for made in self.events["call"]}
@@ -120,6 +121,7 @@ class History:
     def __init__(self, records, faults, oracle, skew=0.0, lost_records=()):
         """`faults` is None if nobody kept a log. `skew` bounds the difference between two clocks."""
         self.oracle, self.skew, self.faults, self.lost_records = oracle, skew, faults, set(lost_records)
+        self.records = records
         self.processes = sorted((Process(*item) for item in records.items()), key=lambda it: it.started)
         first = self.processes[0].start
         self.job, self.keep, self.bare, self.timeout = (

@@ -16,8 +16,48 @@ def one_outcome_everywhere(history):
         faults = {
             call.outcome["text"]: str(call) for call in it.failures if call.outcome["fault"] != "Forgotten"
         }
-        if len(faults) > 1:
+        if len(faults) > 1 and not died_with_its_hearers(history, it, [call.outcome for call in it.failures]):
             yield 4, f"round {it.number} failed in several ways: {faults}"
+
+
+def died_with_its_hearers(history, it, outcomes):
+    """Whether these differ only as they may once all have died who heard a failure that no disk could hold."""
+    later = [one for one in outcomes if one["fault"] == "Restarted"]
+    first = [call for call in it.failures if call.outcome["fault"] != "Restarted"]
+    if len({one["text"] for one in later}) != 1 or len({call.outcome["text"] for call in first}) != 1:
+        return False
+    dead = (one for one in history.faults or [] if one["kind"] == "dead-disks")
+    return any(
+        history.hosts.voters <= set(fault["ranks"])
+        and all(fault["begin"] < call.outcome["t"] < fault["end"] for call in first)
+        for fault in dead
+    ) and max(call.process.replaced for call in first) < min(one["t"] for one in later)
+
+
+def restarted_ranks_recall_the_same(history):
+    """What a process is told, on joining, of the rounds before its own. Their numbers are not used again."""
+    for process in history.processes:
+        recalled = process.events["recalled"]
+        heard = [it.number for it in history.rounds.values() if it.heard < process.started - history.skew]
+        if recalled and not history.bare and recalled[0]["decided"] < max(heard, default=0):
+            yield (
+                4,
+                f"round {max(heard)} had an outcome, but {process} joined at round {recalled[0]['decided']}",
+            )
+        for told in (one for one in recalled if one["asked"] in history.rounds):
+            it = history.rounds[told["asked"]]
+            history.counts["outcomes recalled"] += 1
+            if told.get("error") == "Expired" or told.get("fault") == "Forgotten" and it.failure:
+                continue
+            if told.get("error") == "Failed" and it.failure:
+                texts = {call.outcome["text"] for call in it.failures if call.outcome["fault"] != "Forgotten"}
+                if texts <= {told["text"]}:
+                    continue
+                if died_with_its_hearers(history, it, [told, *(call.outcome for call in it.failures)]):
+                    history.counts["failures recalled as restarted"] += 1
+                    continue
+            if not it.committed or told.get("tag") != it.tag:
+                yield 4, f"{process} was told {told}, but others had {it.failure or f'tag {it.tag}'}"
 
 
 def only_laggards_hear_forgotten(history):
@@ -178,6 +218,17 @@ def survivors_are_told(history):
                 )
 
 
+def could_not_join(history, process, stop):
+    """Whether it was started in order to time out, or on a dead disk."""
+    for fault in [] if process.joined else history.faults or []:
+        if stop.get("error") == "JoinTimeout" and process.name in fault.get("joiners", []):
+            return True
+        dead = fault["kind"] == "dead-disks" and process.rank in fault["ranks"]
+        if stop.get("error") == "Io" and dead and fault["begin"] < stop["t"] < fault["end"] + 0.1:
+            return True
+    return False
+
+
 def all_ends_well(history):
     if not history.commits:
         yield "L1", "no round committed"
@@ -185,6 +236,8 @@ def all_ends_well(history):
     for process in history.processes:
         for stop in process.events["stop"]:
             superseded = stop.get("superseded") and process.replaced < stop["t"] + history.skew
+            if could_not_join(history, process, stop):
+                continue
             if not superseded and not (lost and stop.get("log lost")):
                 yield "L2", f"{process} stopped at {history.at(stop['t'])}: {stop}"
     end = "stop" if lost else "closed"
@@ -200,6 +253,7 @@ def nothing_panics(history):
 
 CHECKS = [
     one_outcome_everywhere,
+    restarted_ranks_recall_the_same,
     only_laggards_hear_forgotten,
     rounds_come_in_order,
     no_commit_without_every_rank,

@@ -9,10 +9,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import launcher, scenes
 from .faults import Strike
 from .job import RECORDS, Broken, Job
 from .machines import Disk
-from .topologies import topology_of
+from .topologies import LAUNCHED, topology_of
 
 # For each kind: how often it comes, and whom it takes.
 KINDS = {
@@ -123,17 +124,26 @@ def strike_after(seconds, strike, kind):
     getattr(strike, kind)()
 
 
-def main(client, folder, seed, seconds, *kinds):
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    folder = Path(folder)
-    (folder / "faults.jsonl").touch()
-    job = Job(topology_of(int(seed)), int(seed), client, folder)
+def direct(job, seconds, kinds):
     if not Disk.real:
         print("no loop devices or no mkfs.ext4: disks are tmpfs, and a power loss keeps unsynced writes")
+    if job.topology.scenes:
+        scenes.play(job, seconds, kinds)
+    else:
+        run(job, seconds, sorted(possible_kinds(job) & set(kinds or KINDS)) or ["slow_caller"])
+    if any(job.settings["KEY"] in log.read_text() for log in RECORDS.glob("*.log")):
+        raise Broken("the key is in a log")
+
+
+def main(client, folder, seed, seconds, *kinds):
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder, topology = Path(folder), topology_of(int(seed))
+    (folder / "faults.jsonl").touch()
     try:
-        run(job, float(seconds), sorted(possible_kinds(job) & set(kinds or KINDS)) or ["slow_caller"])
-        if any(job.settings["KEY"] in log.read_text() for log in RECORDS.glob("*.log")):
-            raise Broken("the key is in a log")
+        if topology in LAUNCHED:
+            launcher.run(topology, int(seed), client, folder, float(seconds))
+        else:
+            direct(Job(topology, int(seed), client, folder), float(seconds), kinds)
     except Broken as broken:
         (folder / "broken").write_text(str(broken))
     finally:

@@ -13,6 +13,7 @@ from checker.hosts import Hosts
 
 from .clocks import Clocks
 from .machines import SCRATCH, Disk, Machine, make_switch, numbers
+from .valve import Valve
 
 RECORDS = SCRATCH / "records"
 
@@ -21,19 +22,15 @@ class Broken(Exception):
     """The job cannot go on, through no fault of the nemesis."""
 
 
-class Process:
-    def __init__(self, job, rank, guest_of=None):
-        """`guest_of` is a machine and its name, if not those of the rank's own host."""
-        self.name = f"rank{rank}-{next(numbers)}"
-        host, topology = job.hosts.host_of[rank], job.topology
-        machine, name = guest_of or (job.machines[host], job.names[host])
-        settings = job.settings | {"RANK": rank, "HOST": name, "STORE": job.disks[rank].folder}
-        options = {"records": RECORDS, "name": self.name, "until": time.time() + 1e5, "seed": job.seed}
-        options |= {"cells": topology.cells, "writes": topology.writes}
-        self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
+class Follower:
+    """Reads a record as it grows."""
+
+    def __init__(self, name):
+        self.name = name
         self.record, self.rest, self.calls = None, "", {}
         self.committed_call = self.refused = 0  # when the last call that committed was made; the last refusal
         self.leader, self.hot = None, 0
+        self.latest, self.failures = {}, []  # the last event of each kind, and every failed round
 
     def catch_up(self):
         path = RECORDS / f"{self.name}.record"
@@ -41,6 +38,9 @@ class Process:
             self.record = open(path)
         *lines, self.rest = (self.rest + (self.record.read() if self.record else "")).split("\n")
         for event in map(json.loads, lines):
+            self.latest[event["is"]] = event
+            if event["is"] == "outcome" and event.get("error") == "Failed":
+                self.failures.append(event)
             if event["is"] == "call":
                 self.calls[event["call"]], self.hot = event["t"], event.get("hot", 0)
             elif event["is"] == "leader":
@@ -49,6 +49,20 @@ class Process:
                 self.committed_call = self.calls[event["call"]]
             elif event["is"] == "outcome" and event["fault"] in ("Unreachable", "Disk"):
                 self.refused = event["t"]
+
+
+class Process(Follower):
+    def __init__(self, job, rank, guest_of=None, settings=()):
+        """`guest_of` is a machine and its name, if not those of the rank's own host."""
+        super().__init__(f"rank{rank}-{next(numbers)}")
+        host, topology = job.hosts.host_of[rank], job.topology
+        machine, name = guest_of or (job.machines[host], job.names[host])
+        store = (job.valves or job.disks)[rank].folder
+        settings = job.settings | {"RANK": rank, "HOST": name, "STORE": store} | dict(settings)
+        options = {"records": RECORDS, "name": self.name, "until": time.time() + 1e5, "seed": job.seed}
+        options |= {"cells": topology.cells, "writes": topology.writes}
+        options |= {"curious": "true"} if topology.scenes else {}
+        self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def kill(self):
         self.child.kill()
@@ -68,6 +82,8 @@ class Job:
         self.abandoned = set()  # machines whose host is moving away, or where an older incarnation lingers
         self.names = [f"host{host}" for host in range(count)]
         self.disks = [Disk() for _ in self.ranks]
+        stored = topology.scenes and topology.durability == "stored"
+        self.valves = [Valve(disk.folder) for disk in self.disks if stored]
         self.snapshots = [[] for _ in self.ranks]
         self.settings = {
             "SIZE": len(self.ranks),
@@ -76,6 +92,8 @@ class Job:
             "TIMEOUT": f"{round(topology.timeout * 1000)}ms",
             **{name.upper(): getattr(topology, name) for name in ("keep", "durability", "policy", "budget")},
         }
+        if topology.deadline:
+            self.settings["DEADLINE"] = f"{round(topology.deadline * 1000)}ms"
         self.limit = recovery_limit(topology.timeout) + 5
         self.lock, self.down, self.ending = threading.RLock(), set(), False
         self.clocks = Clocks(topology.clocks, seed)
@@ -101,9 +119,9 @@ class Job:
         for rank in ranks:
             self.processes[rank].kill()
 
-    def start(self, ranks, guest_of=None):
+    def start(self, ranks, guest_of=None, settings=()):
         for rank in ranks:
-            process = Process(self, rank, guest_of)
+            process = Process(self, rank, guest_of, settings)
             with self.lock:
                 self.processes[rank] = process
                 self.down.discard(rank)
@@ -126,7 +144,7 @@ class Job:
         with self.lock, open(self.folder / "faults.jsonl", "a") as log:
             print(json.dumps(fault), file=log)
 
-    def wait(self, condition, seconds):
+    def wait(self, condition, seconds, nap=0.025):
         """Waits until the condition holds, and says whether it came to that."""
         until = time.time() + seconds
         while True:
@@ -137,7 +155,7 @@ class Job:
                         raise Broken(f"{process.name} ended by itself, with code {process.child.returncode}")
             if condition() or time.time() > until:
                 return condition()
-            time.sleep(0.025)
+            time.sleep(nap)
 
     def commits(self, since):
         """Whether every rank has heard a commit of a call that it made after this time."""

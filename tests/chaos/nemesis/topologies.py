@@ -16,6 +16,8 @@ class Topology:
     policy: str = "adaptive"
     budget: str = "256MiB"
     clocks: tuple = ()  # the seconds by which a process's wall clock may be ahead
+    scenes: tuple = ()  # of scenes.py, played in turn in place of random faults
+    deadline: float = None  # of every call, read and close
 
     def fetch_seconds(self):
         """What the fullest host's link needs for the kept blocks and copies, and for the largest round."""
@@ -57,10 +59,58 @@ CLOCKS = [
     Topology("3x2-bare-clocks", (2, 2, 2), durability="bare", clocks=OFFSETS),
     Topology("6x1-clocks", (1,) * 6, mbit=10, keep=2, clocks=OFFSETS),
 ]
+# From here on, faults are arranged into scenes. These strike while a restart founds an epoch.
+FIRST_FOUNDING_SEED = 4_000_000
+LIGHT = {"cells": 3000, "writes": 3000, "mbit": 10}
+STRUCK = ("kill_in_a_founding", "silence_in_a_founding", "kill_in_a_founding")
+STORED = (*STRUCK, "restart_on_a_dead_disk", *STRUCK, "disk_dies_in_a_founding")
+FOUNDINGS = [
+    Topology("4x2-foundings", (2,) * 4, **LIGHT, scenes=STORED),
+    Topology("7x1-foundings", (1,) * 7, **LIGHT, keep=2, scenes=STORED),
+    Topology("3x2-bare-foundings", (2,) * 3, **LIGHT, durability="bare", scenes=STRUCK),
+    Topology("one-host-foundings", (6,), **LIGHT, scenes=STORED),
+    Topology("2x3-foundings", (3, 3), **LIGHT, scenes=STORED),
+    Topology("10x2-foundings", (2,) * 10, mbit=5, cells=1000, writes=1000, scenes=STORED),
+]
+# Half of the voters' disks fail, or more.
+FIRST_DISK_SEED = 5_000_000
+DEAD = ("most_disks_die", "all_disks_die", "most_disks_die", "all_disks_die_and_then_the_job")
+DEAD_DISKS = [
+    Topology("2x2-disks", (2, 2), **LIGHT, scenes=DEAD),
+    Topology("one-host-disks", (6,), **LIGHT, scenes=DEAD),
+    Topology("4x2-disks", (2,) * 4, **LIGHT, deadline=1.5, scenes=DEAD),
+    Topology("2x1-disks", (1, 1), **LIGHT, keep=2, scenes=DEAD),
+    Topology("alone-disks", (1,), **LIGHT, scenes=("all_disks_die", "all_disks_die_and_then_the_job")),
+    Topology("6x1-disks", (1,) * 6, **LIGHT, scenes=DEAD),
+]
+# What a stuck job tells its callers and its operator; kills behind a cut; voters that have forgotten.
+FIRST_WAITING_SEED = 6_000_000
+STUCK = ("ask_a_stuck_job", "join_times_out", "ask_a_stuck_job", "ask_a_stuck_job")
+WAITING = [
+    Topology("3x1-stale-voter", (1,) * 3, **LIGHT, scenes=("a_voter_forgets",)),
+    Topology("4x2-stuck", (2,) * 4, **LIGHT, scenes=STUCK),
+    Topology("4x2-deadlines", (2,) * 4, **LIGHT, timeout=6, deadline=1, scenes=("outlast_the_deadline",)),
+    Topology("4x2-cuts", (2,) * 4, **LIGHT, scenes=("kill_during_a_cut",)),
+    Topology("uneven-cuts", (3, 1, 2, 1, 1, 1), **LIGHT, scenes=("kill_during_a_cut",)),
+    Topology("9x2-stuck", (2,) * 9, mbit=5, cells=1000, writes=1000, scenes=STUCK),
+    Topology("3x2-bare-stuck", (2,) * 3, **LIGHT, durability="bare", deadline=1, scenes=STUCK),
+    Topology("5x1-stale-voter", (1,) * 5, **LIGHT, scenes=("a_voter_forgets",)),
+]
+# `coscatter run` starts the ranks, on pretend hosts.
+FIRST_LAUNCHER_SEED = 7_000_000
+LAUNCHED = [Topology("3x2-launched", (2,) * 3, **LIGHT), Topology("one-host-launched", (5,), **LIGHT)]
+RANGES = {
+    0: TOPOLOGIES,
+    FIRST_LARGE_SEED: LARGE,
+    FIRST_SMALL_SEED: SMALL,
+    FIRST_CLOCK_SEED: CLOCKS,
+    FIRST_FOUNDING_SEED: FOUNDINGS,
+    FIRST_DISK_SEED: DEAD_DISKS,
+    FIRST_WAITING_SEED: WAITING,
+    FIRST_LAUNCHER_SEED: LAUNCHED,
+}
 
 
 def topology_of(seed):
-    if seed >= FIRST_CLOCK_SEED:
-        return CLOCKS[seed % len(CLOCKS)]
-    choices = SMALL if seed >= FIRST_SMALL_SEED else LARGE if seed >= FIRST_LARGE_SEED else TOPOLOGIES
-    return choices[seed % len(choices)]
+    first = max(it for it in RANGES if it <= seed)
+    return RANGES[first][(seed - first) % len(RANGES[first])]

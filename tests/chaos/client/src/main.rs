@@ -15,6 +15,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// Scatters and reads until told to close. The COSCATTER_* variables say who it is.
 #[derive(Parser)]
@@ -40,6 +41,9 @@ struct Args {
     /// Sync every line, so that the record survives a power loss
     #[arg(long)]
     sync: bool,
+    /// Also record this rank's stages, and on joining the outcomes of the latest rounds
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    curious: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,
@@ -51,6 +55,8 @@ struct Client {
     job: Job,
     keep: u64,
     world: World,
+    /// The deadline of calls that give none.
+    deadline: Option<Duration>,
     record: Arc<Record>,
     /// The rounds and steps of the latest calls, as far as can be guessed before their outcomes.
     attempts: Mutex<Vec<(u64, u64)>>,
@@ -68,6 +74,8 @@ fn main() -> Result<()> {
         "start",
         json!({"rank": config.rank, "job": job, "keep": keep, "bare": bare, "timeout": timeout}),
     );
+    let deadline = config.deadline;
+    record.put("settings", settings(&config));
     record.put("clock", json!({"ahead": *CLOCK_AHEAD}));
     let (clock, give_up) = (record.clone(), args.until + args.patience);
     std::thread::spawn(move || watch::stalls(&clock, give_up));
@@ -79,11 +87,25 @@ fn main() -> Result<()> {
     record.put("joined", json!({"hosts": hosts, "kept": kept, "last": last, "restarted": world.restarted()}));
 
     let (attempts, closing) = Default::default();
-    let client = Arc::new(Client { args, job, keep, world, record, attempts, closing });
+    let client = Arc::new(Client { args, job, keep, world, deadline, record, attempts, closing });
     reader::open_all_kept(&client);
+    if client.args.curious {
+        reader::recall_outcomes(&client)?;
+        let client = client.clone();
+        std::thread::spawn(move || watch::stages(&client));
+    }
     for task in [reader::read_committed, reader::probe_uncommitted, watch::leader] {
         let client = client.clone();
         std::thread::spawn(move || task(&client));
     }
     Ok(rounds::run(&client).inspect_err(|error| client.record.put("stop", describe(error)))?)
+}
+
+fn settings(config: &Config) -> serde_json::Value {
+    json!({
+        "deadline": config.deadline.map(|it| it.as_secs_f64()),
+        "join timeout": config.join_timeout.as_secs_f64(),
+        "restarts": std::env::var("COSCATTER_RESTARTS").ok(),
+        "pid": std::process::id(),
+    })
 }

@@ -4,6 +4,7 @@ use crate::Client;
 use crate::record::{both, describe, now};
 use crate::typed::{Outcome, open};
 use chaos_workload::{Dice, Step};
+use coscatter::{Result, Round};
 use serde_json::json;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
@@ -19,6 +20,18 @@ pub fn open_all_kept(client: &Client) {
         let (round, step) = (commit.round.0, Step::new(client.job, commit.tag));
         note_open(client, round, now(), &open(&client.world, round, &step));
     }
+}
+
+/// Asks how the latest rounds before this process's first one ended.
+pub fn recall_outcomes(client: &Client) -> Result<()> {
+    let decided = client.world.status()?.decided.0;
+    let oldest = client.world.kept().first().map_or(1, |commit| commit.round.0);
+    for round in oldest.max(decided.saturating_sub(20))..=decided {
+        let outcome = client.world.outcome(Round(round), Some(Duration::from_secs(1)));
+        let fields = outcome.as_ref().map_or_else(describe, |commit| json!({"tag": commit.tag}));
+        client.record.put("recalled", both(json!({"asked": round, "decided": decided}), fields));
+    }
+    Ok(())
 }
 
 /// Reads anyone's cells of kept rounds, and of rounds that it has held on to for longer.

@@ -60,6 +60,7 @@ pub fn describe(error: &Error) -> Value {
         Error::Lost { round, owner } | Error::Unavailable { round, owner, .. } => {
             json!({"round": round.0, "owner": owner.0})
         }
+        Error::JoinTimeout { missing } => json!({"ranks": numbers(missing)}),
         Error::Stopped(Stop::Superseded { .. }) => json!({"superseded": true}),
         Error::Stopped(Stop::LogLost { .. }) => json!({"log lost": true, "text": error.to_string()}),
         _ => json!({"text": error.to_string()}),

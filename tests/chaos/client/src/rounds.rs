@@ -35,6 +35,7 @@ pub fn run(client: &Client) -> Result<()> {
     };
     while !client.closing.load(Relaxed) {
         rounds.dawdle();
+        rounds.hold_back()?;
         let over = now() > client.args.until || client.args.records.join("close").exists();
         if over && rounds.open.is_empty() {
             break;
@@ -61,6 +62,23 @@ impl Rounds<'_> {
             sleep(Duration::from_secs_f64(seconds));
             std::fs::remove_file(order).ok();
         }
+    }
+
+    /// Makes no call while a file beside the records says so, once its open rounds are decided.
+    fn hold_back(&mut self) -> Result<()> {
+        let order = self.client.args.records.join(format!("hold-{}", self.client.world.rank()));
+        if !order.exists() {
+            return Ok(());
+        }
+        while !self.open.is_empty() {
+            self.wait_for_oldest()?;
+        }
+        self.client.record.put("holding", json!({"held": true}));
+        while order.exists() {
+            sleep(Duration::from_millis(10));
+        }
+        self.client.record.put("holding", json!({"held": false}));
+        Ok(())
     }
 
     /// Makes and records the next call, now and then with a mistake in it.
@@ -98,10 +116,13 @@ impl Rounds<'_> {
     fn start_waiting(&mut self, call: u64) -> Option<Duration> {
         let millis = self.dice.pick(&[1, 20, 100, 300, 1000]);
         let deadline = self.dice.one_in(4 * self.client.job.ranks).then(|| Duration::from_millis(millis));
-        self.client
-            .record
-            .put("wait", json!({"call": call, "deadline": deadline.map(|it| it.as_secs_f64())}));
+        self.note_wait(call, deadline);
         deadline
+    }
+
+    fn note_wait(&self, call: u64, deadline: Option<Duration>) {
+        let seconds = deadline.or(self.client.deadline).map(|it| it.as_secs_f64());
+        self.client.record.put("wait", json!({"call": call, "deadline": seconds}));
     }
 
     fn scatter(&mut self) -> Result<()> {
@@ -182,8 +203,14 @@ impl Rounds<'_> {
         loop {
             self.calls += 1;
             self.client.record.put("call", json!({"call": self.calls, "close": true}));
-            self.client.record.put("wait", json!({"call": self.calls}));
-            match self.client.world.close() {
+            self.note_wait(self.calls, None);
+            let closed = match self.client.world.close() {
+                Err(doubt @ Error::InDoubt { round, .. }) if self.client.deadline.is_some() => {
+                    self.settle(self.calls, round, doubt).map(drop)
+                }
+                known => known,
+            };
+            match closed {
                 Ok(()) => break,
                 Err(error) => self.hear_failure(self.calls, error)?,
             }

@@ -33,3 +33,15 @@ pub fn leader(client: &Client) {
         sleep(Duration::from_millis(100));
     }
 }
+
+/// Records what this rank says that it is doing, so that faults can be aimed at a founding.
+pub fn stages(client: &Client) {
+    let mut known = String::new();
+    while let Ok(status) = client.world.status() {
+        if status.stage != known {
+            known = status.stage;
+            client.record.put("stage", json!({"stage": known}));
+        }
+        sleep(Duration::from_millis(5));
+    }
+}

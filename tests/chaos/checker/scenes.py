@@ -1,0 +1,133 @@
+"""Promises that only the scenes of nemesis/scenes bring out: who is named, and how soon, in the corners."""
+
+from .faults import ELECTION, doubt_names_the_missing, led
+
+CALLERS_FAULTS = ("BadInput", "Mismatch", "GaveUp")
+
+
+def survivors(history, fault, but=()):
+    """The processes that had joined before this fault, and that it did not hit."""
+    for it in history.processes:
+        joined = it.joined and it.joined["t"] < fault["begin"]
+        if joined and it.rank not in but and fault["struck"] < min(it.ended, it.replaced):
+            yield it
+
+
+def failures(process, fault):
+    """The failed rounds that a process was given while a fault was in force."""
+    told = (it for it in process.events["outcome"] if it.get("error") == "Failed")
+    return [it for it in told if fault["begin"] < it["t"] < fault["healing"]]
+
+
+def overdue(history, process, begin, end, limit):
+    """For how long a process waited in the library between two times, if that is over the limit."""
+    waited = sum(call.waited(begin, end) for call in process.calls)
+    return waited if waited > limit and waited > limit + history.stalled(begin, end) else 0
+
+
+def no_call_waits(history, process, fault, limit, promise):
+    for call in (it for it in process.calls if it.waited(fault["struck"], fault["healing"]) > limit):
+        begin = max(call.wait["t"], fault["struck"])
+        end = begin + call.waited(fault["struck"], fault["healing"])
+        if waited := overdue(history, process, begin, end, limit):
+            yield promise, f"{call} waited {waited:.2f} s, over {limit} s, during {fault}"
+
+
+def is_named_in_time(history, process, fault, limit, promise, what):
+    """Its calls fail until one names a victim, which is within the limit, and then go on failing."""
+    told = failures(process, fault)
+    named = next(
+        (it for it in told if it["fault"] == "Unreachable" and {*it["ranks"]} & {*fault["ranks"]}), None
+    )
+    end = named["t"] if named else fault["healing"]
+    if named:
+        history.times[f"{what} until named"].append(max(0, end - fault["struck"]))
+    if waited := overdue(history, process, fault["struck"], end, limit):
+        yield promise, f"{process} waited {waited:.2f} s, over {limit} s, to hear of {fault}"
+    elif not named and end - fault["struck"] > limit + 1 + history.stalled(fault["struck"], end):
+        yield promise, f"{process} heard only of {sorted({it['text'] for it in told})} during {fault}"
+    else:
+        yield from no_call_waits(history, process, fault, limit, promise)
+    if sum(it["fault"] == "Restarted" and it["t"] < end for it in told) > 1:
+        yield promise, f"{process} heard of several restarts before it heard of {fault}"
+
+
+def was_founding(process, time):
+    stages = [it["stage"] for it in process.events["stage"] if it["t"] < time]
+    return stages[-1:] == ["founding"]
+
+
+def nobody_holds_up_a_founding(history):
+    for fault in (it for it in history.faults or [] if "founding" in it):
+        gone = fault["ranks"] + fault["founding"]
+        them = list(survivors(history, fault, gone))
+        hit = any(was_founding(it, fault["begin"]) for it in them)
+        history.counts[f"{fault['kind']} {'in' if hit else 'beside'} a founding"] += 1
+        if fault["kind"] == "dead-disks" or not history.hosts.majority_without(gone):
+            continue
+        limit = 1 if fault["kind"] == "kill" else history.timeout + 2
+        limit += ELECTION * led(history, fault | {"ranks": gone})
+        for process in them:
+            yield from is_named_in_time(history, process, fault, limit, 12, f"{fault['kind']} in a founding")
+
+
+def disk_limit(history):
+    """The documents give no figure for a disk, so it gets that of a silent leader."""
+    return history.timeout + 2 + ELECTION
+
+
+def a_restart_on_a_dead_disk_holds_up_nobody(history):
+    for fault in (it for it in history.faults or [] if it.get("restarting")):
+        history.counts["restarts on a dead disk"] += 1
+        for process in survivors(history, fault, fault["ranks"]):
+            yield from no_call_waits(history, process, fault, disk_limit(history), 12)
+
+
+def all_may_have_voted(fault, processes):
+    """Whether every rank had made a call before the disks died that had no outcome until they were mended."""
+    stuck = lambda call: not call.outcome or call.outcome["t"] > fault["healing"]
+    return all(any(it.made["t"] < fault["struck"] and stuck(it) for it in one.calls) for one in processes)
+
+
+def dead_disks_fail_the_round(history):
+    dead = (it for it in history.faults or [] if it["kind"] == "dead-disks" and "struck" in it)
+    for fault in (it for it in dead if "founding" not in it and not it.get("restarting")):
+        them, limit = list(survivors(history, fault)), disk_limit(history)
+        kills = [
+            it["begin"] for it in history.faults if it["kind"] == "kill" and it["begin"] > fault["begin"]
+        ]
+        fault = fault | {"healing": min([fault["healing"], *kills])}
+        writable = history.hosts.voters - set(fault["ranks"])
+        waits = all_may_have_voted(fault, them)
+        history.counts[f"{'most' if writable else 'all'} disks dead{' after all had called' * waits}"] += 1
+        for process in them:
+            yield from doubt_names_the_missing(history, fault, process)
+            if waits:
+                continue
+            # With no disk to write to, the one round that fails may do so by its callers' fault.
+            reasons = ("Disk",) if writable else ("Disk", *CALLERS_FAULTS)
+            first = next((it["t"] for it in failures(process, fault) if it["fault"] in reasons), None)
+            if first:
+                history.times["dead disks until refusal"].append(max(0, first - fault["struck"]))
+            if waited := overdue(history, process, fault["struck"], first or fault["healing"], limit):
+                yield "F7", f"{process} waited {waited:.2f} s for a refusal, over {limit} s, during {fault}"
+            elif writable:
+                yield from no_call_waits(history, process, fault, limit, "F7")
+
+
+def kills_during_a_cut_are_heard(history):
+    for fault in (it for it in history.faults or [] if it["kind"] == "kill" and "cut" in it):
+        host = history.hosts.host_of[fault["ranks"][0]]
+        hidden = host in fault["cut"] and set(history.hosts.ranks[host]) <= set(fault["ranks"])
+        limit = (history.timeout + 2 if hidden else 1) + ELECTION * led(history, fault)
+        what = "lone kill behind a cut" if hidden else "kill during a cut"
+        for process in survivors(history, fault, fault["ranks"]):
+            yield from is_named_in_time(history, process, fault, limit, "F2", what)
+
+
+CHECKS = [
+    nobody_holds_up_a_founding,
+    a_restart_on_a_dead_disk_holds_up_nobody,
+    dead_disks_fail_the_round,
+    kills_during_a_cut_are_heard,
+]

@@ -1,0 +1,252 @@
+"""More falsified records, as in doctored.py, for the checks that only scenes and launchers switch on."""
+
+from doctored import a_late_refusal, a_restart, breaks, invent_fault, keeps
+
+
+def a_long_wait(history, **details):
+    """Rank 0 waits for 10 s in its first call, from the start of a fault on the last rank."""
+    a_late_refusal(history)
+    fault = history.faults[0]
+    fault.update(details)
+    history.by_rank[0][0].joined["t"] = fault["begin"] - 0.5
+    # Beside another fault, it is out of the reach of the checks for faults on their own.
+    history.faults.append({"kind": "reset", "ranks": [0], "begin": fault["begin"], "end": fault["end"]})
+    return fault
+
+
+@breaks(12)
+def a_kill_holds_up_a_founding(history):
+    a_long_wait(history, founding=[1])
+
+
+@breaks(12)
+def a_pause_holds_up_a_founding(history):
+    a_long_wait(history, kind="pause", founding=[1])
+
+
+@breaks(12)
+def a_kill_in_a_founding_is_never_named(history):
+    first = history.by_rank[0][0]
+    a_long_wait(history, founding=[1])["healing"] = history.began
+    first.calls[0].wait["t"] = history.began
+
+
+@breaks(12)
+def a_restart_on_a_dead_disk_holds_up_the_others(history):
+    a_long_wait(history, kind="dead-disks", restarting=True)
+
+
+@breaks("F2")
+def a_late_refusal_during_a_cut(history):
+    a_long_wait(history, cut=[0, 1])
+
+
+def a_wait_for_dead_disks(history, called):
+    fault = a_long_wait(history, kind="dead-disks", ranks=list(range(history.size)), healing=history.began)
+    history.by_rank[0][0].calls[0].made["t"] = fault["struck"] + called
+
+
+@breaks("F7")
+def dead_disks_hold_up_a_round(history):
+    a_wait_for_dead_disks(history, 0.001)
+
+
+@keeps("F7")
+def dead_disks_hold_up_a_round_that_all_had_called(history):
+    a_wait_for_dead_disks(history, -0.001)
+
+
+@breaks("F5")
+def a_commit_on_dead_disks(history):
+    invent_fault(history, "dead-disks", history.began, history.ended, [0])
+
+
+def a_failure_is_recalled_as_restarted(history, dead, survivor=False):
+    """While these ranks' disks were dead, a round failed as *disk*. A later process is told *restarted*."""
+    late, number = history.ended + 10, max(history.rounds) + 1
+    failed = {"error": "Failed", "round": number, "ranks": [0], "last": None}
+    hearers = [them[-1] for them in history.by_rank[: 1 + survivor]]
+    for process in hearers:
+        process.all[:] = [it for it in process.all if "call" not in it] + [
+            {"is": "call", "call": 0, "t": late}
+        ]
+        process.all += [failed | {"is": "outcome", "call": 0, "fault": "Disk", "text": "disk", "t": late}]
+    told = failed | {"is": "recalled", "asked": number, "decided": number, "fault": "Restarted", "text": ""}
+    history.records["successor"] = [hearers[0].start | {"t": late + 1}, told | {"t": late + 2}]
+    history.faults.append({"kind": "dead-disks", "ranks": dead, "begin": late - 1, "end": late + 1})
+    return history.records["successor"][1]
+
+
+@keeps(4)
+def a_fault_that_no_disk_held_dies_with_its_hearers(history):
+    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters))
+
+
+@breaks(4)
+def a_fault_changes_though_a_voter_could_write(history):
+    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters)[1:])
+
+
+@breaks(4)
+def a_fault_changes_though_a_hearer_lives(history):
+    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters), survivor=True)
+
+
+@breaks(4)
+def the_number_of_a_failed_round_is_free_again(history):
+    told = a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters))
+    told["decided"] -= 1
+
+
+@breaks(4)
+def a_commit_is_recalled_with_another_tag(history):
+    told = {"is": "recalled", "asked": history.commits[0].number, "decided": max(history.rounds), "tag": 0}
+    a_restart(history).all.append(told | {"t": history.ended})
+
+
+def a_join(history, seconds, missing):
+    """A process may take 5 s to join, while rank 1 is dead."""
+    start = history.by_rank[0][0].start | {"t": history.ended}
+    stop = {"is": "stop", "error": "JoinTimeout", "ranks": missing, "t": history.ended + seconds}
+    history.records["joiner"] = [start, {"is": "settings", "join timeout": 5, "t": history.ended}, stop]
+    invent_fault(history, "kill", history.ended, history.ended, [1])
+    history.faults[0]["joiners"] = ["joiner"]
+
+
+@keeps("J")
+def a_join_times_out(history):
+    a_join(history, 5.1, [1])
+
+
+@breaks("J")
+def a_join_times_out_early(history):
+    a_join(history, 4, [1])
+
+
+@breaks("J")
+def a_join_times_out_late(history):
+    a_join(history, 7, [1])
+
+
+@breaks("J")
+def a_join_names_another_rank(history):
+    a_join(history, 5.1, [0])
+
+
+@breaks("D")
+def a_read_outlasts_the_deadline(history):
+    process = next(it for it in history.processes if it.reads and it.reads[0][1])
+    process.settings["deadline"] = 1
+    process.reads[0][0]["t"] -= 100
+
+
+@breaks("D")
+def a_close_outlasts_the_deadline(history):
+    process = history.by_rank[0][-1]
+    process.settings["deadline"] = 100
+    process.all += [
+        {"is": kind, "call": 0, "close": True, "t": history.began - 200} for kind in ("call", "wait")
+    ]
+
+
+def a_status(history, why="not_called", rank=0, tag=None, stranger=1, code=0):
+    """Rank 0 has been late for long, and `coscatter status` is asked."""
+    commit, began = history.commits[0], history.ended + 100
+    outcome = {"first_round": commit.number, "last_round": commit.number, "outcome": "committed"}
+    said = {
+        "waiting_for": [{"why": why, "ranks": [{"rank": rank}]}],
+        "outcomes": [outcome | {"tag": tag or commit.tag}],
+    }
+    asks = [{"began": began, "t": began, "code": stranger, "said": "", "stranger": True}]
+    asks += [
+        {"began": it, "t": it, "code": code, "said": said, "stranger": False} for it in (began, began + 6)
+    ]
+    invent_fault(history, "slow-caller", began, began + 7, [0])
+    history.faults[0].update(asks=asks, reasons=["not_called"])
+
+
+@keeps("S")
+def status_names_the_late_rank(history):
+    a_status(history)
+
+
+@breaks("S")
+def status_names_another_rank(history):
+    a_status(history, rank=1)
+
+
+@breaks("S")
+def status_gives_another_reason(history):
+    a_status(history, why="storing")
+
+
+@breaks("S")
+def status_gives_another_tag(history):
+    a_status(history, tag=99)
+
+
+@breaks("S")
+def status_answers_a_stranger(history):
+    a_status(history, stranger=0)
+
+
+@breaks("S")
+def status_has_no_answer(history):
+    a_status(history, code=1)
+
+
+@breaks(7)
+def a_warning_names_only_its_writer(history):
+    invent_fault(history, "slow-caller", history.ended + 100, history.ended + 100, [0])
+    history.faults[0]["warnings"] = [
+        "coscatter: rank 0: warn: round 0 has been open for 2 s; ranks 1, 2: late"
+    ]
+
+
+def a_launcher(history, seconds=1.5, **changes):
+    seen = {
+        "ending": "out of restarts",
+        "code": 137,
+        "grace": 1,
+        "own code": 7,
+        "left": [],
+        "panicked": False,
+    }
+    seen |= {"key shown": False, "restarts": [["0", "1"]], "crashes": [1], "ended": history.ended + seconds}
+    invent_fault(history, "kill", history.ended, history.ended, [0])
+    history.faults[0]["launcher"] = seen | changes
+
+
+@keeps("R")
+def a_launcher_gives_up(history):
+    a_launcher(history)
+
+
+@breaks("R")
+def a_launcher_hides_a_crash(history):
+    a_launcher(history, code=0)
+
+
+@breaks("R")
+def a_launcher_restarts_too_often(history):
+    a_launcher(history, restarts=[["0", "1", "2"]])
+
+
+@breaks("R")
+def a_launcher_gives_no_grace(history):
+    a_launcher(history, 0.5)
+
+
+@breaks("R")
+def a_launcher_lingers(history):
+    a_launcher(history, 10)
+
+
+@breaks("R")
+def a_launcher_leaves_a_rank(history):
+    a_launcher(history, left=["chaos-client"])
+
+
+@breaks(16)
+def a_launcher_shows_the_key(history):
+    a_launcher(history, **{"key shown": True})

@@ -1,0 +1,24 @@
+"""Faults arranged so that they meet in one corner. A job plays the scenes of its topology in turn."""
+
+import itertools
+import random
+import time
+
+from . import disks, foundings, links, waiting
+from .stage import Stage
+
+SCENES = {it.__name__: it for part in (disks, foundings, links, waiting) for it in part.SCENES}
+
+
+def play(job, seconds, only):
+    job.settle()
+    until, names = time.time() + seconds, [it for it in only if it in job.topology.scenes]
+    for turn, name in enumerate(itertools.cycle(names or job.topology.scenes)):
+        if time.time() > until:
+            break
+        SCENES[name](Stage(job, random.Random(f"{job.seed} {turn}"), turn))
+        job.settle()
+    if job.topology.deadline:
+        waiting.close_late(Stage(job, random.Random(job.seed), 0))
+    job.close()
+    job.wait_for_end()

@@ -1,0 +1,95 @@
+"""A second fault while a restart founds an epoch."""
+
+import contextlib
+import time
+
+SLOW_SYNC = 0.04
+
+
+def restart_and_await_the_founding(stage, restarted):
+    """Returns at some moment of a founding that slow disks have drawn out."""
+    job, dice = stage.job, stage.dice
+    survivors = stage.others(restarted)
+    with stage.killed(restarted) as death:
+        if dice.random() < 0.5 and job.hosts.majority_without(restarted):
+            stage.hold_until_named(restarted, survivors, death["begin"])
+        for valve in job.valves:
+            valve.sync_seconds = SLOW_SYNC
+    since = time.time()
+    founds = lambda it: it.latest["stage"]["t"] > since and it.latest["stage"]["stage"] == "founding"
+    joined = lambda: "joined" in job.processes[restarted[0]].latest
+    job.wait(lambda: any(map(founds, survivors)) or joined(), 5, nap=0.001)
+    time.sleep(dice.choice([0, 1, 1, 1]) * dice.uniform(0, 5 * SLOW_SYNC if job.valves else 0.01))
+
+
+def speed_up(job):
+    for valve in job.valves:
+        valve.sync_seconds = 0
+
+
+def choose(stage):
+    """Whom to restart and whom to strike then, such that most voters are neither."""
+    job, dice = stage.job, stage.dice
+    while True:
+        restarted, victim = [stage.pick()], stage.pick()
+        victims = stage.host_of(victim) if dice.random() < 0.2 else [victim]
+        if job.hosts.majority_without(restarted + victims):
+            return restarted, victims
+
+
+def strike_in_a_founding(stage, strike):
+    restarted, victims = choose(stage)
+    restart_and_await_the_founding(stage, restarted)
+    speed_up(stage.job)
+    with strike(victims, founding=restarted) as fault:
+        stage.hold_until_named(victims, stage.others(restarted + victims), fault["begin"], times=3)
+
+
+def kill_in_a_founding(stage):
+    strike_in_a_founding(stage, stage.killed)
+
+
+def silence_in_a_founding(stage):
+    strike_in_a_founding(stage, stage.paused)
+
+
+def restart_on_a_dead_disk(stage):
+    """The disk is dead from the start, so that the rank may not even open it, or dies at one of the first syncs."""
+    job, dice = stage.job, stage.dice
+    rank = stage.pick(it for it in job.ranks if job.hosts.majority_without([it]))
+    valve, survivors = job.valves[rank], stage.others([rank])
+    with contextlib.ExitStack() as dead:
+        with stage.killed([rank]) as death:
+            if dice.random() < 0.5:
+                stage.hold_until_named([rank], survivors, death["begin"])
+            valve.syncs_left = dice.choice([0, 0, 0, 1, 2, 3])
+            how = dice.choice(["writes", "writes", "syncs"])
+            fault = dead.enter_context(stage.dead_disks([rank], how, restarting=True, syncs=valve.syncs_left))
+        job.down.add(rank)
+        process = job.processes[rank]
+        stage.hold(stage.overdue, lambda: not valve.syncs_left or process.child.poll() is not None)
+        fault["struck"], valve.syncs_left = time.time(), 0
+        stage.hold_until_named([rank], survivors, fault["struck"] + 1, times=3)
+    start_again_if_ended(stage, [rank])
+
+
+def start_again_if_ended(stage, ranks):
+    """A rank may refuse to start on a dead disk."""
+    stage.hold(0.1)
+    if ended := [it for it in ranks if stage.job.processes[it].child.poll() is not None]:
+        with stage.killed(ended):
+            pass
+    stage.job.down -= set(ranks)
+
+
+def disk_dies_in_a_founding(stage):
+    restarted, victims = choose(stage)
+    restart_and_await_the_founding(stage, restarted)
+    stage.job.down |= set(restarted)
+    with stage.dead_disks(victims, "writes", founding=restarted) as fault:
+        speed_up(stage.job)
+        stage.hold_until_named(victims, stage.others(restarted + victims), fault["begin"], times=3)
+    start_again_if_ended(stage, restarted)
+
+
+SCENES = [kill_in_a_founding, silence_in_a_founding, restart_on_a_dead_disk, disk_dies_in_a_founding]
