@@ -33,6 +33,7 @@ def test_a_round_with_a_hot_block_and_a_late_rank(language):
     assert len(stats) == RANKS and hosts[::2] == hosts[1::2] and len(set(hosts)) == RANKS // 2
     assert all(set(it) == documented_names() for it in stats)
     assert [int(it) for it in sent] == [it["bytes_sent"] for it in stats]
+    assert [float(it) for it in waiting] == pytest.approx([it["waiting"] for it in stats], abs=1e-6)
     assert float(waiting[0]) > float(waiting[1]), "rank 0 waits for rank 1"
 
     assert total("writes") == RANKS * WRITES >= total("entries_combined") >= total("entries_merged")

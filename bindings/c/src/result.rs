@@ -5,11 +5,8 @@ use crate::codes::{TypeCode, type_of};
 use crate::error::{Code, Trouble, free, guard};
 use crate::world::write_json;
 use coscatter::{Element, Scattered, Stats, Type};
-use serde::Deserialize;
-use serde_json::Value;
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
-use std::time::Duration;
 
 /// The result of a committed round.
 pub struct ResultHandle(Box<dyn AnyResult>);
@@ -158,12 +155,10 @@ pub extern "C" fn coscatter_result_free(result: Option<Box<ResultHandle>>) {
 
 /// Goes by the serialised form, so that a new figure needs no change here, and none to the ABI.
 fn figure(stats: &Stats, name: &str) -> Checked<f64> {
-    let number =
-        |value: &Value| value.as_f64().or_else(|| Some(Duration::deserialize(value).ok()?.as_secs_f64()));
     let all = serde_json::to_value(stats).map_err(|error| error.to_string())?;
-    number(&all[name]).ok_or_else(|| {
+    all[name].as_f64().ok_or_else(|| {
         let fields = all.as_object().into_iter().flatten();
-        let names: Vec<&str> = fields.filter_map(|(name, value)| number(value).map(|_| &**name)).collect();
+        let names: Vec<&str> = fields.filter(|(_, value)| value.is_number()).map(|(name, _)| &**name).collect();
         format!("there is no figure `{name}`; there are {}", names.join(", "))
     })
 }

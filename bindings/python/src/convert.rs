@@ -29,13 +29,8 @@ pub(crate) fn range(py: Python<'_>, cells: Range<u64>) -> PyResult<Bound<'_, PyA
     py.get_type::<PyRange>().call1((cells.start, cells.end))
 }
 
-/// A struct as a dict, with times in seconds. A field that the library gains needs no change here.
+/// A struct as a dict. A field that the library gains needs no change here.
 pub(crate) fn dict<'py>(py: Python<'py>, fields: &impl serde::Serialize) -> PyResult<Bound<'py, PyAny>> {
-    let mut fields = serde_json::to_value(fields).map_err(|error| usage(error.to_string()))?;
-    for field in fields.as_object_mut().into_iter().flat_map(|fields| fields.values_mut()) {
-        if let (true, Ok(time)) = (field.is_object(), serde_json::from_value::<Duration>(field.clone())) {
-            *field = time.as_secs_f64().into();
-        }
-    }
-    py.import("json")?.call_method1("loads", (fields.to_string(),))
+    let json = serde_json::to_string(fields).map_err(|error| usage(error.to_string()))?;
+    py.import("json")?.call_method1("loads", (json,))
 }

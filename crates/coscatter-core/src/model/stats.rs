@@ -24,16 +24,22 @@ pub struct HotRange {
 #[non_exhaustive]
 pub struct Stats {
     /// Waiting for this rank's earlier rounds to be decided.
+    #[serde(with = "seconds")]
     pub queued: Duration,
     /// Checking and sampling the input.
+    #[serde(with = "seconds")]
     pub sampling: Duration,
     /// Waiting for late ranks to call, and for the plan. A small round needs none, and exchanges meanwhile.
+    #[serde(with = "seconds")]
     pub waiting: Duration,
     /// Combining, sending and merging, until this rank's block was whole.
+    #[serde(with = "seconds")]
     pub exchanging: Duration,
     /// Storing the block and the copies, until this rank voted.
+    #[serde(with = "seconds")]
     pub storing: Duration,
     /// Waiting for slower ranks' votes, and for the log.
+    #[serde(with = "seconds")]
     pub committing: Duration,
 
     /// Values that the caller submitted.
@@ -94,4 +100,18 @@ pub struct Estimates {
 impl Estimates {
     /// The most stripes that an array is cut into.
     pub const STRIPES: usize = 128;
+}
+
+/// Times are serialised as plain seconds: that form is what the other languages and recordings show.
+mod seconds {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use std::time::Duration;
+
+    pub fn serialize<S: Serializer>(time: &Duration, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_f64(time.as_secs_f64())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+        Duration::try_from_secs_f64(f64::deserialize(from)?).map_err(D::Error::custom)
+    }
 }
