@@ -11,6 +11,7 @@
 !> - Cells count from 1. Ranks count from 0, as in MPI.
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
+!>   A table of (n, k) fails the round, and has no room for a read.
 !>
 !> coscatter_scatter(world, layout, op, cells, values, result [, tag, fill, deadline, first_index, stat])
 !> coscatter_begin(world, layout, op, cells, values, pending [, tag, fill, deadline, first_index, stat])

@@ -124,16 +124,7 @@ contains
     integer, intent(in) :: rank
     character(:), allocatable, intent(out) :: name
     integer, intent(out), optional :: stat
-    integer(c_size_t) :: length
-    integer(c_int32_t) :: status
-    length = 0
-    do
-      name = repeat(' ', length + 1)
-      status = c_host_name(world%handle, rank, name, len(name, c_size_t), length)
-      if (status /= COSCATTER_OK .or. length < len(name)) exit
-    end do
-    name = name(:length)
-    call finish(status, stat)
+    call fetch_text(world%handle, name, stat, host_of=rank)
   end subroutine
 
   subroutine layout_blocks64(world, cells, layout, components, stat)
@@ -287,7 +278,7 @@ contains
     type(coscatter_result), intent(in) :: result
     character(:), allocatable, intent(out) :: json
     integer, intent(out), optional :: stat
-    call fetch_json(c_stats_json, result%handle, json, stat)
+    call fetch_text(result%handle, json, stat, json_by=c_stats_json)
   end subroutine
 
   !> What this rank is doing, and whom it waits for.
@@ -295,23 +286,29 @@ contains
     type(coscatter_world), intent(in) :: world
     character(:), allocatable, intent(out) :: json
     integer, intent(out), optional :: stat
-    call fetch_json(c_status_json, world%handle, json, stat)
+    call fetch_text(world%handle, json, stat, json_by=c_status_json)
   end subroutine
 
-  subroutine fetch_json(give, handle, json, stat)
-    procedure(json_call) :: give
+  !> JSON, or else a host's name. It asks until the text fits, since that can grow between two calls.
+  subroutine fetch_text(handle, text, stat, json_by, host_of)
     type(c_ptr), intent(in) :: handle
-    character(:), allocatable, intent(out) :: json
+    character(:), allocatable, intent(out) :: text
     integer, intent(out), optional :: stat
+    procedure(json_call), optional :: json_by
+    integer, intent(in), optional :: host_of
     integer(c_size_t) :: length
     integer(c_int32_t) :: status
     length = 0
     do
-      json = repeat(' ', length + 1)
-      status = give(handle, json, len(json, c_size_t), length)
-      if (status /= COSCATTER_OK .or. length < len(json)) exit
+      text = repeat(' ', length + 1)
+      if (present(json_by)) then
+        status = json_by(handle, text, len(text, c_size_t), length)
+      else
+        status = c_host_name(handle, host_of, text, len(text, c_size_t), length)
+      end if
+      if (status /= COSCATTER_OK .or. length < len(text)) exit
     end do
-    json = json(:length)
+    text = text(:merge(length, 0_c_size_t, status == COSCATTER_OK))
     call finish(status, stat)
   end subroutine
 
@@ -345,6 +342,15 @@ contains
     integer(c_int32_t), intent(in) :: type
     array_of = c_array(c_null_ptr, size(items, kind=c_size_t), type)
     if (array_of%count > 0) array_of%data = c_loc(items)
+  end function
+
+  !> Whether a table for `cells` cells is (n, k) in place of (k, n). The library sees only its size.
+  logical function is_transposed(values, cells)
+    type(*), intent(in) :: values(..)
+    integer(c_size_t), intent(in) :: cells
+    is_transposed = .false.
+    if (rank(values) /= 2) return
+    is_transposed = size(values, 1, c_size_t) == cells .and. all(size(values, 2, c_size_t) /= [1_c_size_t, cells])
   end function
 
   type(c_options) function options_of(tag, fill, deadline, first_index) result(options)

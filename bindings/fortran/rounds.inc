@@ -5,6 +5,7 @@
   public :: coscatter_scatter, coscatter_begin, coscatter_read
 
   integer(c_int32_t), parameter :: INDEX_CODE = merge(COSCATTER_I32, COSCATTER_I64, INDEX_KIND == c_int32_t)
+  character(*), parameter :: TRANSPOSED = 'values has the shape (n, k), but must be (k, n) for n cells'
 
   interface coscatter_scatter
     module procedure scatter
@@ -31,8 +32,10 @@ contains
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
-    ! Declaring the arrays contiguous would be shorter, but gfortran then copies some that already are.
-    if (is_contiguous(cells) .and. is_contiguous(values)) then
+    if (is_transposed(values, size(cells, kind=c_size_t))) then
+      status = c_refuse(world%handle, c_text(TRANSPOSED))
+    else if (is_contiguous(cells) .and. is_contiguous(values)) then
+      ! Declaring the arrays contiguous would be shorter, but gfortran then copies some that already are.
       call submit(cells, values)
     else
       select rank (values)
@@ -67,7 +70,9 @@ contains
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
-    if (is_contiguous(cells) .and. is_contiguous(values)) then
+    if (is_transposed(values, size(cells, kind=c_size_t))) then
+      status = c_refuse(world%handle, c_text(TRANSPOSED))
+    else if (is_contiguous(cells) .and. is_contiguous(values)) then
       status = c_begin(world%handle, layout%handle, op, array_of(cells, INDEX_CODE), &
                        array_of(values, VALUE_CODE), options_of(tag, fill, deadline, first_index), pending%handle)
     else
@@ -84,6 +89,7 @@ contains
     integer, intent(out), optional :: stat
     type(c_array) :: room
     room = array_of(values, VALUE_CODE)
+    if (is_transposed(values, size(cells, kind=c_size_t))) room%count = 0 ! The library makes an error of that.
     call finish(c_read(result%handle, cells - 1_c_int64_t, size(cells, kind=c_size_t), VALUE_CODE, &
                        room%data, room%count), stat)
   end subroutine

@@ -15,6 +15,7 @@ def contract():
         "every_kind_counts_from_one",
         "the_pointer_has_global_bounds_and_components",
         "strided_arrays_are_never_misread",
+        "a_transposed_table_is_never_misread",
         "index_zero_fails_the_round_on_all",
         "open_rounds_can_be_found_again",
     ],

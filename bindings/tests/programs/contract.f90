@@ -20,6 +20,7 @@ program contract
   case ('every_kind_counts_from_one'); call every_kind_counts_from_one
   case ('the_pointer_has_global_bounds_and_components'); call the_pointer_has_global_bounds_and_components
   case ('strided_arrays_are_never_misread'); call strided_arrays_are_never_misread
+  case ('a_transposed_table_is_never_misread'); call a_transposed_table_is_never_misread
   case ('index_zero_fails_the_round_on_all'); call index_zero_fails_the_round_on_all
   case ('open_rounds_can_be_found_again'); call open_rounds_can_be_found_again
   case ('print_statistics'); call print_statistics
@@ -100,6 +101,23 @@ contains
     call coscatter_begin(world, grid, COSCATTER_MAX, cells(1:2), values(1:4:2), round, stat=stat)
     call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'contiguous') > 0, 'begin')
     call coscatter_scatter(world, grid, COSCATTER_SUM, cells(1:0), values(1:0), result)
+  end subroutine
+
+  subroutine a_transposed_table_is_never_misread
+    type(coscatter_layout) :: pairs
+    type(coscatter_pending) :: round
+    integer, target :: cells(3), by_cell(2, 3), by_component(3, 2)
+    cells = [1, 2, 3]
+    by_cell = reshape([1, 2, 3, 4, 5, 6], [2, 3])
+    by_component = transpose(by_cell)
+    call coscatter_layout_blocks(world, 3, pairs, components=2)
+    call coscatter_scatter(world, pairs, COSCATTER_MAX, cells, by_component, result, stat=stat)
+    call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), '(k, n)') > 0, 'scatter')
+    call coscatter_begin(world, pairs, COSCATTER_MAX, cells, by_component, round, stat=stat)
+    call expect(stat == COSCATTER_FAILED, 'begin')
+    call coscatter_scatter(world, pairs, COSCATTER_MAX, cells, by_cell, result)
+    call coscatter_read(result, cells, by_component, stat)
+    call expect(stat == COSCATTER_USAGE, 'read')
   end subroutine
 
   subroutine index_zero_fails_the_round_on_all
