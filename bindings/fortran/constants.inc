@@ -32,3 +32,4 @@ integer(c_int32_t), parameter, public :: COSCATTER_FAULT_GAVE_UP = 306
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_DISK = 307
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_OUT_OF_MEMORY = 308
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_OTHER = 309
+integer(c_int32_t), parameter, public :: COSCATTER_FAULT_FORGOTTEN = 310

@@ -59,6 +59,12 @@ def test_a_misspelt_setting_is_an_error():
         coscatter.join(budgte="1GiB")
 
 
+def test_a_setting_of_none_is_not_taken_for_a_name(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    coscatter.join(store=None, record=None).close()
+    assert not list(tmp_path.iterdir())
+
+
 def test_the_stubs_match_the_module_and_the_example():
     run(sys.executable, "-m", "mypy.stubtest", "coscatter")
     run(sys.executable, "-m", "mypy", "--strict", DEPOSIT / "deposit.py")

@@ -237,6 +237,9 @@ typedef struct coscatter_world_info {
 // Something else, which the message tells.
 #define COSCATTER_FAULT_OTHER 309
 
+// It failed too long ago for the reason to be kept. Retry.
+#define COSCATTER_FAULT_FORGOTTEN 310
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus

@@ -58,6 +58,8 @@ pub const COSCATTER_FAULT_DISK: FaultCode = 307;
 pub const COSCATTER_FAULT_OUT_OF_MEMORY: FaultCode = 308;
 /// Something else, which the message tells.
 pub const COSCATTER_FAULT_OTHER: FaultCode = 309;
+/// It failed too long ago for the reason to be kept. Retry.
+pub const COSCATTER_FAULT_FORGOTTEN: FaultCode = 310;
 
 /// An error, in a form that a program can act on.
 #[repr(C)]
@@ -132,6 +134,7 @@ fn fault_code(fault: &Fault) -> FaultCode {
         Fault::GaveUp { .. } => COSCATTER_FAULT_GAVE_UP,
         Fault::Disk { .. } => COSCATTER_FAULT_DISK,
         Fault::OutOfMemory { .. } => COSCATTER_FAULT_OUT_OF_MEMORY,
+        Fault::Forgotten => COSCATTER_FAULT_FORGOTTEN,
         _ => COSCATTER_FAULT_OTHER,
     }
 }

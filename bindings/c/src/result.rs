@@ -158,7 +158,8 @@ fn figure(stats: &Stats, name: &str) -> Checked<f64> {
     let all = serde_json::to_value(stats).map_err(|error| error.to_string())?;
     all[name].as_f64().ok_or_else(|| {
         let fields = all.as_object().into_iter().flatten();
-        let names: Vec<&str> = fields.filter(|(_, value)| value.is_number()).map(|(name, _)| &**name).collect();
+        let names: Vec<&str> =
+            fields.filter(|(_, value)| value.is_number()).map(|(name, _)| &**name).collect();
         format!("there is no figure `{name}`; there are {}", names.join(", "))
     })
 }

@@ -15,7 +15,7 @@ class RoundFailed(Error):
 
     fault: str
     """Why: "bad_input", "mismatch", "unreachable", "restarted", "history_lost", "gave_up", "disk",
-    "out_of_memory" or "other"."""
+    "out_of_memory", "forgotten" or "other"."""
     is_restart: bool
     """Whether some rank has lost its memory, so that all should go back to what committed last."""
 

@@ -10,7 +10,7 @@ __all__ = ["Commit", "Layout", "Pending", "Scattered", "World", "join"]
 
 _Op: TypeAlias = Literal["sum", "max", "min", "or"]
 
-def join(comm: Any = None, **settings: str | int | PathLike[str]) -> World: ...
+def join(comm: Any = None, **settings: str | int | PathLike[str] | None) -> World: ...
 @final
 class Layout:
     @staticmethod

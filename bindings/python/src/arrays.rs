@@ -35,6 +35,10 @@ impl<'py> Array<'py> {
     /// Like `new`, for a row of integers.
     pub fn of_cells(given: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
         let cells = Array::new(given, "cells")?;
+        if cells.ty.is_float() && cells.array.is_empty() {
+            // NumPy takes an empty list for floats, but a rank may well have no writes.
+            return Array::of_cells(&cells.array.call_method1("astype", ("u8",))?);
+        }
         if cells.ty.is_float() {
             return Err(usage(format!("cells has dtype {}, but indices are integers", cells.array.dtype())));
         }

@@ -46,6 +46,7 @@ fn fault_name(fault: &Fault) -> &'static str {
         Fault::GaveUp { .. } => "gave_up",
         Fault::Disk { .. } => "disk",
         Fault::OutOfMemory { .. } => "out_of_memory",
+        Fault::Forgotten => "forgotten",
         _ => "other",
     }
 }

@@ -11,6 +11,7 @@ use pyo3::types::{PyByteArray, PyBytes, PyDict};
 /// With neither, it makes a world of one.
 ///
 /// Keywords override the environment's settings: `durability="bare"` is COSCATTER_DURABILITY=bare.
+/// One that is None counts as not given.
 #[pyfunction]
 #[pyo3(signature = (comm = None, **settings))]
 pub(crate) fn join(
@@ -19,7 +20,7 @@ pub(crate) fn join(
     settings: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<World> {
     let config = Config::partly_from_env().and_then(|mut config| {
-        for (name, value) in settings.into_iter().flatten() {
+        for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
             config.set(&format!("COSCATTER_{}", name.to_string().to_uppercase()), &value.to_string())?;
         }
         Ok(config)

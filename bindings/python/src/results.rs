@@ -102,9 +102,7 @@ impl Scattered {
 
     /// Any rank's cells, as a new array. Not collective.
     fn read<'py>(&self, cells: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        let py = cells.py();
-        let cells = if cells.is_empty()? { Vec::new() } else { unsigned(&Array::of_cells(cells)?)? };
-        self.with_a_row_a_cell(self.values.read(py, cells)?)
+        self.with_a_row_a_cell(self.values.read(cells.py(), unsigned(&Array::of_cells(cells)?)?)?)
     }
 
     fn __repr__(&self) -> String {

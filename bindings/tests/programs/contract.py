@@ -80,6 +80,8 @@ def awkward_arrays_are_read_rightly(world, grid):
         result = world.scatter(grid, "max", np.arange(6)[::2], values)
         assert result.read([0, 2, 4]).tolist() == [5, 6, 7]
     assert result.read([]).size == 0
+    cells, values = ([0], [1.0]) if world.rank else ([], [])
+    assert world.scatter(grid, "sum", cells, values).read([0]) == world.size - 1
     with pytest.raises(coscatter.UsageError, match="negative"):
         result.read([-1])
 
