@@ -12,6 +12,7 @@ from tools import PROGRAMS, Mpi, build, need
         "two_halves_are_worlds_of_their_own",
         "a_stored_and_a_bare_world_share_a_process",
         "messages_and_rounds_pass_each_other",
+        "status_finds_a_world_whose_key_nobody_was_given",
         "a_mistake_on_one_rank_fails_the_join_on_all",
     ],
 )

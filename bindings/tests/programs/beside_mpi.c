@@ -1,6 +1,7 @@
 /* Worlds inside an MPI program that asks for no threads. */
 #include "expect.h"
 #include <coscatter_mpi.h>
+#include <unistd.h>
 
 static int rank, size;
 static coscatter_world *world;
@@ -54,6 +55,19 @@ static void messages_and_rounds_pass_each_other(void) {
     OK(coscatter_close(world));
 }
 
+/* Rank 3 holds up its half until `coscatter status` names it, as rank 1 of that half. */
+static void status_finds_a_world_whose_key_nobody_was_given(void) {
+    MPI_Comm half;
+    char ask[200];
+    MPI_Comm_split(MPI_COMM_WORLD, rank % 2, rank, &half);
+    OK(coscatter_join_mpi(half, NULL, &world));
+    snprintf(ask, sizeof ask, "until coscatter status --job %d | grep 'rank 1 on .*not called'; do sleep 0.1; done",
+             (int)getpid());
+    if (rank == 3) EXPECT(system(ask) == 0);
+    sum_over(world, 1);
+    OK(coscatter_close(world));
+}
+
 static void a_mistake_on_one_rank_fails_the_join_on_all(void) {
     EXPECT(coscatter_join_mpi(MPI_COMM_NULL, NULL, &world) == COSCATTER_USAGE);
     if (rank == 1) setenv("COSCATTER_BUDGTE", "1GiB", 1);
@@ -70,6 +84,7 @@ int main(int argc, char **argv) {
     CASE(two_halves_are_worlds_of_their_own)
     CASE(a_stored_and_a_bare_world_share_a_process)
     CASE(messages_and_rounds_pass_each_other)
+    CASE(status_finds_a_world_whose_key_nobody_was_given)
     CASE(a_mistake_on_one_rank_fails_the_join_on_all)
     MPI_Finalize();
 }

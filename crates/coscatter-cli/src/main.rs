@@ -1,11 +1,12 @@
 //! The `coscatter` command. It stands on the library's public API alone.
 
 mod bench;
-mod jobs;
 mod key;
+mod processes;
 mod report;
 mod run;
 mod status;
+mod units;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;

@@ -30,6 +30,14 @@ impl Key {
         secret.iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
+    pub(crate) fn to_bytes(&self) -> [u8; 32] {
+        self.0
+    }
+
+    pub(crate) fn from_bytes(bytes: [u8; 32]) -> Key {
+        Key(bytes)
+    }
+
     /// A tag of `parts` that only a holder of the key can make. Tags compare in constant time.
     pub(crate) fn tag(&self, parts: &[&[u8]]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);

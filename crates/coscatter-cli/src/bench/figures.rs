@@ -4,6 +4,7 @@ use super::args::Args;
 use super::check::Verdict;
 use super::step::{Counts, RankReport, Reports, STAGES};
 use super::workload::{Operation, Workload};
+use crate::units::median;
 use coscatter::{Durability, Policy, World};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -163,12 +164,6 @@ pub fn whole_digest(blocks: impl Iterator<Item = u64>) -> String {
 
 fn ratio(part: f64, whole: f64) -> Option<f64> {
     (whole > 0.0).then(|| part / whole)
-}
-
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
-    let mut values: Vec<f64> = values.collect();
-    values.sort_by(f64::total_cmp);
-    Some(values.get(values.len() / 2)?.midpoint(values[(values.len() - 1) / 2]))
 }
 
 /// A count for each rank or host.

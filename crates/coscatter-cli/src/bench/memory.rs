@@ -1,5 +1,6 @@
 //! The library's memory by the kernel's count: what the process holds, less the benchmark's own buffers.
 
+use crate::processes;
 use anyhow::{Context, Result};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -56,9 +57,8 @@ impl Meter {
 }
 
 fn status(field: &str) -> u64 {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let number = |line: &str| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok();
-    status.lines().find_map(number).unwrap_or(0)
+    let number = |text: String| text.split_whitespace().next()?.parse().ok();
+    processes::field("self", field).and_then(number).unwrap_or(0)
 }
 
 fn watch_sockets(done: &mpsc::Receiver<()>) -> u64 {

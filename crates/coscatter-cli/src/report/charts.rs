@@ -3,7 +3,7 @@
 
 use super::steps::{Moments, Run, Series, Step, greatest, most, stripes};
 use super::svg::{Plot, ticks};
-use super::units::{bytes, count, seconds};
+use crate::units::{bytes, count, seconds};
 use std::ops::Range;
 use std::slice::Chunks;
 

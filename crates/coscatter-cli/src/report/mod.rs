@@ -9,7 +9,6 @@ mod recording;
 mod steps;
 mod svg;
 mod trace;
-mod units;
 
 use anyhow::{Context, Result};
 use recording::Recording;

@@ -3,7 +3,7 @@
 use super::charts::{self, RANK_STAGES, SHADES, STEP_STAGES};
 use super::steps::{Kind, Part, Run, Series, Step, greatest};
 use super::svg::escape;
-use super::units::{bytes, count, plain, seconds, some, speed};
+use crate::units::{bytes, count, median, plain, seconds, some, speed};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 const FAILURES_SHOWN: usize = 8;
@@ -73,12 +73,6 @@ fn notes(run: &Run) -> String {
 fn article(run: &Run, series: &Series) -> String {
     [figures(run, series), times(run, series), links(run, series), hot_ranges(series), slowest(series)]
         .concat()
-}
-
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
-    let mut values: Vec<f64> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
 }
 
 fn figures(run: &Run, series: &Series) -> String {

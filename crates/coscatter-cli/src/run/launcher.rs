@@ -3,7 +3,6 @@
 use super::args::{Args, Place};
 use super::port::SeedPort;
 use super::process::{self, Descendants};
-use crate::jobs::{Job, Listing};
 use anyhow::{Context, Result, ensure};
 use coscatter::Key;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
@@ -32,7 +31,6 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
     let _store = settle_store(args, &mut supervisor)?;
-    let _listing = list(args, &supervisor);
     supervisor.args(env::args_os().skip(2));
 
     // Declared last, so that all processes are gone before their store and port are.
@@ -106,23 +104,6 @@ fn settle_store(args: &Args, supervisor: &mut Command) -> Result<Option<TempDir>
         return Ok(Some(store));
     }
     Ok(None)
-}
-
-/// Tells `coscatter status` how to reach the job, which runs all the same if that fails.
-fn list(args: &Args, supervisor: &Command) -> Option<Listing> {
-    let setting = |name: &str| {
-        let settled = supervisor.get_envs().find(|(variable, _)| *variable == name);
-        let value = settled.map_or(env::var_os(name), |(_, value)| value.map(Into::into))?;
-        let is_path = name == "COSCATTER_KEY_FILE";
-        let value = if is_path { std::path::absolute(value).ok()?.into() } else { value };
-        Some((name.to_owned(), value.into_string().ok().filter(|value| !value.is_empty())?))
-    };
-    let settings = ["COSCATTER_SEEDS", "COSCATTER_KEY", "COSCATTER_KEY_FILE"].into_iter().filter_map(setting);
-    let program = args.program[0].to_string_lossy().into_owned();
-    let listing = Job { id: std::process::id(), program, settings: settings.collect() }.list();
-    listing
-        .inspect_err(|error| eprintln!("coscatter: `coscatter status` won't find this job: {error:#}"))
-        .ok()
 }
 
 /// Passes signals to the supervisor until it ends, and takes over its exit code.

@@ -1,5 +1,6 @@
 //! What launcher and supervisor both need from Linux: signals, exit codes and their descendants.
 
+use crate::processes;
 use anyhow::{Context, Result};
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -16,7 +17,7 @@ pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 /// Catches the signals that are passed on to the ranks, and SIGCHLD.
 pub fn catch_signals() -> Result<Signals> {
     // Under nohup, SIGHUP stays ignored all the way down to the ranks.
-    let ignored = status_field("self", "SigIgn:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
+    let ignored = processes::field("self", "SigIgn:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
     let nohup = ignored.is_some_and(|mask| mask & (1 << (SIGHUP - 1)) != 0);
     let ending = ENDING.into_iter().filter(|&signal| !(nohup && signal == SIGHUP));
     Signals::new(ending.chain([SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD])).context("cannot catch signals")
@@ -64,18 +65,8 @@ impl Drop for Descendants {
 }
 
 fn children() -> impl Iterator<Item = Pid> {
-    let me = std::process::id().to_string();
-    fs::read_dir("/proc").into_iter().flatten().filter_map(move |entry| {
-        let name = entry.ok()?.file_name().into_string().ok()?;
-        let pid = Pid::from_raw(name.parse().ok()?)?;
-        (status_field(&name, "PPid:")? == me).then_some(pid)
-    })
-}
-
-fn status_field(process: &str, field: &str) -> Option<String> {
-    // The process's name comes first, and need not be UTF-8.
-    let status = fs::read(format!("/proc/{process}/status")).ok()?;
-    String::from_utf8_lossy(&status)
-        .lines()
-        .find_map(|line| Some(line.strip_prefix(field)?.trim().to_owned()))
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
+    let ours = pids.filter(|&pid| processes::parent(pid) == Some(std::process::id()));
+    ours.filter_map(|pid| Pid::from_raw(pid as i32))
 }

@@ -34,8 +34,6 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     if let Some(store) = &args.temporary {
         let _ = fs::remove_dir_all(store);
     }
-    // If the launcher was killed, this removes its file, which holds the key.
-    let _ = crate::jobs::running();
     output.finish(|| {
         let signal = signals.recv_timeout(Duration::from_millis(2));
         launcher_lives() && !signal.is_ok_and(|signal| ENDING.contains(&signal))
@@ -85,7 +83,9 @@ struct Job<'a> {
 impl<'a> Job<'a> {
     fn new(args: &'a Args, output: &'a Output) -> Result<Job<'a>> {
         let machine = env::var("COSCATTER_HOST")
-            .unwrap_or_else(|_| rustix::system::uname().nodename().to_string_lossy().into_owned());
+            .ok()
+            .filter(|name| !name.is_empty())
+            .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
         let (place, alive, phase) = (args.place()?, HashMap::new(), Phase::Running);
         Ok(Job { args, place, machine, output, alive, phase, deadline: None, code: None, failures: 0 })
     }

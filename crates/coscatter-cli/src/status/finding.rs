@@ -1,6 +1,7 @@
 //! What one rank's view says about the whole job, as a few lines or as JSON.
 
 use super::inquiry::Holder;
+use crate::units::some;
 use coscatter::observe::{Ended, Overview};
 use coscatter::{Fault, Rank, Round};
 use serde::Serialize;
@@ -113,9 +114,9 @@ impl From<Ended> for Outcome {
 
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let hosts = self.hosts.map_or(String::new(), |hosts| format!(" on {hosts} host(s)"));
+        let hosts = self.hosts.map_or(String::new(), |hosts| format!(" on {}", some(hosts as usize, "host")));
         let asked = name(std::slice::from_ref(&self.asked));
-        writeln!(f, "job       {} rank(s){hosts}, as {asked} sees it", self.ranks)?;
+        writeln!(f, "job       {}{hosts}, as {asked} sees it", some(self.ranks as usize, "rank"))?;
         let open = self.open_seconds.map_or(String::new(), |it| format!(" (called {it:.1} s ago)"));
         match (self.round, &*self.stage) {
             (Some(round), "idle") => writeln!(f, "now       between rounds; the next is {round}")?,

@@ -16,7 +16,10 @@ const MOST_HOPS: usize = 24;
 
 /// The view of whichever rank answers first.
 pub fn first_answer(addresses: &[SocketAddr], key: &Key, patience: Duration) -> Result<Overview> {
-    ensure!(!addresses.is_empty(), "no rank on this machine has that key; give the address of a seed");
+    ensure!(
+        !addresses.is_empty(),
+        "no rank on this machine has that key; give the address of a seed, or name a job with --job"
+    );
     let (tell, answers) = channel();
     let mut errors = Vec::new();
     let mut note =

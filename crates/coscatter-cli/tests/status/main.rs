@@ -8,8 +8,7 @@ use common::{COSCATTER, Job, eventually, pid};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
@@ -27,7 +26,7 @@ impl Scripted {
         fs::write(folder.path().join("step"), "0").unwrap();
         let mut command = common::run("-n 8 --hosts 8 --max-restarts 1");
         command.arg(std::env::current_exe().unwrap()).args(["rank::program", "--exact", "--ignored"]);
-        command.env("SCRIPT", folder.path()).env("XDG_RUNTIME_DIR", folder.path()).env("CELLS", "64");
+        command.env("SCRIPT", folder.path()).env("CELLS", "64");
         command.env("COSCATTER_STORE", folder.path()).env("COSCATTER_TIMEOUT", "10min");
         Scripted { job: Job::start(command.envs(settings.iter().copied())), folder }
     }
@@ -77,13 +76,16 @@ impl Scripted {
         eventually("the disk hangs", || !self.path(&format!("hang-{rank}")).exists());
     }
 
+    fn status(&self, arguments: &[&str]) -> Output {
+        status(&[&["--job", &self.job.pid().to_string()], arguments].concat())
+    }
+
     fn text(&self) -> String {
-        String::from_utf8(status(self.folder.path(), &[]).stdout).unwrap()
+        String::from_utf8(self.status(&[]).stdout).unwrap()
     }
 
     fn ask(&self) -> Value {
-        serde_json::from_slice(&status(self.folder.path(), &["--json", "--timeout=2s"]).stdout)
-            .unwrap_or_default()
+        serde_json::from_slice(&self.status(&["--json", "--timeout=2s"]).stdout).unwrap_or_default()
     }
 
     fn until(&self, part: &str, expected: Value) {
@@ -114,9 +116,8 @@ impl Scripted {
     }
 }
 
-fn status(runtime: &Path, arguments: &[&str]) -> Output {
-    let mut command = Command::new(COSCATTER);
-    command.env_clear().env("XDG_RUNTIME_DIR", runtime).arg("status").args(arguments).output().unwrap()
+fn status(arguments: &[&str]) -> Output {
+    Command::new(COSCATTER).env_clear().arg("status").args(arguments).output().unwrap()
 }
 
 fn complaint(output: Output) -> String {
@@ -214,28 +215,28 @@ fn a_restarted_rank_that_cannot_get_its_block_back_is_named_as_catching_up() {
 }
 
 #[test]
-fn the_key_is_in_a_private_file_that_ends_with_the_job_and_no_other_key_gets_an_answer() {
-    let Scripted { job, folder } = Scripted::start(&[], &[]);
-    eventually("an answer", || status(folder.path(), &[]).status.success());
-    let jobs = folder.path().join(format!("coscatter-jobs-{}", rustix::process::geteuid().as_raw()));
-    let files = || fs::read_dir(&jobs).unwrap().map(|entry| entry.unwrap().path()).collect::<Vec<_>>();
-    let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
-    assert_eq!((mode(&jobs), mode(&files()[0])), (0o700, 0o600));
+fn a_job_is_found_by_its_processes_until_it_ends_and_no_other_key_gets_an_answer() {
+    let scripted = Scripted::start(&[], &[]);
+    scripted.until("/stage", json!("idle"));
+    let ranks: Vec<String> = (0..8).map(|rank| scripted.pid(rank).to_string()).collect();
+    assert!(status(&["--job", &ranks[5]]).status.success());
+    let listed = complaint(status(&["--job", "4294967295"]));
+    assert_eq!(ranks.iter().filter(|pid| listed.contains(&format!("--job {pid} "))).count(), 1, "{listed}");
 
-    let listed: Value = serde_json::from_slice(&fs::read(&files()[0]).unwrap()).unwrap();
-    let [seeds, secret] = [0, 1].map(|at| listed["settings"][at][1].as_str().unwrap());
-    let key_file = folder.path().join("key");
+    let environment = fs::read_to_string(format!("/proc/{}/environ", ranks[0])).unwrap();
+    let setting = |name| environment.split('\0').find_map(|it| it.strip_prefix(name)).unwrap();
+    let (seeds, secret) = (setting("COSCATTER_SEEDS="), setting("COSCATTER_KEY="));
+    let key_file = scripted.path("key");
     let with_key = |secret: &str, address: &[&str]| {
         fs::write(&key_file, secret).unwrap();
-        status(folder.path(), &[&["--key-file", key_file.to_str().unwrap()], address].concat())
+        status(&[&["--key-file", key_file.to_str().unwrap()], address].concat())
     };
     assert!(with_key(secret, &[seeds]).status.success() && with_key(secret, &[]).status.success());
     assert!(complaint(with_key("a guess", &[seeds])).contains("another key"));
     assert!(complaint(with_key("a guess", &[])).contains("no rank on this machine has that key"));
-    assert!(complaint(status(folder.path(), &["--job", "1"])).contains(&format!("--job {}", job.pid())));
 
-    job.signal(Signal::KILL);
-    job.wait();
-    assert!(files().is_empty());
-    assert!(complaint(status(folder.path(), &[])).contains("you have no `coscatter run`"));
+    scripted.job.signal(Signal::KILL);
+    scripted.job.wait();
+    let listed = complaint(status(&["--job", &ranks[5]]));
+    assert!(!ranks.iter().any(|pid| listed.contains(&format!("--job {pid} "))), "{listed}");
 }

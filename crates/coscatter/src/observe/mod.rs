@@ -1,13 +1,16 @@
 //! Looking at a job from outside. `coscatter status` and `coscatter report` stand on this.
 //!
-//! A running job answers [`ask`]. With [`Config::record`](crate::Config::record), each rank writes a
-//! file of JSON, one [`Line`] to a line. `docs/observing.md` says more.
+//! A running job answers [`ask`], and [`jobs_here`] finds the user's own. With
+//! [`Config::record`](crate::Config::record), each rank writes a file of JSON, one [`Line`] to a line.
+//! `docs/observing.md` says more.
 
+mod badge;
 mod line;
 mod observer;
 mod recorder;
 
 pub use crate::net::{ask, ranks_here};
+pub use badge::{Job, jobs_here};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use line::{Committed, Line, Place};
 pub(crate) use observer::Observer;

@@ -1,5 +1,6 @@
 //! Turns what a node tells its caller into log lines, and into the lines of a recording.
 
+use super::badge;
 use super::line::{Committed, Line, Place};
 use super::recorder::Recorder;
 use crate::config::Config;
@@ -18,6 +19,7 @@ pub(crate) struct Observer {
     recorder: Option<Recorder>,
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
+    _badge: Option<std::fs::File>,
 }
 
 impl Observer {
@@ -28,7 +30,12 @@ impl Observer {
             Recorder::start(folder.join(name), config.rank, config.log)
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
-        Ok(Observer { rank: Rank(config.rank as u32), recorder, last_failed: Round(0) })
+        Ok(Observer {
+            rank: Rank(config.rank as u32),
+            recorder,
+            last_failed: Round(0),
+            _badge: badge::wear(config),
+        })
     }
 
     pub fn note(&mut self, notice: &Notice) {

@@ -1,5 +1,11 @@
 //! Numbers as people read them.
 
+pub fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    Some(values.get(values.len() / 2)?.midpoint(values[(values.len() - 1) / 2]))
+}
+
 /// Three digits, with no zeros after the last that counts.
 pub fn plain(number: f64) -> String {
     let decimals = [100.0, 10.0].iter().filter(|&&limit| number.abs() < limit).count();

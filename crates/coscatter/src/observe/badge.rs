@@ -1,0 +1,106 @@
+//! How a user finds their own jobs on a machine, under any launcher and with no key at hand.
+//!
+//! Each rank holds open a file in memory, its *badge*, with the key and the seeds. The file has no path.
+//! Only those who may read the rank's environment can open it, through `/proc`, and it ends with the rank.
+
+use crate::config::Config;
+use crate::key::Key;
+use coscatter_core::model::codec::{decode, encode};
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::{self, DirEntry, File};
+use std::io::{Read, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+const NAME: &str = "coscatter-badge";
+const MAX_BYTES: u64 = 1 << 20;
+
+/// One of the user's jobs that has ranks on this machine.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Job {
+    /// Its key.
+    pub key: Key,
+    /// Its seeds.
+    pub seeds: Vec<SocketAddr>,
+    /// Its number of ranks, on all machines.
+    pub size: usize,
+    /// The ids of its processes here, ascending. There is at least one.
+    pub pids: Vec<u32>,
+}
+
+/// The same on all ranks of a job.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Badge {
+    key: [u8; 32],
+    seeds: Vec<SocketAddr>,
+    size: usize,
+}
+
+/// The rank can be found while the file is open. It runs all the same if there can be none.
+pub(super) fn wear(config: &Config) -> Option<File> {
+    let badge =
+        Badge { key: config.key.as_ref()?.to_bytes(), seeds: config.seeds.clone(), size: config.size };
+    let mut file = File::from(memfd_create(NAME, MemfdFlags::CLOEXEC).ok()?);
+    file.write_all(&encode(&badge)).ok().map(|()| file)
+}
+
+/// The jobs of this user that have a rank on this machine, by their lowest process id. Paused ranks count.
+pub fn jobs_here() -> Vec<Job> {
+    let mut wearers: BTreeMap<Badge, Vec<u32>> = BTreeMap::new();
+    for process in entries(Path::new("/proc")) {
+        let Some(pid) = own_pid(&process) else { continue };
+        for badge in entries(&process.path().join("fd")).filter_map(|descriptor| read(&descriptor.path())) {
+            wearers.entry(badge).or_default().push(pid);
+        }
+    }
+    let job = |(Badge { key, seeds, size }, mut pids): (Badge, Vec<u32>)| {
+        pids.sort_unstable();
+        Job { key: Key::from_bytes(key), seeds, size, pids }
+    };
+    let mut jobs: Vec<Job> = wearers.into_iter().map(job).collect();
+    jobs.sort_by_key(|job| job.pids[0]);
+    jobs
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+/// Root could read every badge, but should not dial wherever another user's sends it.
+fn own_pid(process: &DirEntry) -> Option<u32> {
+    let pid = process.file_name().to_str()?.parse().ok()?;
+    (process.metadata().ok()?.uid() == rustix::process::geteuid().as_raw()).then_some(pid)
+}
+
+fn read(descriptor: &Path) -> Option<Badge> {
+    let target = fs::read_link(descriptor).ok()?;
+    target.to_str()?.strip_prefix("/memfd:")?.strip_prefix(NAME)?;
+    let mut bytes = Vec::new();
+    File::open(descriptor).ok()?.take(MAX_BYTES).read_to_end(&mut bytes).ok()?;
+    decode(&bytes).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_is_found_for_as_long_as_its_badge_is_worn() {
+        let key = Key::random();
+        let found = || jobs_here().into_iter().find(|job| job.key.to_bytes() == key.to_bytes());
+        let seeds = vec![SocketAddr::from(([127, 0, 0, 1], 7))];
+        let mut config = Config::default();
+        (config.key, config.seeds, config.size) = (Some(key.clone()), seeds.clone(), 5);
+        let badge = wear(&config).unwrap();
+        let job = found().unwrap();
+        assert_eq!((job.seeds, job.size), (seeds, 5));
+        assert!(job.pids.contains(&std::process::id()));
+        drop(badge);
+        // A child that another test has forked may still hold it.
+        assert!(found().is_none_or(|job| !job.pids.contains(&std::process::id())));
+    }
+}
