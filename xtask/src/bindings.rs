@@ -1,7 +1,7 @@
 //! `cargo xtask bindings`: installs everything into a scratch prefix, and tests it from outside.
 
-use crate::install;
-use crate::workspace::{on_path, target_dir};
+use crate::workspace::target_dir;
+use crate::{install, packages};
 use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
@@ -17,7 +17,7 @@ pub struct Args {
 
 pub fn run(sh: &Shell, Args { pytest }: Args) -> Result<()> {
     let in_ci = sh.var_os("CI").is_some();
-    let install_line = install_packages(sh, in_ci)?;
+    let install_line = packages::install(sh, &Vec::from_iter(DEBIAN_PACKAGES.split_whitespace()))?;
     let scratch = target_dir()?.join("bindings");
     let (prefix, venv) = (scratch.join("prefix"), scratch.join("venv"));
     let python = venv.join("bin/python");
@@ -44,26 +44,4 @@ pub fn run(sh: &Shell, Args { pytest }: Args) -> Result<()> {
         );
     }
     Ok(tested?)
-}
-
-/// Installs the missing packages as root or in CI. Anyone else gets the command that would.
-fn install_packages(sh: &Shell, in_ci: bool) -> Result<Option<String>> {
-    let installed = |package: &str| {
-        let query = sh.cmd("dpkg-query").args(["--show", "--showformat=${db:Status-Status}", package]);
-        query.quiet().ignore_stderr().read().is_ok_and(|status| status == "installed")
-    };
-    let missing: Vec<&str> =
-        DEBIAN_PACKAGES.split_whitespace().filter(|package| !installed(package)).collect();
-    if missing.is_empty() {
-        return Ok(None);
-    }
-    let root = cmd!(sh, "id -u").read()? == "0";
-    if !on_path("apt-get") || !(root || in_ci) {
-        return Ok(Some(format!("sudo apt-get install {}", missing.join(" "))));
-    }
-    let as_root = if root { "env" } else { "sudo" };
-    cmd!(sh, "{as_root} apt-get update --quiet").run()?;
-    let install = ["DEBIAN_FRONTEND=noninteractive", "apt-get", "install", "--quiet", "--yes"];
-    cmd!(sh, "{as_root} {install...} --no-install-recommends {missing...}").run()?;
-    Ok(None)
 }

@@ -1,5 +1,6 @@
 //! `cargo xtask chaos`: builds the client, the oracle and the command. tests/chaos/README.md tells the rest.
 
+use crate::packages;
 use crate::workspace::{on_path, target_dir};
 use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
@@ -23,12 +24,8 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
 /// The part of `cargo xtask test`. It says so if it has to be skipped.
 pub fn short(sh: &Shell) -> Result<()> {
     let missing: Vec<_> = NEEDED.iter().filter(|it| !on_path(it.0)).map(|it| it.1).collect();
-    if !missing.is_empty() {
-        let packages = &missing;
-        let install = cmd!(sh, "apt-get install --yes {packages...}");
-        if cmd!(sh, "apt-get update").run().and_then(|()| install.run()).is_err() {
-            println!("chaos: could not install {}", missing.join(", "));
-        }
+    if let Some(line) = packages::install(sh, &missing)? {
+        println!("The chaos test lacks packages. To get them:\n  {line}");
     }
     script(sh, "short.py", &[])
 }

@@ -5,6 +5,7 @@ mod chaos;
 mod demo;
 mod install;
 mod model;
+mod packages;
 mod scale;
 mod sim;
 mod test;

@@ -11,7 +11,7 @@ pub struct Args {
 }
 
 pub fn run(sh: &Shell, Args { options }: Args) -> Result<()> {
-    Ok(cmd!(sh, "cargo run --quiet --package coscatter-sim -- {options...}").run()?)
+    Ok(cmd!(sh, "cargo run --locked --quiet --package coscatter-sim -- {options...}").run()?)
 }
 
 /// The share that every change must pass: always the first seeds, and more of them on more cores.
