@@ -11,7 +11,7 @@ const FAILURES_SHOWN: usize = 8;
 pub fn render(run: &Run, title: &str, picture: Option<&[u8]>) -> String {
     let (title, style, place) = (escape(title), include_str!("style.css"), &run.place);
     let (ranks, hosts) = (some(place.size as usize, "rank"), some(place.hosts as usize, "host"));
-    let settings = format!("{:?} plans, {:?} results", place.policy, place.durability).to_lowercase();
+    let settings = format!("{:?} plans and {:?} results", place.policy, place.durability).to_lowercase();
     let (committed, failed) = (some(run.committed, "round"), run.failures.len());
     let light = match run.committed - run.series.iter().map(|series| series.steps.len()).sum::<usize>() {
         0 => String::new(),
@@ -139,7 +139,7 @@ fn links(run: &Run, series: &Series) -> String {
     let words = format!(
         "The bytes that came in to each host, as measured. The load without the plan is an <b>estimate</b> from the \
          planner&#39;s own summary: what would have come in if every range had stayed with its owner. \
-         In our tests it ran high by a tenth to a third. \
+         In our tests it ran high, by up to a third. \
          Frames sent again: {}. Frames sent round a cut: {}.",
         total(|step| step.resends),
         total(|step| step.detours)
@@ -179,7 +179,7 @@ fn hot_ranges(series: &Series) -> String {
          <span><i class='moved few'></i>a few ranges moved</span></p>"
     );
     let words = format!(
-        "The array&#39;s cells run upwards. Darker stripes drew more of what was left after combining. {moved}"
+        "The array&#39;s cells run upwards. Stripes of a stronger colour drew more of what was left after combining. {moved}"
     );
     section(heading, &words, &(keys + &charts::hot_ranges(series)))
 }

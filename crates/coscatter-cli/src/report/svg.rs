@@ -91,7 +91,8 @@ impl Plot {
         let boxes: String =
             self.boxes.iter().map(|(class, path)| format!("<path class='{class}' d='{path}'/>")).collect();
         format!(
-            "<svg viewBox='0 0 {width} {height}' role='img' aria-label='{name}'>{axes}{boxes}{above}</svg>"
+            "<div class='chart'><svg viewBox='0 0 {width} {height}' role='img' aria-label='{name}'>\
+             {axes}{boxes}{above}</svg></div>"
         )
     }
 }
