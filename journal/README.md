@@ -5,6 +5,28 @@ command that gives them. Figures are measured unless marked as calculated, and m
 *The design notes* are measurements and sums made before the first line of code; they are quoted, and can't be run
 again from here. A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand.
 
+## The problem, and the words
+
+The first user is *Tidewater*, a made-up flooding code: 2,048 ranks, each of which deposits 40 million particles a step
+into 2 billion cells. In a bad step 30% of the writes land on 0.1% of the cells, which about a dozen ranks own.
+Three things then go wrong that no small test shows: a hot owner's queue grows without bound, finding the hot spots costs
+more than it saves, and buffers that were sized for the average overflow. And every round must commit everywhere or
+nowhere while ranks crash and links break.
+
+| word | meaning |
+|---|---|
+| storm, calm, zipf, halo | That bad step, even writes, a power law, and mostly local writes. [All workloads.](../docs/running.md#the-benchmark) |
+| `64x4 100 storm 4e5 2e7` | 64 hosts of 4 ranks, links of 100 Mbit/s (0 is unthrottled), the workload, writes a rank, and cells. |
+| floor | The time that the busiest link needs for 8 bytes a distinct cell. [Its definition.](../bench/README.md) |
+| skew | The busiest link or rank over the mean. |
+| bar | A figure that we set out to reach, before measuring. [All of them.](../docs/performance.md) |
+| bare, stored | Without and with a disk and a second copy. |
+| promise 9, F1 | From [the guarantees](../docs/guarantees.md), and from [the outside check's list](../tests/chaos/PROMISES.md). |
+
+ARCHITECTURE.md has the rest: lot, sweep, speaker, merger, rail, epoch. A design that lost is often in the history, under the
+hash that its page names. With half an hour, read [research](research-two-stage-routing.md), [planning](planning.md),
+[exchange](exchange.md), [founding](founding.md) and [full-size](full-size.md), in that order.
+
 ## Results
 
 | page | question |

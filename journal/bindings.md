@@ -15,6 +15,7 @@ Every result here comes from `cargo xtask bindings`, unless a command is given.
 - **Codes are integers**, because C can put any number in an enum, which is undefined behaviour in Rust.
 - **An open round has no `free`.** It borrows the caller's arrays, so the only safe end is a wait.
 - **Statistics go by name**, through their serialised form. A struct would change the ABI with each new figure.
+  Times are seconds in that form itself, so no binding converts them.
 
 ## Fortran
 
@@ -28,6 +29,10 @@ MPICH 4.0, and a program without MPI links it too.
 that came through an assumed-shape argument, which is how a real code passes them. Every answer was right, so
 only a test of addresses found it (`bindings/tests/programs/no_copy.f90`: 2 of 3 cases before, 3 after). The
 module now asks `is_contiguous` itself.
+
+**A wrong answer, found by reading.** With components, the library takes a flat array and checks only its length. Fortran codes
+often keep `velocity(n, 3)`, which has the right length and the wrong order, and was summed without complaint. Python had always
+checked the shape. Now Fortran does too (f755c5d), though a square table can't be told apart.
 
 ## Python
 
@@ -49,4 +54,4 @@ So a read costs more than a whole round: read many cells in one call. Sliced wai
 `begin` for them in the library, which nothing else wants yet.
 
 A strided array is copied, not refused, as NumPy's users expect. A dtype is never converted: a silent cast
-would change the sum.
+would change the sum. The one exception is an empty list of cells, which NumPy calls floats.

@@ -1,8 +1,8 @@
 # The first version
 
-**The first version is 54d83dd.** It is the last commit before any work on speed. Everything of the first
-milestone works there: the whole contract, exact sums, the three policies, the tests of the brief's three
-failures, the launcher, the benchmark and Tidewater. Only the README came later. Later versions are measured against it;
+**The first version is 54d83dd.** It is the last commit before any work on speed. All the main parts
+work there: the whole API, exact sums, the three policies, the tests of [the three failures](README.md#the-problem-and-the-words)
+at scale, the launcher, the benchmark and Tidewater. Only the README came later. Later versions are measured against it;
 [docs/performance.md](../docs/performance.md) has the figures.
 
 It already restarts ranks and founds epochs, because the first start takes the same path as a restart. It is not

@@ -24,9 +24,20 @@ At 2,048 ranks on 64 pretend hosts, one of them stopped in mid-round, the comman
 `COSCATTER_TIMEOUT=120s coscatter run -n 2048 --hosts 64 -- coscatter bench storm --writes 4e4 --cells 2e6`, then
 `kill -STOP` and `coscatter status`. Repeated on 256 hosts, it took 0.04 s. While the job joined, it named ranks not yet started.
 
-**The key.** The launcher leaves it in a private file, locked while it lives. Reading it from the ranks' environments
-would need no file, but would have the command search all the user's processes. Having the library write the file would
-serve `mpirun` too, but would put keys on disk unasked. We built neither.
+**The key.** At first the launcher left it in a private file, and other jobs were to be given a key file. Then we tried the
+documents as a user of MPI would. A world that joins from a communicator makes its own key, so it could never be asked at all.
+And nobody plans for a job to get stuck.
+
+| way | why not, or why |
+|---|---|
+| keep a key that the user gave | It needs foresight, and two worlds of one program would share a key, and with it their temporary stores. |
+| the library writes a file | It puts keys on disk unasked, and a killed job leaves them there. |
+| read the ranks' environments | A communicator's key is in none. |
+| answer the same user without a key, on the local socket | A second way in, and no way to ask other ranks when this one is paused. |
+| **each rank holds the key in a file in memory** (d46a9eb) | It has no path, ends with the rank, can be read while that is paused, and is guarded as its environment is. |
+
+That replaced the launcher's file too. The price is a search of the user's open files: with 2,048 ranks on one busy machine the command takes
+1.5 s, in place of 0.09. A real machine has far fewer ranks.
 
 ## Recording: what it costs
 
@@ -81,6 +92,7 @@ We looked at screenshots from headless Chromium of 8, 12, 128 and 2,048 ranks, a
   little about its links, so that headline now needs `--link-mbit`.
 - At 2,048 ranks the plan also moves a few ranges in up to a dozen cold stripes, whose outlines hid the hot spot. They are
   now drawn faintly.
+- In a window of 500 pixels the wide charts had shrunk until no label could be read. Now they scroll. A second look also added the dark theme.
 
 The charts are SVG made in Rust, and not by a script, so the page opens anywhere and tests can read it. That run of 2,048
 ranks and 22 rounds left 41 MB, which became a page of 350 kB and a trace of 27 MB in 0.6 s.

@@ -92,7 +92,7 @@ of a host's ranks write now counts twice. The worst of five steps, before and af
 | busiest link, MB | 2.83, 2.73 | 3.15, 3.15 | 8.03, 8.04 | 2.31, 2.45 | 1.87, 1.97 | 5.21, 5.07 | 2.69, 2.69 |
 
 It is not free: graph and zipf put 5 to 6% more on the busiest link, probably because a remainder costs a link less
-than a whole entry. Separate weights for links and ranks have not been tried. The skew that is left in the last two columns
+than a whole entry. Separate weights for links and ranks [came later](surplus.md). The skew that is left in the last two columns
 seems to come from the merger's own host, whose writes reach it, and are counted, before they are combined.
 
 ## Cost

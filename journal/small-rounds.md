@@ -54,7 +54,7 @@ What that needed:
   spinning is tried again. This was not measured apart from the rest.
 
 On a lightly loaded machine with 32 Intel cores the change gained nothing: 0.92 ms before and 0.91-0.95 after,
-against MPI's 0.30. Its cost with more ranks than cores has not been measured.
+against MPI's 0.30. The second table above has a job with more ranks than cores, but only from after this change.
 
 ## Where the time went then
 

@@ -51,5 +51,5 @@ from passing as part of a torn one. Larger files are removed at once, so that th
 
 - On a file system that copies on write (btrfs, ZFS), overwriting needs free space. There a full disk
   can refuse a save. Not tested.
-- The tests kill processes; they don't cut the power. They can't see a missing sync.
-- The full-disk test uses a limit on file size, not a full file system.
+- The store's own tests kill processes and limit the size of files, so they can't see a missing sync.
+  [The chaos test](chaos.md) has real power losses and full file systems.

@@ -47,7 +47,8 @@ is the engine's choice (a turn with no timeout), and must be judged on whole rou
 Rings must be looked at without being signalled. Instead of lists of active links that can fall out of step,
 each turn asks every link. With warm caches an idle turn takes 0.3 µs with 8 links, 2.9 µs with 264 (about
 Tidewater's case) and 10 µs with 1,000, by the same command, with sockets for links. The engine computes for
-up to 1 ms between turns, so this was left simple.
+up to 1 ms between turns, so this was left simple. That was a wrong guess: in real jobs the walk took 5 to 7% of
+a rank's time, and now a turn looks only at the links that stir ([full-size.md](full-size.md)).
 
 ## Crossed dials
 
