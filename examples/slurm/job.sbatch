@@ -15,7 +15,7 @@ shift
 port=$((20000 + SLURM_JOB_ID % 10000))
 seeds=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n "1,3s/\$/:$port/p" | paste -sd,)
 
-# Slurm carries the environment to the nodes, so the key is in no file and on no command line.
+# Slurm carries the environment to the nodes, so the key needs no file, and is on no command line.
 COSCATTER_KEY=$(head -c 32 /dev/urandom | base64)
 export COSCATTER_KEY
 
