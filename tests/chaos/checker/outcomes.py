@@ -26,12 +26,13 @@ def died_with_its_hearers(history, it, outcomes):
     first = [call for call in it.failures if call.outcome["fault"] != "Restarted"]
     if len({one["text"] for one in later}) != 1 or len({call.outcome["text"] for call in first}) != 1:
         return False
+    called = min(call.made["t"] for call in first)
     dead = (one for one in history.faults or [] if one["kind"] == "dead-disks")
-    return any(
-        history.hosts.voters <= set(fault["ranks"])
-        and all(fault["begin"] < call.outcome["t"] < fault["end"] for call in first)
-        for fault in dead
-    ) and max(call.process.replaced for call in first) < min(one["t"] for one in later)
+    unwritable = {
+        rank for one in dead if one["begin"] < it.heard and called < one["end"] for rank in one["ranks"]
+    }
+    all_died = max(call.process.replaced for call in first) < min(one["t"] for one in later)
+    return history.hosts.voters <= unwritable and all_died
 
 
 def restarted_ranks_recall_the_same(history):

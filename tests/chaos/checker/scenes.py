@@ -33,12 +33,15 @@ def no_call_waits(history, process, fault, limit, promise):
             yield promise, f"{call} waited {waited:.2f} s, over {limit} s, during {fault}"
 
 
-def is_named_in_time(history, process, fault, limit, promise, what):
-    """Its calls fail until one names a victim, which is within the limit, and then go on failing."""
+def is_named_in_time(history, process, fault, limit, promise, what, joining=()):
+    """Its calls fail until one names a victim, which is within the limit, and then go on failing.
+
+    It may name one of the processes `joining` instead, for as long as that is held up.
+    """
     told = failures(process, fault)
-    named = next(
-        (it for it in told if it["fault"] == "Unreachable" and {*it["ranks"]} & {*fault["ranks"]}), None
-    )
+    held_up = lambda time: {it.rank for it in joining if not it.joined or time < it.joined["t"]}
+    names = lambda it: {*it["ranks"]} & ({*fault["ranks"]} | held_up(it["t"]))
+    named = next((it for it in told if it["fault"] == "Unreachable" and names(it)), None)
     end = named["t"] if named else fault["healing"]
     if named:
         history.times[f"{what} until named"].append(max(0, end - fault["struck"]))
@@ -52,23 +55,46 @@ def is_named_in_time(history, process, fault, limit, promise, what):
         yield promise, f"{process} heard of several restarts before it heard of {fault}"
 
 
+def until_a_kill(history, fault):
+    """A scene may end by killing ranks before its fault heals."""
+    kills = [it["begin"] for it in history.faults if it["kind"] == "kill" and it["begin"] > fault["begin"]]
+    return fault | {"healing": min([fault["healing"], *kills])}
+
+
 def was_founding(process, time):
     stages = [it["stage"] for it in process.events["stage"] if it["t"] < time]
     return stages[-1:] == ["founding"]
 
 
+def led_before(history, fault, ranks):
+    """Whether one of these is rank 0, or led since before the restart. In a founding, nobody knows of a leader."""
+    death = max((it["begin"] for it in history.faults if it["end"] < fault["begin"]), default=0)
+    leaders = set()
+    for process in survivors(history, fault, ranks):
+        views = [it for it in process.events["leader"] if it["t"] < fault["struck"] + 0.2]
+        leaders |= {it["rank"] for it in [it for it in views if it["t"] < death][-1:]}
+        leaders |= {it["rank"] for it in views if it["t"] >= death}
+    return bool({0, *leaders} & set(ranks)) or not leaders - {None}
+
+
 def nobody_holds_up_a_founding(history):
     for fault in (it for it in history.faults or [] if "founding" in it):
-        gone = fault["ranks"] + fault["founding"]
+        fault, gone = until_a_kill(history, fault), fault["ranks"] + fault["founding"]
         them = list(survivors(history, fault, gone))
         hit = any(was_founding(it, fault["begin"]) for it in them)
         history.counts[f"{fault['kind']} {'in' if hit else 'beside'} a founding"] += 1
         if fault["kind"] == "dead-disks" or not history.hosts.majority_without(gone):
             continue
         limit = 1 if fault["kind"] == "kill" else history.timeout + 2
-        limit += ELECTION * led(history, fault | {"ranks": gone})
+        limit += ELECTION * led_before(history, fault, gone)
+        joining = [
+            [it for it in history.by_rank[rank] if it.started < fault["healing"]][-1]
+            for rank in fault["founding"]
+        ]
         for process in them:
-            yield from is_named_in_time(history, process, fault, limit, 12, f"{fault['kind']} in a founding")
+            yield from is_named_in_time(
+                history, process, fault, limit, 12, f"{fault['kind']} in a founding", joining
+            )
 
 
 def disk_limit(history):
@@ -91,12 +117,9 @@ def all_may_have_voted(fault, processes):
 
 def dead_disks_fail_the_round(history):
     dead = (it for it in history.faults or [] if it["kind"] == "dead-disks" and "struck" in it)
-    for fault in (it for it in dead if "founding" not in it and not it.get("restarting")):
+    for fault in (it for it in dead if not it.keys() & {"founding", "restarting", "storm"}):
         them, limit = list(survivors(history, fault)), disk_limit(history)
-        kills = [
-            it["begin"] for it in history.faults if it["kind"] == "kill" and it["begin"] > fault["begin"]
-        ]
-        fault = fault | {"healing": min([fault["healing"], *kills])}
+        fault = until_a_kill(history, fault)
         writable = history.hosts.voters - set(fault["ranks"])
         waits = all_may_have_voted(fault, them)
         history.counts[f"{'most' if writable else 'all'} disks dead{' after all had called' * waits}"] += 1

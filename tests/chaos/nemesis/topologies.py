@@ -99,6 +99,25 @@ WAITING = [
 # `coscatter run` starts the ranks, on pretend hosts.
 FIRST_LAUNCHER_SEED = 7_000_000
 LAUNCHED = [Topology("3x2-launched", (2,) * 3, **LIGHT), Topology("one-host-launched", (5,), **LIGHT)]
+# Faults in quick succession on slow disks. Little is promised of times there, but all of safety.
+FIRST_STORM_SEED = 8_000_000
+SPLIT = ("a_storm_of_restarts", "partition_in_a_founding", "a_storm_of_restarts")
+STORMS = [
+    Topology("4x2-storms", (2,) * 4, **LIGHT, timeout=1, scenes=(*SPLIT, "a_storm_of_disks")),
+    Topology("2x2-disk-storms", (2, 2), **LIGHT, timeout=1, scenes=("a_storm_of_disks",)),
+    Topology("6x1-storms", (1,) * 6, **LIGHT, timeout=1, keep=2, scenes=SPLIT),
+    Topology("3x1-disk-storms", (1,) * 3, **LIGHT, timeout=1, scenes=("a_storm_of_disks", SPLIT[0])),
+    Topology("5x2-bare-storms", (2,) * 5, **LIGHT, timeout=1, durability="bare", scenes=SPLIT),
+    Topology("one-host-storms", (6,), **LIGHT, timeout=1, scenes=("a_storm_of_disks", SPLIT[0])),
+]
+# Disks fail for a moment, while a store is opened or a copy is read.
+FIRST_HICCUP_SEED = 9_000_000
+OPENING = "the_job_restarts_on_failing_disks"
+HICCUPS = [
+    Topology("one-host-hiccups", (4,), **LIGHT, scenes=(OPENING,)),
+    Topology("3x2-hiccups", (2,) * 3, **LIGHT, scenes=("a_copy_cannot_be_read", OPENING)),
+    Topology("alone-hiccups", (1,), **LIGHT, scenes=(OPENING,)),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -108,6 +127,8 @@ RANGES = {
     FIRST_DISK_SEED: DEAD_DISKS,
     FIRST_WAITING_SEED: WAITING,
     FIRST_LAUNCHER_SEED: LAUNCHED,
+    FIRST_STORM_SEED: STORMS,
+    FIRST_HICCUP_SEED: HICCUPS,
 }
 
 

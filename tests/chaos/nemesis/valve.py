@@ -39,7 +39,7 @@ OPERATIONS = {
 INTERRUPT = 36
 WRITES = {"setattr", "mkdir", "unlink", "rmdir", "rename", "write", "fsync", "create", "fallocate"}
 # The ways in which a disk can fail, each with the operations that then give EIO.
-FAILURES = {"writes": WRITES, "syncs": {"fsync"}, "writes and reads": WRITES | {"read"}}
+FAILURES = {"writes": WRITES, "syncs": {"fsync"}, "writes and reads": WRITES | {"read"}, "reads": {"read"}}
 
 
 def mount(folder):

@@ -4,10 +4,12 @@ import itertools
 import random
 import time
 
-from . import disks, foundings, links, waiting
+from . import disks, foundings, hiccups, links, storms, waiting
 from .stage import Stage
 
-SCENES = {it.__name__: it for part in (disks, foundings, links, waiting) for it in part.SCENES}
+SCENES = {
+    it.__name__: it for part in (disks, foundings, hiccups, links, storms, waiting) for it in part.SCENES
+}
 
 
 def play(job, seconds, only):

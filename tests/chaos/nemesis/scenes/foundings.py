@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+from .links import isolated
+
 SLOW_SYNC = 0.04
 
 
@@ -42,7 +44,7 @@ def strike_in_a_founding(stage, strike):
     restart_and_await_the_founding(stage, restarted)
     speed_up(stage.job)
     with strike(victims, founding=restarted) as fault:
-        stage.hold_until_named(victims, stage.others(restarted + victims), fault["begin"], times=3)
+        stage.hold_until_named(restarted + victims, stage.others(restarted + victims), fault["begin"], 3)
 
 
 def kill_in_a_founding(stage):
@@ -51,6 +53,22 @@ def kill_in_a_founding(stage):
 
 def silence_in_a_founding(stage):
     strike_in_a_founding(stage, stage.paused)
+
+
+def partition_in_a_founding(stage):
+    """Those cut off live on, and may take the restarted rank with them. Then all may die, and must recall the same."""
+    job, dice = stage.job, stage.dice
+    while True:
+        restarted = [stage.pick()]
+        victims = sorted({*stage.host_of(stage.pick()), *dice.choice([[], stage.host_of(restarted[0])])})
+        if job.hosts.majority_without(restarted + victims):
+            break
+    restart_and_await_the_founding(stage, restarted)
+    with contextlib.ExitStack() as dead, isolated(stage, victims, founding=restarted) as fault:
+        speed_up(job)
+        stage.hold_until_named(restarted + victims, stage.others(restarted + victims), fault["begin"], 3)
+        if job.valves and dice.random() < 0.4:
+            dead.enter_context(stage.killed(dice.choice([job.ranks, sorted(set(job.ranks) - set(victims))])))
 
 
 def restart_on_a_dead_disk(stage):
@@ -76,7 +94,7 @@ def restart_on_a_dead_disk(stage):
 def start_again_if_ended(stage, ranks):
     """A rank may refuse to start on a dead disk."""
     stage.hold(0.1)
-    if ended := [it for it in ranks if stage.job.processes[it].child.poll() is not None]:
+    if ended := [it for it in ranks if "stop" in stage.job.processes[it].latest]:
         with stage.killed(ended):
             pass
     stage.job.down -= set(ranks)
@@ -88,8 +106,14 @@ def disk_dies_in_a_founding(stage):
     stage.job.down |= set(restarted)
     with stage.dead_disks(victims, "writes", founding=restarted) as fault:
         speed_up(stage.job)
-        stage.hold_until_named(victims, stage.others(restarted + victims), fault["begin"], times=3)
+        stage.hold_until_named(restarted + victims, stage.others(restarted + victims), fault["begin"], 3)
     start_again_if_ended(stage, restarted)
 
 
-SCENES = [kill_in_a_founding, silence_in_a_founding, restart_on_a_dead_disk, disk_dies_in_a_founding]
+SCENES = [
+    partition_in_a_founding,
+    kill_in_a_founding,
+    silence_in_a_founding,
+    restart_on_a_dead_disk,
+    disk_dies_in_a_founding,
+]

@@ -32,11 +32,13 @@ def kill_during_a_cut(stage):
             job.settle()
 
 
-def isolated(stage, ranks):
-    inside = {stage.job.hosts.host_of[rank] for rank in ranks}
-    outside = set(range(len(stage.job.machines))) - inside
-    ways = [way for one in inside for other in outside for way in ((one, other), (other, one))]
-    return dropping(stage, "partition", ranks, ways)
+def isolated(stage, ranks, **details):
+    job, lifts = stage.job, []
+    inside = {job.machines[job.hosts.host_of[rank]] for rank in ranks}
+    outside = ", ".join(it.address for it in job.machines if it not in inside)
+    rules = {"arriving": f"ip saddr {{ {outside} }} drop", "leaving": f"ip daddr {{ {outside} }} drop"}
+    strike = lambda: lifts.extend(machine.filter(**rules) for machine in inside)
+    return stage.fault("partition", ranks, strike, lambda: [lift() for lift in lifts], **details)
 
 
 def a_voter_forgets(stage):

@@ -46,7 +46,7 @@ class Stage:
         return self.fault("pause", ranks, send(SIGSTOP), send(SIGCONT), **details)
 
     def dead_disks(self, ranks, how=None, **details):
-        how = how or self.dice.choice(sorted(FAILURES))
+        how = how or self.dice.choice(["syncs", "writes", "writes and reads"])
 
         def set_to(failing):
             for rank in ranks:
