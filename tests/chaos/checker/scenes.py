@@ -87,10 +87,8 @@ def nobody_holds_up_a_founding(history):
             continue
         limit = 1 if fault["kind"] == "kill" else history.timeout + 2
         limit += ELECTION * led_before(history, fault, gone)
-        joining = [
-            [it for it in history.by_rank[rank] if it.started < fault["healing"]][-1]
-            for rank in fault["founding"]
-        ]
+        restarted = (it for rank in fault["founding"] for it in history.by_rank[rank])
+        joining = [it for it in restarted if it.started < fault["healing"] <= it.replaced]
         for process in them:
             yield from is_named_in_time(
                 history, process, fault, limit, 12, f"{fault['kind']} in a founding", joining
