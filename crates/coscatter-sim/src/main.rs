@@ -32,6 +32,9 @@ struct Args {
     /// Gives every job this kind of faults
     #[arg(long)]
     weather: Option<Weather>,
+    /// Gives every job thousands of lots, which are staged in another way than a few are
+    #[arg(long, conflicts_with = "ranks")]
+    many_lots: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -66,7 +69,8 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let options = Options { ranks: args.ranks, weather: args.weather, planted: None, trace };
+    let options =
+        Options { ranks: args.ranks, weather: args.weather, many_lots: args.many_lots, planted: None, trace };
     let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (taken, (sender, reports)) = (AtomicU64::new(0), channel());

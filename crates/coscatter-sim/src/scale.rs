@@ -5,7 +5,7 @@ use crate::disk::{Disk, Fate};
 use crate::job::{Cue, Job};
 use crate::nemesis::restart;
 use crate::net::Cut;
-use crate::scenario::{Habits, Hardware, Scenario, Weather};
+use crate::scenario::{Habits, Hardware, Inputs, Scenario, Weather};
 use anyhow::{Context, Result, ensure};
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Round, Terms, Topology};
 use std::collections::BTreeSet;
@@ -75,7 +75,7 @@ impl Trial {
             habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
             cells: 50 * writes as u64,
             writes,
-            shoreline: true,
+            inputs: Inputs::Shoreline,
             planted,
             places,
         };

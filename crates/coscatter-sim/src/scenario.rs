@@ -31,6 +31,8 @@ pub struct Options {
     pub ranks: Option<u32>,
     /// The weather.
     pub weather: Option<Weather>,
+    /// Whether the job has thousands of lots in each round. No seed chooses this itself.
+    pub many_lots: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -67,6 +69,17 @@ pub struct Habits {
     pub rest_after: Option<Round>,
 }
 
+/// What the rounds of a job are like.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Inputs {
+    /// Of any size up to the scenario's.
+    Any,
+    /// Blocks far beyond the budget, so that they take nearly the most sweeps that there can be.
+    ManyLots,
+    /// Tidewater's bad step, at exactly the scenario's sizes.
+    Shoreline,
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
@@ -83,8 +96,7 @@ pub struct Scenario {
     /// The most cells of an array, and the most writes of a rank.
     pub cells: u64,
     pub writes: usize,
-    /// Every round is Tidewater's bad step, at exactly those sizes.
-    pub shoreline: bool,
+    pub inputs: Inputs,
     pub planted: Option<Bug>,
 }
 
@@ -94,14 +106,18 @@ impl Scenario {
         let rng = &mut Rng::with_seed(mix(seed));
         let weather = rng.pick(&[Mild, Mild, Single, Single, Storm, Storm, Storm, Storm, Storm, Hostile]);
         let weather = options.weather.unwrap_or(weather);
-        let places = options.ranks.map_or_else(|| places(rng), |ranks| even_places(ranks as usize, 8));
-        let (size, large) = (places.len(), options.ranks.is_some());
+        let places = match options.ranks {
+            Some(ranks) => even_places(ranks as usize, 8),
+            None if options.many_lots => even_places(rng.pick(&[36, 40, 40, 64]), rng.pick(&[3, 4, 8, 12])),
+            None => places(rng),
+        };
+        let (size, large) = (places.len(), options.ranks.is_some() || options.many_lots);
         let heavy = !large && size <= 12 && rng.one_in(12);
         let terms = terms(rng, size as u32, heavy);
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
         let mut seeds = vec![rng.pick(&[0, 0, places[size / 2], places[size - 1]])];
         seeds.extend(Some(rng.pick(&places)).filter(|other| *other != seeds[0] && rng.one_in(3)));
-        Scenario {
+        let scenario = Scenario {
             seed,
             weather,
             faults: if large || heavy { rng.u32(1..=3) } else { rng.u32(1..=8) },
@@ -109,12 +125,27 @@ impl Scenario {
             habits: habits(rng, weather, timeout * if large || heavy { 4 } else { 1 }, terms.keep),
             cells: if heavy { rng.pick(&[2000, 30_000, 200_000]) } else { rng.pick(&[4, 40]) * size as u64 },
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
-            shoreline: false,
+            inputs: Inputs::Any,
             planted: options.planted,
             places,
             seeds,
             terms,
             timeout,
+        };
+        if options.many_lots { scenario.with_many_lots(rng) } else { scenario }
+    }
+
+    /// A round then has so many messages that only quick hardware keeps it within the promised times.
+    fn with_many_lots(self, rng: &mut Rng) -> Scenario {
+        let (size, budget_bytes) = (self.size(), rng.pick(&[128 << 10, 256 << 10]));
+        let hardware = Hardware { latency: us(rng.pick(&[20, 200])), turn: us(10), ..self.hardware };
+        Scenario {
+            terms: Terms { budget_bytes, ..self.terms },
+            hardware: Hardware { link_bytes_per_s: hardware.link_bytes_per_s.max(125_000_000), ..hardware },
+            cells: size as u64 * budget_bytes / 12,
+            writes: rng.pick(&[160, 160, 500]) * size,
+            inputs: Inputs::ManyLots,
+            ..self
         }
     }
 

@@ -1,7 +1,7 @@
 //! What callers scatter. A round's number decides what all ranks agree on, and each call draws its own writes.
 
 use crate::agenda::Draw;
-use crate::scenario::Scenario;
+use crate::scenario::{Inputs, Scenario};
 use bytemuck::cast_slice;
 use coscatter_core::model::{Cells, Input, Layout, Op, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
@@ -25,15 +25,17 @@ impl Shape {
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
         let rng = &mut Rng::with_seed(mix(mix(scenario.seed) ^ round.0));
         let (size, writes) = (scenario.size(), scenario.writes);
-        if scenario.shoreline {
+        if scenario.inputs == Inputs::Shoreline {
             let (cells, layout) = (scenario.cells, Layout::blocks(scenario.cells, size));
             let (spec, hot) =
                 (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), cells / 3..cells / 3 + cells / 1000);
             return Shape { spec, layout, hot, hot_percent: 30, binades: 4, writes: writes..writes + 1 };
         }
-        let cells = rng.u64(1..=scenario.cells);
-        let layout = if rng.one_in(3) { uneven(rng, cells, size) } else { Layout::blocks(cells, size) };
-        let layout = layout.with_components(rng.pick(&[1, 1, 1, 1, 2, 3]));
+        let has_many_lots = scenario.inputs == Inputs::ManyLots;
+        let cells = rng.u64(if has_many_lots { scenario.cells * 3 / 4 } else { 1 }..=scenario.cells);
+        let is_uneven = !has_many_lots && rng.one_in(3);
+        let layout = if is_uneven { uneven(rng, cells, size) } else { Layout::blocks(cells, size) };
+        let layout = layout.with_components(if has_many_lots { 1 } else { rng.pick(&[1, 1, 1, 1, 2, 3]) });
         let ty = rng.pick(&[Type::F64, Type::F64, Type::F32, Type::I32, Type::I64, Type::U32, Type::U64]);
         let op =
             rng.pick(&[Op::Sum, Op::Sum, Op::Max, Op::Min, if ty.is_float() { Op::Sum } else { Op::Or }]);
@@ -44,9 +46,9 @@ impl Shape {
             spec: Spec::new(&layout, op, ty, rng.u64(..), fill),
             layout,
             hot: start..cells.min(start + 1 + cells / rng.pick(&[4, 20, 1000])),
-            hot_percent: rng.pick(&[0, 30, 90, 100]),
+            hot_percent: rng.pick(if has_many_lots { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
             binades: rng.pick(&[1, 20, 200, 3000]),
-            writes: 0..writes + 1,
+            writes: if has_many_lots { writes / 2 } else { 0 }..writes + 1,
         }
     }
 

@@ -15,8 +15,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// What easy jobs never do. Counting it shows that the seeds get there.
-pub const RARE_PATHS: [&str; 6] =
-    ["several sweeps", "several passes", "credit stalls", "moved ranges", "resends", "detours"];
+pub const RARE_PATHS: [&str; 7] = [
+    "several sweeps",
+    "thousands of lots",
+    "several passes",
+    "credit stalls",
+    "moved ranges",
+    "resends",
+    "detours",
+];
 
 /// What one rank called for in one round.
 pub enum Submission {
@@ -332,6 +339,7 @@ impl Judge {
     pub fn stats(&mut self, stats: &Stats) -> Result<()> {
         let counts = [
             stats.sweeps / 2,
+            stats.sweeps * self.scenario.size() as u64 / 2500,
             stats.passes / 2,
             stats.credit_stalls,
             stats.hot_ranges.len() as u64,

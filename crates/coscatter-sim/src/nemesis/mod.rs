@@ -11,7 +11,7 @@ use crate::disk::{Disk, Fate, Health};
 use crate::job::{Cue, Job};
 use crate::mangle::Forger;
 use crate::net::Cut;
-use crate::scenario::Weather;
+use crate::scenario::{Inputs, Weather};
 use anyhow::{Result, ensure};
 use bounds::{RESTART_BOUND, expect_blame};
 use coscatter_core::model::{Rank, Round, Time, Topology};
@@ -180,8 +180,11 @@ impl Nemesis {
         let cue = rng.pick(&[Bulk, Bulk, Control, Post, Save, Save, Save, Seal, Load, Ledger, Roster]);
         let cue = if job.scenario.weather == Weather::Disaster { Ledger } else { cue };
         let most = rng.pick(&[1, size, 4 * size]);
+        // Such a round has a frame or more for each lot of each rank, and is to be struck anywhere among them.
+        let is_deep = job.scenario.inputs == Inputs::ManyLots && !rng.one_in(4);
+        let (cue, most) = if is_deep { (Bulk, 80 * size * size) } else { (cue, most) };
         job.awaited = Some((cue, rng.u32(..most)));
-        let patience = rng.up_to(2 * job.habits.think);
+        let patience = rng.up_to(2 * job.habits.think) + job.habits.think * 2 * u32::from(is_deep);
         self.impatient_at = Some(job.agenda.now + patience);
         job.agenda.after(patience, Due::Nemesis);
     }
