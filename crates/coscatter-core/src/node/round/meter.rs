@@ -1,0 +1,49 @@
+//! What a round notes for its statistics, beside what the exchange counts.
+
+use crate::channel::{Mail, Traffic};
+use crate::model::{Estimates, Stats, Time};
+
+#[derive(Default)]
+pub(super) struct Meter {
+    /// When each stage ended.
+    started: Option<Time>,
+    pub sampled: Option<Time>,
+    pub planned: Option<Time>,
+    pub whole: Option<Time>,
+    pub voted: Option<Time>,
+    traffic_before: Traffic,
+    council_messages_before: u64,
+    pub plan_messages: u64,
+    pub plan_bytes: u64,
+    pub estimates: Estimates,
+}
+
+impl Meter {
+    pub fn new(mail: &Mail) -> Meter {
+        let (traffic_before, council_messages_before) = (mail.channels.traffic(), mail.council_messages);
+        Meter { traffic_before, council_messages_before, ..Meter::default() }
+    }
+
+    /// The round has taken its call.
+    pub fn start(&mut self, mail: &Mail) {
+        (self.started, self.council_messages_before) = (Some(mail.now), mail.council_messages);
+    }
+
+    /// Completes the statistics of a round that ends now, and whose call was made at `called`.
+    pub fn complete(self, mail: &Mail, called: Time, mut stats: Stats) -> Stats {
+        let Meter { started, sampled, planned, whole, voted, .. } = self;
+        let ends =
+            [Some(called), started, sampled, planned, whole, voted, None].map(|at| at.unwrap_or(mail.now));
+        [stats.queued, stats.sampling, stats.waiting, stats.exchanging, stats.storing, stats.committing] =
+            std::array::from_fn(|stage| ends[stage + 1].saturating_sub(ends[stage]));
+        let (before, after) = (self.traffic_before, mail.channels.traffic());
+        stats.bytes_sent = after.sent_bytes - before.sent_bytes;
+        stats.bytes_received = after.received_bytes - before.received_bytes;
+        stats.bytes_shared = after.shared_bytes - before.shared_bytes;
+        (stats.resends, stats.detours) = (after.resends - before.resends, after.detours - before.detours);
+        (stats.plan_messages, stats.plan_bytes) = (self.plan_messages, self.plan_bytes);
+        stats.estimates = self.estimates;
+        stats.commit_messages = mail.council_messages - self.council_messages_before;
+        stats
+    }
+}

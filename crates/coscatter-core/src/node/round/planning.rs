@@ -1,0 +1,73 @@
+//! The first half of a round: reports go up the tree, and the plan comes down.
+
+use super::{Current, Parts, Stage};
+use crate::channel::{HEADER_BYTES, Mail, Topic};
+use crate::exchange::Report;
+use crate::model::codec::decode;
+use crate::model::{Malformed, Rank};
+use crate::plan::Plan;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Report(Box<Report>),
+    Plan(Plan),
+}
+
+impl Current {
+    pub fn survey_message(&mut self, parts: &mut Parts, from: Rank, bytes: &[u8]) {
+        self.meter.plan_messages += 1;
+        match decode(bytes) {
+            Ok(Message::Report(report)) if self.awaited.remove(&from) => self.report.merge(*report),
+            Ok(Message::Plan(plan)) => self.follow(parts, plan),
+            _ => self.trouble(parts, Malformed("an unexpected report").into()),
+        }
+    }
+
+    /// The whole subtree has called: reports to the parent or, on rank 0, makes the plan.
+    pub(super) fn conclude(&mut self, parts: &mut Parts) {
+        let Stage::Surveying(deposit) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
+        let (me, roster, mut report) =
+            (self.settings.rank, self.roster.clone(), std::mem::take(&mut self.report));
+        let layout = deposit.as_ref().map(|deposit| deposit.layout.clone());
+        let estimated = layout.as_ref().filter(|_| self.settings.estimates);
+        self.meter.estimates.remote_cells =
+            estimated.and_then(|it| report.remote_cells(me, it, roster.topology()));
+        report.conclude(me, self.round, layout.as_ref(), roster.topology());
+        self.stage = deposit.map_or(Stage::Waiting, Stage::Planning);
+        if let Some(parent) = roster.topology().parent(me) {
+            return self.send(parts.mail, parent, &Message::Report(Box::new(report)));
+        }
+        match (report.verdict(), layout) {
+            (Err(fault), _) => self.refuse(parts, fault),
+            (Ok(_), None) => parts.commit.close(),
+            (Ok(_), Some(layout)) => {
+                let (needs_plan, summary) = (report.needs_plan, report.into_summary());
+                if self.meter.estimates.remote_cells.is_some() {
+                    self.meter.estimates.direct_entries = summary.direct_entries(&layout, roster.topology());
+                    self.meter.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);
+                }
+                if needs_plan {
+                    self.follow(parts, Plan::new(&self.settings.terms, &summary, &layout, roster.topology()));
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, mail: &mut Mail, to: Rank, message: &Message) {
+        self.meter.plan_messages += 1;
+        let bytes = HEADER_BYTES + mail.send(to, Topic::Survey(self.epoch, self.round), message);
+        if self.roster.topology().host(to) != self.roster.topology().host(mail.me) {
+            self.meter.plan_bytes += bytes as u64;
+        }
+    }
+
+    fn follow(&mut self, parts: &mut Parts, plan: Plan) {
+        let Stage::Planning(deposit) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
+        let message = Message::Plan(plan.clone());
+        for child in self.roster.topology().children(self.settings.rank) {
+            self.send(parts.mail, child, &message);
+        }
+        self.begin_exchange(parts, deposit, &plan);
+    }
+}
