@@ -41,7 +41,7 @@ engines began their exchange on just 2 cores between them. Those kernels pack th
 cores, and engines that share a core spin in each other's way.
 
 The caller has no such trouble: it was computing a moment ago, on a core of its own. So it now takes the engine
-(`helm.rs`) and turns it until its answer comes, for at most 4 ms. After that, or when nobody waits, the engine's
+(`engine/helm.rs`) and turns it until its answer comes, for at most 4 ms. After that, or when nobody waits, the engine's
 thread does as before. With this the record shows 16 cores, and one wake-up a rank.
 
 What that needed:
@@ -49,7 +49,7 @@ What that needed:
 - The thread sleeps without the lock. If it slept with the lock, the caller
   would have to wait for the very wake-up that it is there to avoid.
 - A caller's thread may flush subnormals or trap on NaNs, so the engine sets the default floating-point
-  environment while it runs (`floats.rs`). Its own thread had been inheriting the caller's all along.
+  environment while it runs (`engine/floats.rs`). Its own thread had been inheriting the caller's all along.
 - One slow round used to stop the spinning, which made the next slow too. Now it takes three, and after 32 the
   spinning is tried again. This was not measured apart from the rest.
 
@@ -117,7 +117,7 @@ A caller that drove the engine still woke its thread twice: with the request, an
 timers. We took that for 40 microseconds, from the record. It was worth 300 on the AMD machine, more than the head
 start. Probably the woken thread also took a core from some spinning rank; this was not checked.
 
-Now the thread sleeps on an `epoll` that holds the net's own and a timer (`alarm.rs`). The caller turns both off, and
+Now the thread sleeps on an `epoll` that holds the net's own and a timer (`engine/alarm.rs`). The caller turns both off, and
 on again when it leaves. A blocking call does not wake it either, so C's no longer goes through `begin`. An idle
 rank uses 0.15% of a core, as before.
 

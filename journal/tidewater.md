@@ -20,7 +20,7 @@ retry, which a real code with coupled particles would replace with a checkpoint.
 When the first of four open rounds fails, Tidewater drops the other three and begins four again. Dropped rounds counted
 as open until the engine had answered them, so a quick retry was refused for having too many: in 8 of 80 runs of
 `cargo test -p tidewater a_bare`, where resuming takes no time. Those dropped behind a failure now don't count
-(`desk.rs`, with a test that fails without the fix). After that, 0 of 160 runs failed.
+(`desk/tickets.rs`, with a test that fails without the fix). After that, 0 of 160 runs failed.
 
 ## How many hosts the demo needs
 

@@ -1,6 +1,6 @@
 //! What can go wrong, and what to do about it.
 
-use coscatter_core::model::{Fault, Rank, Round};
+use coscatter_core::model::{Fault, Rank, Round, name_ranks};
 use coscatter_core::node::Stop;
 use std::fmt::Display;
 
@@ -129,12 +129,10 @@ fn on_host(host: &str) -> String {
 }
 
 fn list(ranks: &[Rank], if_none: &str) -> String {
-    let names: Vec<String> = ranks.iter().take(Fault::MAX_LISTED).map(Rank::to_string).collect();
-    match ranks.len() {
-        0 => if_none.to_owned(),
-        1 => format!("rank {}", names[0]),
-        count if count == names.len() => format!("ranks {}", names.join(", ")),
-        count => format!("ranks {} and {} more", names.join(", "), count - names.len()),
+    match ranks.split_at(ranks.len().min(Fault::MAX_LISTED)) {
+        ([], _) => if_none.to_owned(),
+        (all, []) => name_ranks(all),
+        (first, rest) => format!("{} and {} more", name_ranks(first), rest.len()),
     }
 }
 

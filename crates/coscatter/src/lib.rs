@@ -30,14 +30,11 @@
 //! A [`World`] runs two threads, and a third if it records. They block all signals, and it installs no
 //! signal handlers.
 
-mod alarm;
 mod config;
 mod desk;
 mod element;
 mod engine;
 mod error;
-mod floats;
-mod helm;
 mod input;
 mod introduction;
 mod key;
@@ -45,7 +42,6 @@ mod logs;
 mod net;
 pub mod observe;
 mod options;
-mod pace;
 mod pending;
 mod scattered;
 mod store;

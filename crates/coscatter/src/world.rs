@@ -3,8 +3,7 @@
 use crate::config::Config;
 use crate::engine::{self, Running};
 use crate::error::{Error, Result};
-use crate::input;
-use crate::input::Index;
+use crate::input::{self, Index};
 use crate::options::Options;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};

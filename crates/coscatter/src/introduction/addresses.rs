@@ -29,10 +29,8 @@ struct Address {
 impl Machine {
     /// This rank's machine. With an `interface`, a name or an address, only that is shown.
     pub fn here(interface: Option<&str>) -> Result<Machine> {
-        let mut found = if_addrs::get_if_addrs().map_err(|error| Error::Io {
-            doing: "listing the network interfaces".to_owned(),
-            error: error.to_string(),
-        })?;
+        let mut found = if_addrs::get_if_addrs()
+            .map_err(|error| Error::from_io("listing the network interfaces", error))?;
         found.retain(|it| match interface {
             Some(wanted) => it.name == wanted || wanted.parse() == Ok(it.ip()),
             None => !it.is_loopback() && !it.is_link_local(),
@@ -95,7 +93,7 @@ fn speed_mbit(interface: &str) -> i64 {
 }
 
 fn interface_error(problem: String) -> Error {
-    Error::Config { setting: "COSCATTER_INTERFACE".to_owned(), problem }
+    Error::bad_setting("COSCATTER_INTERFACE", problem)
 }
 
 #[cfg(test)]

@@ -110,7 +110,7 @@ fn garbled(rank: usize) -> Error {
 }
 
 fn trouble(error: String) -> Error {
-    Error::Io { doing: "introducing the ranks to each other".to_owned(), error }
+    Error::from_io("introducing the ranks to each other", error)
 }
 
 #[cfg(test)]

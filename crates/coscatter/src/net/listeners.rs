@@ -1,7 +1,7 @@
 //! Where a rank listens: at its own address, on a local socket beside it, and at the seeds it can get.
 
 use super::context::{Context, Source};
-use super::machine::{config_error, io_error};
+use super::machine::io_error;
 use super::socket::{Socket, if_ready};
 use crate::error::Error;
 use mio::Interest;
@@ -39,7 +39,7 @@ impl Listeners {
     ) -> Result<(Listeners, SocketAddr), Error> {
         let failed = |error: io::Error| match error.kind() {
             ErrorKind::AddrNotAvailable => {
-                config_error("COSCATTER_INTERFACE", format!("{ip} is not an address of this machine"))
+                Error::bad_setting("COSCATTER_INTERFACE", format!("{ip} is not an address of this machine"))
             }
             _ => io_error(&format!("listening on {ip}"), &error),
         };
@@ -49,7 +49,7 @@ impl Listeners {
             Some(ports) => listen_within(ip, &ports, is_seed).map_err(failed)?.ok_or_else(|| {
                 let (first, last) = ports.into_inner();
                 let advice = "allow one for each rank of this machine, beside the seeds' ports";
-                config_error(
+                Error::bad_setting(
                     "COSCATTER_PORTS",
                     format!("no port in {first}-{last} is free on {ip}; {advice}"),
                 )

@@ -18,11 +18,7 @@ const OTHER_FILES: u64 = 48;
 pub(super) fn io_error(doing: &str, error: &io::Error) -> Error {
     let exhausted = error.raw_os_error() == Some(libc::EMFILE);
     let advice = if exhausted { "; raise the limit (ulimit -n)" } else { "" };
-    Error::Io { doing: doing.to_owned(), error: format!("{error}{advice}") }
-}
-
-pub(super) fn config_error(setting: &str, problem: String) -> Error {
-    Error::Config { setting: setting.to_owned(), problem }
+    Error::from_io(doing, format_args!("{error}{advice}"))
 }
 
 /// The address to listen on and to tell others: that of `interface`, else the one that routes to the seeds.
@@ -34,7 +30,7 @@ pub(super) fn choose_address(interface: Option<&str>, seeds: &[SocketAddr]) -> R
     if let Some(seed) = far.first() {
         return far.iter().find_map(|&seed| route_to(seed)).ok_or_else(|| {
             let problem = format!("no route leads to {seed}; check the seeds, or set COSCATTER_INTERFACE");
-            config_error("COSCATTER_SEEDS", problem)
+            Error::bad_setting("COSCATTER_SEEDS", problem)
         });
     }
     let outward = || route_to(FAR_AWAY).or_else(first_outward_address);
@@ -57,7 +53,7 @@ fn first_outward_address() -> Option<IpAddr> {
 }
 
 fn address_of(interface: &str, prefer_ipv4: bool) -> Result<IpAddr, Error> {
-    let wrong = |problem| config_error("COSCATTER_INTERFACE", problem);
+    let wrong = |problem| Error::bad_setting("COSCATTER_INTERFACE", problem);
     match interface.parse::<IpAddr>() {
         Ok(ip) if ip.is_unspecified() => {
             return Err(wrong(format!("other ranks cannot dial {ip}; name one address or interface")));

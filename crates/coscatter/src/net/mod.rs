@@ -137,22 +137,17 @@ impl Net {
         self.posts.push(to, message);
     }
 
-    /// Writes what is queued, without waiting or reading.
-    pub fn flush(&mut self, node: &impl Directory) {
-        self.set_off(node);
-    }
-
     /// Writes what is queued, waits up to `timeout` for traffic or the waker, and adds what came to
     /// `deliver`. Its work is bounded. It may return early with nothing, and never waits while work is left.
     pub fn turn(&mut self, node: &impl Directory, timeout: Duration, deliver: &mut Vec<Event>) {
-        self.set_off(node);
+        self.flush(node);
         self.wait(timeout);
         self.take_in(node, deliver);
     }
 
     /// Writes what is queued, and says how much of `timeout` may be spent waiting for [`traffic`](Net::traffic).
     pub fn nap(&mut self, node: &impl Directory, timeout: Duration) -> Duration {
-        self.set_off(node);
+        self.flush(node);
         // In whole milliseconds, so that timers which are close together share one waking.
         Duration::from_millis(self.prepare_to_sleep(timeout).as_micros().div_ceil(1000) as u64)
     }
@@ -175,7 +170,7 @@ impl Net {
 
     fn turn_until(&mut self, node: &dyn Directory, deadline: Instant, done: fn(&Net) -> bool) {
         loop {
-            self.set_off(node);
+            self.flush(node);
             let left = deadline.saturating_duration_since(Instant::now());
             if done(self) || left.is_zero() {
                 return;
@@ -185,7 +180,8 @@ impl Net {
         }
     }
 
-    fn set_off(&mut self, node: &dyn Directory) {
+    /// Writes what is queued, without waiting or reading.
+    pub fn flush(&mut self, node: &dyn Directory) {
         self.context.now = Instant::now();
         self.posts.run_due(&self.context);
         self.links.run_due(&self.context, node);

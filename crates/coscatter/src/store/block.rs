@@ -1,7 +1,7 @@
-//! A block on disk: a label, checksummed records, and a trailer. Bytes after that are leftovers.
+//! A block on disk: a title, checksummed records, and a trailer. Bytes after that are leftovers.
 //!
 //! Each record has a header of its length, its checksum and the header's own checksum. That one also
-//! covers the label and the record's number, so no record passes in another place or block. The
+//! covers the title and the record's number, so no record passes in another place or block. The
 //! trailer is a header with no record: it binds the id and the count, and without it there is no block.
 
 use bytes::{Buf, BufMut, Bytes};
@@ -9,23 +9,23 @@ use coscatter_core::model::codec::checksum;
 use coscatter_core::model::{BlockId, EpochId, Rank, Round};
 use std::io::{self, ErrorKind, Read, Write};
 
-pub(super) const LABEL_BYTES: usize = 28;
+pub(super) const TITLE_BYTES: usize = 28;
 pub(super) const HEADER_BYTES: usize = 12;
 /// The length that marks the trailer.
 const TRAILER: u32 = u32::MAX;
 
 /// A block's id, and a stamp that tells this writing of the file from earlier ones.
 #[derive(Clone, Copy)]
-struct Label([u8; LABEL_BYTES]);
+struct Title([u8; TITLE_BYTES]);
 
-impl Label {
-    fn new(id: BlockId, stamp: u64) -> Label {
-        let mut label = [0; LABEL_BYTES];
-        let mut out = &mut label[..];
+impl Title {
+    fn new(id: BlockId, stamp: u64) -> Title {
+        let mut title = [0; TITLE_BYTES];
+        let mut out = &mut title[..];
         [id.round.0, id.epoch.0].into_iter().for_each(|field| out.put_u64_le(field));
         out.put_u32_le(id.owner.0);
         out.put_u64_le(stamp);
-        Label(label)
+        Title(title)
     }
 
     fn id(&self) -> BlockId {
@@ -43,14 +43,14 @@ impl Label {
 
 pub(super) struct Encoder<W> {
     pub out: W,
-    label: Label,
+    title: Title,
     records: u64,
     bytes: usize,
 }
 
 impl<W: Write> Encoder<W> {
     pub fn new(out: W, id: BlockId, stamp: u64) -> Encoder<W> {
-        Encoder { out, label: Label::new(id, stamp), records: 0, bytes: 0 }
+        Encoder { out, title: Title::new(id, stamp), records: 0, bytes: 0 }
     }
 
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
@@ -65,12 +65,12 @@ impl<W: Write> Encoder<W> {
     }
 
     fn put_header(&mut self, length: u32, record_sum: u32) -> io::Result<()> {
-        let (label, number) = (self.label, self.records);
+        let (title, number) = (self.title, self.records);
         self.records += 1;
         if number == 0 {
-            self.put(&label.0)?;
+            self.put(&title.0)?;
         }
-        self.put(&label.header(number, length, record_sum))
+        self.put(&title.header(number, length, record_sum))
     }
 
     fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -87,14 +87,14 @@ pub(super) fn damaged() -> io::Error {
 pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::Result<BlockId> {
     let cut_short =
         |error: io::Error| if error.kind() == ErrorKind::UnexpectedEof { damaged() } else { error };
-    let mut label = Label([0; LABEL_BYTES]);
-    input.read_exact(&mut label.0).map_err(cut_short)?;
+    let mut title = Title([0; TITLE_BYTES]);
+    input.read_exact(&mut title.0).map_err(cut_short)?;
     for number in 0.. {
         let mut header = [0; HEADER_BYTES];
         input.read_exact(&mut header).map_err(cut_short)?;
         let mut fields = &header[..];
         let (length, record_sum) = (fields.get_u32_le(), fields.get_u32_le());
-        if header != label.header(number, length, record_sum) {
+        if header != title.header(number, length, record_sum) {
             return Err(damaged());
         }
         if length == TRAILER {
@@ -108,5 +108,5 @@ pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::R
         }
         take(record.into());
     }
-    Ok(label.id())
+    Ok(title.id())
 }

@@ -3,8 +3,8 @@
 //! A fault of the disk is an error in a reply. What cannot be verified at the start is not there.
 
 mod block;
+mod files;
 mod folder;
-mod shelf;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -15,9 +15,9 @@ use crate::error::{Error, Result};
 use crate::threads;
 use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
+use files::Files;
 use folder::Folder;
 use rustix::io::Errno;
-use shelf::Shelf;
 use state::StateFile;
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -33,7 +33,7 @@ pub(crate) struct Found {
 }
 
 pub(crate) struct Store {
-    shelf: Shelf,
+    files: Files,
     state: StateFile,
     folder: Folder,
 }
@@ -49,9 +49,9 @@ impl Store {
             if saved.is_some() {
                 folder.keep_for_restart();
             }
-            let (shelf, blocks) = Shelf::open(&folder, random()?)?;
+            let (files, blocks) = Files::open(&folder, random()?)?;
             let found = Found { id: state.id(), saved, blocks };
-            io::Result::Ok((Store { shelf, state, folder }, found))
+            io::Result::Ok((Store { files, state, folder }, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
     }
@@ -82,9 +82,9 @@ impl Store {
         let mut sealed = Vec::new();
         for request in requests {
             match request {
-                DiskRequest::Append(id, record) => self.shelf.append(&self.folder, id, &record),
-                DiskRequest::Seal(id) => sealed.push((id, self.shelf.seal(&self.folder, id))),
-                DiskRequest::Remove(id) => self.shelf.remove(&self.folder, id),
+                DiskRequest::Append(id, record) => self.files.append(&self.folder, id, &record),
+                DiskRequest::Seal(id) => sealed.push((id, self.files.seal(&self.folder, id))),
+                DiskRequest::Remove(id) => self.files.remove(&self.folder, id),
                 DiskRequest::Save(state) => {
                     self.confirm(&mut sealed, reply);
                     self.folder.keep_for_restart();
@@ -93,7 +93,7 @@ impl Store {
                 }
                 DiskRequest::Load(id) => {
                     self.confirm(&mut sealed, reply);
-                    reply(match self.shelf.load(&self.folder, id) {
+                    reply(match self.files.load(&self.folder, id) {
                         Err(error) if is_shortage(&error) => DiskReply::NotNow(id, self.explain(&error)),
                         records => DiskReply::Loaded(id, records.map_err(|error| self.explain(&error))),
                     });
@@ -108,7 +108,7 @@ impl Store {
         if sealed.is_empty() {
             return;
         }
-        let synced = self.shelf.sync_names(&self.folder);
+        let synced = self.files.sync_names(&self.folder);
         for (id, written) in sealed.drain(..) {
             let outcome = written.as_ref().and(synced.as_ref()).copied();
             reply(DiskReply::Sealed(id, outcome.map_err(|error| self.explain(error))));

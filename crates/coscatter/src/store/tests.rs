@@ -1,4 +1,4 @@
-use super::block::{Encoder, HEADER_BYTES, LABEL_BYTES};
+use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::state::{SLOT_BYTES, Slot};
 use super::*;
 use coscatter_core::model::DiskRequest::{Append, Load, Remove, Save, Seal};
@@ -149,7 +149,7 @@ fn a_block_damaged_later_fails_to_load_and_is_gone_after_a_restart() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
     ask(&mut store, block(1, &["first", "second"]));
-    flip(&names(folder.path())[0], LABEL_BYTES + HEADER_BYTES);
+    flip(&names(folder.path())[0], TITLE_BYTES + HEADER_BYTES);
     fs::write(folder.path().join("notes.txt"), "not ours").unwrap();
     assert_eq!(ask(&mut store, [Load(id(1))]), ["error"]);
     drop(store);
@@ -244,8 +244,8 @@ proptest! {
         bits in 1_u8..,
     ) {
         let mut bytes = encoded(1, &records);
-        let (at, second) = (at.index(bytes.len()), LABEL_BYTES + HEADER_BYTES + records[0].len());
-        let without_first = [&bytes[..LABEL_BYTES], &bytes[second..]].concat();
+        let (at, second) = (at.index(bytes.len()), TITLE_BYTES + HEADER_BYTES + records[0].len());
+        let without_first = [&bytes[..TITLE_BYTES], &bytes[second..]].concat();
         let torn_over_an_earlier_writing = [&bytes[..second], &encoded(2, &records)[second..]].concat();
         for changed in [&bytes[..at], &without_first, &torn_over_an_earlier_writing] {
             prop_assert_eq!(decoded(changed), None);

@@ -13,7 +13,7 @@ use std::time::Duration;
 const NO_DATA: EventData = EventData::new_u64(0);
 const NEVER: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
-pub(crate) struct Alarm {
+pub(super) struct Alarm {
     both: OwnedFd,
     traffic: OwnedFd,
     timer: OwnedFd,

@@ -3,7 +3,7 @@
 //! Overwriting a file and syncing it is several times cheaper than making one, which is most of what
 //! a small round costs. So files have numbers for names, and the small ones are used again.
 
-use super::block::{self, Encoder, HEADER_BYTES, LABEL_BYTES};
+use super::block::{self, Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::folder::Folder;
 use bytes::Bytes;
 use coscatter_core::model::BlockId;
@@ -29,7 +29,7 @@ struct Sealed {
     small: bool,
 }
 
-pub(super) struct Shelf {
+pub(super) struct Files {
     /// The blocks that are being written, or the first error that each met.
     drafts: HashMap<BlockId, io::Result<Draft>>,
     sealed: HashMap<BlockId, Sealed>,
@@ -41,9 +41,9 @@ pub(super) struct Shelf {
     new_names: bool,
 }
 
-impl Shelf {
+impl Files {
     /// Gives the intact blocks too, each with its first record. The unsealed and the damaged are removed.
-    pub fn open(folder: &Folder, stamp: u64) -> io::Result<(Shelf, Vec<(BlockId, Bytes)>)> {
+    pub fn open(folder: &Folder, stamp: u64) -> io::Result<(Files, Vec<(BlockId, Bytes)>)> {
         let (mut sealed, mut blocks) = (HashMap::new(), Vec::new());
         for name in folder.names()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
             let mut first = None;
@@ -61,7 +61,7 @@ impl Shelf {
         }
         folder.sync()?;
         blocks.sort_unstable_by_key(|(id, _)| *id);
-        Ok((Shelf { drafts: HashMap::new(), sealed, spares: Vec::new(), stamp, new_names: false }, blocks))
+        Ok((Files { drafts: HashMap::new(), sealed, spares: Vec::new(), stamp, new_names: false }, blocks))
     }
 
     pub fn append(&mut self, folder: &Folder, id: BlockId, record: &[u8]) {
@@ -91,7 +91,7 @@ impl Shelf {
         Ok(Draft { name, encoder: Encoder::new(BufWriter::with_capacity(SMALL_BYTES, file), id, self.stamp) })
     }
 
-    /// Syncs a block's file, or removes it. The block is durable after [`Shelf::sync_names`].
+    /// Syncs a block's file, or removes it. The block is durable after [`Files::sync_names`].
     pub fn seal(&mut self, folder: &Folder, id: BlockId) -> io::Result<()> {
         let mut draft =
             self.drafts.remove(&id).ok_or_else(|| io::Error::other("the block has no records"))??;
@@ -136,7 +136,7 @@ impl Shelf {
     }
 
     fn release(&mut self, folder: &Folder, Sealed { name, small }: Sealed) {
-        let erase = || folder.open(&name, OFlags::WRONLY)?.write_all(&[0; LABEL_BYTES + HEADER_BYTES]);
+        let erase = || folder.open(&name, OFlags::WRONLY)?.write_all(&[0; TITLE_BYTES + HEADER_BYTES]);
         if small && self.spares.len() < MAX_SPARES && erase().is_ok() {
             self.spares.push(name);
         } else {

@@ -12,12 +12,12 @@ thread_local! {
 }
 
 /// Whether this thread is inside an engine, as it is when the engine drops a caller's input.
-pub(crate) fn is_steering() -> bool {
+pub(super) fn is_steering() -> bool {
     IS_STEERING.get()
 }
 
 /// A lock on an engine, which a caller gets ahead of the engine's thread.
-pub(crate) struct Helm<Engine> {
+pub(super) struct Helm<Engine> {
     /// The thread passes this before each turn, so a caller who holds it is next.
     gate: Mutex<()>,
     engine: Mutex<Engine>,

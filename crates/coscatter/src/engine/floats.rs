@@ -19,7 +19,7 @@ unsafe extern "C" {
 }
 
 /// While this is held, the thread has the default environment. Then it gets its own back, flags and all.
-pub(crate) struct PlainFloats {
+pub(super) struct PlainFloats {
     before: Environment,
     thread: PhantomData<*const ()>,
 }

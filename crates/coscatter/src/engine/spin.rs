@@ -8,20 +8,20 @@ use coscatter_core::model::Time;
 use std::time::Duration;
 
 /// A round is brief if it takes less than this, and no round is spun on for longer.
-pub(crate) const BRIEF_ROUND: Duration = Duration::from_millis(4);
+pub(super) const BRIEF_ROUND: Duration = Duration::from_millis(4);
 /// Rounds can be slow just because nobody spins, so after this many slow ones it is tried again.
 const RETRY_ROUNDS: u32 = 32;
 /// How many slow rounds it takes to stop the spinning.
 const TRIES: u32 = 3;
 
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(super) struct Spin {
     opened_at: Option<Time>,
     /// The slow rounds since the last brief one.
     slow_rounds: u32,
 }
 
-impl Pace {
+impl Spin {
     /// Whether the open round, or else the next, begins with spinning.
     pub fn is_brisk(&self) -> bool {
         self.slow_rounds < TRIES
@@ -45,12 +45,12 @@ mod tests {
 
     #[test]
     fn a_rank_stops_spinning_after_three_slow_rounds_until_a_brief_one_or_a_retry() {
-        let (mut pace, mut now) = (Pace::default(), Time::ZERO);
+        let (mut spin, mut now) = (Spin::default(), Time::ZERO);
         let mut spins_in_round_of = |millis: u64| {
-            let spins = pace.should_spin(now, true);
+            let spins = spin.should_spin(now, true);
             now += Duration::from_millis(millis);
-            assert_eq!(pace.should_spin(now, true), spins && millis < 4);
-            assert!(!pace.should_spin(now, false));
+            assert_eq!(spin.should_spin(now, true), spins && millis < 4);
+            assert!(!spin.should_spin(now, false));
             spins
         };
         let spun: Vec<u32> = (0..40).filter(|_| spins_in_round_of(10)).collect();

@@ -1,0 +1,226 @@
+//! Where a world's callers and its engine meet: requests go in, in order, and answers come out.
+//!
+//! Nothing of the caller's is dropped under the lock, since its `Drop` may call the library.
+
+mod failures;
+mod tickets;
+
+use crate::error::{Error, Result};
+use coscatter_core::model::{Ledger, Roster, Round};
+use coscatter_core::node::{Answer, Event, Status, Ticket};
+use std::collections::HashMap;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::time::Duration;
+
+/// What the engine is handed.
+pub(crate) enum Message {
+    /// For the node: a request, or a reply of the store.
+    Event(Event),
+    /// A question for the node's status.
+    Status(SyncSender<Status>),
+    /// An order to stop at once.
+    Halt(End),
+}
+
+/// Why the engine has stopped.
+#[derive(Clone, Debug)]
+pub(crate) enum End {
+    Closed,
+    Dropped,
+    Broken(Error),
+}
+
+impl End {
+    fn error(&self) -> Error {
+        match self {
+            End::Closed => Error::Usage("the world is closed; only local blocks can still be used".into()),
+            End::Dropped => Error::Usage("the world was dropped; only local blocks can still be used".into()),
+            End::Broken(error) => error.clone(),
+        }
+    }
+}
+
+/// When a message wakes the engine's thread.
+#[derive(PartialEq)]
+enum Wake {
+    Now,
+    /// Its sender is about to wait, and wakes the thread only if it does not drive the engine itself.
+    WhenWaiting,
+}
+
+/// The place of a ticket that is unanswered, or whose answer has not been taken.
+#[derive(Default)]
+struct Slot {
+    answer: Option<Answer>,
+    /// It was made by `begin`, and counts as an open round.
+    open: bool,
+    /// Nobody will take the answer.
+    abandoned: bool,
+}
+
+#[derive(Default)]
+struct State {
+    inbox: Vec<Message>,
+    tickets_given: u64,
+    /// How many of them had been given when the caller last heard of a failure.
+    given_before_failure: u64,
+    slots: HashMap<Ticket, Slot>,
+    roster: Option<Arc<Roster>>,
+    ledger: Arc<Ledger>,
+    /// The last failure that a collective call has been given, and the last call since that was in doubt.
+    heard: Round,
+    doubted: Round,
+    /// Once joined: whether the job has a history.
+    restarted: Option<bool>,
+    end: Option<End>,
+}
+
+/// An engine that a waiting caller can drive.
+pub(crate) trait Drive: Send + Sync {
+    /// Drives it on this thread, for at most a few milliseconds, and no longer than until `is_done`.
+    fn drive(&self, is_done: &dyn Fn() -> bool);
+}
+
+pub(crate) struct Desk {
+    engine: OnceLock<Weak<dyn Drive>>,
+    state: Mutex<State>,
+    changed: Condvar,
+    waker: Arc<mio::Waker>,
+    process: u32,
+    default_deadline: Option<Duration>,
+}
+
+/// The engine's side.
+impl Desk {
+    pub fn new(waker: Arc<mio::Waker>, default_deadline: Option<Duration>) -> Desk {
+        let process = std::process::id();
+        let (engine, state) = (OnceLock::new(), Mutex::default());
+        Desk { engine, state, changed: Condvar::new(), waker, process, default_deadline }
+    }
+
+    /// From now on, callers drive `engine` while they wait.
+    pub fn offer(&self, engine: Weak<dyn Drive>) {
+        let _ = self.engine.set(engine);
+    }
+
+    /// Ends the sleep of the engine's thread.
+    pub fn wake_engine(&self) {
+        if let Err(error) = self.waker.wake() {
+            tracing::warn!("cannot wake the engine, so a call waits for its next timer: {error}");
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Swaps the waiting messages into `empty`.
+    pub fn collect(&self, empty: &mut Vec<Message>) {
+        std::mem::swap(&mut self.lock().inbox, empty);
+    }
+
+    pub fn set_roster(&self, roster: Arc<Roster>) {
+        self.lock().roster = Some(roster);
+    }
+
+    pub fn set_ledger(&self, ledger: Arc<Ledger>) {
+        self.lock().ledger = ledger;
+    }
+
+    pub fn set_joined(&self, restarted: bool) {
+        self.lock().restarted = Some(restarted);
+        self.changed.notify_all();
+    }
+
+    pub fn answer(&self, ticket: Ticket, answer: Answer) {
+        let mut state = self.lock();
+        match state.slots.get_mut(&ticket) {
+            Some(slot) if !slot.abandoned => slot.answer = Some(answer),
+            _ => drop(state.slots.remove(&ticket)),
+        }
+        drop(state);
+        self.changed.notify_all();
+    }
+
+    /// Wakes all who wait, and turns away all who come later.
+    pub fn finish(&self, end: End) {
+        let mut state = self.lock();
+        state.end = Some(end);
+        let unread = std::mem::take(&mut state.inbox);
+        drop(state);
+        self.changed.notify_all();
+        drop(unread);
+    }
+}
+
+/// The callers' side.
+impl Desk {
+    /// A forked child has no engine, and may have inherited the lock in a locked state.
+    pub fn is_forked(&self) -> bool {
+        std::process::id() != self.process
+    }
+
+    fn enter(&self) -> Result<MutexGuard<'_, State>> {
+        if self.is_forked() {
+            let text = "this world belongs to the process that joined it, and cannot be used after a fork";
+            return Err(Error::Usage(text.into()));
+        }
+        Ok(self.lock())
+    }
+
+    /// Hands the engine a message, unless it has stopped.
+    pub fn send(&self, message: Message) -> Result<()> {
+        self.push(self.enter()?, message, Wake::Now)
+    }
+
+    fn push(&self, mut state: MutexGuard<'_, State>, message: Message, wake: Wake) -> Result<()> {
+        if let Some(error) = state.end.as_ref().map(End::error) {
+            drop(state);
+            return Err(error);
+        }
+        state.inbox.push(message);
+        // The engine takes all messages at once, so only the first of them has to wake it.
+        let first = state.inbox.len() == 1;
+        drop(state);
+        if first && wake == Wake::Now {
+            self.wake_engine();
+        }
+        Ok(())
+    }
+
+    fn wait_until(&self, patience: Duration, done: impl Fn(&State) -> bool) -> Result<MutexGuard<'_, State>> {
+        let waited = self.changed.wait_timeout_while(self.enter()?, patience, |state| !done(state));
+        Ok(waited.unwrap_or_else(PoisonError::into_inner).0)
+    }
+
+    /// Waits until the node has joined. Gives the roster, and whether the job has a history.
+    pub fn joined_within(&self, patience: Duration) -> Result<Option<(Arc<Roster>, bool)>> {
+        let state = self.wait_until(patience, |state| state.restarted.is_some() || state.end.is_some())?;
+        match (state.roster.clone().zip(state.restarted), &state.end) {
+            (None, Some(end)) => Err(end.error()),
+            (joined, _) => Ok(joined),
+        }
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        let (reply, status) = sync_channel(1);
+        self.send(Message::Status(reply))?;
+        status.recv().or_else(|_| {
+            let state = self.wait_until(Duration::MAX, |state| state.end.is_some())?;
+            Err(state.end.as_ref().unwrap_or(&End::Dropped).error())
+        })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.enter().is_ok_and(|state| matches!(state.end, Some(End::Closed)))
+    }
+
+    pub fn roster(&self) -> Option<Arc<Roster>> {
+        self.enter().ok()?.roster.clone()
+    }
+
+    pub fn ledger(&self) -> Result<Arc<Ledger>> {
+        Ok(self.enter()?.ledger.clone())
+    }
+}

@@ -1,0 +1,122 @@
+//! How a caller makes a request, and waits for its answer.
+
+use super::{Desk, End, Message, Slot, State, Wake};
+use crate::error::{Error, Result};
+use coscatter_core::node::{Answer, Event, Request, Ticket};
+use std::sync::{MutexGuard, Weak};
+use std::time::{Duration, Instant};
+
+impl Desk {
+    /// Makes a request that counts as an open round, and is refused beyond `most_open` of them.
+    pub fn begin(&self, most_open: usize, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
+        self.submit(Some(most_open), Wake::Now, request)
+    }
+
+    /// Makes a request, and waits for its answer.
+    pub fn ask(&self, deadline: Option<Duration>, request: impl FnOnce(Ticket) -> Request) -> Result<Answer> {
+        self.take(self.submit(None, Wake::WhenWaiting, request)?, deadline)
+    }
+
+    fn submit(
+        &self,
+        most_open: Option<usize>,
+        wake: Wake,
+        request: impl FnOnce(Ticket) -> Request,
+    ) -> Result<Ticket> {
+        let mut state = self.enter()?;
+        if let Some(end) = &state.end {
+            return Err(end.error());
+        }
+        if let Some(most) = most_open
+            && state.open_rounds() >= most
+        {
+            return Err(Error::Usage(format!(
+                "{most} round(s) are open already, which is the most; wait for one, or raise COSCATTER_KEEP"
+            )));
+        }
+        state.tickets_given += 1;
+        let ticket = Ticket(state.tickets_given);
+        state.slots.insert(ticket, Slot { open: most_open.is_some(), ..Slot::default() });
+        self.push(state, Message::Event(Event::Request(request(ticket))), wake).map(|()| ticket)
+    }
+
+    /// Makes a request that needs no answer, and means nothing once the engine has stopped.
+    pub(super) fn tell(&self, request: Request) {
+        let _ = self.send(Message::Event(Event::Request(request)));
+    }
+
+    /// Waits at most `patience` for a ticket to be settled, at first by doing the engine's work.
+    fn wait_for(&self, ticket: Ticket, patience: Duration) -> Result<MutexGuard<'_, State>> {
+        let began = Instant::now();
+        if let Some(engine) = self.engine.get().filter(|_| !self.is_forked()).and_then(Weak::upgrade) {
+            engine.drive(&|| began.elapsed() >= patience || self.lock().is_settled(ticket));
+        }
+        if !self.enter()?.inbox.is_empty() {
+            self.wake_engine();
+        }
+        self.wait_until(patience.saturating_sub(began.elapsed()), |state| state.is_settled(ticket))
+    }
+
+    /// Whether [`Desk::take`] would return at once, after waiting at most `patience`.
+    pub fn is_ready(&self, ticket: Ticket, patience: Duration) -> bool {
+        self.wait_for(ticket, patience).map_or(true, |state| state.is_settled(ticket))
+    }
+
+    /// Waits for an answer. At the deadline it gives up, which makes the node answer at once.
+    pub fn take(&self, ticket: Ticket, deadline: Option<Duration>) -> Result<Answer> {
+        if let Some(deadline) = deadline.or(self.default_deadline)
+            && !self.is_ready(ticket, deadline)
+        {
+            self.tell(Request::GiveUp(ticket));
+        }
+        let mut state = self.wait_for(ticket, Duration::MAX)?;
+        let answer = state.slots.remove(&ticket).and_then(|slot| slot.answer);
+        answer.ok_or_else(|| {
+            state.end.as_ref().map_or(Error::Internal("an answer is missing".into()), End::error)
+        })
+    }
+
+    /// Says that nobody will take this ticket's answer.
+    pub fn abandon(&self, ticket: Ticket) {
+        let Ok(mut state) = self.enter() else { return };
+        match state.slots.get_mut(&ticket) {
+            Some(slot) if slot.answer.is_none() => slot.abandoned = true,
+            _ => drop(state.slots.remove(&ticket)),
+        }
+    }
+}
+
+impl State {
+    /// A round dropped behind a failure is cancelled. It must not block the retry until the engine says so.
+    fn open_rounds(&self) -> usize {
+        let is_over = |ticket: &Ticket, slot: &Slot| slot.abandoned && ticket.0 <= self.given_before_failure;
+        self.slots.iter().filter(|(ticket, slot)| slot.open && !is_over(ticket, slot)).count()
+    }
+
+    fn is_settled(&self, ticket: Ticket) -> bool {
+        self.end.is_some() || self.slots.get(&ticket).is_none_or(|slot| slot.answer.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coscatter_core::model::{Fault, Round};
+    use coscatter_core::node::Call;
+    use std::sync::Arc;
+
+    #[test]
+    fn rounds_dropped_behind_a_failure_leave_room_for_the_retry_before_the_engine_answers_them() {
+        let poll = mio::Poll::new().unwrap();
+        let desk = Desk::new(Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap()), None);
+        let begin = || desk.begin(2, |ticket| Request::Begin(ticket, Call::Close));
+        let (failed, behind) = (begin().unwrap(), begin().unwrap());
+        desk.answer(failed, Answer::Failed(Round(1), Fault::Forgotten));
+        desk.hand_over(desk.take(failed, None).unwrap());
+        desk.abandon(behind);
+
+        let retry = [begin(), begin()].map(Result::unwrap);
+        desk.abandon(retry[1]);
+        assert!(begin().is_err(), "a dropped round that is still running counts");
+    }
+}

@@ -1,0 +1,134 @@
+//! Gives a [`Node`] its clock, its links, its store and its caller, and a thread to run on.
+
+mod alarm;
+mod drivers;
+mod floats;
+mod helm;
+mod spin;
+mod turns;
+
+use crate::config::Config;
+use crate::desk::{Desk, End, Message};
+use crate::error::{Error, Result};
+use crate::key::Key;
+use crate::logs::Logs;
+use crate::net::{Net, NetConfig};
+use crate::observe::Observer;
+use crate::store::{Found, Place, Store};
+use crate::threads;
+use alarm::Alarm;
+use coscatter_core::Node;
+use coscatter_core::model::{Card, Durability, Incarnation, Settings};
+use coscatter_core::node::{Boot, Event};
+use drivers::{Shared, alarm_failed};
+use floats::PlainFloats;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+use turns::{Clock, Engine};
+
+/// A running engine. Dropping this stops it, and tells no other rank.
+pub(crate) struct Running {
+    pub desk: Arc<Desk>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.desk.send(Message::Halt(End::Dropped));
+        let Some(thread) = self.thread.take() else { return };
+        if self.desk.is_forked() {
+            // The thread does not exist in this process, so it can be neither joined nor detached.
+            std::mem::forget(thread);
+        } else if thread.thread().id() != std::thread::current().id() && !helm::is_steering() {
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Opens the store and the sockets, and sets the node going.
+pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
+    let (rank, level) = (config.rank, config.log);
+    let _logs = Logs::enter(rank, level);
+    // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
+    let (clock, wall_clock) = (Clock::start(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    let key = config.key.clone().unwrap_or_else(Key::random);
+    // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
+    let (opened, found) = match settings.terms.durability {
+        Durability::Stored => Store::open(place(config, &key)).map(|(store, found)| (Some(store), found))?,
+        Durability::Bare => (None, Found { id: random()?, saved: None, blocks: Vec::new() }),
+    };
+    let observer = Observer::new(config, &key)?;
+    let net = Net::bind(NetConfig {
+        key,
+        rank: settings.rank,
+        terms: settings.terms,
+        seeds: config.seeds.clone(),
+        interface: config.interface.clone(),
+        ports: config.ports.clone(),
+        host: config.host.clone(),
+    })?;
+    let desk = Arc::new(Desk::new(net.waker(), config.deadline));
+    let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
+    let replies = desk.clone();
+    let report = move |reply: Result<_>| {
+        let halt = |error| Message::Halt(End::Broken(error));
+        let _ = replies.send(reply.map_or_else(halt, |reply| Message::Event(Event::Disk(reply))));
+    };
+    let store = opened.map(|store| store.serve(report)).transpose()?;
+
+    let boot = boot(config, &settings, &net, found, wall_clock)?;
+    tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
+    let engine_desk = desk.clone();
+    let thread = threads::spawn("coscatter", move || {
+        let (mut logs, _floats) = (Logs::enter(rank, level), PlainFloats::enter());
+        let (desk, mut store) = (engine_desk, store);
+        let shared = Arc::new(Shared::new(alarm, &logs));
+        let ran = threads::contain(|| {
+            let node = Node::new(settings, boot);
+            *shared.helm.lock() = Some(Engine::new(node, net, store.take(), desk.clone(), clock, observer));
+            desk.offer(Arc::<Shared>::downgrade(&shared));
+            shared.run(&mut logs)
+        });
+        // However it ended, the node and the sockets are gone after this: to its peers, the rank is.
+        let engine = shared.helm.lock().take();
+        let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
+        let end = dropped.and(ran).unwrap_or_else(End::Broken);
+        if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
+            store.close();
+        }
+        desk.finish(end);
+    })?;
+    Ok(Running { desk, thread: Some(thread) })
+}
+
+fn place(config: &Config, key: &Key) -> Place {
+    if let Some(root) = &config.store {
+        return Place::Given(root.join(format!("rank-{}", config.rank)));
+    }
+    let tag = key.tag(&[b"temporary store", format!("{} of {}", config.rank, config.size).as_bytes()]);
+    let name = format!("coscatter-{}-rank-{}", &tag.to_hex()[..24], config.rank);
+    Place::Temporary { folder: std::env::temp_dir().join(name), awaits_restart: config.size > 1 }
+}
+
+fn boot(config: &Config, settings: &Settings, net: &Net, found: Found, wall_clock: Duration) -> Result<Boot> {
+    let card = Card {
+        rank: settings.rank,
+        incarnation: Incarnation(wall_clock.as_nanos() as u64),
+        address: net.address(),
+        host: net.host(),
+        store: found.id,
+        terms: settings.terms,
+    };
+    Ok(Boot {
+        card,
+        seeds: config.seeds.clone(),
+        saved: found.saved,
+        blocks: found.blocks,
+        entropy: random()?,
+    })
+}
+
+fn random() -> Result<u64> {
+    getrandom::u64().map_err(|error| Error::from_io("drawing random bits", error))
+}

@@ -1,0 +1,166 @@
+//! One turn of the engine: events go to the node, and its actions to the links, the store and the desk.
+
+use super::spin::Spin;
+use crate::desk::{Desk, End, Message};
+use crate::error::Error;
+use crate::net::{Net, check_descriptors};
+use crate::observe::Observer;
+use crate::store::Serving;
+use coscatter_core::Node;
+use coscatter_core::model::Time;
+use coscatter_core::node::{Action, Answer, Event, Notice};
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a rank that is done may spend on sending its last frames.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Counts the time that the machine was suspended too, so that a rank knows how long it was away.
+pub(super) struct Clock(Duration);
+
+impl Clock {
+    pub fn start() -> Clock {
+        Clock(Clock(Duration::ZERO).now())
+    }
+
+    fn now(&self) -> Time {
+        Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().saturating_sub(self.0)
+    }
+}
+
+pub(super) struct Engine {
+    node: Node,
+    net: Net,
+    pub store: Option<Serving>,
+    desk: Arc<Desk>,
+    clock: Clock,
+    observer: Observer,
+    pub spin: Spin,
+    events: Vec<Event>,
+    messages: Vec<Message>,
+    /// Why it must stop, once its last frames are sent.
+    end: Option<End>,
+    /// Why it must stop at once.
+    pub halt: Option<End>,
+}
+
+impl Engine {
+    pub fn new(
+        node: Node,
+        net: Net,
+        store: Option<Serving>,
+        desk: Arc<Desk>,
+        clock: Clock,
+        observer: Observer,
+    ) -> Engine {
+        let (spin, events, messages) = Default::default();
+        Engine { node, net, store, desk, clock, observer, spin, events, messages, end: None, halt: None }
+    }
+
+    /// Takes in what has come, and works for about a millisecond at most.
+    ///
+    /// Gives how long the engine may then sleep, unless it has stopped.
+    pub fn turn(&mut self) -> Option<Duration> {
+        if self.end.is_some() || self.halt.is_some() {
+            return None;
+        }
+        self.net.turn(&self.node, Duration::ZERO, &mut self.events);
+        self.desk.collect(&mut self.messages);
+        let (now, was_quiet) = (self.clock.now(), self.events.is_empty() && self.messages.is_empty());
+        for message in self.events.drain(..).map(Message::Event).chain(self.messages.drain(..)) {
+            match message {
+                Message::Event(event) => self.node.handle(now, event),
+                Message::Status(reply) => drop(reply.send(self.node.status())),
+                Message::Halt(end) => {
+                    self.halt = Some(end);
+                    return None;
+                }
+            }
+        }
+        // Votes, credit and echoes leave before the computing, not a millisecond later.
+        self.carry_out();
+        self.flush();
+        let busy = self.end.is_none() && self.node.work(self.clock.now());
+        self.carry_out();
+        let now = self.clock.now();
+        let spins = self.spin.should_spin(now, self.node.has_open_call());
+        if spins && was_quiet && !busy {
+            self.flush();
+            std::thread::yield_now();
+        }
+        Some(if busy || spins { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
+    }
+
+    /// Turns on a caller's thread, and gives how long the engine's own may then sleep.
+    pub fn drive(&mut self, is_over: impl Fn() -> bool) -> Duration {
+        let mut sleep = self.turn();
+        while sleep == Some(Duration::ZERO) && !is_over() {
+            sleep = self.turn();
+        }
+        if self.end.is_some() || self.halt.is_some() {
+            return Duration::ZERO;
+        }
+        // This passes the outcome on, before the caller goes back to its own work.
+        self.nap(sleep.unwrap_or_default())
+    }
+
+    /// Writes what is queued, and says how much of `sleep` the network allows.
+    pub fn nap(&mut self, sleep: Duration) -> Duration {
+        self.net.nap(&self.node, sleep)
+    }
+
+    fn flush(&mut self) {
+        if self.halt.is_none() {
+            self.net.flush(&self.node);
+        }
+    }
+
+    /// If the engine must stop, sends its last frames and says why.
+    pub fn finish(&mut self) -> Option<End> {
+        if self.halt.is_none() && self.end.is_some() {
+            self.net.drain(&self.node, DRAIN_PATIENCE);
+            self.halt = self.end.take();
+        }
+        self.halt.clone()
+    }
+
+    fn carry_out(&mut self) {
+        let mut for_disk = Vec::new();
+        while let Some(action) = self.node.poll() {
+            match action {
+                Action::Send(to, frame, urgency) => self.net.send(&self.node, to, frame, urgency),
+                Action::Disconnect(peer) => self.net.disconnect(peer),
+                Action::Post(to, message) => self.net.post(to, message),
+                Action::Disk(request) => for_disk.push(request),
+                Action::Notice(notice) => self.pass_on(notice),
+            }
+        }
+        if let Some(store) = &self.store
+            && !for_disk.is_empty()
+        {
+            // Waking the store's thread takes as long as several frames do.
+            self.net.flush(&self.node);
+            store.request(for_disk);
+        }
+    }
+
+    fn pass_on(&mut self, notice: Notice) {
+        self.observer.note(&notice);
+        match notice {
+            Notice::Roster(roster) => {
+                match check_descriptors(roster.topology().hosts(), self.node.ranks_on_host()) {
+                    Ok(()) => self.desk.set_roster(roster),
+                    Err(error) => self.end = Some(End::Broken(error)),
+                }
+            }
+            Notice::Joined { .. } if self.end.is_some() => {}
+            Notice::Ledger(ledger) => self.desk.set_ledger(ledger),
+            Notice::Joined { restarted } => self.desk.set_joined(restarted),
+            // The caller may exit once it hears this, so it hears it last of all, as the desk's end.
+            Notice::Answer(_, Answer::Closed) => self.end = Some(End::Closed),
+            Notice::Answer(ticket, answer) => self.desk.answer(ticket, answer),
+            Notice::Stopped(stop) => self.end = Some(End::Broken(Error::Stopped(stop))),
+        }
+    }
+}
