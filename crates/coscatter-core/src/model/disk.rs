@@ -34,7 +34,7 @@ pub enum DiskRequest {
     Seal(BlockId),
     /// Read a sealed block's records, verified.
     Load(BlockId),
-    /// Forget a block, sealed or not, if it is there.
+    /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
     Remove(BlockId),
 }
 

@@ -227,6 +227,8 @@ impl Results {
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
         match result {
             Ok(()) => self.shelf.mark_sealed(id),
+            // The store need not finish a block that has been removed since.
+            Err(_) if !self.shelf.written.contains(&id) => {}
             Err(error) => {
                 tracing::warn!("cannot store the block of rank {} of round {}: {error}", id.owner, id.round)
             }

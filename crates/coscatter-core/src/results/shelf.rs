@@ -24,7 +24,7 @@ pub(crate) struct Shelf {
     /// The copy that was read last.
     pub(super) cached: Option<(BlockId, Arc<Block>)>,
     /// Blocks and copies on the disk, and those of them that are whole and synced.
-    written: BTreeSet<BlockId>,
+    pub(super) written: BTreeSet<BlockId>,
     pub(super) sealed: BTreeSet<BlockId>,
     pub disk: VecDeque<DiskRequest>,
 }

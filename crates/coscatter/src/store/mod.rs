@@ -2,6 +2,7 @@
 //!
 //! A fault of the disk is an error in a reply. What cannot be verified at the start is not there.
 
+mod backlog;
 mod block;
 mod files;
 mod folder;
@@ -13,6 +14,7 @@ pub(crate) use folder::Place;
 
 use crate::error::{Error, Result};
 use crate::threads;
+use backlog::Backlog;
 use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use files::Files;
@@ -20,6 +22,7 @@ use folder::Folder;
 use rustix::io::Errno;
 use state::StateFile;
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -58,19 +61,22 @@ impl Store {
 
     /// Starts the store's thread. It reports each reply, or an error if it has died.
     pub fn serve(mut self, report: impl Fn(Result<DiskReply>) + Send + 'static) -> Result<Serving> {
-        let (orders, inbox) = channel();
+        let ((orders, inbox), backlog) = (channel(), Arc::new(Backlog::default()));
+        let waiting = backlog.clone();
         let thread = threads::spawn("coscatter-store", move || {
-            if let Err(error) = threads::contain(|| self.run(&inbox, &mut |reply| report(Ok(reply)))) {
+            if let Err(error) =
+                threads::contain(|| self.run(&inbox, &waiting, &mut |reply| report(Ok(reply))))
+            {
                 report(Err(error));
             }
         })?;
-        Ok(Serving { orders, thread: Some(thread) })
+        Ok(Serving { orders, backlog, thread: Some(thread) })
     }
 
-    fn run(&mut self, inbox: &Receiver<Order>, reply: &mut impl FnMut(DiskReply)) {
+    fn run(&mut self, inbox: &Receiver<Order>, backlog: &Backlog, reply: &mut impl FnMut(DiskReply)) {
         for order in inbox {
             match order {
-                Order::Batch(requests) => self.carry_out(requests, reply),
+                Order::Work => self.carry_out(backlog.take(), reply),
                 Order::Close => self.folder.discard_if_temporary(),
                 Order::Stop => return,
             }
@@ -127,7 +133,8 @@ fn is_shortage(error: &io::Error) -> bool {
 }
 
 enum Order {
-    Batch(Vec<DiskRequest>),
+    /// There is a backlog.
+    Work,
     Close,
     Stop,
 }
@@ -135,14 +142,17 @@ enum Order {
 /// A store at work. Dropping this waits for the requests made so far, and gives up the lock.
 pub(crate) struct Serving {
     orders: Sender<Order>,
+    backlog: Arc<Backlog>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Serving {
     /// Queues requests. The core's memory bound covers what waits here.
     pub fn request(&self, requests: Vec<DiskRequest>) {
-        // If the thread has died, it has reported that.
-        let _ = self.orders.send(Order::Batch(requests));
+        if self.backlog.add(requests) {
+            // If the thread has died, it has reported that.
+            let _ = self.orders.send(Order::Work);
+        }
     }
 
     /// The job is over: nobody will look for a temporary store again.

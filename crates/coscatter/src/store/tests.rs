@@ -207,6 +207,27 @@ fn a_temporary_store_is_private_and_stays_only_for_a_restart() {
     assert!(serve(true, vec![]).err().unwrap().to_string().contains("not private"));
 }
 
+#[test]
+fn the_blocks_of_failed_rounds_do_not_wait_in_memory_for_a_disk_that_hangs() {
+    let (folder, (replies, heard)) = (tempdir().unwrap(), std::sync::mpsc::sync_channel(0));
+    // The thread stands still in its first reply, until that is taken.
+    let serving = open(folder.path()).0.serve(move |reply| replies.send(reply.unwrap()).unwrap()).unwrap();
+    serving.request(vec![Append(id(1), "begun".into()), Save("a".into()), Save("b".into())]);
+    heard.recv().unwrap();
+    let record = Bytes::from(vec![7; 1000]);
+    for round in 1..=3 {
+        serving.request(vec![Append(id(round), record.clone()), Seal(id(round))]);
+        serving.request(vec![Remove(id(round))]);
+    }
+    let is_dropped = record.is_unique();
+    serving.request(block(3, &["again"]));
+    let sealed: Vec<bool> =
+        heard.iter().take(5).skip(1).map(|it| matches!(it, DiskReply::Sealed(_, Ok(())))).collect();
+    drop(serving);
+    assert_eq!((is_dropped, sealed), (true, vec![false, false, false, true]));
+    assert_eq!(open(folder.path()).1.blocks, [(id(3), "again".into())]);
+}
+
 fn encoded(stamp: u64, records: &[Bytes]) -> Vec<u8> {
     let mut encoder = Encoder::new(Vec::new(), id(1), stamp);
     records.iter().for_each(|record| encoder.append(record).unwrap());
