@@ -118,7 +118,7 @@ impl Current {
                 match Intake::new(&self.settings, place, spec, layout, input, parts.legacy) {
                     Ok(mut intake) => {
                         self.goes_ahead &= intake.deposit().is_small(&self.settings.terms);
-                        if self.goes_ahead && !self.settings.estimates {
+                        if self.goes_ahead {
                             intake.skip_sample();
                         }
                         self.stage = Stage::Sampling(Box::new(intake));
