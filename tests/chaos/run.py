@@ -42,6 +42,13 @@ def why_no_testbed():
     )
 
 
+def can_play_scenes():
+    trial = "import pathlib, nemesis.valve; nemesis.valve.mount(pathlib.Path('/run'))"
+    return not subprocess.run(
+        [*UNSHARE, sys.executable, "-c", trial], cwd=HERE, capture_output=True
+    ).returncode
+
+
 def make_out(built, out):
     """A folder for this run, with its own copy of the programs, so that a rebuild cannot change them."""
     out.mkdir(parents=True, exist_ok=True)

@@ -14,9 +14,16 @@ import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
 from checker.history import History
 from checker.report import summarise
 from doctored import DOCTORS
-from run import HERE, make_out, run_job, why_no_testbed
+from run import HERE, can_play_scenes, make_out, run_job, why_no_testbed
 
 CLEAN_SEEDS = [0, 1, 3, 4]
+# For each seed with scenes: its seconds, and what the report must count if they have hit their aim.
+SCENES = {
+    6_000_003: (6, "kill during a cut until named"),
+    7_000_000: (4, "launchers ended by out of restarts"),
+}
+# A reused voter shows in 9 of 10 such jobs.
+REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)
 # For each planted bug: the faults that bring it out, and the promises of which it must break one.
 PLANTED = {
     "doubled-frame": (["reset"], {"1-2", "F1"}),
@@ -36,6 +43,26 @@ def keeps_its_promises(out, seed):
     folder, history, violations = run_job(out, seed, 15)
     name = f"seed {seed} keeps every promise ({len(history.faults)} faults, {len(history.commits)} commits)"
     return [verdict(name, not violations, f"  kept in {folder}", *summarise(violations))]
+
+
+def scenes_keep_their_promises(out, seed):
+    seconds, aim = SCENES[seed]
+    folder, history, violations = run_job(out, seed, seconds)
+    hits = history.counts[aim] + len(history.times[aim])
+    name = f"seed {seed} keeps every promise ({len(history.faults)} faults; {aim}: {hits})"
+    return [verdict(name, hits > 0 and not violations, f"  kept in {folder}", *summarise(violations))]
+
+
+def a_reused_voter_is_caught(out):
+    jobs = [run_job(out, seed, 5, ["a_commit_is_on_no_disk"], "reused-voter") for seed in REUSED_VOTER_SEEDS]
+    caught = sum(any(promise == 4 for promise, _ in violations) for _, _, violations in jobs)
+    return [
+        verdict(
+            f"planted reused-voter is caught (in {caught} of {len(jobs)} jobs)",
+            caught > 0,
+            f"  kept in {out}",
+        )
+    ]
 
 
 def is_caught(out, bug):
@@ -82,6 +109,11 @@ def main():
         tests = [testbeds.submit(keeps_its_promises, out, seed) for seed in CLEAN_SEEDS]
         tests += [testbeds.submit(doctored_records_are_caught, out)]
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
+        if can_play_scenes():
+            tests += [testbeds.submit(a_reused_voter_is_caught, out)]
+            tests += [testbeds.submit(scenes_keep_their_promises, out, seed) for seed in SCENES]
+        else:
+            print("chaos: scenes ... skipped: they need /dev/fuse")
         for passed, text in (result for test in tests for result in test.result()):
             print(text, flush=True)
             results.append(passed)

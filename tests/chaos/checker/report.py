@@ -18,10 +18,12 @@ class Report:
         self.counts["restarted processes"] += len(history.processes) - history.size
         for before, after in (pair for them in history.by_rank for pair in zip(them, them[1:])):
             self.counts.update(["restarts with a clock behind"] * (after.clock < before.clock))
+        self.counts.update(["jobs that rightly lost their log"] * history.log_is_lost())
         self.counts["calls in doubt"] += sum(
             1 for it in history.processes for call in it.calls if call.doubts
         )
         for fault in history.faults or []:
+            self.counts.update(["commits unheard by a minority"] * fault.get("unheard", False))
             self.counts.update(f"restarts on {disk} disks" for disk in [fault.get("disks")] if disk)
             self.counts.update(
                 {what: fault[what] for what in ("packets damaged", "sockets reset") if what in fault}

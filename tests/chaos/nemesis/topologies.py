@@ -110,6 +110,18 @@ STORMS = [
     Topology("5x2-bare-storms", (2,) * 5, **LIGHT, timeout=1, durability="bare", scenes=SPLIT),
     Topology("one-host-storms", (6,), **LIGHT, timeout=1, scenes=("a_storm_of_disks", SPLIT[0])),
 ]
+FIRST_CUT_STORM_SEED = 8_500_000
+CUT_STORMS = [
+    Topology("3x1-cut-storms", (1,) * 3, **LIGHT, timeout=1, scenes=("a_storm_of_cuts",)),
+    Topology("5x1-cut-storms", (1,) * 5, **LIGHT, timeout=1, scenes=("a_storm_of_cuts",)),
+]
+# A commit that a minority has not heard of is left on few disks, and at last on none.
+FIRST_UNHEARD_SEED = 8_600_000
+THINLY = ("a_commit_is_on_few_disks",) * 3 + ("a_commit_is_on_no_disk",)
+UNHEARD = [
+    Topology("3x1-unheard", (1,) * 3, **LIGHT, scenes=THINLY),
+    Topology("5x1-unheard", (1,) * 5, **LIGHT, scenes=THINLY),
+]
 # Disks fail for a moment, while a store is opened or a copy is read.
 FIRST_HICCUP_SEED = 9_000_000
 OPENING = "the_job_restarts_on_failing_disks"
@@ -128,6 +140,8 @@ RANGES = {
     FIRST_WAITING_SEED: WAITING,
     FIRST_LAUNCHER_SEED: LAUNCHED,
     FIRST_STORM_SEED: STORMS,
+    FIRST_CUT_STORM_SEED: CUT_STORMS,
+    FIRST_UNHEARD_SEED: UNHEARD,
     FIRST_HICCUP_SEED: HICCUPS,
 }
 

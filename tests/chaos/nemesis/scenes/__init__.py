@@ -4,11 +4,13 @@ import itertools
 import random
 import time
 
-from . import disks, foundings, hiccups, links, storms, waiting
+from . import disks, foundings, hiccups, links, storms, unheard, waiting
 from .stage import Stage
 
 SCENES = {
-    it.__name__: it for part in (disks, foundings, hiccups, links, storms, waiting) for it in part.SCENES
+    it.__name__: it
+    for part in (disks, foundings, hiccups, links, storms, unheard, waiting)
+    for it in part.SCENES
 }
 
 
@@ -19,6 +21,8 @@ def play(job, seconds, only):
         if time.time() > until:
             break
         SCENES[name](Stage(job, random.Random(f"{job.seed} {turn}"), turn))
+        if job.ending:
+            break
         job.settle()
     if job.topology.deadline:
         waiting.close_late(Stage(job, random.Random(job.seed), 0))

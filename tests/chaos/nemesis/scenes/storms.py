@@ -3,7 +3,7 @@
 import contextlib
 
 from .foundings import speed_up, start_again_if_ended
-from .links import isolated
+from .links import dropping, isolated
 
 
 class Storm:
@@ -51,6 +51,11 @@ class Storm:
             ranks = sum(self.dice.sample(hosts, self.dice.randint(1, len(hosts) // 2)), [])
             self.begin("link", ranks, isolated(self.stage, ranks))
 
+    def cut(self):
+        one, other = self.dice.sample(range(len(self.job.machines)), 2)
+        ways = self.dice.choice([[(one, other)], [(one, other), (other, one)]])
+        self.begin("link", [], dropping(self.stage, "cut", self.job.hosts.ranks[one], ways))
+
     def disks(self):
         voters = sorted(self.job.hosts.voters)
         some = self.dice.choice([self.victims(), voters, self.dice.sample(voters, (len(voters) + 1) // 2)])
@@ -87,4 +92,10 @@ def a_storm_of_disks(stage):
     storm.blow([storm.disks] * 4 + [storm.kill] * 2 + [storm.pause, storm.partition])
 
 
-SCENES = [a_storm_of_restarts, a_storm_of_disks]
+def a_storm_of_cuts(stage):
+    """What a cut has held back may arrive in the next epoch."""
+    storm = Storm(stage)
+    storm.blow([storm.cut] * 3 + [storm.kill] * 2)
+
+
+SCENES = [a_storm_of_cuts, a_storm_of_restarts, a_storm_of_disks]
