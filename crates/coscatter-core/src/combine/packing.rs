@@ -1,7 +1,7 @@
 //! The plain form of entries: in staging, within a host, and on a fast link.
 
 use crate::model::Malformed;
-use crate::model::cpu::{prefetch, prefetch_far};
+use crate::model::cpu::{LATER, SOON, prefetch};
 
 /// A slot and a word.
 pub(super) type Entry = (u32, u64);
@@ -45,12 +45,17 @@ impl Packing {
         }
     }
 
-    /// Whether combining these entries, for a lot of `slots` slots, would leave under a third of them.
-    /// Otherwise it takes longer than moving them does.
-    pub fn has_many_repeats(self, packed: &[u8], slots: usize) -> bool {
+    /// Whether combining the `count` entries of `parts`, for a lot of `slots` slots, would leave under a third
+    /// of them. Otherwise it takes longer than moving them does.
+    pub fn has_many_repeats<'a>(
+        self,
+        parts: impl Iterator<Item = &'a [u8]> + Clone,
+        count: usize,
+        slots: usize,
+    ) -> bool {
         match self {
-            Packing::Narrow => has_many_repeats::<NARROW>(packed.as_chunks().0, slots),
-            Packing::Wide => has_many_repeats::<WIDE>(packed.as_chunks().0, slots),
+            Packing::Narrow => has_many_repeats(parts.map(|part| part.as_chunks::<NARROW>().0), count, slots),
+            Packing::Wide => has_many_repeats(parts.map(|part| part.as_chunks::<WIDE>().0), count, slots),
         }
     }
 }
@@ -88,9 +93,9 @@ pub(super) fn unpack<const N: usize, State>(
     let fours = fours.iter().enumerate().map(
         #[inline(always)]
         move |(at, [a, b, c, d])| {
-            prefetch_far(fours.as_ptr(), at + 16 * AHEAD);
+            prefetch::<LATER, _>(fours.as_ptr(), at + 16 * AHEAD);
             if let Some(coming) = fours.get(at + AHEAD) {
-                coming.iter().for_each(|entry| prefetch(states, slot_of(entry) as usize));
+                coming.iter().for_each(|entry| prefetch::<SOON, _>(states, slot_of(entry) as usize));
             }
             [entry_of(a), entry_of(b), entry_of(c), entry_of(d)]
         },
@@ -98,24 +103,28 @@ pub(super) fn unpack<const N: usize, State>(
     Ok((fours, rest.iter().map(entry_of)))
 }
 
-fn has_many_repeats<const N: usize>(entries: &[[u8; N]], slots: usize) -> bool {
+fn has_many_repeats<'a, const N: usize>(
+    parts: impl Iterator<Item = &'a [[u8; N]]> + Clone,
+    count: usize,
+    slots: usize,
+) -> bool {
     const GLANCE: usize = 256;
-    if entries.len() < 32 {
+    if count < 32 {
         return false;
     }
     // Entries on so few slots would collide this often in a glance, at least. Most lots stop here.
-    let glance = &entries[..(3 * entries.len().isqrt()).min(GLANCE)];
+    let glance = (3 * count.isqrt()).min(GLANCE);
     let mut recent = [u16::MAX; 4 * GLANCE];
-    let collisions = glance.iter().map(slot_of).filter(|&slot| {
+    let collisions = parts.clone().flatten().take(glance).map(slot_of).filter(|&slot| {
         let place = &mut recent[(slot.wrapping_mul(0x9e37_79b1) >> 22) as usize];
         std::mem::replace(place, slot as u16) == slot as u16
     });
-    if collisions.count() * entries.len() < glance.len() * glance.len() / 2 {
+    if collisions.count() * count < glance * glance / 2 {
         return false;
     }
     let mut seen = vec![0u64; slots.div_ceil(64).next_power_of_two()];
-    let (mask, count, mut distinct) = (seen.len() - 1, entries.len(), 0);
-    entries.chunks(64).all(|entries| {
+    let (mask, mut distinct) = (seen.len() - 1, 0);
+    parts.flat_map(|part| part.chunks(64)).all(|entries| {
         for slot in entries.iter().map(slot_of) {
             let (word, bit) = (&mut seen[(slot as usize / 64) & mask], 1 << (slot % 64));
             distinct += usize::from(*word & bit == 0);

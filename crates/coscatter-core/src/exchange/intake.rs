@@ -1,12 +1,10 @@
 //! The first look at a rank's input: is it sound, and where do its writes go?
 
 use super::scan::{self, CHUNK};
-use super::tally::Tally;
-use super::{Legacy, schedule};
 use crate::combine::Block;
 use crate::model::cpu::at_full_speed;
 use crate::model::{BadInput, Fault, Host, Input, Layout, Op, Policy, Round, Settings, Spec, Values};
-use crate::plan::{Plan, Routes, Sample, Sampler};
+use crate::plan::{Sample, Sampler};
 
 const MAX_COMPONENTS: u32 = 1024;
 const GLANCED_VALUES: usize = 64;
@@ -18,15 +16,11 @@ pub(crate) struct Deposit {
     pub input: Box<dyn Input>,
     /// Allocated before any rank sends, so that a lack of memory fails the round early.
     pub block: Block,
-    /// The writes by lot, if the plan turns out to move nothing.
-    pub tally: Option<Tally>,
 }
 
 pub(crate) struct Intake {
     deposit: Deposit,
     sampler: Option<Sampler>,
-    /// Where no range is expected to move, the writes are counted now, to save reading them once more.
-    unmoved: Option<(Routes, Tally)>,
     position: usize,
     settings: Settings,
 }
@@ -38,7 +32,6 @@ impl Intake {
         spec: Spec,
         layout: Layout,
         input: Box<dyn Input>,
-        legacy: &Legacy,
     ) -> Result<Intake, Fault> {
         let rank = settings.rank;
         let (indices, components) = (input.writes().cells.count(), layout.components());
@@ -62,15 +55,9 @@ impl Intake {
             Block::zeroed(spec.ty, layout.values_of(rank)).ok_or(Fault::OutOfMemory { rank, bytes })?;
         let sampled = settings.terms.policy == Policy::Adaptive && settings.terms.size > 1;
         let sampler = sampled.then(|| Sampler::new(host, round, indices));
-        let routes = (!legacy.moved).then(|| schedule::routes(settings, &layout, &Plan::default()));
-        let unmoved = routes.and_then(Result::ok).and_then(|routes| {
-            let lots = routes.sweeps() * layout.ranks();
-            (lots <= indices).then(|| (routes, Tally::new(lots)))
-        });
         Ok(Intake {
-            deposit: Deposit { spec, layout, input, block, tally: None },
+            deposit: Deposit { spec, layout, input, block },
             sampler,
-            unmoved,
             position: 0,
             settings: *settings,
         })
@@ -82,7 +69,7 @@ impl Intake {
 
     /// The writes are too few to matter to a plan, so they are only checked.
     pub fn skip_sample(&mut self) {
-        (self.sampler, self.unmoved) = (None, None);
+        self.sampler = None;
     }
 
     /// Checks and samples one quantum. True when all is done.
@@ -97,7 +84,8 @@ impl Intake {
     fn scan(&mut self) -> Result<bool, Fault> {
         let (writes, limit) = (self.deposit.input.writes(), self.deposit.layout.cells());
         let mut buffer = [0; CHUNK];
-        for chunk in scan::chunks(scan::quantum(&writes, &mut self.position, 1), CHUNK) {
+        for chunk in scan::chunks(scan::quantum(&writes, self.position, 1), CHUNK) {
+            self.position = chunk.end;
             let cells = scan::cells(&writes, chunk.clone(), &mut buffer);
             // Without a branch for each cell, so that it vectorises.
             if cells.iter().fold(false, |any, &cell| any | (cell >= limit)) {
@@ -109,9 +97,6 @@ impl Intake {
             if let Some(sampler) = &mut self.sampler {
                 sampler.add_all(cells);
             }
-            if let Some((routes, tally)) = &mut self.unmoved {
-                tally.add(routes, cells);
-            }
         }
         Ok(self.position >= writes.cells.count())
     }
@@ -121,8 +106,7 @@ impl Intake {
         if let Some(sample) = &mut sample {
             sample.binades = binades(self.deposit.input.writes().values);
         }
-        let tally = self.unmoved.map(|(_, tally)| tally);
-        (Deposit { tally, ..self.deposit }, sample)
+        (self.deposit, sample)
     }
 }
 

@@ -44,10 +44,17 @@ pub(super) struct Segment {
 impl Segment {
     pub const HEADER_BYTES: usize = 8;
 
-    pub fn write(out: &mut Vec<u8>, turn: u32, last: bool, packed: &[u8]) {
-        out.extend(turn.to_le_bytes());
-        out.extend(((packed.len() as u32) << 1 | u32::from(last)).to_le_bytes());
-        out.extend_from_slice(packed);
+    /// Has `entries` append the entries and say whether they are the last. Gives their bytes.
+    pub fn write<E>(
+        out: &mut Vec<u8>,
+        turn: u32,
+        entries: impl FnOnce(&mut Vec<u8>) -> Result<bool, E>,
+    ) -> Result<usize, E> {
+        out.extend(u64::from(turn).to_le_bytes());
+        let start = out.len();
+        let (last, bytes) = (entries(out)?, out.len() - start);
+        out[start - 4..start].copy_from_slice(&((bytes as u32) << 1 | u32::from(last)).to_le_bytes());
+        Ok(bytes)
     }
 
     /// Takes the first segment off a batch.

@@ -4,12 +4,15 @@
 //! merger merges in one sweep. Every rank runs all four stages at once, a quantum at a time, each
 //! held back by the credit of the next, so memory does not depend on the skew or the input's size.
 
-mod bundles;
+mod allotment;
+mod census;
+mod feed;
 mod intake;
 mod merger;
 mod message;
 mod outbox;
 mod owner;
+mod pages;
 mod pass;
 mod rooms;
 mod scan;
@@ -19,7 +22,6 @@ mod source;
 mod speaker;
 mod staging;
 mod survey;
-mod tally;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -49,8 +51,6 @@ use std::sync::Arc;
 pub(crate) struct Legacy {
     /// For staging: fresh pages cost more than filling them does.
     memory: Vec<u8>,
-    /// The plan moved some ranges, so the next probably will.
-    moved: bool,
 }
 
 /// One rank's part in moving a round's data.
@@ -61,7 +61,6 @@ pub(crate) struct Exchange {
     merger: Merger,
     owner: Owner,
     outbox: Outbox,
-    moved: bool,
 }
 
 impl Exchange {
@@ -73,20 +72,18 @@ impl Exchange {
         plan: &Plan,
         (address, legacy): (Vec<u8>, Legacy),
     ) -> Result<Exchange, Trouble> {
-        let Deposit { spec, layout, input, block, tally } = deposit;
-        let moved = *plan != Plan::default();
+        let Deposit { spec, layout, input, block } = deposit;
         let schedule = Schedule::new(settings, roster, spec, &layout, plan)?;
         let mut outbox = Outbox::new(&schedule, address);
         outbox.stats.sweeps = schedule.routes.sweeps() as u64;
         outbox.stats.hot_ranges = schedule.routes.moved_from(settings.rank);
         Ok(Exchange {
-            source: Source::new(&schedule, input, tally.filter(|_| !moved), legacy.memory),
+            source: Source::new(&schedule, input, legacy.memory),
             speaker: Speaker::new(&schedule),
             merger: Merger::new(&schedule),
             owner: Owner::new(&schedule, &layout, block),
             outbox,
             schedule,
-            moved,
         })
     }
 
@@ -124,7 +121,7 @@ impl Exchange {
                 && self.speaker.work(schedule, outbox, (&mut self.source, &mut self.merger))?)
             | self.merger.work(schedule, outbox, &mut self.owner)?;
         if worked {
-            let stages = self.source.bytes() + self.speaker.bytes() + self.merger.bytes();
+            let stages = self.source.staging.bytes() + self.speaker.bytes() + self.merger.bytes();
             let held = (stages + outbox.bytes() + schedule.routes.bytes()) as u64;
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
@@ -162,7 +159,7 @@ impl Exchange {
     }
 
     /// The counts, and what the next round can use.
-    pub fn end(mut self) -> (Stats, Legacy) {
-        (self.outbox.stats, Legacy { memory: self.source.take_memory(), moved: self.moved })
+    pub fn end(self) -> (Stats, Legacy) {
+        (self.outbox.stats, Legacy { memory: self.source.staging.into_memory() })
     }
 }

@@ -1,153 +1,163 @@
-//! One reading of the input: the writes of a run of turns, from their staging until they are handed over.
+//! One reading of the input, for the writes of a run of turns. This is where most of a source's time goes.
 
-use super::bundles::Bundles;
-use super::rooms::{Cursor, Rooms};
-use super::scan;
-use super::schedule::{Schedule, Trouble};
-use crate::combine::{self, Packing, Run};
+use super::pages::Pages;
+use super::rooms::{Room, Rooms};
+use super::scan::{self, CHUNK, OverValues, QUANTUM};
+use super::schedule::Schedule;
+use crate::combine::{Element, NARROW, Packing, WIDE};
+use crate::model::cpu::{LATER, at_full_speed, prefetch};
 use crate::model::{Malformed, Writes};
 use crate::plan::Sieve;
-use std::borrow::Cow;
 use std::ops::Range;
 
-/// Where a turn's entries go.
-pub(super) struct Berth {
-    /// In the staging memory, counted in entries.
-    pub entries: Range<u32>,
-    /// They are only a buffer in front of accumulators.
-    pub is_dense: bool,
-}
+pub(super) const CHANGED: Malformed = Malformed("the input changed while the round was open");
+/// How many writes are sifted before those that passed are located.
+const SIFTED: usize = 8 * CHUNK;
 
 pub(super) struct Pass {
     pub turns: Range<usize>,
-    /// The entry after its last berth.
-    pub end: u32,
-    /// The bytes in memory that each turn has left. A dense one has none.
-    spans: Vec<Range<usize>>,
-    rooms: Rooms,
+    pub rooms: Rooms,
     /// Picks out the writes of this pass, unless they are simply all the values.
     sieve: Option<Sieve>,
+    /// The next write to read, and after the last of them, the next room to close.
     position: usize,
+    closed: usize,
 }
 
 impl Pass {
-    /// A pass with a berth for each turn from `first` on. Entries are bundled if `packing` is not the round's.
-    pub fn new(
-        schedule: &Schedule,
-        packing: Packing,
-        (first, berths): (usize, Vec<Berth>),
-        is_the_only_one: bool,
-    ) -> Result<Pass, Trouble> {
-        let (turns, lots) = (first..first + berths.len(), schedule.lots());
-        let bundles = (packing != schedule.packing).then(|| Bundles::new(lots));
-        let cursors = vec![Cursor::SINK; if bundles.is_some() { berths.len() + 1 } else { lots }];
-        let headroom_bytes = Some(usize::MAX);
-        let mut rooms = Rooms { packing, bundles, cursors, dense: Default::default(), headroom_bytes };
-        let (mut spans, mut end) = (Vec::with_capacity(berths.len()), 0);
-        for (turn, Berth { entries, is_dense }) in turns.clone().zip(berths) {
-            let lot = schedule.lot(turn);
-            let room =
-                rooms.bundles.as_mut().map_or(lot, |bundles| bundles.add(lot, entries.clone(), is_dense));
-            if is_dense {
-                let slots = schedule.routes.lot_slots(schedule.visit(turn).1);
-                rooms.dense.insert(room, (schedule.accumulator(slots)?, entries.start));
-            }
-            let start = entries.start as usize * packing.bytes();
-            spans.push(start..if is_dense { start } else { entries.end as usize * packing.bytes() });
-            let cursor = &mut rooms.cursors[room];
-            if cursor.at == Cursor::SINK.at {
-                cursor.at = entries.start;
-            }
-            (cursor.end, end) = (entries.end, entries.end);
-        }
-        let sieve = (!is_the_only_one || schedule.spec.components > 1).then(|| schedule.sieve(turns.clone()));
-        Ok(Pass { turns, end, spans, rooms, sieve, position: 0 })
+    pub fn new(schedule: &Schedule, pages: &Pages, turns: Range<usize>, rooms: Vec<Room>) -> Pass {
+        let is_for_all = turns == (0..schedule.turns()) && schedule.spec.components == 1;
+        let sieve = (!is_for_all).then(|| schedule.sieve(turns.clone()));
+        let lots = (schedule.lots(), |turn| schedule.lot(turn));
+        let rooms = Rooms::new((schedule.packing, pages.page_bytes()), rooms, lots);
+        Pass { turns, rooms, sieve, position: 0, closed: 0 }
     }
 
-    /// Its accumulators were given room as if few sums were wide, so they must not grow much.
-    pub fn watch_growth(&mut self, schedule: &Schedule) {
-        let widest = schedule.widest_lot * combine::widest_slot_bytes(schedule.spec.op, schedule.spec.ty);
-        self.rooms.headroom_bytes = Some(widest.saturating_sub(self.rooms.dense_bytes()).max(widest / 2));
+    /// Whether it has run out of pages.
+    pub fn is_held_up(&self) -> bool {
+        !self.rooms.homeless.is_empty()
     }
 
-    /// Whether they did. The pass has then dropped entries, and is of no use.
-    pub fn is_outgrown(&self) -> bool {
-        self.rooms.headroom_bytes.is_none()
-    }
-
-    /// Stages one quantum. True when the pass is complete.
+    /// Stages one quantum, or as much of it as there are pages for. True when the pass is complete.
     pub fn fill(
         &mut self,
         schedule: &Schedule,
         writes: &Writes,
-        memory: &mut [u8],
+        pages: &mut Pages,
     ) -> Result<bool, Malformed> {
-        let span = scan::quantum(writes, &mut self.position, schedule.spec.components as usize);
-        self.rooms.fill(schedule, memory, (writes, span), self.sieve.as_ref())?;
-        if self.position < writes.cells.count() {
+        match schedule.packing {
+            Packing::Narrow => {
+                scan::over_values(writes.values, Fill::<NARROW> { pass: self, pages, schedule, writes })?
+            }
+            Packing::Wide => {
+                scan::over_values(writes.values, Fill::<WIDE> { pass: self, pages, schedule, writes })?
+            }
+        }
+        if self.position < writes.cells.count() || self.is_held_up() {
             return Ok(false);
         }
         // The dense lots' buffers are emptied a quantum at a time too.
         let mut flushed = 0;
-        for turn in self.turns.clone() {
-            if flushed >= scan::QUANTUM {
-                return Ok(false);
-            }
-            flushed += self.rooms.close(schedule.lot(turn), memory)?;
+        while self.closed < self.rooms.rooms.len() && flushed < QUANTUM {
+            flushed += self.rooms.close(pages, self.closed)?;
+            self.closed += 1;
         }
-        (self.sieve, self.rooms.cursors) = (None, Vec::new());
-        Ok(true)
+        Ok(self.closed == self.rooms.rooms.len())
     }
 
-    /// The entry before which nothing is left of this turn, or of later ones in the same stretch of memory.
-    pub fn start_of(&self, turn: usize) -> u32 {
-        (self.spans[turn - self.turns.start].start / self.rooms.packing.bytes()) as u32
-    }
-
-    /// The staged entries of a turn, to be combined in place. This comes before any of them are taken.
-    pub fn open<'a>(
-        &mut self,
-        lot: usize,
-        turn: usize,
-        memory: &'a mut [u8],
-    ) -> Result<&'a mut [u8], Malformed> {
-        if let Some(bundles) = &mut self.rooms.bundles {
-            bundles.sort(lot, memory, &mut self.spans)?;
-        }
-        Ok(&mut memory[self.spans[turn - self.turns.start].clone()])
-    }
-
-    /// Keeps only the first `bytes` of a turn's entries.
-    pub fn shorten(&mut self, turn: usize, bytes: usize) {
-        let span = &mut self.spans[turn - self.turns.start];
-        span.end = span.start + bytes;
-    }
-
-    /// At most `most` (64 or more) of a turn's entries, and whether they are its last.
-    pub fn take<'a>(
-        &mut self,
-        schedule: &Schedule,
-        memory: &'a [u8],
-        turn: usize,
-        most: usize,
-    ) -> (Cow<'a, [u8]>, bool) {
-        let room = self.rooms.room(schedule.lot(turn));
-        if let Some((accumulator, _)) = self.rooms.dense.get_mut(&room) {
-            let (mut run, mut packed) = (Run::default(), Vec::new());
-            let last = accumulator.drain(most, &mut run);
-            run.pack(schedule.packing, &mut packed);
-            return (packed.into(), last);
-        }
-        let span = &mut self.spans[turn - self.turns.start];
-        let taken = span.start..span.end.min(span.start + most * schedule.packing.bytes());
-        span.start = taken.end;
-        (memory[taken].into(), span.start == span.end)
-    }
-
-    /// What it holds beside the staging memory.
+    /// What it holds beside pages.
     pub fn bytes(&self) -> usize {
-        let tables = size_of_val(&self.rooms.cursors[..]) + size_of_val(&self.spans[..]);
-        let sieve = self.sieve.as_ref().map_or(0, Sieve::bytes);
-        tables + sieve + self.rooms.bundles.as_ref().map_or(0, Bundles::bytes) + self.rooms.dense_bytes()
+        self.rooms.table_bytes() + self.rooms.dense_bytes() + self.sieve.as_ref().map_or(0, Sieve::bytes)
     }
+}
+
+/// Staging for entries of `N` bytes.
+struct Fill<'a, const N: usize> {
+    pass: &'a mut Pass,
+    pages: &'a mut Pages,
+    schedule: &'a Schedule,
+    writes: &'a Writes<'a>,
+}
+
+impl<const N: usize> OverValues for Fill<'_, N> {
+    type Output = Result<(), Malformed>;
+
+    fn run<T: Element>(self, values: &[T]) -> Result<(), Malformed> {
+        let Fill { pass: Pass { rooms, sieve, position, .. }, pages, schedule, writes } = self;
+        let (routes, components) = (&schedule.routes, schedule.spec.components as usize);
+        let quantum = scan::quantum(writes, *position, components);
+        if values.len() < quantum.end * components {
+            return Err(CHANGED);
+        }
+        let waiting = std::mem::take(&mut rooms.homeless);
+        rooms.put::<N>(pages, waiting.len(), |at| waiting[at])?;
+        let (mut cells, mut positions) = ([0; SIFTED], [0; SIFTED]);
+        let (mut lots, mut slots) = ([0; SIFTED], [0; SIFTED]);
+        let step = if sieve.is_some() { SIFTED.div_ceil(components) } else { CHUNK };
+        for span in scan::chunks(quantum, step) {
+            if !rooms.homeless.is_empty() {
+                break;
+            }
+            let values = &values[span.start * components..span.end * components];
+            *position = span.end;
+            let Some(sieve) = sieve else {
+                routes.locate(scan::cells(writes, span, &mut [0; CHUNK]), &mut lots, &mut slots);
+                rooms.put::<N>(pages, values.len().min(CHUNK), |at| {
+                    prefetch::<LATER, _>(values.as_ptr(), at + SIFTED);
+                    (lots[at], slots[at], values[at].to_word())
+                })?;
+                continue;
+            };
+            let fetched = (values.as_ptr().cast(), components * size_of::<T>());
+            let count = sift(sieve, writes, span, fetched, &mut cells, &mut positions).min(SIFTED);
+            routes.locate(&cells[..count], &mut lots, &mut slots);
+            for component in 0..components {
+                rooms.put::<N>(pages, count, |at| {
+                    let value = values[usize::from(positions[at]) * components + component];
+                    (lots[at], slots[at] + component as u32, value.to_word())
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lists the cells of `span` that pass, and their positions in it, and gives their number.
+///
+/// Meanwhile it fetches their values, which begin at `values` and lie `stride` bytes apart.
+fn sift(
+    sieve: &Sieve,
+    writes: &Writes,
+    span: Range<usize>,
+    (values, stride): (*const u8, usize),
+    passed: &mut [u64; SIFTED],
+    positions: &mut [u16; SIFTED],
+) -> usize {
+    at_full_speed(
+        #[inline(always)]
+        || {
+            let (passes, mut buffer, mut count) = (sieve.passes(), [0; CHUNK], 0);
+            for chunk in scan::chunks(span.clone(), CHUNK) {
+                let (first, cells) = (chunk.start - span.start, scan::cells(writes, chunk, &mut buffer));
+                // A byte can't run out of this list, so the loop needs no checks.
+                let (mut chosen, mut found) = ([0u8; 256], 0u8);
+                let mut sift = |at: usize, cell| {
+                    chosen[usize::from(found)] = at as u8;
+                    found += u8::from(passes(cell));
+                };
+                let (eights, rest) = cells.as_chunks::<8>();
+                for (at, eight) in (0..).step_by(8).zip(eights) {
+                    prefetch::<LATER, _>(values, (first + at) * stride);
+                    (0..8).for_each(|nth| sift(at + nth, eight[nth]));
+                }
+                (cells.len() - rest.len()..).zip(rest).for_each(|(at, &cell)| sift(at, cell));
+                let lists = passed[count..].iter_mut().zip(&mut positions[count..]);
+                for ((cell, position), &at) in lists.zip(&chosen[..found.into()]) {
+                    (*cell, *position) = (cells[usize::from(at)], first as u16 + u16::from(at));
+                }
+                count += usize::from(found);
+            }
+            count
+        },
+    )
 }

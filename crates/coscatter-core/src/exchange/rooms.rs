@@ -1,242 +1,185 @@
-//! Puts a rank's writes into the rooms of their lots. This is where most of a source's time goes.
+//! Puts entries into the rooms of their lots.
+//!
+//! Thousands of rooms cannot all have a line in the cache, and each write would wait for memory. So small lots
+//! of one speaker share a room, as a *bundle*. There each entry is followed by a byte, its lot's place in the bundle.
 
-use super::bundles::{Bundles, CHANGED};
-use super::scan::{self, CHUNK, OverValues};
-use super::schedule::Schedule;
-use crate::combine::{Accumulator, Element, NARROW, Packing, WIDE, pack};
-use crate::model::cpu::{at_full_speed, prefetch_far};
-use crate::model::{Malformed, Writes};
-use crate::plan::Sieve;
-use std::collections::BTreeMap;
-use std::ops::Range;
+use super::pages::{self, Chain, Pages};
+use crate::combine::{Accumulator, Packing, pack};
+use crate::model::{Malformed, cpu};
 
-/// Wide sums can appear by the thousand, so their growth is looked at after this many entries.
-const WATCHED_ENTRIES: usize = 8 << 10;
-/// How many writes are sifted before those that passed are located.
-const SIFTED: usize = 8 * CHUNK;
-/// Two cache lines of entries.
-const PREFETCH_ENTRIES: usize = 13;
+/// A place in a bundle is a byte.
+pub(super) const MOST_BUNDLED_LOTS: usize = 256;
+/// Two cache lines.
+const PREFETCH_BYTES: usize = 128;
 
-/// Where the next entry of a lot goes, and where its room ends, in entries.
-#[derive(Clone, Copy)]
-pub(super) struct Cursor {
-    pub at: u32,
-    pub end: u32,
+/// The entries of one lot, or of a bundle.
+pub(super) struct Room {
+    /// The speaker's seat.
+    pub seat: usize,
+    pub turns: Vec<u32>,
+    pub chain: Chain,
+    pub dense: Option<Dense>,
 }
 
-impl Cursor {
-    /// For a lot of another pass. Its entries overwrite each other here, which is cheaper than a branch.
-    pub const SINK: Cursor = Cursor { at: 0, end: 1 };
+/// The accumulators of a lot with several writes for each slot. Its pages are only a buffer in front of them.
+pub(super) struct Dense {
+    pub accumulator: Box<dyn Accumulator>,
+    pub most_pages: usize,
 }
 
-/// A dense lot's accumulators, and where its buffer begins.
-pub(super) type Dense = (Box<dyn Accumulator>, u32);
-
-/// Where the writes of one pass go.
-pub(super) struct Rooms {
-    pub packing: Packing,
-    /// Without these, each lot is the room of the same number.
-    pub bundles: Option<Bundles>,
-    /// By room.
-    pub cursors: Vec<Cursor>,
-    pub dense: BTreeMap<usize, Dense>,
-    /// How much `dense` may still grow. None if it has outgrown that, and the pass must be planned again.
-    pub headroom_bytes: Option<usize>,
-}
-
-impl Rooms {
-    /// Stages those of some writes that pass the sieve, if there is one.
-    pub fn fill(
-        &mut self,
-        schedule: &Schedule,
-        memory: &mut [u8],
-        (writes, span): (&Writes, Range<usize>),
-        sieve: Option<&Sieve>,
-    ) -> Result<(), Malformed> {
-        match self.packing {
-            Packing::Narrow => {
-                let memory = memory.as_chunks_mut::<NARROW>().0;
-                scan::over_values(writes.values, Fill { rooms: self, memory, schedule, writes, span, sieve })
-            }
-            Packing::Wide => {
-                let memory = memory.as_chunks_mut::<WIDE>().0;
-                scan::over_values(writes.values, Fill { rooms: self, memory, schedule, writes, span, sieve })
-            }
-        }
-    }
-
-    pub fn room(&self, lot: usize) -> usize {
-        self.bundles.as_ref().map_or(lot, |bundles| bundles.room(lot))
-    }
-
-    /// The room of each cell, and its slot there.
-    #[inline(always)]
-    fn locate(&self, schedule: &Schedule, cells: &[u64], rooms: &mut [u32], slots: &mut [u32]) {
-        schedule.routes.locate(cells, rooms, slots);
-        if let Some(bundles) = &self.bundles {
-            bundles.redirect(&mut rooms[..cells.len()], slots);
-        }
-    }
-
-    /// Puts entries, as room, slot and word, in their rooms.
-    #[inline(always)]
-    fn put<const N: usize>(
-        &mut self,
-        memory: &mut [[u8; N]],
-        entries: impl Iterator<Item = (u32, u32, u64)>,
-    ) -> Result<(), Malformed> {
-        let cursors = &mut self.cursors[..];
-        for (room, slot, word) in entries {
-            let cursor = &mut cursors[room as usize];
-            if cursor.at == cursor.end {
-                let dense = self.dense.get_mut(&(room as usize));
-                flush(dense, cursor, (self.packing, memory.as_flattened()), &mut self.headroom_bytes)?;
-            }
-            let at = cursor.at as usize;
-            cursor.at += u32::from(cursor.at != Cursor::SINK.at);
-            // The processor can't foresee thousands of streams, and would stall on each new line.
-            prefetch_far(memory.as_ptr(), at + PREFETCH_ENTRIES);
-            pack(&mut memory[at], slot, word);
-        }
-        Ok(())
-    }
-
-    /// After the last write: empties a dense lot's buffer and gives its entries, or sees that a room is full.
-    pub fn close(&mut self, lot: usize, memory: &[u8]) -> Result<usize, Malformed> {
-        let room = self.room(lot);
-        let cursor = &mut self.cursors[room];
-        match self.dense.get_mut(&room) {
-            None if cursor.at == cursor.end => Ok(0),
-            dense => flush(dense, cursor, (self.packing, memory), &mut self.headroom_bytes),
-        }
+impl Room {
+    pub fn is_bundle(&self) -> bool {
+        self.turns.len() > 1
     }
 
     pub fn dense_bytes(&self) -> usize {
-        self.dense.values().map(|(accumulator, _)| accumulator.bytes()).sum()
+        self.dense.as_ref().map_or(0, |dense| dense.accumulator.bytes())
     }
 }
 
-/// Empties a dense lot's buffer into its accumulators, and gives its entries. No other lot can run out of room.
-///
-/// Once there is no headroom the entries are dropped, since the pass is about to start again.
-#[cold]
-fn flush(
-    dense: Option<&mut Dense>,
-    cursor: &mut Cursor,
-    (packing, memory): (Packing, &[u8]),
-    headroom_bytes: &mut Option<usize>,
-) -> Result<usize, Malformed> {
-    let (accumulator, start) = dense.ok_or(CHANGED)?;
-    let (start, end) = (*start as usize, std::mem::replace(&mut cursor.at, *start) as usize);
-    let buffer = &memory[start * packing.bytes()..end * packing.bytes()];
-    if buffer.len() * 4 > accumulator.bytes() {
-        accumulator.warm();
-    }
-    for entries in buffer.chunks(WATCHED_ENTRIES * packing.bytes()) {
-        let (Some(headroom), before) = (*headroom_bytes, accumulator.bytes()) else { break };
-        accumulator.add_packed(packing, entries)?;
-        *headroom_bytes = headroom.checked_sub(accumulator.bytes().saturating_sub(before));
-    }
-    Ok(end - start)
+/// Where the next entry of a room goes.
+#[derive(Clone, Copy)]
+struct Cursor {
+    at: u32,
+    /// How many more fit the page.
+    left: u16,
+    entry_bytes: u16,
 }
 
-/// Staging for entries of `N` bytes.
-struct Fill<'a, const N: usize> {
-    rooms: &'a mut Rooms,
-    memory: &'a mut [[u8; N]],
-    schedule: &'a Schedule,
-    writes: &'a Writes<'a>,
-    span: Range<usize>,
-    sieve: Option<&'a Sieve>,
+impl Cursor {
+    /// For the lots of other passes. Their entries overwrite each other here, which is cheaper than a branch.
+    const SINK: Cursor = Cursor { at: 0, left: u16::MAX, entry_bytes: 0 };
 }
 
-impl<const N: usize> OverValues for Fill<'_, N> {
-    type Output = Result<(), Malformed>;
+/// A lot, a slot and a word.
+pub(super) type Entry = (u32, u32, u64);
 
-    fn run<T: Element>(self, values: &[T]) -> Result<(), Malformed> {
-        let components = self.schedule.spec.components as usize;
-        if values.len() < self.span.end * components {
-            return Err(CHANGED);
+/// Where the writes of one pass go.
+pub(super) struct Rooms {
+    packing: Packing,
+    pub rooms: Vec<Room>,
+    /// By room, and then the sink.
+    cursors: Vec<Cursor>,
+    /// By lot: its room, times [`MOST_BUNDLED_LOTS`], and its place there.
+    places: Vec<u32>,
+    /// Entries that wait for a free page.
+    pub homeless: Vec<Entry>,
+    /// How much the accumulators may still grow. None if they have outgrown that, and entries were dropped.
+    pub headroom_bytes: Option<usize>,
+    /// How many entries the pages have been given.
+    pub entries: u64,
+}
+
+impl Rooms {
+    /// `lot` gives a turn's lot, which is below `lots`.
+    pub fn new(
+        (packing, page_bytes): (Packing, usize),
+        mut rooms: Vec<Room>,
+        (lots, lot): (usize, impl Fn(usize) -> usize),
+    ) -> Rooms {
+        let (mut places, mut cursors) = (vec![(rooms.len() * MOST_BUNDLED_LOTS) as u32; lots], Vec::new());
+        for (number, room) in rooms.iter_mut().enumerate() {
+            for (place, &turn) in room.turns.iter().enumerate() {
+                places[lot(turn as usize)] = (number * MOST_BUNDLED_LOTS + place) as u32;
+            }
+            let entry_bytes = packing.bytes() + usize::from(room.is_bundle());
+            room.chain.full_bytes = pages::entries_in(page_bytes, entry_bytes) * entry_bytes;
+            cursors.push(Cursor { at: 0, left: 0, entry_bytes: entry_bytes as u16 });
         }
-        match self.sieve {
-            None => self.all(values),
-            Some(sieve) => self.sifted(sieve, values, components),
-        }
-    }
-}
-
-impl<const N: usize> Fill<'_, N> {
-    /// The usual case: one pass, and one value for each index.
-    fn all<T: Element>(self, values: &[T]) -> Result<(), Malformed> {
-        let (mut buffer, mut lots, mut slots) = ([0; CHUNK], [0; CHUNK], [0; CHUNK]);
-        for chunk in scan::chunks(self.span, CHUNK) {
-            let cells = scan::cells(self.writes, chunk.clone(), &mut buffer);
-            self.rooms.locate(self.schedule, cells, &mut lots, &mut slots);
-            let entries = lots.iter().zip(&slots).zip(&values[chunk]).map(|((&lot, &slot), value)| {
-                prefetch_far(value, SIFTED);
-                (lot, slot, value.to_word())
-            });
-            self.rooms.put(self.memory, entries)?;
-        }
-        Ok(())
+        cursors.push(Cursor::SINK);
+        let (homeless, headroom_bytes) = (Vec::new(), Some(usize::MAX));
+        Rooms { packing, rooms, cursors, places, homeless, headroom_bytes, entries: 0 }
     }
 
-    fn sifted<T: Element>(self, sieve: &Sieve, values: &[T], components: usize) -> Result<(), Malformed> {
-        let (mut cells, mut positions) = ([0; SIFTED], [0; SIFTED]);
-        let (mut lots, mut slots) = ([0; SIFTED], [0; SIFTED]);
-        for span in scan::chunks(self.span, SIFTED) {
-            let values = &values[span.start * components..span.end * components];
-            let stride = components * size_of::<T>();
-            let count =
-                sift(sieve, self.writes, span, (values.as_ptr().cast(), stride), &mut cells, &mut positions);
-            self.rooms.locate(self.schedule, &cells[..count], &mut lots, &mut slots);
-            for component in 0..components {
-                let entries = lots.iter().zip(&slots).zip(&positions[..count]).map(|((&lot, &slot), &at)| {
-                    (lot, slot + component as u32, values[usize::from(at) * components + component].to_word())
-                });
-                self.rooms.put(self.memory, entries)?;
+    /// Puts `count` entries, of `N` bytes when packed, in their rooms.
+    #[inline(always)]
+    pub fn put<const N: usize>(
+        &mut self,
+        pages: &mut Pages,
+        count: usize,
+        entry: impl Fn(usize) -> Entry,
+    ) -> Result<(), Malformed> {
+        let mut next = 0;
+        loop {
+            let (places, cursors, memory) = (&self.places[..], &mut self.cursors[..], &mut pages.memory[..]);
+            while next < count {
+                let (lot, slot, word) = entry(next);
+                let place = places[lot as usize] as usize;
+                let cursor = &mut cursors[place / MOST_BUNDLED_LOTS];
+                let Some(left) = cursor.left.checked_sub(1) else { break };
+                let at = cursor.at as usize;
+                (cursor.at, cursor.left) = (cursor.at + u32::from(cursor.entry_bytes), left);
+                // The processor can't foresee a thousand streams, and would stall on each new line.
+                cpu::prefetch::<{ cpu::LATER }, _>(memory.as_ptr(), at + PREFETCH_BYTES);
+                let (packed, after) = memory[at..at + N + 1].split_at_mut(N);
+                pack::<N>(&mut packed.as_chunks_mut().0[0], slot, word);
+                after[0] = place as u8;
+                next += 1;
+            }
+            if next == count {
+                return Ok(());
+            } else if !self.turn_page(pages, entry(next).0)? {
+                self.homeless.push(entry(next));
+                next += 1;
             }
         }
-        Ok(())
     }
-}
 
-/// Lists the cells of `span` that pass, and their positions in it, and gives their number.
-///
-/// Meanwhile it fetches their values, which begin at `values` and lie `stride` bytes apart.
-fn sift(
-    sieve: &Sieve,
-    writes: &Writes,
-    span: Range<usize>,
-    (values, stride): (*const u8, usize),
-    passed: &mut [u64; SIFTED],
-    positions: &mut [u16; SIFTED],
-) -> usize {
-    at_full_speed(
-        #[inline(always)]
-        || {
-            let (passes, mut buffer, mut count) = (sieve.passes(), [0; CHUNK], 0);
-            for chunk in scan::chunks(span.clone(), CHUNK) {
-                let (first, cells) = (chunk.start - span.start, scan::cells(writes, chunk, &mut buffer));
-                // A byte can't run out of this list, so the loop needs no checks.
-                let (mut chosen, mut found) = ([0u8; 256], 0u8);
-                let mut sift = |at: usize, cell| {
-                    chosen[usize::from(found)] = at as u8;
-                    found += u8::from(passes(cell));
-                };
-                let (eights, rest) = cells.as_chunks::<8>();
-                for (at, eight) in (0..).step_by(8).zip(eights) {
-                    prefetch_far(values, (first + at) * stride);
-                    (0..8).for_each(|nth| sift(at + nth, eight[nth]));
-                }
-                (cells.len() - rest.len()..).zip(rest).for_each(|(at, &cell)| sift(at, cell));
-                let lists = passed[count..].iter_mut().zip(&mut positions[count..]);
-                for ((cell, position), &at) in lists.zip(&chosen[..found.into()]) {
-                    (*cell, *position) = (cells[usize::from(at)], first as u16 + u16::from(at));
-                }
-                count += usize::from(found);
-            }
-            count
-        },
-    )
+    /// Gives the room of `lot` another page, if one is free.
+    #[inline(never)]
+    fn turn_page(&mut self, pages: &mut Pages, lot: u32) -> Result<bool, Malformed> {
+        let number = self.places[lot as usize] as usize / MOST_BUNDLED_LOTS;
+        let Some(room) = self.rooms.get(number) else {
+            self.cursors[number] = Cursor::SINK;
+            return Ok(true);
+        };
+        if room.dense.as_ref().is_some_and(|dense| room.chain.pages.len() >= dense.most_pages) {
+            self.flush(pages, number)?;
+        }
+        let Some(page) = pages.take() else { return Ok(false) };
+        cpu::prefetch::<{ cpu::LATER }, _>(pages.memory.as_ptr(), page as usize + PREFETCH_BYTES / 2);
+        let (chain, cursor) = (&mut self.rooms[number].chain, &mut self.cursors[number]);
+        chain.pages.push_back(page);
+        chain.bytes += chain.full_bytes;
+        (cursor.at, cursor.left) = (page, chain.full_bytes as u16 / cursor.entry_bytes);
+        self.entries += u64::from(cursor.left);
+        Ok(true)
+    }
+
+    /// After the last write: gives up the rest of a room's last page. Says how many entries that made it add.
+    pub fn close(&mut self, pages: &mut Pages, number: usize) -> Result<usize, Malformed> {
+        let cursor = &mut self.cursors[number];
+        let left = std::mem::take(&mut cursor.left);
+        self.rooms[number].chain.bytes -= usize::from(left * cursor.entry_bytes);
+        self.entries -= u64::from(left);
+        self.flush(pages, number)
+    }
+
+    /// Empties a room's pages into its accumulators, if it has any, and gives the number of entries.
+    fn flush(&mut self, pages: &mut Pages, number: usize) -> Result<usize, Malformed> {
+        let Room { chain, dense: Some(Dense { accumulator, .. }), .. } = &mut self.rooms[number] else {
+            return Ok(0);
+        };
+        let bytes = chain.bytes;
+        if bytes * 4 > accumulator.bytes() {
+            accumulator.warm();
+        }
+        // Wide sums can appear by the thousand, so their growth is looked at after each page.
+        for entries in chain.parts(pages) {
+            let (Some(headroom), before) = (self.headroom_bytes, accumulator.bytes()) else { break };
+            accumulator.add_packed(self.packing, entries)?;
+            self.headroom_bytes = headroom.checked_sub(accumulator.bytes().saturating_sub(before));
+        }
+        chain.clear(pages);
+        Ok(bytes / self.packing.bytes())
+    }
+
+    pub fn dense_bytes(&self) -> usize {
+        self.rooms.iter().map(Room::dense_bytes).sum()
+    }
+
+    /// What it holds beside pages and accumulators.
+    pub fn table_bytes(&self) -> usize {
+        size_of_val(&self.rooms[..]) + size_of_val(&self.cursors[..]) + size_of_val(&self.places[..])
+    }
 }

@@ -9,11 +9,9 @@ pub(super) const CHUNK: usize = 128;
 /// How many values one quantum of work handles.
 pub(super) const QUANTUM: usize = 128 << 10;
 
-/// The next quantum of `writes`, moving `position` past it.
-pub(super) fn quantum(writes: &Writes, position: &mut usize, components: usize) -> Range<usize> {
-    let start = (*position).min(writes.cells.count());
-    *position = writes.cells.count().min(start + (QUANTUM / components).max(1));
-    start..*position
+/// The quantum of `writes` that begins at `start`.
+pub(super) fn quantum(writes: &Writes, start: usize, components: usize) -> Range<usize> {
+    start..writes.cells.count().min(start + (QUANTUM / components).max(1)).max(start)
 }
 
 /// A span of writes, `most` at a time.
@@ -26,7 +24,7 @@ pub(super) fn chunks(span: Range<usize>, most: usize) -> impl Iterator<Item = Ra
 #[inline(always)]
 fn fetch_ahead<T>(all: &[T], chunk: &Range<usize>) {
     for at in chunk.clone().step_by(64 / size_of::<T>()) {
-        cpu::prefetch_far(all.as_ptr(), at + 8 * CHUNK);
+        cpu::prefetch::<{ cpu::LATER }, _>(all.as_ptr(), at + 8 * CHUNK);
     }
 }
 

@@ -56,6 +56,7 @@ pub(super) struct Schedule {
     pub spec: Spec,
     pub routes: Routes,
     pub host: Host,
+    pub seat: usize,
     roster: Arc<Roster>,
     /// The mergers, in the order in which this host visits them in each sweep: the next host's
     /// first and its own last. At any moment, then, each host is sending to a different one.
@@ -63,7 +64,7 @@ pub(super) struct Schedule {
     pub widest_lot: usize,
     pub packing: Packing,
     /// The part of the accumulators' share that the speaker and the merger can never need.
-    pub source_accumulator_bytes: u64,
+    pub source_accumulator_bytes: usize,
 }
 
 impl Schedule {
@@ -76,7 +77,7 @@ impl Schedule {
     ) -> Result<Schedule, Malformed> {
         let routes = routes(settings, layout, plan)?;
         let topology = roster.topology();
-        let host = topology.host(settings.rank);
+        let (host, seat) = (topology.host(settings.rank), topology.seat(settings.rank));
         let hosts =
             (1..=topology.hosts()).map(|step| Host(((host.index() + step) % topology.hosts()) as u32));
         let ranks = hosts.flat_map(|host| topology.members(host).iter().copied());
@@ -86,12 +87,13 @@ impl Schedule {
         let widest_bytes = widest_lot as u64 * combine::widest_slot_bytes(spec.op, spec.ty) as u64;
         let share = settings.terms.accumulator_bytes(block_values(layout));
         let source_accumulator_bytes =
-            share.saturating_sub((ACCUMULATORS - SOURCE_ACCUMULATORS) * widest_bytes);
+            share.saturating_sub((ACCUMULATORS - SOURCE_ACCUMULATORS) * widest_bytes) as usize;
         Ok(Schedule {
             settings: *settings,
             spec,
             routes,
             host,
+            seat,
             roster,
             mergers,
             widest_lot,
@@ -139,6 +141,16 @@ impl Schedule {
         sweep * self.topology().size() + merger.index()
     }
 
+    /// The turns from `first` on, each with its merger and its lot.
+    pub fn lots_from(&self, first: usize) -> impl Iterator<Item = (usize, Rank, usize)> {
+        (first..self.turns()).map(|turn| (turn, self.visit(turn).1, self.lot(turn)))
+    }
+
+    /// The seat of the speaker of a turn.
+    pub fn seat_of(&self, turn: usize) -> usize {
+        self.topology().seat(self.speaker(self.visit(turn).1))
+    }
+
     /// A sieve for the cells of these turns.
     pub fn sieve(&self, turns: Range<usize>) -> Sieve {
         let mut sweeps = vec![0..0; self.topology().size()];
@@ -152,6 +164,21 @@ impl Schedule {
     pub fn accumulator(&self, slots: usize) -> Result<Box<dyn Accumulator>, Trouble> {
         let inexact = self.settings.has(Bug::InexactSum);
         combine::accumulator(self.spec.op, self.spec.ty, slots, inexact).ok_or(Trouble::NoMemory(16 * slots))
+    }
+
+    /// The accumulator in `kept`, for any lot. It is made when it is first needed.
+    pub fn scratch<'a>(
+        &self,
+        kept: &'a mut Option<Box<dyn Accumulator>>,
+    ) -> Result<&'a mut Box<dyn Accumulator>, Trouble> {
+        match kept {
+            Some(scratch) => Ok(scratch),
+            none => Ok(none.insert(self.accumulator(self.widest_lot)?)),
+        }
+    }
+
+    pub fn widest_slot_bytes(&self) -> usize {
+        combine::widest_slot_bytes(self.spec.op, self.spec.ty)
     }
 
     pub fn local_credit(&self) -> usize {

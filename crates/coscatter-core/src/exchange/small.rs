@@ -24,7 +24,7 @@ impl Deposit {
         let input =
             scan::over_values(writes.values, WithCells((0..writes.cells.count()).map(cell).collect()));
         let block = Block::zeroed(self.spec.ty, block_values)?;
-        Some(Deposit { spec: self.spec, layout: self.layout.clone(), input, block, tally: None })
+        Some(Deposit { spec: self.spec, layout: self.layout.clone(), input, block })
     }
 }
 

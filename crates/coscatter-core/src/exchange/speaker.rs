@@ -142,14 +142,13 @@ impl Speaker {
                 if own && merger.accumulator(schedule, sweep)?.is_none() {
                     break;
                 }
-                let (queued, lent);
+                let queued;
                 let packed: &[u8] = if let Some(segment) = self.take_segment(schedule, outbox, turn)? {
                     queued = segment;
                     &queued
-                } else if let Some(entries) = source.lend(schedule, outbox, turn)? {
-                    lent = entries;
-                    self.turns.insert(turn, sources - u32::from(lent.1));
-                    &lent.0
+                } else if let Some((lent, last)) = source.lend(schedule, outbox, turn)? {
+                    self.turns.insert(turn, sources - u32::from(last));
+                    lent
                 } else {
                     break;
                 };
@@ -207,18 +206,14 @@ impl Speaker {
         turn: u32,
         packed: &[u8],
     ) -> Result<(), Trouble> {
-        if self.merging
-            || !outbox.link_is_idle()
-            || schedule.packing.has_many_repeats(packed, schedule.widest_lot)
-        {
+        let (packing, entry_bytes) = (schedule.packing, schedule.packing.bytes());
+        let repeats = || {
+            packing.has_many_repeats([packed].into_iter(), packed.len() / entry_bytes, schedule.widest_lot)
+        };
+        if self.merging || !outbox.link_is_idle() || repeats() {
             self.merging = true;
-            let scratch = match &mut self.scratch {
-                Some(scratch) => scratch,
-                none => none.insert(schedule.accumulator(schedule.widest_lot)?),
-            };
-            return Ok(scratch.add_packed(schedule.packing, packed)?);
+            return Ok(schedule.scratch(&mut self.scratch)?.add_packed(packing, packed)?);
         }
-        let entry_bytes = schedule.packing.bytes();
         let mut parts = packed.chunks(schedule.remote_credit() / 2 / entry_bytes * entry_bytes).peekable();
         while let Some(part) = parts.next() {
             if parts.peek().is_none() && self.turns.get(&turn) == Some(&0) {

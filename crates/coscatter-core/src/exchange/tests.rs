@@ -13,11 +13,11 @@ struct Job {
     ranks: u32,
     cells: u64,
     writes: u64,
-    /// Makes a cell from random bits.
-    aim: fn(u64) -> u64,
+    /// Makes a cell from a write's position and random bits.
+    aim: fn(u64, u64) -> u64,
 }
 
-const USUAL: Job = Job { ranks: 6, cells: 90_000, writes: 40_000, aim: |random| random };
+const USUAL: Job = Job { ranks: 6, cells: 90_000, writes: 40_000, aim: |_, random| random };
 
 struct Held(Vec<u64>, Vec<f64>);
 
@@ -30,7 +30,10 @@ impl Input for Held {
 /// Whole numbers of 50 bits, so that sums need rounding, and 128-bit integers can check them.
 fn writes(job: Job, rank: u32) -> Held {
     let random = |salt: u64| (0..job.writes).map(move |n| mix(n << 8 | u64::from(rank) << 1 | salt));
-    Held(random(0).map(|x| (job.aim)(x) % job.cells).collect(), random(1).map(|x| (x >> 14) as f64).collect())
+    Held(
+        (0..).zip(random(0)).map(|(n, x)| (job.aim)(n, x) % job.cells).collect(),
+        random(1).map(|x| (x >> 14) as f64).collect(),
+    )
 }
 
 fn exchanges(job: Job) -> Vec<Exchange> {
@@ -50,7 +53,7 @@ fn exchanges(job: Job) -> Vec<Exchange> {
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
         let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
         let (spec, input) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(writes(job, rank)));
-        let deposit = Deposit { spec, layout, input, block, tally: None };
+        let deposit = Deposit { spec, layout, input, block };
         Exchange::new(&settings, roster.clone(), deposit, &Plan::default(), Default::default()).unwrap()
     };
     (0..job.ranks).map(exchange).collect()
@@ -104,29 +107,46 @@ fn lots_too_wide_for_short_slots_give_the_same_answers() {
 
 #[test]
 fn thousands_of_lots_are_bundled_beside_dense_ones_and_give_the_same_answers() {
-    let aim = |random: u64| if random >> 62 == 0 { 3_000_000 + random % 700 } else { random };
+    let aim = |_, random: u64| if random >> 62 == 0 { 3_000_000 + random % 700 } else { random };
     let job = Job { ranks: 64, cells: 12_800_000, aim, ..USUAL };
     let mut first = exchanges(job).remove(0);
     first.work(false).unwrap();
-    assert!(first.source.staging().is_bundled());
+    assert!(first.source.staging.bundles());
     assert!(run(job, |step| mix(step).is_multiple_of(2)).iter().all(|stats| stats.passes > 1));
 }
 
 #[test]
-fn on_a_slow_link_each_pass_is_read_while_the_last_is_handed_over() {
+fn each_pass_is_read_while_the_last_is_handed_over() {
     let plain = Job { cells: 3_000_000, writes: 1_000_000, ..USUAL };
     let bundled = Job { ranks: 128, cells: 6_400_000, writes: 150_000, ..USUAL };
-    for (job, is_fast) in [(plain, true), (plain, false), (bundled, false)] {
+    for job in [plain, bundled] {
         let (mut overlaps, mut before) = (0, 0);
         let count = |exchange: &Exchange| {
-            if exchange.schedule.me() == Rank(0) {
-                let staging = exchange.source.staging();
-                assert!(staging.passes() == 0 || staging.is_bundled() == (job.ranks > 100));
-                overlaps += u64::from(std::mem::replace(&mut before, staging.passes()) == 1 && before == 2);
+            let staging = &exchange.source.staging;
+            if exchange.schedule.me() == Rank(0) && std::mem::replace(&mut before, staging.passes) < before {
+                assert_eq!(staging.bundles(), job.ranks > 100);
+                overlaps += u64::from(before > 1 && !staging.is_empty());
             }
         };
-        let passes = watch(job, |_| is_fast, count)[0].passes;
-        assert!(passes > 2 && overlaps == if is_fast { 0 } else { passes - 1 }, "{overlaps} of {passes}");
+        let passes = watch(job, |_| false, count)[0].passes;
+        assert!(passes > 2 && overlaps == passes - 1, "{overlaps} of {passes}");
+    }
+}
+
+#[test]
+fn a_sample_that_misses_most_writes_to_some_lots_costs_only_a_count() {
+    /// The chunks that a census with a stride of 16 reads are spread evenly, and the rest crowd.
+    fn crowd<const CELLS: u64>(position: u64, random: u64) -> u64 {
+        let chunk = position / scan::CHUNK as u64;
+        if mix(chunk / 16) % 16 == chunk % 16 { random } else { 1_000_000 + random % CELLS }
+    }
+    let even = Job { cells: 1_200_000, ranks: 2, writes: 16 * scan::QUANTUM as u64, ..USUAL };
+    for (aim, is_misled) in [(even.aim, false), (crowd::<300>, true), (crowd::<50_000>, true)] {
+        let mut sampled = [false; 2];
+        let look =
+            |exchange: &Exchange| sampled[usize::from(exchange.source.staging.has_counted_all())] = true;
+        watch(Job { aim, ..even }, |_| false, look);
+        assert!(sampled[0] && (sampled[1] || !is_misled));
     }
 }
 
@@ -134,5 +154,5 @@ fn on_a_slow_link_each_pass_is_read_while_the_last_is_handed_over() {
 fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
     let left = |aim| total(&run(Job { aim, ..USUAL }, |_| false), |stats| stats.entries_combined);
     assert!(left(USUAL.aim) > 239_000);
-    assert!(left(|random| random % 500) < 12_000);
+    assert!(left(|_, random| random % 500) < 12_000);
 }

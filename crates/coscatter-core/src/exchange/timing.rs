@@ -57,8 +57,8 @@ fn host() -> (Vec<Exchange>, Duration) {
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
         let (spec, input) =
             (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(storm(rank, shore.start)));
-        let (legacy, began) = (Legacy { moved: true, ..Legacy::default() }, Instant::now());
-        let mut intake = Intake::new(&settings, (Host(0), Round(1)), spec, layout, input, &legacy).unwrap();
+        let began = Instant::now();
+        let mut intake = Intake::new(&settings, (Host(0), Round(1)), spec, layout, input).unwrap();
         while !intake.work().unwrap() {}
         spent += began.elapsed();
         let mut exchange =

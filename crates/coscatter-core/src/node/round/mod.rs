@@ -115,7 +115,7 @@ impl Current {
             Some(Call::Refuse(what)) => self.survey(Report::faulty(Fault::BadInput { rank, what }), None),
             Some(Call::Scatter { spec, layout, input }) => {
                 let place = (self.roster.topology().host(rank), self.round);
-                match Intake::new(&self.settings, place, spec, layout, input, parts.legacy) {
+                match Intake::new(&self.settings, place, spec, layout, input) {
                     Ok(mut intake) => {
                         self.goes_ahead &= intake.deposit().is_small(&self.settings.terms);
                         if self.goes_ahead {
