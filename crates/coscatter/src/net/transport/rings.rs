@@ -177,7 +177,11 @@ impl Transport for Rings {
             }
         }
         self.mine(Counter::Written).store(self.written, SeqCst);
-        self.wake_peer_if(WANTS_BYTES);
+        // On a crowded host the peer would take our core for each stride, so it sleeps until there is more to do.
+        let is_all = count == parts.iter().map(|part| part.len()).sum::<usize>();
+        if is_all || self.unread_by_peer() >= self.size as u64 / 2 {
+            self.wake_peer_if(WANTS_BYTES);
+        }
         Ok(count)
     }
 
