@@ -179,7 +179,7 @@ impl Merger {
         }
         let from = schedule.topology().speaker(host, schedule.me());
         inflow.merged_bytes += parcel.run.len();
-        if inflow.merged_bytes >= schedule.remote_credit() / 4 && parcel.next < schedule.routes.sweeps() {
+        if inflow.merged_bytes >= schedule.withheld_credit() && parcel.next < schedule.routes.sweeps() {
             outbox.credit(from, &Message::ParcelCredit(std::mem::take(&mut inflow.merged_bytes) as u32));
         }
         let before = outbox.stats.entries_merged;

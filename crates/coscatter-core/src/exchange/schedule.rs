@@ -185,6 +185,16 @@ impl Schedule {
         self.settings.terms.local_credit_bytes(self.topology().members(self.host).len())
     }
 
+    /// A merger gives credit back once it has so much.
+    pub fn withheld_credit(&self) -> usize {
+        self.remote_credit() / 4
+    }
+
+    /// The most in a parcel: all the credit that is sure to come back. Each parcel costs several packets.
+    pub fn parcel_bytes(&self) -> usize {
+        self.remote_credit() - self.withheld_credit()
+    }
+
     pub fn remote_credit(&self) -> usize {
         self.settings.terms.remote_credit_bytes(self.topology().hosts())
     }

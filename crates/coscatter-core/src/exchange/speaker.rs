@@ -214,7 +214,7 @@ impl Speaker {
             self.merging = true;
             return Ok(schedule.scratch(&mut self.scratch)?.add_packed(packing, packed)?);
         }
-        let mut parts = packed.chunks(schedule.remote_credit() / 2 / entry_bytes * entry_bytes).peekable();
+        let mut parts = packed.chunks(schedule.parcel_bytes() / entry_bytes * entry_bytes).peekable();
         while let Some(part) = parts.next() {
             if parts.peek().is_none() && self.turns.get(&turn) == Some(&0) {
                 self.turns.remove(&turn);
@@ -232,8 +232,7 @@ impl Speaker {
 
     /// Sends one parcel of a lot that is wholly merged.
     fn send(&mut self, schedule: &Schedule, outbox: &mut Outbox, turn: u32) -> usize {
-        let most =
-            ((schedule.remote_credit() / 2 - ENCODED_BYTES.1) / ENCODED_BYTES.0).min(MAX_PARCEL_ENTRIES);
+        let most = ((schedule.parcel_bytes() - ENCODED_BYTES.1) / ENCODED_BYTES.0).min(MAX_PARCEL_ENTRIES);
         self.run.clear();
         if self.scratch.as_mut().is_none_or(|scratch| scratch.drain(most, &mut self.run)) {
             self.turns.remove(&turn);
