@@ -134,7 +134,7 @@ impl<F: Fold> Accumulator for Folded<F> {
     }
 
     fn add_run(&mut self, run: &Run) -> Result<(), Malformed> {
-        run.parts()?.into_iter().try_for_each(|part| self.add(part))
+        run.parts(self.states.as_ptr())?.into_iter().try_for_each(|part| self.add(part))
     }
 
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {

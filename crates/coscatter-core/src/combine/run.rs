@@ -2,6 +2,10 @@
 
 use super::packing::{Entry, Packing};
 use crate::model::Malformed;
+use crate::model::cpu::{SOON, prefetch};
+
+/// In fours. A merger's accumulators have often left the cache since the last run.
+const AHEAD: usize = 16;
 
 /// Writes to one lot, sorted by slot and merged.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,8 +41,12 @@ impl Run {
     }
 
     /// The main entries, and the extras. Each come four at a time, and then the rest.
-    pub(super) fn parts(
+    ///
+    /// Sorted slots still lie too far apart for the processor to foresee, so their `states` are fetched ahead.
+    #[inline(always)]
+    pub(super) fn parts<State>(
         &self,
+        states: *const State,
     ) -> Result<[(impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>); 2], Malformed> {
         let parts = [(&self.slots, &self.words), (&self.extra_slots, &self.extra_words)];
         if parts.iter().any(|(slots, words)| slots.len() != words.len()) {
@@ -46,9 +54,16 @@ impl Run {
         }
         Ok(parts.map(|(slots, words)| {
             let (slots, words) = (slots.as_chunks::<4>(), words.as_chunks::<4>());
-            let four =
-                |(slots, words): (&[u32; 4], &[u64; 4])| std::array::from_fn(|at| (slots[at], words[at]));
-            (slots.0.iter().zip(words.0).map(four), slots.1.iter().copied().zip(words.1.iter().copied()))
+            let fours = slots.0.iter().zip(words.0).enumerate().map(
+                #[inline(always)]
+                move |(at, (four, words))| {
+                    for &slot in slots.0.get(at + AHEAD).into_iter().flatten() {
+                        prefetch::<SOON, _>(states, slot as usize);
+                    }
+                    std::array::from_fn(|nth| (four[nth], words[nth]))
+                },
+            );
+            (fours, slots.1.iter().copied().zip(words.1.iter().copied()))
         }))
     }
 }

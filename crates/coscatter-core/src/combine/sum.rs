@@ -183,7 +183,7 @@ impl Accumulator for ExactSum {
     }
 
     fn add_run(&mut self, run: &Run) -> Result<(), Malformed> {
-        run.parts()?.into_iter().try_for_each(|part| {
+        run.parts(self.pairs.as_ptr())?.into_iter().try_for_each(|part| {
             at_full_speed(
                 #[inline(always)]
                 || self.add(part),

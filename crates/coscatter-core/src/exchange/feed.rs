@@ -4,6 +4,7 @@ use super::pages::Pages;
 use super::rooms::{MOST_BUNDLED_LOTS, Room};
 use super::schedule::{Schedule, Trouble};
 use crate::combine::{Accumulator, NARROW, Packing, Run, WIDE};
+use crate::model::cpu::{LATER, prefetch};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -91,8 +92,15 @@ fn sort<'a, const N: usize, const PLACED: usize>(
     tray: &mut Vec<u8>,
 ) -> [u32; MOST_BUNDLED_LOTS] {
     let (mut next, mut all) = ([0u32; MOST_BUNDLED_LOTS], 0);
-    for part in parts.clone() {
-        part.as_chunks::<PLACED>().0.iter().for_each(|entry| next[usize::from(entry[N])] += 1);
+    for (part, coming) in parts.clone().zip(parts.clone().skip(1).chain([&[][..]])) {
+        // About a line at a time, while the same line of the next page is fetched.
+        let (lines, rest) = part.as_chunks::<PLACED>().0.as_chunks::<5>();
+        let mut count = |entry: &[u8; PLACED]| next[usize::from(entry[N])] += 1;
+        for (at, line) in (0..).step_by(5 * PLACED).zip(lines) {
+            prefetch::<LATER, _>(coming.as_ptr(), at);
+            line.iter().for_each(&mut count);
+        }
+        rest.iter().for_each(count);
     }
     for count in &mut next {
         all += std::mem::replace(count, all);
