@@ -206,7 +206,8 @@ fn a_rank_whose_disk_hangs_is_named() {
 fn a_restarted_rank_that_cannot_get_its_block_back_is_named_as_catching_up() {
     let job = Scripted::start(&[], &[]);
     job.run_to(1);
-    job.hang_disk(3);
+    // Its partner, a third of the eight hosts away.
+    job.hang_disk(4);
     job.hold(2);
     job.signal(2, Signal::KILL);
     fs::rename(job.path("rank-2"), job.path("lost")).unwrap();

@@ -178,12 +178,16 @@ impl Topology {
 }
 
 /// In a ring of the ranks, host by host, a step as long as the largest host always leaves one's own.
+///
+/// Where it can, it goes a third of the way round. Hot blocks lie together, and their links are full
+/// without each other's copies.
 fn partners(members: &[Vec<Rank>]) -> Vec<Rank> {
     let ring = members.concat();
     let mut partners = ring.clone();
     let Some(largest) = members.iter().max_by_key(|ranks| ranks.len()) else { return partners };
     if members.len() == 1 || 2 * largest.len() <= ring.len() {
-        let step = if members.len() == 1 { 1 } else { largest.len() };
+        let hosts_on = (ring.len() / largest.len() / 3).max(1);
+        let step = if members.len() == 1 { 1 } else { hosts_on * largest.len() };
         for (at, owner) in ring.iter().enumerate() {
             partners[owner.index()] = ring[(at + step) % ring.len()];
         }
@@ -196,4 +200,27 @@ fn partners(members: &[Vec<Rank>]) -> Vec<Rank> {
         }
     }
     partners
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_on_another_host_and_a_third_of_the_way_round_where_there_are_many() {
+        for (hosts, hosts_on) in [(2, 1), (5, 1), (6, 2), (64, 21)] {
+            let topology = Topology::new((0..4 * hosts).map(|rank| rank / 4));
+            let expected = |owner: Rank| Some(Rank((owner.0 + 4 * hosts_on) % (4 * hosts)));
+            assert!(topology.ranks().all(|owner| topology.partner(owner) == expected(owner)));
+        }
+        for size in 2..200u32 {
+            let topology = Topology::new((0..size).map(u32::isqrt));
+            let host = |rank| topology.host(rank);
+            assert!(
+                topology
+                    .ranks()
+                    .all(|owner| topology.partner(owner).is_some_and(|it| host(it) != host(owner)))
+            );
+        }
+    }
 }
