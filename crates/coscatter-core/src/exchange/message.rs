@@ -1,7 +1,7 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
-use crate::model::Malformed;
 use crate::model::codec::decode_prefix;
+use crate::model::{Malformed, Rank};
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +18,8 @@ pub(super) enum Message {
     Parcel { sweep: u32, next: u32, form: Form },
     /// Merger to speaker: this many bytes of parcels have been merged.
     ParcelCredit(u32),
-    /// Merger to owner: a finished piece of its block follows.
-    Piece,
-    /// Owner to partner: a piece for the copy follows.
-    Copy,
+    /// Merger to this owner, and to its partner: a finished piece of its block follows.
+    Piece(Rank),
 }
 
 /// How the entries of a parcel are written.

@@ -102,8 +102,10 @@ impl Exchange {
                 self.merger.parcel(host, Parcel { sweep: sweep as usize, next: next as usize, form, run });
             }
             (Message::ParcelCredit(bytes), _) => _ = outbox.release(from, bytes as usize),
-            (Message::Piece, piece) => self.owner.piece(schedule, outbox, from, &piece)?,
-            (Message::Copy, piece) => self.owner.copy(outbox, from, piece)?,
+            (Message::Piece(owner), piece) => {
+                outbox.count_merged(from, u64::MAX, piece.len());
+                self.owner.piece(schedule, owner, piece)?
+            }
             _ => return Err(Malformed("a message from the wrong host").into()),
         }
         Ok(())

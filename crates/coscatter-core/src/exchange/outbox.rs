@@ -28,11 +28,10 @@ pub(super) struct Outbox {
     address: Vec<u8>,
     /// Messages that need not wait for room on a link.
     prompt: VecDeque<(Rank, Lane, Bytes)>,
-    /// Finished values for their owners on other hosts. They go first, since they have a copy still to make.
-    forwarded: VecDeque<(Rank, Bytes)>,
-    /// Other bulk for other hosts, with the bytes that each adds to `parcel_bytes`.
-    paced: VecDeque<(Rank, Bytes, usize)>,
-    /// The part of `parcel_bytes` that waits only for the link.
+    /// Finished values for other hosts. They go first, or they would pile up on a few links at the end.
+    pieces: VecDeque<(Rank, Bytes)>,
+    /// The parcels that wait only for the link, and their part of `parcel_bytes`.
+    ready: VecDeque<(Rank, Bytes)>,
     ready_bytes: usize,
     accounts: BTreeMap<Rank, Account>,
     parcel_bytes: usize,
@@ -57,8 +56,8 @@ impl Outbox {
             me: schedule.me(),
             address,
             prompt: VecDeque::new(),
-            forwarded: VecDeque::new(),
-            paced: VecDeque::new(),
+            pieces: VecDeque::new(),
+            ready: VecDeque::new(),
             ready_bytes: 0,
             accounts: BTreeMap::new(),
             parcel_bytes: 0,
@@ -103,18 +102,24 @@ impl Outbox {
         self.prompt.push_back((to, Lane::Bulk, bytes.into()));
     }
 
-    /// Sends a piece of a block, and gives it back as part of the message, to save a second copy.
+    /// Sends a piece of `owner`'s block, and gives it back as part of the message, to save a second copy.
     ///
     /// Pieces need no credit: they are used at once, and a block's worth of them is in the memory bound.
-    pub fn piece(&mut self, schedule: &Schedule, to: Rank, message: &Message, piece: &[u8]) -> Bytes {
-        let bytes = self.join(message, piece);
-        self.count_sent(to, u64::MAX, piece.len());
-        if schedule.topology().host(to) == schedule.host {
-            self.prompt.push_back((to, Lane::Bulk, bytes.clone()));
-        } else if matches!(message, Message::Piece) {
-            self.forwarded.push_back((to, bytes.clone()));
-        } else {
-            self.paced.push_back((to, bytes.clone(), 0));
+    pub fn piece(
+        &mut self,
+        schedule: &Schedule,
+        owner: Rank,
+        keepers: impl Iterator<Item = Rank>,
+        piece: &[u8],
+    ) -> Bytes {
+        let bytes = self.join(&Message::Piece(owner), piece);
+        for to in keepers {
+            self.count_sent(to, u64::MAX, piece.len());
+            if schedule.topology().host(to) == schedule.host {
+                self.prompt.push_back((to, Lane::Bulk, bytes.clone()));
+            } else {
+                self.pieces.push_back((to, bytes.clone()));
+            }
         }
         bytes.slice(bytes.len() - piece.len()..)
     }
@@ -138,9 +143,8 @@ impl Outbox {
             account.waiting.pop_front_if(|(_, cost)| account.owed + *cost <= self.credit_bytes)
         {
             account.owed += cost;
-            let held = bytes.len();
-            self.ready_bytes += held;
-            self.paced.push_back((to, bytes, held));
+            self.ready_bytes += bytes.len();
+            self.ready.push_back((to, bytes));
         }
         account.waiting.is_empty()
     }
@@ -172,11 +176,15 @@ impl Outbox {
     pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
         self.link_is_full = !room;
         self.prompt.pop_front().or_else(|| {
-            let forwarded = self.forwarded.pop_front_if(|_| room).map(|(to, bytes)| (to, bytes, 0));
-            let (to, bytes, held) = forwarded.or_else(|| self.paced.pop_front_if(|_| room))?;
-            self.parcel_bytes -= held;
-            self.ready_bytes -= held;
+            let (to, bytes) = room.then(|| self.pieces.pop_front().or_else(|| self.take_parcel()))??;
             Some((to, Lane::Bulk, bytes))
         })
+    }
+
+    fn take_parcel(&mut self) -> Option<(Rank, Bytes)> {
+        let (to, bytes) = self.ready.pop_front()?;
+        self.parcel_bytes -= bytes.len();
+        self.ready_bytes -= bytes.len();
+        Some((to, bytes))
     }
 }

@@ -1,6 +1,5 @@
 //! The last stage: finished pieces reach their owner's block, its disk, and its partner's.
 
-use super::message::Message;
 use super::outbox::Outbox;
 use super::schedule::Schedule;
 use crate::combine::{Block, Piece, Run};
@@ -45,55 +44,31 @@ impl Owner {
         (offset, width): (u64, u32),
         run: &Run,
     ) -> Result<(), Malformed> {
-        let piece = Piece { offset, width };
-        let mut encoded = std::mem::take(&mut self.encoded);
-        encoded.clear();
-        if to != schedule.me() || self.stored {
-            piece.encode(schedule.spec.ty, run, &mut encoded);
+        let (piece, is_ours) = (Piece { offset, width }, to == schedule.me());
+        self.encoded.clear();
+        if !is_ours || self.stored {
+            piece.encode(schedule.spec.ty, run, &mut self.encoded);
         }
-        if to == schedule.me() {
-            piece.apply(run, schedule.spec.fill, &mut self.block)?;
-            self.keep(schedule, outbox, &piece, &encoded)?;
-        } else {
-            outbox.piece(schedule, to, &Message::Piece, &encoded);
+        // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
+        let partner = schedule.topology().partner(to).filter(|_| self.stored);
+        let keepers = Some(to).filter(|_| !is_ours).into_iter().chain(partner);
+        let bytes = outbox.piece(schedule, to, keepers, &self.encoded);
+        if !is_ours {
             outbox.stats.entries_forwarded += run.entries() as u64;
+            return Ok(());
         }
-        self.encoded = encoded;
-        Ok(())
+        piece.apply(run, schedule.spec.fill, &mut self.block)?;
+        self.arrived(to, &piece, bytes)
     }
 
-    /// Takes a piece of this rank's block from another merger.
-    pub fn piece(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        from: Rank,
-        bytes: &[u8],
-    ) -> Result<(), Malformed> {
-        let piece = Piece::decode(schedule.spec.ty, bytes, &mut self.run)?;
+    /// Takes a piece from a merger: of this rank's block, or of a ward's.
+    pub fn piece(&mut self, schedule: &Schedule, owner: Rank, bytes: Bytes) -> Result<(), Malformed> {
+        if owner != schedule.me() {
+            return self.arrived(owner, &Piece::peek(&bytes)?, bytes);
+        }
+        let piece = Piece::decode(schedule.spec.ty, &bytes, &mut self.run)?;
         piece.apply(&self.run, schedule.spec.fill, &mut self.block)?;
-        outbox.count_merged(from, u64::MAX, bytes.len());
-        self.keep(schedule, outbox, &piece, bytes)
-    }
-
-    fn keep(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        piece: &Piece,
-        bytes: &[u8],
-    ) -> Result<(), Malformed> {
-        let bytes = match schedule.topology().partner(schedule.me()).filter(|_| self.stored) {
-            Some(partner) => outbox.piece(schedule, partner, &Message::Copy, bytes),
-            None => Bytes::copy_from_slice(bytes),
-        };
-        self.arrived(schedule.me(), piece, bytes)
-    }
-
-    /// Takes a piece of a ward's block.
-    pub fn copy(&mut self, outbox: &mut Outbox, ward: Rank, bytes: Bytes) -> Result<(), Malformed> {
-        outbox.count_merged(ward, u64::MAX, bytes.len());
-        self.arrived(ward, &Piece::peek(&bytes)?, bytes)
+        self.arrived(owner, &piece, bytes)
     }
 
     fn arrived(&mut self, owner: Rank, piece: &Piece, bytes: Bytes) -> Result<(), Malformed> {

@@ -43,7 +43,10 @@ pub(super) fn moves(
         let level = f64::midpoint(low, high);
         if planner.draft(level).fits() { high = level } else { low = level }
     }
-    planner.deal(planner.draft(high), layout)
+    let mut draft = planner.draft(high);
+    // A host's takers are dealt cells far apart. Those of a thin stretch would all have much to forward.
+    draft.across_hosts.takers.sort_by_key(|&(rank, _)| topology.seat(rank));
+    planner.deal(draft, layout)
 }
 
 /// Some of one stretch's entries: those from `from` to `to`, counted from its first cell.
