@@ -40,7 +40,18 @@ impl Socket {
         // Some sandboxes lack this option, and it only saves time.
         let _ = sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32);
         socket.wish(TCP_RTO_MAX_MS, LONGEST_PAUSE_MS);
+        socket.avoid_bbr();
         Ok(socket)
+    }
+
+    /// BBR paces a connection by its last rates, which in an all-to-all say nothing of its next burst. So
+    /// the last bytes of a round can crawl over an idle link. Any other choice of the machine's is kept.
+    fn avoid_bbr(&self) {
+        if sockopt::tcp_congestion(self).is_ok_and(|name| name.starts_with("bbr")) {
+            // Only Reno is always allowed.
+            let _ = sockopt::set_tcp_congestion(self, "cubic")
+                .or_else(|_| sockopt::set_tcp_congestion(self, "reno"));
+        }
     }
 
     /// Sets a TCP option that we can do without.
