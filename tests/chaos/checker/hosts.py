@@ -23,7 +23,8 @@ class Hosts:
         if others and len(largest) > len(others):
             mine, theirs = (largest, others) if rank in largest else (others, largest)
             return theirs[mine.index(rank) % len(theirs)]
-        return listed[(listed.index(rank) + (len(largest) if others else 1)) % len(listed)]
+        places = len(largest) * max(1, len(listed) // (3 * len(largest))) if others else 1
+        return listed[(listed.index(rank) + places) % len(listed)]
 
     def may_lose_disks(self, ranks):
         """Whether the documents promise that nothing is lost with the disks of these ranks."""
