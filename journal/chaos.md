@@ -236,3 +236,44 @@ would excuse such a read only if the owner and its partner had both closed befor
 - Neither checked nor listed as unchecked: that a join which
   times out names the missing ranks; `COSCATTER_DEADLINE` on reads and `close`; what `coscatter status` says; that no round waits for a
   recording; and that the launcher leaves nothing behind. Even load and cheap planning are the [benchmarks'](../docs/performance.md) to show.
+
+## Scenes, and the promises listed a fourth time
+
+Someone who had not read the library's source listed the promises afresh. The join timeout, deadlines on reads and `close`,
+`coscatter status`, warnings, the launcher and kills during a cut were unchecked. Random faults rarely meet in such corners, and
+where they overlap no time is checked. So new ranges of seeds play *scenes*: faults in a set order, with random victims and
+delays. The older seeds play as before.
+
+**A disk that can be mended.** An ext4 that has been shut down stays dead until its rank is killed. An immutable flag can be
+lifted, but gives EPERM and cannot slow a sync. A preloaded library would miss raw system calls. So the nemesis serves each store
+through 200 lines of FUSE, in front of the same ext4. That it can fail syncs alone, or reads alone, found both losses below.
+
+**Aiming at a founding.** Syncs are slowed to 40 ms, and the second fault comes up to 0.2 s after a survivor's `World::status` says
+*founding*. At `3d72a56`, 26 of 49 kills and pauses fell inside one. All 6 such jobs failed there, as did all 6 with dead disks,
+by waiting: the library did not yet promise otherwise, so those checks can fail.
+
+**What the scenes found,** at `3d72a56` and `c4226d2`:
+
+| promise | seen | seed |
+|---|---|---|
+| 13 | **Committed blocks were deleted** when a sync failed while their store was being opened. `strace` showed a good read, a failed `fdatasync` and an `unlink` for each file. | 8000005, 9000000 |
+| 4, 13 | **A whole history was overwritten** when reads failed while a store was being opened. A world of one began again at round 1, after 2,748 rounds, without a warning. | 9000002 |
+| 13 | A copy that could not be read for a second stayed *lost* once its disk was mended. | 9000001 |
+| J | A restarted rank whose join timed out named nobody, or itself, and not the dead rank that held it up. | 6000001 |
+| 7 | `World::outcome` of a `close` in doubt gave a usage error when that close committed. | 6000002 |
+
+One alarm was the new check's own mistake. It excused a read that met its deadline only if the owner was paused, but a pause of
+any rank may delay a read, and the documents make it *unavailable* at the deadline.
+
+**`reused-voter` is caught now.** The first guess was the textbook race: a voter of a bare majority restarts on an old disk and
+meets only the minority. That showed nothing in 12 tries, nor did 1,406 cuts and kills on slow disks. What shows it is beyond the
+tolerance: a minority votes and is cut off, the rest commit, and all of those lose their disks. The job must stop as *log lost*,
+and did in 32 jobs of 32. With the bug it went on, and failed the committed round, in 30 of 32.
+
+**The two false alarms** were judged again, from their records. Both were the checker's, and both records pass now.
+
+- Seed 136 (`9764c40`, `1b163e4`). Owner and partner had closed 0.6 s before the read was *unavailable*, which promise 3 allows.
+  That alone is now an excuse. Falsified records in which either has called `close` but not returned still break promise 14.
+- Seed 601 (`4897814`). The paused process had heard its commit 0.35 s before it was replaced, and stopped as *superseded* when it
+  woke. In a bare job that lost its history, that is now forgiven. Falsified records in which it hears the commit after its
+  replacement, a survivor hears it, or the job is stored, still break promise 4.
