@@ -69,6 +69,7 @@ voters acknowledged *disk* failures without saving them: no commit of such a rou
 it seemed harmless. But after a restart of the whole job the numbers recurred. The model check had already
 found a second hole in the same shortcut. It is gone: without a log nothing is decided. (Ending such a wait in doubt
 was tried next, and the simulator refused it: without a deadline the contract says to wait.)
+A narrower form, whose numbers cannot recur, [came later](dead-disks.md).
 
 **Healthy ranks were blamed after a partition healed**, and once a rank was blamed 2 ms after a commit that
 had its vote. Links come back one by one, and silence from before still counted. Now any suspect answering

@@ -47,21 +47,8 @@ the evidence at once: a save overwrites one fixed slot, which works on a full di
 to compact, and founding compares positions and merges no logs. "The first record for a round wins" is one test
 by the leader, against its own last entry.
 
-**No disk, no outcome.** If half of the voters cannot overwrite their log, callers wait. That includes any job on
-one dead disk, and it is not the clean failure that one would like. We looked again for a way out:
-
-| way | why not |
-|---|---|
-| Acknowledge *disk* failures unsaved. | Built once. After a restart of the whole job their numbers recur, and commit. |
-| Acknowledge just one, since the next founding fails that number anyway. | The number is safe, but the founding gives it another fault, which breaks promise 4. The retry and `close` would still wait. |
-| Let a rank that voted no tell its own caller. | True, but the log may later hold *restarted*, and that caller would miss it. |
-| End the wait as *in doubt*, unasked. | Tried once. A program with no deadline does not expect it. |
-| Stop the ranks. | Their committed rounds could not be read, and a disk that comes back could not save the job. |
-| Save elsewhere. | When so many fail at once, it is usually one disk that all share. |
-
-No disk can record that anything was told, so the next start must be able to contradict it. The wait stays, as for
-dead voters. What changed is that it names them everywhere: a voter that is saving counts as *waiting for the disk* in
-warnings, in *in doubt* and in `coscatter status`. Before, other ranks waited for "nobody".
+**Two things came later.** While the old log still works, nobody is sealed: see [handover.md](handover.md). And one kind of
+failure is acknowledged without a save: see [dead-disks.md](dead-disks.md).
 
 ## The model
 

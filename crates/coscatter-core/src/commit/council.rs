@@ -3,7 +3,7 @@
 //! A timeout only *proposes* failure. A rank whose parent is unreachable pleads with the voters
 //! directly, so a hole in the tree delays nobody's outcome while a majority of them can be reached.
 
-use super::evidence::{Charter, Tail};
+use super::evidence::{Charter, Handover, Tail};
 use super::log::{self, Log};
 use super::watch::{Pulse, Watch};
 use super::wire::RaftMessage;
@@ -151,6 +151,19 @@ impl Council {
     pub fn propose(&mut self, outcome: Outcome) {
         let round = self.round();
         self.log.iter_mut().for_each(|log| log.propose(round, outcome.clone()));
+    }
+
+    pub fn is_voter(&self, rank: Rank) -> bool {
+        self.voters.contains(&rank)
+    }
+
+    /// Whether this rank is a voter, and has not been sealed.
+    pub fn keeps_log(&self) -> bool {
+        self.log.is_some()
+    }
+
+    pub fn hand_over(&mut self, handover: &Handover) {
+        self.log.iter_mut().for_each(|log| log.hand_over(handover));
     }
 
     pub fn saved(&mut self, now: Time, ok: bool) {
@@ -303,14 +316,20 @@ impl Council {
     /// last to call; after that only rounds that it has called, or they would fail without end.
     fn suspect(&mut self, mail: &Mail, away: &[Rank]) {
         let blamed = self.blamed.map(|(rank, _)| rank).filter(|&rank| self.is_away(mail, rank));
-        let Some(rank) = away.iter().copied().find(|&rank| self.may_blame(mail, rank)).or(blamed) else {
-            return;
-        };
+        let mut culprits = away.iter().copied().filter(|&rank| self.may_blame(mail, rank)).chain(blamed);
+        let Some(rank) = culprits.find(|&rank| !self.is_held_up(mail, rank)) else { return };
         let last = self.ledger.outcome(self.ledger.decided());
         let is_news = !matches!(last, Some(Outcome::Failed(Fault::Unreachable { .. })));
         if is_news || self.tally.called_at.is_some_and(|at| mail.now >= at + RETRY_GRACE) {
             self.vote_no(Fault::Unreachable { rank });
         }
+    }
+
+    /// Whether `rank` has restarted, and can't join for lack of another rank, which is then the one to name.
+    fn is_held_up(&self, mail: &Mail, rank: Rank) -> bool {
+        let is_back =
+            |rank: &Rank| self.replaced.contains_key(rank) && !mail.channels.suspects().contains(rank);
+        is_back(&rank) && !self.news(mail, Pulse::default()).unreachable.iter().all(is_back)
     }
 
     /// A rank that hears of an unreachable one may itself have been cut off with it, and then its silent
@@ -325,10 +344,14 @@ impl Council {
     fn subscribe(&mut self, mail: &mut Mail) {
         let parent = self.parent.filter(|&parent| self.log.is_none() && mail.channels.is_detoured(parent));
         if parent.is_some() && !std::mem::replace(&mut self.tally.has_subscribed, true) {
-            let plea = Message::Plea(self.ledger.decided(), None);
-            for &voter in self.voters.iter().filter(|&&voter| Some(voter) != parent) {
-                mail.offer(voter, self.topic(), &plea);
-            }
+            self.plead(mail, None, parent);
+        }
+    }
+
+    fn plead(&self, mail: &mut Mail, fault: Option<Fault>, except: Option<Rank>) {
+        let plea = Message::Plea(self.ledger.decided(), fault);
+        for &voter in self.voters.iter().filter(|&&voter| Some(voter) != except) {
+            mail.offer(voter, self.topic(), &plea);
         }
     }
 
@@ -338,8 +361,7 @@ impl Council {
             let is_new = self.tally.fault.is_some() && !std::mem::replace(&mut self.tally.no_sent, true);
             if is_new || mail.now >= self.tally.plead_at {
                 self.tally.plead_at = mail.now + PLEA_GAP;
-                let plea = Message::Plea(self.ledger.decided(), self.tally.fault.clone());
-                self.voters.iter().for_each(|&voter| _ = mail.offer(voter, topic, &plea));
+                self.plead(mail, self.tally.fault.clone(), None);
             }
             return;
         }

@@ -222,6 +222,11 @@ impl Directory {
         self.is_enrolled(self.card())
     }
 
+    /// The last roster has led to no epoch, and must be called again.
+    pub fn reopen(&mut self) {
+        self.changed = true;
+    }
+
     /// Whether there is a claim for every rank, and they are not the last roster's.
     /// If that roster's roll call `is_unanswered`, an amended claim may be what somebody waits for.
     pub fn has_new_roster(&self, is_unanswered: bool) -> bool {

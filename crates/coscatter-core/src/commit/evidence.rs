@@ -2,24 +2,11 @@
 //!
 //! The rule is a pure function, so that the model check runs this very code.
 
+pub use super::charter::{Charter, Epoch};
+pub use super::handover::Handover;
 use crate::model::{Card, Durability, EpochId, Fault, Ledger, Outcome, Rank, Round, Stop, Terms};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-
-/// A time during which no rank restarts.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Epoch {
-    /// The id of the job's first epoch.
-    pub history: EpochId,
-    /// Greater than that of every epoch that any rank may have stored before.
-    pub number: u64,
-    /// Its random name.
-    pub id: EpochId,
-    /// The number of ranks.
-    pub size: u32,
-    /// The voters, each with the name of its store.
-    pub voters: Vec<(Rank, u64)>,
-}
 
 /// The end of a voter's log, decided or not. Each entry is a whole ledger, so the last says it all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +38,11 @@ impl Memory {
         Memory { promised: epoch.number, epoch: Some(epoch), tail, heard: ledger }
     }
 
+    /// Takes in `charter`. A later epoch may have been promised already.
+    pub fn install(&mut self, charter: &Charter) {
+        *self = Memory { promised: self.promised.max(charter.epoch.number), ..Memory::of(charter) };
+    }
+
     /// Whether `epoch` of the same job was founded without this memory's promise.
     pub fn has_missed(&self, epoch: &Epoch) -> bool {
         self.promised < epoch.number && self.epoch.as_ref().is_some_and(|own| own.history == epoch.history)
@@ -66,7 +58,6 @@ impl Memory {
         match order {
             Ordering::Less => *self = other,
             Ordering::Equal => {
-                // A block's label has no tail, which must lose to that of a log without entries.
                 let end = |tail: &Tail| (tail.position, tail.ledger.decided());
                 if end(&other.tail) > end(&self.tail) {
                     self.tail = other.tail;
@@ -82,7 +73,7 @@ impl Memory {
     }
 }
 
-/// What some sealed ranks know together.
+/// What some ranks know together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Evidence {
     /// The newest that any of them remembers, and a rank that does.
@@ -96,17 +87,8 @@ pub struct Evidence {
     strays: Vec<(Rank, Rank)>,
     /// Two ranks whose stores belong to different jobs.
     clash: Option<(Rank, Rank)>,
-}
-
-/// How a new epoch begins.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Charter {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// All that was decided before it, ending with the round that fails as restarted.
-    pub ledger: Ledger,
-    /// Owner and holder of each copy that is not with its owner's partner.
-    pub strays: Vec<(Rank, Rank)>,
+    /// For each voter whose log still works: its epoch.
+    logs: Vec<EpochId>,
 }
 
 impl Evidence {
@@ -120,7 +102,12 @@ impl Evidence {
     ) -> Evidence {
         let strays = stray_owners.iter().map(|&owner| (owner, rank)).collect();
         let fresh = if fresh { vec![rank] } else { Vec::new() };
-        Evidence { memory, source: rank, witness: last_yes, fresh, strays, clash: None }
+        Evidence { memory, source: rank, witness: last_yes, fresh, strays, clash: None, logs: Vec::new() }
+    }
+
+    /// The evidence of a rank that still serves the log of `epoch`, if of any.
+    pub fn serving(self, epoch: Option<EpochId>) -> Evidence {
+        Evidence { logs: Vec::from_iter(epoch), ..self }
     }
 
     /// The number for the next epoch.
@@ -161,13 +148,26 @@ impl Evidence {
             Ordering::Greater => {}
         }
         self.clash = self.clash.or(other.clash);
+        self.logs.extend(other.logs);
         self.strays.extend(other.strays);
         self.fresh.extend(other.fresh);
         self.fresh.sort();
         self.fresh.truncate(Fault::MAX_LISTED);
     }
 
-    /// The charter of the next epoch, from the evidence of *all* ranks, whose cards these are.
+    /// From the evidence of *all* ranks, sealed or not: the way to `next`, if most voters still serve the last log.
+    pub fn handover(&self, next: Epoch) -> Option<Handover> {
+        let old = self.memory.epoch.as_ref().filter(|_| self.clash.is_none())?;
+        let serving = self.logs.iter().filter(|&&epoch| epoch == old.id).count();
+        (serving > old.voters.len() / 2).then(|| Handover {
+            from: old.id,
+            to: Epoch { history: old.history, ..next },
+            fresh: self.fresh.clone(),
+            strays: self.strays.clone(),
+        })
+    }
+
+    /// The charter of the next epoch, from the evidence of *all* ranks once they are sealed. These are their cards.
     ///
     /// `trusting` is the planted bug that takes every restarted voter for its former self.
     pub fn adopt(&self, terms: &Terms, cards: &[Card], next: Epoch, trusting: bool) -> Result<Charter, Stop> {
@@ -191,16 +191,21 @@ impl Evidence {
         let meets_every_majority = lost.len() <= old.voters.len() / 2;
         // A log that lacks what somebody heard has come from an old disk.
         let is_current = tail.extends(heard);
+        // But the last that was heard may be a failure that no disk could take.
+        let lacks_only_the_unsaved = heard.is_disk_failure(heard.decided())
+            && tail.outcome(heard.decided()) != heard.outcome(heard.decided())
+            && tail.decided().0.abs_diff(heard.decided().0) <= 1
+            && tail.kept() == heard.kept();
         // Nothing commits without every rank's yes, so nothing has committed after a witness's last.
         let is_witnessed = self.witness.is_some_and(|last_yes| last_yes <= heard.decided());
 
         let ranks = self.fresh.clone();
-        let (mut ledger, fault) = if meets_every_majority && is_current {
-            (tail.clone(), Fault::Restarted { ranks })
-        } else if is_witnessed {
-            (heard.clone(), Fault::Restarted { ranks })
+        let (mut ledger, fault) = if meets_every_majority && is_current && !lacks_only_the_unsaved {
+            (tail.resumed(), Fault::Restarted { ranks })
+        } else if is_witnessed || (meets_every_majority && lacks_only_the_unsaved) {
+            (heard.resumed(), Fault::Restarted { ranks })
         } else if terms.durability == Durability::Bare {
-            (heard.clone(), Fault::HistoryLost { ranks })
+            (heard.resumed(), Fault::HistoryLost { ranks })
         } else {
             let to_blame = if meets_every_majority { sealed } else { lost };
             let voters = to_blame.iter().map(|(rank, _)| rank.0).collect();
@@ -213,9 +218,27 @@ impl Evidence {
 
 /// A ledger with `outcome` as its next, if that is for `round`. The first record for a round wins.
 pub fn extended(ledger: &Ledger, round: Round, outcome: &Outcome, keep: u32) -> Option<Ledger> {
-    (round == ledger.decided().next()).then(|| {
+    (round == ledger.decided().next() && ledger.successor().is_none()).then(|| {
         let mut ledger = ledger.clone();
         ledger.push(outcome.clone(), keep);
         ledger
     })
+}
+
+/// Whether a voter that cannot save `tail` may acknowledge it: it adds at most a *disk* failure to `decided`.
+///
+/// A rank voted no in that round, so no log can hold a commit of it, and nothing but the reason can be lost.
+pub fn is_forgettable(decided: &Ledger, tail: &Ledger) -> bool {
+    match tail.decided().0.checked_sub(decided.decided().0) {
+        Some(0) => true,
+        Some(1) => tail.is_disk_failure(tail.decided()),
+        _ => false,
+    }
+}
+
+/// Whether some voter must have saved `tail` before `outcome` may follow it.
+///
+/// A founding fails one round beyond the newest saved log. A second unsaved failure would get its number used again.
+pub fn needs_saved_tail(tail: &Ledger, outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Failed(Fault::Disk { .. })) && tail.is_disk_failure(tail.decided())
 }

@@ -1,20 +1,27 @@
-//! How all ranks together begin an epoch. One path serves the first start and every kind of restart.
+//! How all ranks together begin an epoch, at the first start and after every kind of restart.
 //!
-//! Rank 0 sends five orders down the tree, and each but the last is answered by all before the next:
+//! Rank 0 sends orders down the tree, and each but the last is answered by all before the next. The first is the
+//! *roll call*, which spreads the roster and gathers evidence. The old epoch goes on, so it can still fail rounds.
 //!
-//! 1. *Roll call* spreads the roster. The old epoch goes on, so it can still fail rounds while a rank is away.
-//! 2. *Seal*: ranks stop serving the old epoch, and send up their evidence.
-//! 3. *Promise*: all store the new epoch's number, so that no later founding can use it again.
+//! If most of its voters still serve it, it is never sealed:
+//!
+//! 1. *Promise*: all store the new epoch's number, so that no later founding can use it again.
 //!    A process that finds that it has missed an epoch is an older incarnation, and stops.
-//! 4. *Install*: all store the charter.
-//! 5. *Start*.
+//! 2. *Hand over*: the old log records that the new epoch succeeds it. Whoever hears that begins, and passes it on.
+//!
+//! Otherwise no log works, and all must wait for each other:
+//!
+//! 1. *Seal*: ranks stop serving the old epoch, and send up their evidence again.
+//! 2. *Promise*, as above.
+//! 3. *Install*: all store the charter.
+//! 4. *Start*.
 //!
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
-use super::evidence::{Charter, Epoch, Evidence};
+use super::evidence::{Charter, Epoch, Evidence, Handover};
 use super::succession::{Claim, Held};
 use crate::channel::{Mail, Topic};
-use crate::model::{Incarnation, Rank, Roster, Stop};
+use crate::model::{Incarnation, Ledger, Rank, Roster, Stop, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,7 +34,8 @@ pub(super) enum Order {
     RollCall(Vec<Claim>),
     Seal,
     /// The new epoch's number, and the last epoch that any rank has stored.
-    Promise(u64, Option<Epoch>),
+    Promise(u64, Option<Epoch>, Option<Handover>),
+    HandOver,
     Install(Charter),
     Start,
     Abort(Stop),
@@ -38,6 +46,8 @@ pub(super) enum Step {
     RollCall,
     Seal,
     Promise,
+    /// Done by all only if the old log has ended in another way.
+    HandOver,
     Install,
 }
 
@@ -46,18 +56,23 @@ pub(super) enum Message {
     Order(Ballot, Order),
     /// A whole subtree has obeyed.
     Done(Ballot, Step, Option<Evidence>),
+    /// The last entry of an epoch's log, which is decided.
+    HandedOver(Ledger),
 }
 
 /// One rank's view of one attempt.
 pub(super) struct Attempt {
     pub ballot: Ballot,
     pub roster: Arc<Roster>,
-    /// The roster's claims, until the charter is stored.
+    /// The roster's claims, until the epoch may begin without another word from this rank.
     pub claims: Vec<Held>,
     pub step: Step,
     /// This rank and its children, as long as they have not done the step.
     pub awaited: BTreeSet<Rank>,
     pub evidence: Option<Evidence>,
+    pub handover: Option<Handover>,
+    /// When the old log has had long enough to hand over.
+    pub expires_at: Option<Time>,
     pub charter: Option<Charter>,
 }
 
@@ -70,6 +85,8 @@ impl Attempt {
             step: Step::RollCall,
             awaited: BTreeSet::new(),
             evidence: None,
+            handover: None,
+            expires_at: None,
             charter: None,
         }
     }
@@ -83,6 +100,7 @@ impl Attempt {
             Order::RollCall(_) => Step::RollCall,
             Order::Seal => Step::Seal,
             Order::Promise(..) => Step::Promise,
+            Order::HandOver => Step::HandOver,
             Order::Install(_) => Step::Install,
             Order::Start | Order::Abort(_) => return,
         };

@@ -1,9 +1,10 @@
 //! One voter's share of the outcome log: the `raft` crate, driven by our clock, channels and disk.
 //!
 //! A voter lives for one epoch and never comes back, so its term and vote need no disk. Only the end
-//! of its log is saved, before it is acknowledged, for the next founding to read.
+//! of its log is saved, before it is acknowledged, for the next founding to read. The one exception is a
+//! round that failed for a disk, which must be reported even if the voters' disks are the ones that fail.
 
-use super::evidence::{Tail, extended};
+use super::evidence::{Handover, Tail, extended, is_forgettable, needs_saved_tail};
 use super::wire::RaftMessage;
 use crate::model::codec::{decode, encode};
 use crate::model::{Durability, Ledger, Malformed, Outcome, Rank, Round, Terms, Time};
@@ -20,6 +21,8 @@ const ELECTION_TICKS: usize = 14;
 const BACKLOG: u64 = 16;
 /// Messages held back for the disk. Raft repeats what it needs, so the oldest can go.
 const MAX_HELD: usize = 64;
+/// Saves that must fail in a row before anything is acknowledged unsaved. Sound disks should get there first.
+const PATIENCE: u32 = 2;
 
 /// What a voter must do.
 pub(super) enum Output {
@@ -75,11 +78,16 @@ pub(super) struct Log {
     /// An outcome that we want recorded, and the leader and term that it was last given to.
     pending: Option<(Round, Outcome)>,
     given_to: (u64, u64),
+    /// How the log is to end, should this voter lead it.
+    handover: Option<Handover>,
     /// Messages that may go once all up to their `Ready` is saved.
     held: VecDeque<(u64, Vec<Message>)>,
     unsaved: bool,
-    /// The `Ready` that the disk is saving.
-    saving: Option<u64>,
+    /// The `Ready` that the disk is saving, and the position of its last entry.
+    saving: Option<(u64, (u64, u64))>,
+    /// The last position that is known to be on any voter's disk.
+    saved_anywhere: (u64, u64),
+    failed_saves: u32,
     retry_at: Time,
     pub out: VecDeque<Output>,
 }
@@ -117,9 +125,12 @@ impl Log {
             tick_at: now + TICK,
             pending: None,
             given_to: (0, 0),
+            handover: None,
             held: VecDeque::new(),
             unsaved: false,
             saving: None,
+            saved_anywhere: (0, 0),
+            failed_saves: 0,
             retry_at: now,
             out: VecDeque::new(),
         })
@@ -155,6 +166,12 @@ impl Log {
         }
     }
 
+    pub fn hand_over(&mut self, handover: &Handover) {
+        if self.handover.as_ref().is_none_or(|known| known.to.id != handover.to.id) {
+            self.handover = Some(handover.clone());
+        }
+    }
+
     pub fn handle(&mut self, from: Rank, message: RaftMessage) -> Result<(), Malformed> {
         let seat =
             self.voters.iter().position(|&voter| voter == from).ok_or(Malformed("not from a voter"))?;
@@ -162,6 +179,7 @@ impl Log {
         if !message.is_possible(self.raft.raft.term, self.raft.raft.raft_log.last_index()) {
             return Err(Malformed("a log message that no voter would send"));
         }
+        self.saved_anywhere = self.saved_anywhere.max(message.saved);
         let message = message.unpack(seat as u64 + 1, self.raft.raft.id, self.voters.len() as u64)?;
         self.raft.step(message).map_err(|_| Malformed("a log message that raft refuses"))?;
         // A snapshot must be taken in before anything looks at the log.
@@ -178,10 +196,10 @@ impl Log {
         }
         self.take_ready();
         self.give_pending();
+        self.end();
         self.take_ready();
-        if self.saving.is_none() && now >= self.retry_at {
-            self.save_or_release();
-        }
+        self.note_decided();
+        self.release_and_save(now);
         self.note_decided();
     }
 
@@ -189,13 +207,31 @@ impl Log {
         self.pending.take_if(|(round, _)| *round <= self.raft.store().decided.ledger.decided());
         let reign = (self.raft.raft.leader_id, self.raft.raft.term);
         let (Some((round, outcome)), Some(leader)) = (&self.pending, self.leader()) else { return };
-        if std::mem::replace(&mut self.given_to, reign) == reign {
+        if self.given_to == reign {
             return;
         }
-        let tail = self.tail().ledger;
-        if self.raft.raft.state != StateRole::Leader {
+        let tail = self.tail();
+        if !self.leads() {
             self.out.push_back(Output::Forward(leader, *round, outcome.clone()));
-        } else if let Some(ledger) = extended(&tail, *round, outcome, self.terms.keep) {
+        } else if needs_saved_tail(&tail.ledger, outcome) && !self.is_saved_anywhere(&tail) {
+            return;
+        } else if let Some(ledger) = extended(&tail.ledger, *round, outcome, self.terms.keep) {
+            _ = self.raft.propose(Vec::new(), encode(&ledger));
+        }
+        self.given_to = reign;
+    }
+
+    fn is_saved_anywhere(&self, tail: &Tail) -> bool {
+        self.saved_anywhere >= tail.position || self.terms.durability == Durability::Bare
+    }
+
+    fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    fn end(&mut self) {
+        let handover = self.handover.as_ref().filter(|_| self.leads());
+        if let Some(ledger) = handover.and_then(|handover| handover.last_entry(&self.tail().ledger)) {
             _ = self.raft.propose(Vec::new(), encode(&ledger));
         }
     }
@@ -223,14 +259,24 @@ impl Log {
         self.raft.advance_append_async(ready);
     }
 
-    fn save_or_release(&mut self) {
-        while let Some(&(number, _)) = self.held.back() {
-            if std::mem::take(&mut self.unsaved) && self.terms.durability == Durability::Stored {
-                self.saving = Some(number);
-                return self.out.push_back(Output::Save(self.tail()));
-            }
+    fn release_and_save(&mut self, now: Time) {
+        while let Some(&(number, _)) = self.held.back().filter(|_| self.may_acknowledge()) {
             self.release(number);
         }
+        if self.must_save() && self.saving.is_none() && now >= self.retry_at {
+            let (number, tail) = (self.held.back().map_or(0, |(number, _)| *number), self.tail());
+            (self.unsaved, self.saving) = (false, Some((number, tail.position)));
+            self.out.push_back(Output::Save(tail));
+        }
+    }
+
+    fn must_save(&self) -> bool {
+        self.unsaved && self.terms.durability == Durability::Stored
+    }
+
+    fn may_acknowledge(&self) -> bool {
+        let is_excused = || is_forgettable(&self.raft.store().decided.ledger, &self.tail().ledger);
+        (!self.must_save() && self.saving.is_none()) || (self.failed_saves >= PATIENCE && is_excused())
     }
 
     fn release(&mut self, number: u64) {
@@ -241,19 +287,23 @@ impl Log {
         self.take_ready();
     }
 
-    /// The disk has answered. If it failed, nothing is acknowledged until another try succeeds.
+    /// The disk has answered. If it failed, it is tried again until it succeeds.
     pub fn saved(&mut self, now: Time, ok: bool) {
-        let Some(number) = self.saving.take() else { return };
+        let Some((number, position)) = self.saving.take() else { return };
         if ok {
+            (self.saved_anywhere, self.failed_saves) = (self.saved_anywhere.max(position), 0);
             self.release(number);
         } else {
             (self.unsaved, self.retry_at) = (true, now + 4 * TICK);
+            self.failed_saves = self.failed_saves.saturating_add(1);
         }
     }
 
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
-            if let (Some(to), Some(packed)) = (self.voter(message.to), RaftMessage::pack(&message)) {
+            if let (Some(to), Some(packed)) =
+                (self.voter(message.to), RaftMessage::pack(&message, self.saved_anywhere))
+            {
                 self.out.push_back(Output::Send(to, packed));
             }
             if message.msg_type == MessageType::MsgSnapshot {

@@ -1,13 +1,16 @@
 //! Who is in the job, and what has been decided. Nothing here knows of cells.
 //!
-//! The `directory` finds the ranks, by the rules of `succession`, `founding` begins an epoch among all of them, and the epoch's
-//! `council` decides its rounds.
+//! The `directory` finds the ranks, by the rules of `succession`. A `founding` begins an epoch among all of them,
+//! and `orders` has this rank's part in it. The epoch's `council` decides its rounds.
 
+mod charter;
 mod council;
 mod directory;
 pub mod evidence;
 mod founding;
+mod handover;
 mod log;
+mod orders;
 mod succession;
 mod watch;
 mod wire;
@@ -17,19 +20,19 @@ pub(crate) use watch::Pulse;
 use crate::channel::Mail;
 use crate::model::codec::{decode, encode};
 use crate::model::{
-    Bug, Card, Durability, EpochId, Fault, Incarnation, Ledger, Malformed, Outcome, Rank, Roster, Round,
-    Settings, Spec, Stop, Time, mix,
+    Card, Durability, EpochId, Fault, Ledger, Malformed, Outcome, Rank, Roster, Round, Settings, Spec, Stop,
+    Time,
 };
 use bytes::Bytes;
 use council::Council;
 use directory::{Directory, Voice};
-use evidence::{Charter, Epoch, Evidence, Memory, Tail};
-use founding::{Attempt, Ballot, Message, Order, Step};
+use evidence::{Handover, Memory, Tail};
+use founding::{Attempt, Ballot, Step};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use succession::{Claim, Held};
+use succession::Claim;
 
 /// The least time between attempts to found, and between attempts to save on a failing disk.
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
@@ -39,8 +42,10 @@ pub(crate) enum Output {
     Post(SocketAddr, Bytes),
     /// Save this state, and call [`Commit::saved`].
     Save(Bytes),
-    /// Drop the open round, and call [`Commit::testify`].
+    /// Drop the open round.
     Sealed,
+    /// Call [`Commit::testify`].
+    Testify,
     Started {
         epoch: EpochId,
         roster: Arc<Roster>,
@@ -56,6 +61,8 @@ pub(crate) enum Output {
 /// Who waits for a save.
 enum Saver {
     Founding(Ballot, Step),
+    /// An epoch that was handed over, and has begun already.
+    Charter,
     Log(EpochId),
 }
 
@@ -64,6 +71,8 @@ pub(crate) struct Commit {
     entropy: u64,
     directory: Directory,
     memory: Memory,
+    /// The log as the epoch began. A label may reach a disk that the charter did not.
+    first_tail: Tail,
     /// The last round for which this rank voted yes. None until this process has stored an epoch.
     last_yes: Option<Round>,
     /// The last ballot heard, and its attempt while that is under way.
@@ -72,6 +81,10 @@ pub(crate) struct Commit {
     attempt_at: Time,
     /// A roll call that is not answered while this rank objects to it. Rank 0 will not repeat it.
     refused: Option<(Ballot, Vec<Claim>)>,
+    /// The epochs that this rank has promised, and begins if an old log names one. Later roll calls don't change that.
+    heirs: Vec<(Handover, Arc<Roster>)>,
+    /// The last handover that was heard of, for ranks that are still in an earlier epoch.
+    handed_over: Option<Ledger>,
     council: Option<Council>,
     savers: VecDeque<Saver>,
     resave: Option<(Time, Saver)>,
@@ -106,11 +119,14 @@ impl Commit {
             entropy,
             directory: Directory::new(card, seeds),
             memory,
+            first_tail: Tail::default(),
             last_yes: None,
             ballot: Ballot::default(),
             attempt: None,
             attempt_at: Time::ZERO,
             refused: None,
+            heirs: Vec::new(),
+            handed_over: None,
             council: None,
             savers: VecDeque::new(),
             resave: None,
@@ -133,9 +149,16 @@ impl Commit {
         self.cannot_save || !self.savers.is_empty()
     }
 
-    /// What goes on the label of a block: the epoch, and what is decided.
+    /// Whether the epoch that has begun is still on its way to the disk.
+    pub fn is_installing(&self) -> bool {
+        self.savers.iter().any(|saver| matches!(saver, Saver::Charter))
+    }
+
+    /// What goes on the label of a block: the epoch, its first ledger, and what is decided.
     pub fn memory_for_label(&self) -> Bytes {
-        encode(&Memory { tail: Tail::default(), ..self.memory.clone() }).into()
+        let (promised, epoch) = (self.memory.promised, self.memory.epoch.clone());
+        encode(&Memory { promised, epoch, tail: self.first_tail.clone(), heard: self.memory.heard.clone() })
+            .into()
     }
 
     fn serving(&mut self) -> Option<&mut Council> {
@@ -174,14 +197,6 @@ impl Commit {
         self.directory.handle(mail.now, bytes, council.is_some(), away);
     }
 
-    /// Anything that is said in an epoch shows that it has started, if its `Start` is still on the way.
-    pub fn note_epoch(&mut self, mail: &mut Mail, epoch: EpochId) {
-        let charter = self.attempt.as_ref().and_then(|attempt| attempt.charter.as_ref());
-        if charter.is_some_and(|charter| charter.epoch.id == epoch) {
-            self.obey(mail, Order::Start);
-        }
-    }
-
     pub fn council_message(
         &mut self,
         mail: &mut Mail,
@@ -189,141 +204,12 @@ impl Commit {
         from: Rank,
         bytes: &[u8],
     ) -> Result<(), Malformed> {
-        let council = self.council.as_mut().filter(|council| council.epoch == epoch);
-        council.map_or(Ok(()), |council| council.handle(mail, from, bytes))?;
-        self.hear_council();
+        match self.council.as_mut().filter(|council| council.epoch == epoch) {
+            Some(council) => council.handle(mail, from, bytes)?,
+            None => self.tell_handover(mail, from),
+        }
+        self.hear_council(mail);
         Ok(())
-    }
-
-    pub fn founding_message(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
-        // A rank that has heard the job close is leaving, and must not wait for ranks that have restarted.
-        if let Some(council) = self.council.as_mut().filter(|council| council.ledger.is_closed()) {
-            if let Message::Order(_, Order::RollCall(claims)) = decode(bytes)? {
-                council.note_cards(mail.now, claims.iter().map(|claim| &claim.card));
-            }
-            return Ok(());
-        }
-        match decode(bytes)? {
-            Message::Order(ballot, Order::RollCall(claims)) => self.roll_call(mail, ballot, claims)?,
-            Message::Order(ballot, order) if ballot == self.ballot => self.obey(mail, order),
-            Message::Done(ballot, step, evidence) if ballot == self.ballot => {
-                self.done(mail, from, step, evidence)
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn roll_call(&mut self, mail: &mut Mail, ballot: Ballot, claims: Vec<Claim>) -> Result<(), Malformed> {
-        let cards: Vec<Card> = claims.iter().map(|claim| claim.card.clone()).collect();
-        let latest = self.refused.as_ref().map_or(self.ballot, |(refused, _)| *refused);
-        if ballot <= latest || cards.get(mail.me.index()) != Some(self.card()) {
-            claims.first().into_iter().for_each(|founder| self.directory.question(mail.now, founder));
-            return Ok(());
-        }
-        let roster = Roster::new(cards).filter(|_| claims.len() == self.settings.terms.size as usize);
-        let roster = roster.ok_or(Malformed("a roster with gaps"))?;
-        let roster = Arc::new(if self.settings.has(Bug::FlatTree) { roster.flattened() } else { roster });
-        self.refused = None;
-        if !self.directory.enrol(mail.now, &claims) {
-            self.refused = Some((ballot, claims));
-            return Ok(());
-        }
-        mail.channels.set_roster(mail.now, roster.clone());
-        self.council.iter_mut().for_each(|council| council.note_cards(mail.now, roster.cards().iter()));
-        let attempt = Attempt::new(
-            ballot,
-            roster,
-            claims.iter().map(|claim| Held::new(mail.now, claim.clone())).collect(),
-        );
-        (self.ballot, self.attempt, self.resave) = (ballot, Some(attempt), None);
-        self.obey(mail, Order::RollCall(claims));
-        Ok(())
-    }
-
-    fn obey(&mut self, mail: &mut Mail, order: Order) {
-        let Some(attempt) = &mut self.attempt else { return };
-        attempt.pass_on(mail, &order);
-        match order {
-            Order::RollCall(_) => self.done(mail, mail.me, Step::RollCall, None),
-            Order::Seal => self.seal(),
-            // Every epoch needs every rank's promise, so another process has been this rank meanwhile.
-            // One that has begun no epoch has only an old disk to show for it.
-            Order::Promise(_, Some(last)) if self.council.is_some() && self.memory.has_missed(&last) => {
-                self.out.push_back(Output::Stopped(Stop::Superseded { rank: mail.me }));
-            }
-            Order::Promise(number, _) => {
-                self.memory.promised = self.memory.promised.max(number);
-                self.save(mail, Saver::Founding(self.ballot, Step::Promise));
-            }
-            Order::Install(charter) => {
-                self.memory = Memory::of(&charter);
-                self.last_yes.get_or_insert(Round(0));
-                self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &charter.epoch);
-                attempt.charter = Some(charter);
-                self.save(mail, Saver::Founding(self.ballot, Step::Install));
-            }
-            Order::Start => {
-                let Some(Attempt { roster, charter: Some(charter), .. }) = self.attempt.take() else {
-                    return;
-                };
-                self.start(mail, roster, charter);
-            }
-            Order::Abort(stop) => self.out.push_back(Output::Stopped(stop)),
-        }
-    }
-
-    fn seal(&mut self) {
-        if let Some(tail) = self.council.as_mut().and_then(Council::seal) {
-            self.memory.tail = tail;
-        }
-        self.out.push_back(Output::Sealed);
-    }
-
-    /// Gives this rank's evidence, once it is sealed. `held` are the owners whose blocks are on its disk.
-    pub fn testify(&mut self, mail: &mut Mail, held: impl Iterator<Item = Rank>) {
-        let Some(topology) = self.attempt.as_ref().map(|attempt| attempt.roster.topology()) else { return };
-        let held = held.filter(|&owner| owner != mail.me && owner.index() < topology.size());
-        let mut strays: Vec<Rank> = held.filter(|&owner| topology.partner(owner) != Some(mail.me)).collect();
-        strays.sort();
-        strays.dedup();
-        let is_fresh =
-            self.council.as_ref().is_none_or(|it| it.roster.cards()[mail.me.index()] != *self.card());
-        let evidence = Evidence::of(mail.me, self.memory.clone(), self.last_yes, is_fresh, &strays);
-        self.done(mail, mail.me, Step::Seal, Some(evidence));
-    }
-
-    /// Notes that a rank has done a step. When all have, rank 0 gives the next order.
-    fn done(&mut self, mail: &mut Mail, rank: Rank, step: Step, evidence: Option<Evidence>) {
-        let Some(attempt) = &mut self.attempt else { return };
-        if !attempt.done(mail, rank, step, evidence) {
-            return;
-        }
-        let evidence = attempt.evidence.clone().unwrap_or_default();
-        let order = match step {
-            Step::RollCall => Order::Seal,
-            Step::Seal => Order::Promise(evidence.next_number(), evidence.last_epoch().cloned()),
-            Step::Promise => {
-                let (cards, terms) = (attempt.roster.cards(), &self.settings.terms);
-                let id = EpochId(mix(self.entropy ^ mix(self.ballot.1)));
-                let voters = attempt.roster.topology().voters().into_iter();
-                let voters = voters.map(|rank| (rank, cards[rank.index()].store)).collect();
-                let next =
-                    Epoch { history: id, number: evidence.next_number(), id, size: terms.size, voters };
-                let charter = evidence.adopt(terms, cards, next, self.settings.has(Bug::ReusedVoter));
-                charter.map_or_else(Order::Abort, Order::Install)
-            }
-            Step::Install => Order::Start,
-        };
-        self.obey(mail, order);
-    }
-
-    fn start(&mut self, mail: &Mail, roster: Arc<Roster>, charter: Charter) {
-        tracing::info!(epoch = charter.epoch.number, decided = %charter.ledger.decided(), "an epoch begins");
-        self.directory.begin(&charter.epoch);
-        let council = self.council.insert(Council::new(mail, &self.settings, roster.clone(), &charter));
-        let (epoch, ledger) = (charter.epoch.id, council.ledger.clone());
-        self.out.push_back(Output::Started { epoch, roster, ledger, strays: charter.strays });
     }
 
     fn save(&mut self, mail: &mut Mail, saver: Saver) {
@@ -345,11 +231,12 @@ impl Commit {
             }
             Some(Saver::Founding(ballot, _)) if ballot != self.ballot => {}
             Some(Saver::Founding(_, step)) if result.is_ok() => self.done(mail, mail.me, step, None),
+            Some(Saver::Charter) if result.is_ok() || self.resave.is_some() => {}
             failed => self.resave = failed.map(|saver| (mail.now + 5 * ATTEMPT_GAP, saver)),
         }
     }
 
-    fn hear_council(&mut self) {
+    fn hear_council(&mut self, mail: &mut Mail) {
         let Some(council) = &mut self.council else { return };
         while let Some(output) = council.out.pop_front() {
             self.out.push_back(match output {
@@ -365,6 +252,11 @@ impl Commit {
                 council::Output::Left => Output::Left,
             });
         }
+        if !council.sealed && council.ledger.successor().is_some() {
+            let last = Ledger::clone(&council.ledger);
+            self.seal();
+            self.inherit(mail, last);
+        }
     }
 
     /// `own` is this rank's news for its neighbours.
@@ -372,10 +264,11 @@ impl Commit {
         if let Some((_, saver)) = self.resave.take_if(|(at, _)| *at <= mail.now) {
             self.save(mail, saver);
         }
+        self.pursue_handover(mail);
         if let Some(council) = &mut self.council {
             council.tick(mail, own);
         }
-        self.hear_council();
+        self.hear_council(mail);
         self.pass_rival(mail);
         let voice = match &self.council {
             _ if self.directory.objects() => Voice::AllCards,
@@ -402,28 +295,6 @@ impl Commit {
 
     fn is_closed(&self) -> bool {
         self.council.as_ref().is_some_and(|council| council.ledger.is_closed())
-    }
-
-    /// Whether this is rank 0, and has cards that nobody has been told of.
-    fn wants_attempt(&self) -> bool {
-        let is_unanswered = self.attempt.as_ref().is_some_and(|attempt| attempt.step == Step::RollCall);
-        self.settings.rank == Rank(0) && !self.is_closed() && self.directory.has_new_roster(is_unanswered)
-    }
-
-    /// Takes a name above a predecessor's whose clock was ahead. To the job, that is a restart.
-    ///
-    /// A channel can't go back to a lesser name, so a new one of our own is also the only way out of a jam.
-    fn pass_rival(&mut self, mail: &mut Mail) {
-        let own = mail.channels.is_jammed().then_some(self.card().incarnation);
-        let Some(rival) = self.directory.name_to_pass.take().or(own).filter(|_| !self.is_closed()) else {
-            return;
-        };
-        // Two successors of one predecessor must not take the same name.
-        let name = Incarnation(rival.0.saturating_add(1 + self.entropy % (1 << 24)));
-        self.directory.rename(name);
-        mail.channels.rename(&self.settings, name);
-        self.attempt = None;
-        self.seal();
     }
 
     /// The news of the whole job, as far as it has come.

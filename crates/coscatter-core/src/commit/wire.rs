@@ -33,10 +33,12 @@ pub(super) struct RaftMessage {
     entries: Vec<(u64, Bytes)>,
     /// The term, index and data of a snapshot.
     snapshot: Option<(u64, u64, Bytes)>,
+    /// The last term and index that the sender knows to be on some voter's disk.
+    pub saved: (u64, u64),
 }
 
 impl RaftMessage {
-    pub fn pack(message: &Message) -> Option<RaftMessage> {
+    pub fn pack(message: &Message, saved: (u64, u64)) -> Option<RaftMessage> {
         let snapshot = message
             .snapshot
             .as_ref()
@@ -50,6 +52,7 @@ impl RaftMessage {
             reject: message.reject.then_some(message.reject_hint),
             entries: message.entries.iter().map(|entry| (entry.term, entry.data.clone())).collect(),
             snapshot,
+            saved,
         })
     }
 

@@ -42,6 +42,8 @@ pub struct Ledger {
     kept: Vec<Record>,
     /// First round, last round and reason of the latest runs of failures.
     reasons: Vec<(Round, Round, Fault)>,
+    /// The epoch that decides the rounds after these, once this one's log has ended.
+    successor: Option<EpochId>,
 }
 
 impl Ledger {
@@ -78,6 +80,28 @@ impl Ledger {
         }
         let reason = self.reasons.iter().find(|(first, last, _)| (*first..=*last).contains(&round));
         Some(Outcome::Failed(reason.map_or(Fault::Forgotten, |(_, _, fault)| fault.clone())))
+    }
+
+    /// Whether `round` is known to have failed for a rank's disk.
+    pub fn is_disk_failure(&self, round: Round) -> bool {
+        matches!(self.outcome(round), Some(Outcome::Failed(Fault::Disk { .. })))
+    }
+
+    /// The epoch to which the log has handed over.
+    pub fn successor(&self) -> Option<EpochId> {
+        self.successor
+    }
+
+    /// This ledger as the last of its epoch: the next round fails, and `successor` decides the rest.
+    pub fn ended(&self, successor: EpochId, fault: &Fault) -> Ledger {
+        let mut ledger = Ledger { successor: Some(successor), ..self.clone() };
+        ledger.fail_until(self.decided.next(), fault);
+        ledger
+    }
+
+    /// The same outcomes, for a new epoch to add to.
+    pub fn resumed(&self) -> Ledger {
+        Ledger { successor: None, ..self.clone() }
     }
 
     /// Whether this ledger has all of `earlier`'s outcomes, as far as it still keeps them.

@@ -205,8 +205,8 @@ impl Node {
             match output {
                 commit::Output::Post(to, post) => self.out.push_back(Action::Post(to, post)),
                 commit::Output::Save(state) => self.results.shelf.disk.push_back(DiskRequest::Save(state)),
-                commit::Output::Sealed => {
-                    self.end_round();
+                commit::Output::Sealed => self.end_round(),
+                commit::Output::Testify => {
                     self.commit.testify(&mut self.mail, self.results.shelf.stored().map(|id| id.owner));
                 }
                 commit::Output::Started { epoch, roster, ledger, strays } => {
@@ -272,7 +272,8 @@ impl Node {
         self.commit
             .tick(&mut self.mail, || own_news(&self.settings, &self.results, &self.current, is_saving));
         self.hear_commit();
-        if let Some(restarted) = self.joining.take_if(|_| self.results.has_caught_up()) {
+        let has_joined = self.results.has_caught_up() && !self.commit.is_installing();
+        if let Some(restarted) = self.joining.take_if(|_| has_joined) {
             self.out.push_back(Action::Notice(Notice::Joined { restarted }));
         }
         self.explain_waiting();

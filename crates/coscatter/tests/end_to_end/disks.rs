@@ -72,21 +72,59 @@ fn a_few_voters_that_cannot_even_save_the_log_fail_round_after_round() {
 }
 
 #[test]
-fn voters_whose_disks_stop_the_log_are_named_by_all_and_the_round_fails_once_they_are_mended() {
-    for (shape, victims) in [(&[1][..], &[0][..]), (&[1, 1], &[1]), (&[2, 2, 2], &[1, 2, 4])] {
-        let job = Job::start(shape, &[]);
+fn rounds_fail_cleanly_as_long_as_one_voter_can_save_the_log() {
+    for (shape, victims) in [(&[1, 1][..], &[1][..]), (&[2, 2], &[0, 1]), (&[2, 2, 2], &[0, 1, 2, 4])] {
+        let mut job = Job::start(shape, &[]);
         let round = job.commit(1);
         job.limit(victims, Resource::Fsize, Some(0));
-        let named = victims.iter().map(|&rank| Rank(rank as u32)).collect();
-        let doubt = job.ask(&job.all(), Order::StepWithin(2, Duration::from_secs(6)));
-        assert_eq!(doubt, Got::InDoubt(round.next(), named));
+        let faults = [(); 3].map(|_| job.fail(&job.all(), 2));
+        let names_a_victim =
+            |fault: &Fault| matches!(fault, Fault::Disk { rank, .. } if victims.contains(&rank.index()));
+        assert!(faults.iter().all(names_a_victim), "{faults:?}");
         job.check_kept(round, 1);
-        job.limit(victims, Resource::Fsize, None);
-        let outcome = job.ask(&job.all(), Order::Outcome(round.next()));
-        assert!(matches!(outcome, Got::Failed { fault: Fault::Disk { .. }, .. }), "{outcome:?}");
-        assert_eq!(job.commit(2), Round(3));
+
+        job.kill(&job.all());
+        job.restart(&job.all());
+        for (failed, fault) in (2..).map(Round).zip(faults).take(2) {
+            let outcome = job.ask(&job.all(), Order::Outcome(failed));
+            assert!(matches!(&outcome, Got::Failed { fault: same, .. } if *same == fault), "{outcome:?}");
+        }
+        assert!(job.commit(2) > Round(4));
         job.close();
     }
+}
+
+#[test]
+fn with_no_disk_left_one_round_fails_and_the_retry_names_the_voters_until_they_are_mended() {
+    for shape in [&[1][..], &[1, 1], &[2, 2, 1]] {
+        let job = Job::start(shape, &[]);
+        let round = job.commit(1);
+        job.limit(&job.all(), Resource::Fsize, Some(0));
+        assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { .. }));
+        let named = job.all().into_iter().map(|rank| Rank(rank as u32)).collect();
+        let doubt = job.ask(&job.all(), Order::StepWithin(2, Duration::from_secs(6)));
+        assert_eq!(doubt, Got::InDoubt(Round(3), named));
+        job.check_kept(round, 1);
+        job.limit(&job.all(), Resource::Fsize, None);
+        let outcome = job.ask(&job.all(), Order::Outcome(Round(3)));
+        assert!(matches!(outcome, Got::Failed { fault: Fault::Disk { .. }, .. }), "{outcome:?}");
+        assert_eq!(job.commit(2), Round(4));
+        job.close();
+    }
+}
+
+#[test]
+fn a_failure_that_no_disk_could_take_is_still_one_after_a_restart_of_the_whole_job() {
+    let mut job = Job::start(&[2, 1], &[]);
+    let round = job.commit(1);
+    job.limit(&job.all(), Resource::Fsize, Some(0));
+    assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { .. }));
+    job.kill(&job.all());
+    job.restart(&job.all());
+    assert!(matches!(job.ask(&job.all(), Order::Outcome(round.next())), Got::Failed { .. }));
+    job.check_kept(round, 1);
+    assert_eq!(job.commit(2), Round(3));
+    job.close();
 }
 
 #[test]

@@ -175,24 +175,50 @@ fn a_bare_block_dies_with_its_rank_and_reads_as_lost() {
     job.close();
 }
 
-#[test]
-fn a_rank_killed_in_a_founding_is_named_by_those_in_doubt_and_all_go_on_after_its_restart() {
-    for victim in [0, 2, 3] {
-        let mut job = after_two_steps(&[2, 2, 3], &[]);
-        // Ranks 5 and 6 are no voters, and save only in a founding. It stays half done while 6 cannot.
-        let state = job.store(5).join("state");
-        let before = fs::read(&state).unwrap();
-        job.limit(&[6], Resource::Fsize, Some(0));
-        job.kill(&[1]);
-        job.spawn(1);
-        wait_until(|| fs::read(&state).unwrap() != before);
-        job.kill(&[victim]);
-        job.limit(&[6], Resource::Fsize, None);
+/// Restarts `first` and holds up its founding, by a disk that cannot save. Then kills `victim`, and mends that disk.
+fn kill_in_a_founding(shape: &[usize], first: &[usize], victim: usize) -> Job {
+    let mut job = after_two_steps(shape, &[]);
+    // Rank 5 and the last are no voters, and save only in a founding. It stays half done while the last cannot.
+    let (state, last) = (job.store(5).join("state"), job.all().len() - 1);
+    let before = fs::read(&state).unwrap();
+    job.limit(&[last], Resource::Fsize, Some(0));
+    job.kill(first);
+    first.iter().for_each(|&rank| job.spawn(rank));
+    wait_until(|| fs::read(&state).unwrap() != before);
+    job.kill(&[victim]);
+    job.limit(&[last], Resource::Fsize, None);
+    job
+}
 
+#[test]
+fn a_rank_killed_in_a_founding_fails_round_after_round_until_it_is_back() {
+    for victim in [0, 2, 3] {
+        let mut job = kill_in_a_founding(&[2, 2, 3], &[1], victim);
         let survivors = job.all_but(&[1, victim]);
+        // Before that, rounds may have failed for the first death and for its restart.
+        let named = Fault::Unreachable { rank: Rank(victim as u32) };
+        assert!((0..4).any(|_| job.fail(&survivors, 3) == named));
+        job.fail(&survivors, 3);
+        job.check_read(&survivors, Round(2), 2);
+
+        job.restart(&[victim]);
+        assert_eq!(job.got(1), Got::Joined { restarted: true });
+        let is_told = |fault: Fault| fault.is_restart() && fault.ranks().contains(&Rank(victim as u32));
+        assert!((0..4).any(|_| is_told(job.fail(&survivors, 3))));
+        job.check_kept(Round(2), 2);
+    }
+}
+
+#[test]
+fn a_rank_killed_in_a_founding_without_a_log_is_named_by_those_in_doubt_and_all_go_on_after_its_restart() {
+    // Of ten hosts, the even ones have the voters, and the odd ones their copies.
+    for (first, victim) in [([2, 4, 6], 0), ([2, 4, 6], 8), ([0, 4, 6], 2)] {
+        let mut job = kill_in_a_founding(&[1; 10], &first, victim);
+        let survivors = job.all_but(&[&first[..], &[victim]].concat());
         let mut doubt = job.ask(&survivors, Order::StepWithin(3, Duration::from_secs(5)));
-        // The old epoch may have noticed the first death before it was sealed.
-        if let Got::Failed { fault: Fault::Unreachable { rank: Rank(1) }, .. } = doubt {
+        // The old epoch may have noticed one of the first deaths before the others.
+        if matches!(doubt, Got::Failed { fault: Fault::Unreachable { rank }, .. } if first.contains(&rank.index()))
+        {
             doubt = job.ask(&survivors, Order::StepWithin(3, Duration::from_secs(5)));
         }
         let Got::InDoubt(round, named) = doubt else { panic!("{doubt:?}") };
@@ -200,11 +226,11 @@ fn a_rank_killed_in_a_founding_is_named_by_those_in_doubt_and_all_go_on_after_it
         job.check_read(&survivors, Round(2), 2);
 
         job.restart(&[victim]);
-        assert_eq!(job.got(1), Got::Joined { restarted: true });
+        first.iter().for_each(|&rank| assert_eq!(job.got(rank), Got::Joined { restarted: true }));
         let outcome = job.ask(&job.all(), Order::Outcome(round));
         let Got::Failed { mut fault, .. } = outcome else { panic!("{outcome:?}") };
         // If the first founding got as far as its charter, it has failed a round of its own.
-        if fault == (Fault::Restarted { ranks: vec![Rank(1)] }) {
+        if fault == (Fault::Restarted { ranks: first.iter().map(|&rank| Rank(rank as u32)).collect() }) {
             fault = job.fail(&survivors, 3);
         }
         assert!(fault.is_restart() && fault.ranks().contains(&Rank(victim as u32)), "{fault:?}");

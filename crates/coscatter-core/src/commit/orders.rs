@@ -1,0 +1,261 @@
+//! One rank's part in a founding: it obeys the orders, and on rank 0 it gives them too.
+
+use super::council::Council;
+use super::evidence::{Charter, Epoch, Evidence, Handover};
+use super::founding::{Attempt, Ballot, Message, Order, Step};
+use super::succession::{Claim, Held};
+use super::{Commit, Output, Saver};
+use crate::channel::{Mail, Topic};
+use crate::model::codec::decode;
+use crate::model::{
+    Bug, Durability, EpochId, Incarnation, Ledger, Malformed, Rank, Roster, Round, Stop, mix,
+};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How many promised epochs are remembered. If an earlier one wins, the ranks are sealed and found another.
+const MAX_HEIRS: usize = 16;
+/// How long rank 0 waits for the old log, before it calls the roll again to see what has become of it.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Commit {
+    /// Anything that is said in an epoch shows that it has started, if its `Start` is still on the way.
+    pub fn note_epoch(&mut self, mail: &mut Mail, epoch: EpochId) {
+        let charter = self.attempt.as_ref().and_then(|attempt| attempt.charter.as_ref());
+        if charter.is_some_and(|charter| charter.epoch.id == epoch) {
+            self.obey(mail, Order::Start);
+        }
+    }
+
+    pub fn founding_message(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
+        match decode(bytes)? {
+            // A rank that has heard the job close is leaving, and must not wait for ranks that have restarted.
+            Message::Order(_, Order::RollCall(claims)) if self.is_closed() => {
+                let cards = || claims.iter().map(|claim| &claim.card);
+                self.council.iter_mut().for_each(|council| council.note_cards(mail.now, cards()));
+            }
+            _ if self.is_closed() => {}
+            Message::Order(ballot, Order::RollCall(claims)) => self.roll_call(mail, ballot, claims)?,
+            Message::Order(ballot, order) if ballot == self.ballot => self.obey(mail, order),
+            Message::Done(ballot, step, evidence) if ballot == self.ballot => {
+                self.done(mail, from, step, evidence)
+            }
+            Message::HandedOver(last) => self.inherit(mail, last),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn roll_call(
+        &mut self,
+        mail: &mut Mail,
+        ballot: Ballot,
+        claims: Vec<Claim>,
+    ) -> Result<(), Malformed> {
+        let latest = self.refused.as_ref().map_or(self.ballot, |(refused, _)| *refused);
+        if ballot <= latest || claims.get(mail.me.index()).is_none_or(|claim| claim.card != *self.card()) {
+            claims.first().into_iter().for_each(|founder| self.directory.question(mail.now, founder));
+            return Ok(());
+        }
+        let roster = Roster::new(claims.iter().map(|claim| claim.card.clone()).collect());
+        let roster = roster.filter(|_| claims.len() == self.settings.terms.size as usize);
+        let roster = roster.ok_or(Malformed("a roster with gaps"))?;
+        let roster = Arc::new(if self.settings.has(Bug::FlatTree) { roster.flattened() } else { roster });
+        self.refused = None;
+        if !self.directory.enrol(mail.now, &claims) {
+            self.refused = Some((ballot, claims));
+            return Ok(());
+        }
+        mail.channels.set_roster(mail.now, roster.clone());
+        self.council.iter_mut().for_each(|council| council.note_cards(mail.now, roster.cards().iter()));
+        let held = claims.iter().map(|claim| Held::new(mail.now, claim.clone())).collect();
+        (self.ballot, self.attempt) = (ballot, Some(Attempt::new(ballot, roster, held)));
+        self.resave.take_if(|(_, saver)| matches!(saver, Saver::Founding(..)));
+        self.obey(mail, Order::RollCall(claims));
+        Ok(())
+    }
+
+    fn obey(&mut self, mail: &mut Mail, order: Order) {
+        let Some(attempt) = &mut self.attempt else { return };
+        attempt.pass_on(mail, &order);
+        match order {
+            Order::RollCall(_) => self.out.push_back(Output::Testify),
+            Order::Seal => {
+                self.heirs.clear();
+                self.seal();
+                self.out.push_back(Output::Testify);
+            }
+            // Every epoch needs every rank's promise, so another process has been this rank meanwhile.
+            // One that has begun no epoch has only an old disk to show for it.
+            Order::Promise(_, Some(last), _) if self.council.is_some() && self.memory.has_missed(&last) => {
+                self.out.push_back(Output::Stopped(Stop::Superseded { rank: mail.me }));
+            }
+            Order::Promise(number, _, handover) => {
+                if let Some(handover) = &handover {
+                    self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &handover.to);
+                    self.heirs.insert(0, (handover.clone(), attempt.roster.clone()));
+                    self.heirs.truncate(MAX_HEIRS);
+                }
+                attempt.handover = handover;
+                self.memory.promised = self.memory.promised.max(number);
+                self.save(mail, Saver::Founding(self.ballot, Step::Promise));
+            }
+            Order::HandOver => attempt.expires_at = Some(mail.now + HANDOVER_PATIENCE),
+            Order::Install(charter) => {
+                self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &charter.epoch);
+                attempt.charter = Some(charter.clone());
+                self.install(mail, &charter, Saver::Founding(self.ballot, Step::Install));
+            }
+            Order::Start => {
+                if let Some(Attempt { roster, charter: Some(charter), .. }) = self.attempt.take() {
+                    self.handed_over = None;
+                    self.start(mail, roster, charter);
+                }
+            }
+            Order::Abort(stop) => self.out.push_back(Output::Stopped(stop)),
+        }
+    }
+
+    pub(super) fn seal(&mut self) {
+        if let Some(tail) = self.council.as_mut().and_then(Council::seal) {
+            self.memory.tail = tail;
+        }
+        self.out.push_back(Output::Sealed);
+    }
+
+    /// Gives this rank's evidence. `held` are the owners whose blocks are on its disk.
+    pub fn testify(&mut self, mail: &mut Mail, held: impl Iterator<Item = Rank>) {
+        let is_asked = |attempt: &&Attempt| matches!(attempt.step, Step::RollCall | Step::Seal);
+        let Some(attempt) = self.attempt.as_ref().filter(is_asked) else { return };
+        let (me, topology) = (mail.me, attempt.roster.topology());
+        let serving = self.council.as_ref().filter(|council| !council.sealed);
+        // Until it is sealed, this rank may yet be given copies in the old epoch, or in one that it has promised.
+        let rosters =
+            serving.map(|council| &council.roster).into_iter().chain(self.heirs.iter().map(|it| &it.1));
+        let rosters = rosters.filter(|_| self.settings.terms.durability == Durability::Stored);
+        let held = held.chain(rosters.flat_map(|roster| roster.topology().wards(me)));
+        let is_stray = |&owner: &Rank| {
+            owner != me && owner.index() < topology.size() && topology.partner(owner) != Some(me)
+        };
+        let strays = Vec::from_iter(held.filter(is_stray).collect::<BTreeSet<Rank>>());
+        let is_fresh = self.council.as_ref().is_none_or(|it| it.roster.cards()[me.index()] != *self.card());
+        let evidence = Evidence::of(me, self.memory.clone(), self.last_yes, is_fresh, &strays)
+            .serving(serving.filter(|council| council.keeps_log()).map(|council| council.epoch));
+        self.done(mail, me, attempt.step, Some(evidence));
+    }
+
+    /// Notes that a rank has done a step. When all have, rank 0 gives the next order.
+    pub(super) fn done(&mut self, mail: &mut Mail, rank: Rank, step: Step, evidence: Option<Evidence>) {
+        let Some(attempt) = &mut self.attempt else { return };
+        if !attempt.done(mail, rank, step, evidence) {
+            return;
+        }
+        // What was said at the roll call is said again under the seal.
+        let evidence =
+            if step == Step::RollCall { attempt.evidence.take() } else { attempt.evidence.clone() };
+        let (evidence, cards, terms) =
+            (evidence.unwrap_or_default(), attempt.roster.cards(), &self.settings.terms);
+        let id = EpochId(mix(self.entropy ^ mix(self.ballot.1)));
+        let voters = attempt.roster.topology().voters().into_iter();
+        let voters = voters.map(|rank| (rank, cards[rank.index()].store)).collect();
+        let next = Epoch { history: id, number: evidence.next_number(), id, size: terms.size, voters };
+        let promise =
+            |it: Option<Handover>| Order::Promise(evidence.next_number(), evidence.last_epoch().cloned(), it);
+        let order = match step {
+            Step::RollCall => evidence.handover(next).map_or(Order::Seal, |handover| promise(Some(handover))),
+            Step::Seal => promise(None),
+            Step::Promise if attempt.handover.is_some() => Order::HandOver,
+            Step::Promise => {
+                let charter = evidence.adopt(terms, cards, next, self.settings.has(Bug::ReusedVoter));
+                charter.map_or_else(Order::Abort, Order::Install)
+            }
+            Step::HandOver => return self.directory.reopen(),
+            Step::Install => Order::Start,
+        };
+        self.obey(mail, order);
+    }
+
+    /// Gives the handover to the old log. A rank without that log says so, and once all have, rank 0 begins again.
+    pub(super) fn pursue_handover(&mut self, mail: &mut Mail) {
+        let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.step == Step::HandOver) else {
+            return;
+        };
+        if attempt.expires_at.take_if(|at| *at <= mail.now).is_some() && mail.me == Rank(0) {
+            self.directory.reopen();
+        }
+        let council = self.council.as_mut().filter(|council| council.keeps_log());
+        match attempt.handover.as_ref().zip(council) {
+            Some((handover, council)) if council.epoch == handover.from => council.hand_over(handover),
+            _ => self.done(mail, mail.me, Step::HandOver, None),
+        }
+    }
+
+    /// Begins the epoch that `last` names, if this rank has promised it, and waits for nobody.
+    pub(super) fn inherit(&mut self, mail: &mut Mail, last: Ledger) {
+        let named = |(heir, roster): &(Handover, Arc<Roster>)| Some((heir.charter(&last)?, roster.clone()));
+        let Some((charter, roster)) = self.heirs.iter().find_map(named) else { return };
+        self.heirs.retain(|(heir, _)| heir.to.number > charter.epoch.number);
+        // This goes ahead of all that is said in the new epoch, which others would drop until they have it.
+        let (topology, me) = (roster.topology(), mail.me);
+        let mut hearers = BTreeSet::from_iter(topology.parent(me).into_iter().chain(topology.children(me)));
+        if topology.voters().contains(&me) || self.council.as_ref().is_some_and(|old| old.is_voter(me)) {
+            hearers.extend(topology.voters().into_iter().filter(|&voter| voter != me));
+        }
+        let message = Message::HandedOver(self.handed_over.insert(last).clone());
+        hearers.into_iter().for_each(|rank| _ = mail.send(rank, Topic::Founding, &message));
+        self.attempt.take_if(|attempt| attempt.handover.as_ref().is_some_and(|it| it.to == charter.epoch));
+        self.seal();
+        self.install(mail, &charter, Saver::Charter);
+        self.start(mail, roster, charter);
+    }
+
+    /// Answers a rank that speaks of another epoch. The dead may stand between it and the news.
+    pub(super) fn tell_handover(&self, mail: &mut Mail, rank: Rank) {
+        if let Some(last) = &self.handed_over {
+            mail.offer(rank, Topic::Founding, &Message::HandedOver(last.clone()));
+        }
+    }
+
+    fn install(&mut self, mail: &mut Mail, charter: &Charter, saver: Saver) {
+        self.memory.install(charter);
+        self.first_tail = self.memory.tail.clone();
+        self.last_yes.get_or_insert(Round(0));
+        self.save(mail, saver);
+    }
+
+    fn start(&mut self, mail: &Mail, roster: Arc<Roster>, charter: Charter) {
+        tracing::info!(epoch = charter.epoch.number, decided = %charter.ledger.decided(), "an epoch begins");
+        self.directory.begin(&charter.epoch);
+        let council = self.council.insert(Council::new(mail, &self.settings, roster.clone(), &charter));
+        // Ranks may have restarted again since it was promised.
+        mail.channels
+            .roster()
+            .into_iter()
+            .for_each(|latest| council.note_cards(mail.now, latest.cards().iter()));
+        let (epoch, ledger) = (charter.epoch.id, council.ledger.clone());
+        self.out.push_back(Output::Started { epoch, roster, ledger, strays: charter.strays });
+    }
+
+    /// Whether this is rank 0, and has cards that nobody has been told of.
+    pub(super) fn wants_attempt(&self) -> bool {
+        let is_unanswered = self.attempt.as_ref().is_some_and(|attempt| attempt.step == Step::RollCall);
+        self.settings.rank == Rank(0) && !self.is_closed() && self.directory.has_new_roster(is_unanswered)
+    }
+
+    /// Takes a name above a predecessor's whose clock was ahead. To the job, that is a restart.
+    ///
+    /// A channel can't go back to a lesser name, so a new one of our own is also the only way out of a jam.
+    pub(super) fn pass_rival(&mut self, mail: &mut Mail) {
+        let own = mail.channels.is_jammed().then_some(self.card().incarnation);
+        let Some(rival) = self.directory.name_to_pass.take().or(own).filter(|_| !self.is_closed()) else {
+            return;
+        };
+        // Two successors of one predecessor must not take the same name.
+        let name = Incarnation(rival.0.saturating_add(1 + self.entropy % (1 << 24)));
+        self.directory.rename(name);
+        mail.channels.rename(&self.settings, name);
+        (self.attempt, self.heirs) = (None, Vec::new());
+        self.seal();
+    }
+}
