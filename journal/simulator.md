@@ -29,6 +29,8 @@ or a late one.
 | hostile | 10% | the same, with forged messages and stores | only that nothing panics or queues without bound |
 | disaster | on request | the whole job crashes as a round is decided, and half its disks go bad | |
 | feud | on request | one rank is started up to four times in a row under wrong clocks, and each process is paused, cut off or killed soon after | |
+| aftershock | on request | a rank dies or is paused during the founding for another's restart | the same bounds ([handover.md](handover.md)) |
+| blight | on request | most disks fail, and their ranks crash meanwhile ([dead-disks.md](dead-disks.md)) | |
 
 **Faults are aimed.** The nemesis waits for a cue (a save, a seal, a post, a bulk frame, an outcome) and strikes a
 moment later, at the rank that gave it or at one with a role. That was not enough for the planted reused voter: the

@@ -23,6 +23,8 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --many-lots", cores.div_ceil(2)),
         format!("--seeds={} --weather=disaster", 50 * cores),
         format!("--seeds={} --weather=feud", 50 * cores),
+        format!("--seeds={} --weather=aftershock", 10 * cores),
+        format!("--seeds={} --weather=blight", 40 * cores),
         format!("--seeds={}", 300 * cores),
     ];
     shares

@@ -13,6 +13,8 @@ pub enum Weather {
     Mild,
     /// One rank or host at a time goes down or fills its disks: the time bounds must hold.
     Single,
+    /// A rank goes down during the founding for another's restart: the time bounds must hold. No seed chooses this itself.
+    Aftershock,
     /// Any faults, on top of each other: all must agree, and go on when it is over.
     Storm,
     /// One rank is started again and again, under wrong clocks, while its other processes are held up.
@@ -20,8 +22,17 @@ pub enum Weather {
     Feud,
     /// The whole job crashes as a round is decided, and voters lose their disks. No seed chooses this itself.
     Disaster,
+    /// Most disks fail, and their ranks crash meanwhile. No seed chooses this itself.
+    Blight,
     /// Peers that have the key, and disks, give nonsense with good checksums: nothing may panic.
     Hostile,
+}
+
+impl Weather {
+    /// Whether the promised times are held against the job.
+    pub(crate) fn is_timed(self) -> bool {
+        matches!(self, Weather::Single | Weather::Aftershock)
+    }
 }
 
 /// What is fixed from outside, instead of by the seed.
@@ -218,9 +229,11 @@ fn hardware(rng: &mut Rng, weather: Weather, loaded: bool) -> Hardware {
 
 fn habits(rng: &mut Rng, weather: Weather, pace: Duration, keep: u32) -> Habits {
     // A time bound is on the library, so its callers must not add to it.
-    let free = weather != Weather::Single;
+    let free = !weather.is_timed();
+    // After a failure, only a retry shows the next.
+    let brief = ms(if weather == Weather::Aftershock { 100 } else { 600 });
     Habits {
-        think: if free { pace / 2 } else { ms(600) },
+        think: if free { pace / 2 } else { brief },
         depth: if rng.bool() { 1 } else { rng.u32(1..keep) as usize },
         read: !rng.one_in(3),
         blunder: free && rng.one_in(3),

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Losses {
     bare: bool,
     lost: BTreeSet<Rank>,
+    /// Ranks whose disks have ever refused to save the log.
+    failing: BTreeSet<Rank>,
     any_old: bool,
     ever: bool,
     /// The ways in which the ranks have been placed since.
@@ -32,6 +34,10 @@ impl Losses {
         self.lost.insert(rank);
         self.any_old |= is_old;
         self.ever = true;
+    }
+
+    pub fn fail(&mut self, rank: Rank) {
+        self.failing.insert(rank);
     }
 
     pub fn spoil(&mut self, block: BlockId) {
@@ -69,10 +75,17 @@ impl Losses {
 
     /// Whether more voters' disks are lost than the log is promised to survive.
     pub fn exceed_the_log(&self) -> bool {
-        self.topologies
-            .iter()
-            .map(Topology::voters)
-            .any(|voters| voters.iter().filter(|voter| self.lost.contains(voter)).count() > voters.len() / 2)
+        self.are_most_voters(|voter| self.lost.contains(voter))
+    }
+
+    /// Whether a *disk* failure may be on no voter's disk.
+    pub fn may_lack_a_disk_failure(&self) -> bool {
+        self.are_most_voters(|voter| self.lost.contains(voter) || self.failing.contains(voter))
+    }
+
+    fn are_most_voters(&self, is_bad: impl Fn(&&Rank) -> bool) -> bool {
+        let mut voters = self.topologies.iter().map(Topology::voters);
+        voters.any(|voters| voters.iter().filter(&is_bad).count() > voters.len() / 2)
     }
 
     /// Whether old disks may have rolled the job back. Nothing is promised then.

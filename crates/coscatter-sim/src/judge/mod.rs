@@ -238,7 +238,11 @@ impl Judge {
         }
         // The ranks of the running job must agree even then, so from now on this fault is the one.
         let has_heard = |witness: &Witness| witness.is_alive && self.hearers[&round].contains(&witness.pid);
-        if may_differ && is_remembered && !self.witnesses.iter().any(has_heard) {
+        // A failure that no disk could take keeps its number, but not its reason.
+        let was_unsaved = matches!(known, Outcome::Failed(Fault::Disk { .. }))
+            && matches!(outcome, Outcome::Failed(Fault::Restarted { .. }))
+            && self.losses.may_lack_a_disk_failure();
+        if ((may_differ && is_remembered) || was_unsaved) && !self.witnesses.iter().any(has_heard) {
             self.outcomes.insert(round, outcome.clone());
             self.hearers.remove(&round);
             return Ok(false);

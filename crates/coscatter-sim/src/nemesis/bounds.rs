@@ -9,9 +9,9 @@ use coscatter_core::model::{Rank, Round};
 use std::time::Duration;
 
 /// The bounds of docs/guarantees.md: on hearing of a death, of silence beyond the timeout, and so on.
-const DEATH_BOUND: Duration = ms(1000);
-const SILENCE_BOUND: Duration = ms(2000);
-const ELECTION_BOUND: Duration = ms(2000);
+pub(super) const DEATH_BOUND: Duration = ms(1000);
+pub(super) const SILENCE_BOUND: Duration = ms(2000);
+pub(super) const ELECTION_BOUND: Duration = ms(2000);
 pub(super) const RESTART_BOUND: Duration = ms(5000);
 
 impl Nemesis {

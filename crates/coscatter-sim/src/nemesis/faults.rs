@@ -61,13 +61,36 @@ impl Nemesis {
                 }
                 Kind::BadDisk => {
                     let fails = job.scenario.weather != Weather::Single && rng.bool();
-                    job.processes[pid].disk.health = if fails { Health::Failing } else { Health::Full };
-                    job.judge.bad_disks.insert(job.net.ends[pid].rank);
-                    self.plan(job, about, Step::Mend(pid));
+                    self.spoil_disk(job, pid, if fails { Health::Failing } else { Health::Full }, about);
                 }
+                Kind::Blight => return self.blight(job, victims, lasts),
                 Kind::Cut | Kind::Partition => return self.cut(job, kind, victims, lasts),
             }
         }
+    }
+
+    fn blight(&mut self, job: &mut Job, living: &[Pid], lasts: Duration) {
+        let rng = &mut job.agenda.rng;
+        let (lasts, failing, dying) =
+            (lasts + rng.up_to(ms(4000)), rng.pick(&[2, 3, 4, 4]), rng.pick(&[0, 2, 4, 4]));
+        let crash_at = rng.up_to(lasts + ms(100));
+        for &pid in living {
+            if job.agenda.rng.u32(..4) < failing {
+                self.spoil_disk(job, pid, Health::Failing, lasts);
+            }
+            if job.agenda.rng.u32(..4) < dying {
+                self.plan(job, crash_at, Step::Crash(pid));
+            }
+        }
+    }
+
+    fn spoil_disk(&mut self, job: &mut Job, pid: Pid, health: Health, lasts: Duration) {
+        job.processes[pid].disk.health = health;
+        job.judge.bad_disks.insert(job.net.ends[pid].rank);
+        if health == Health::Failing {
+            job.judge.losses.fail(job.net.ends[pid].rank);
+        }
+        self.plan(job, lasts, Step::Mend(pid));
     }
 
     pub(super) fn feud(&mut self, job: &mut Job, rank: Rank, starts: u32) {

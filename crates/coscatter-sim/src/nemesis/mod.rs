@@ -1,5 +1,6 @@
 //! Chooses faults, aims them at ranks and moments, and undoes them again.
 
+mod aftershock;
 mod bounds;
 mod faults;
 mod victims;
@@ -12,6 +13,7 @@ use crate::job::{Cue, Job};
 use crate::mangle::Forger;
 use crate::net::Cut;
 use crate::scenario::{Inputs, Weather};
+use aftershock::Chain;
 use anyhow::{Result, ensure};
 use bounds::{RESTART_BOUND, expect_blame};
 use coscatter_core::model::{Rank, Round, Time, Topology};
@@ -35,6 +37,8 @@ enum Kind {
     Wipe,
     /// A rank is started several times, and each process is held up soon after its start.
     Feud,
+    /// All disks fail, or most, and their ranks may crash before they are mended.
+    Blight,
 }
 
 const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
@@ -51,11 +55,15 @@ enum Step {
     /// Holds up the rank's newest process, and then starts this many more in turn.
     Feud(Rank, u32),
     Rival(Rank, u32),
+    /// Restarts the last rank of the chain.
+    Return(Chain),
+    Crash(Pid),
     Resume(Pid),
     Heal(Cut),
     Mend(Pid),
     /// All but these ranks must have heard of a failure after this round that names one of them.
     ExpectBlame(Vec<Rank>, Round),
+    ExpectNamed(Chain, Round),
     /// The count of failed rounds must have passed this one.
     ExpectFailure(u64),
     /// The count of recoveries must have passed this one.
@@ -70,6 +78,8 @@ pub struct Nemesis {
     steps: Vec<(Time, Step)>,
     /// When to strike if the cue has not come.
     impatient_at: Option<Time>,
+    /// The deaths that the next strike follows.
+    chain: Chain,
 }
 
 impl Nemesis {
@@ -81,6 +91,7 @@ impl Nemesis {
             Weather::Feud => {
                 [&[Kind::Feud; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
             }
+            Weather::Blight => [&[Kind::Blight; 6][..], &OTHER, &[Kind::LongPause]].concat(),
             Weather::Single if scenario.is_stored() => [&DOWN[..], &[Kind::BadDisk]].concat(),
             Weather::Single => DOWN.to_vec(),
             _ => [&MILD[..], &DOWN, &OTHER].concat(),
@@ -93,8 +104,15 @@ impl Nemesis {
             _ if rng.one_in(3) => vec![Fate::Intact],
             _ => fates,
         };
-        let mut nemesis =
-            Nemesis { kinds, fates, left: scenario.faults, struck: 0, steps: Vec::new(), impatient_at: None };
+        let mut nemesis = Nemesis {
+            kinds,
+            fates,
+            left: scenario.faults,
+            struck: 0,
+            steps: Vec::new(),
+            impatient_at: None,
+            chain: Chain::default(),
+        };
         job.net.fickle =
             matches!(scenario.weather, Weather::Storm | Weather::Feud | Weather::Hostile) && rng.bool();
         job.forger = (scenario.weather == Weather::Hostile).then(|| Forger::new(rng, scenario.size() as u32));
@@ -143,6 +161,7 @@ impl Nemesis {
         match step {
             Step::Aim if self.left == 0 || job.judge.is_closed => {}
             Step::Aim => self.aim(job),
+            Step::Strike(cued_by) if job.scenario.weather == Weather::Aftershock => self.shake(job, cued_by),
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {
                 let disk = Disk::empty(&mut job.agenda.rng);
@@ -155,10 +174,17 @@ impl Nemesis {
                 let delay = job.agenda.rng.any_scale(ms(500));
                 self.plan(job, delay, Step::Feud(rank, left));
             }
+            Step::Return(chain) => self.bring_back(job, chain),
+            Step::Crash(pid) => {
+                let lasts = job.agenda.rng.any_scale(ms(500));
+                job.kill(pid);
+                self.plan(job, lasts, Step::Restart(pid, Fate::Intact));
+            }
             Step::Resume(pid) => job.set_paused(pid, false),
             Step::Heal(cut) => job.net.heal(job.agenda.now, &cut),
             Step::Mend(pid) => job.processes[pid].disk.health = Health::Sound,
             Step::ExpectBlame(victims, after) => expect_blame(job, &victims, after)?,
+            Step::ExpectNamed(chain, after) => chain.expect_named(job, after)?,
             Step::ExpectFailure(before) => {
                 ensure!(job.judge.failures > before, "a full disk has failed no round")
             }
@@ -172,8 +198,7 @@ impl Nemesis {
     fn aim(&mut self, job: &mut Job) {
         use Cue::*;
         // The time bounds are for a job that is running.
-        if job.scenario.weather == Weather::Single && job.judge.witnesses.iter().any(|it| it.committed.0 == 0)
-        {
+        if job.scenario.weather.is_timed() && job.judge.witnesses.iter().any(|it| it.committed.0 == 0) {
             return self.plan(job, ms(500), Step::Aim);
         }
         let (rng, size) = (&mut job.agenda.rng, job.scenario.size() as u32);
