@@ -130,8 +130,26 @@ only the retransmission timer fills, and that timer had grown to the length of t
 That is the same kind of stall, but we never saw one of 17 s. There are two cures. Sockets now have that cap, where the
 kernel offers it (Linux 6.15). And on any kernel, a link whose written bytes have stood still for 5 s is dialled afresh:
 `a_connection_is_given_up_if_its_bytes_stand_still_but_not_if_they_move_or_have_arrived`. The cap has no test of its own,
-and its cost on a network whose round trip exceeds a second was not measured. Left as it is: a detour tries only one
-relay on each third host, so a dead link to that relay and a cut together still refuse rounds.
+and its cost on a network whose round trip exceeds a second was not measured.
+
+We tried again later, and came close. The first trial had left the link idle after the healing, where a real job goes on. So now
+4 to 10 connections shared a link of 5 to 20 Mbit/s, with bursts of up to 8 to 150 kB, one side was mute for 2.6 s, and each
+connection took up its bursts again as soon as it could. The time is until all that was written before the healing had arrived.
+
+| | directions | over 2.5 s | over 5 s | over 10 s | longest |
+|---|---|---|---|---|---|
+| no cure, link idle afterwards | 7,436 | 237 | 1 | 0 | 5.1 s |
+| no cure, link busy afterwards | 16,144 | 1,263 | 192 | 5 | **13.1 s** |
+| the cap, link idle afterwards | 3,840 | 1 | 0 | 0 | 3.1 s |
+| the cap, link busy afterwards | 9,476 | 228 | 23 | 0 | 9.4 s |
+
+In the stalled connections that we looked at with `ss -ti`, the side that had *not* been mute had most of its segments
+acknowledged out of order, a few holes, and a timer as long as the mute spell, though its round trip was down to 0.2 s again.
+Several such waits in a row would give 17 s, but we saw none that long, so the cause is likely and still not proven. The busy rows include plain queueing.
+
+Two things follow. Waits of 3 s each would pass under the audit's 5 s, so before Linux 6.15 such a stall can still happen. And the
+cap only shortens it. So the cure that counts is the third: a stalled link no longer hides the other detours
+([channels.md](channels.md#which-detours-are-tried)). `a_cut_is_gone_round_while_the_link_to_the_nearest_relay_is_stalled` is this seed's case.
 
 **One rank heard of a death only after the timeout** (seed 3000110: 2.46 s, where 1 s is promised). Its parent was killed
 just after a partition had healed, and we infer that their channel was still on a detour. No socket of such a channel closes when
@@ -150,6 +168,21 @@ it. Each incarnation now starts its numbers at a place of its own.
 **A shortage of descriptors destroyed a copy.** Any error in loading a block passed for damage, and the file was removed.
 So a program at its limit of open files lost the copy of a rank that was down, just when it was needed. Now a shortage
 of descriptors or memory only delays the load. `a_copy_that_cannot_be_loaded_for_want_of_descriptors_is_kept` holds that.
+
+**A half-open dial held its link for 10 s.** A dial that has said its hello only listens. If the other kernel gave up during a
+cut, nothing told it so. Its own frames waited until its deadline, and if it was the lower rank's, the peer's dials were all
+sent away as *crossed*. A post held up the others for its address in the same way.
+`a_dial_whose_other_end_vanished_in_a_cut_does_not_hold_off_the_peers_until_its_deadline` took the whole 10 s. A shorter deadline
+would fail the honest dials of a crowded start. Letting an old dial give way would free only the peer's frames, and can end with each side
+closing the other's connection. So a dial now sends TCP keepalives, one a second, until it is a link: a slow peer's kernel
+answers them, and one that has forgotten the connection resets it. The two older tests with a network of their own were marked as
+ignored, so CI had never run them. Now all three run wherever a namespace can be had.
+
+**A disk that hung could fill the memory.** The store's queue was bounded by a round's blocks only while each round waited for it.
+If rounds kept failing for another reason, such as another rank's full disk, each retry left its blocks in the queue. Now the
+records of a block that is to be removed are dropped where they wait (`store/backlog.rs`); a few words for each round remain.
+Holding back the next round until the disk had caught up would have turned those refusals into a wait.
+`the_blocks_of_failed_rounds_do_not_wait_in_memory_for_a_disk_that_hangs` fails without the cure.
 
 **In bare mode, a living rank's block read as *lost*** behind a firewall that rejects. With no copy to ask, a refused
 dial passed for a death. It was known, and the simulator's judge excused it. But *lost* tells the caller to compute

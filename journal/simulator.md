@@ -8,6 +8,7 @@ seeded ones. What it found is in [bugs-found.md](bugs-found.md).
 cargo xtask sim --seeds 100000              # names each seed that breaks a promise
 cargo xtask sim --replay 448 [--frames]     # prints that run
 cargo xtask sim --seeds 8 --ranks 2048
+cargo xtask sim --seeds 200 --many-lots
 cargo xtask sim --hosts 1000 --writes 20000
 ```
 
@@ -38,6 +39,14 @@ first storm to show it was seed 220 at 29f9bd6, and 4,306 a few commits later. H
 
 **Budgets go below the legal least**, down to 128 KiB, so that a few thousand writes need several sweeps and passes.
 Each run of many seeds prints how many jobs really took those paths.
+
+**Thousands of lots are on request.** Staging takes another path when a pass has over 2,048 lots, and none of 2,000 ordinary seeds has so
+many. Giving them to a share of those would have changed their runs, and costs seconds a seed. So `--many-lots` has 36 to 64 ranks,
+blocks far beyond the budget, quick hardware and any weather, and aims most faults at a bulk frame anywhere in a round.
+In `--seeds 200 --many-lots` at 7f5d05a, a counter added for the purpose saw 159 jobs stage in bundles, 104,189 times in all, and 23 of those
+jobs also had rounds of several passes. There were 374 faults, 4,128 commits and 858 refusals, and no wrong answer. Seeds 94 and 97 were called *spinning*
+while they committed round after round: the allowance of steps was made for rounds with few lots. Such a job now earns steps
+with each commit; one that stops committing has the same allowance as any other.
 
 **A wrong guess:** that the bugs would be in the exchange or in the rule for taking over the log. No judged run gave a
 wrong value, or lost a commit within the tolerance. Most bugs were in how ranks find each other.
@@ -112,7 +121,7 @@ beyond the promises. Committed rounds had several sweeps in 22,195 jobs, several
 ranges in 23,697, resends in 24,932 and detours in 13,754. That was 616 simulated hours, in 12 minutes on 12 threads of a
 busy machine: 49 ms of CPU a seed. A seed of 2,048 ranks takes 2 to 7 minutes and over 3 GB.
 
-`cargo xtask test` runs the first 300 seeds, 50 disasters and 50 feuds for each core, and two jobs of 128 ranks.
+`cargo xtask test` runs the first 300 seeds, 50 disasters and 50 feuds for each core, a job with many lots for every four cores, and two jobs of 128 ranks.
 
 The planted bugs are caught by `cargo test -p coscatter-sim`: an inexact sum at seed 0, a vote before the sync at 1, a
 doubled frame at 2, an uncommitted read at 3, a reused voter at 136. In a release build, planting them changes no frame of any run tried.

@@ -26,13 +26,15 @@ use agenda::Due;
 use anyhow::{Result, anyhow, ensure};
 use job::Job;
 use nemesis::Nemesis;
-use scenario::Scenario;
+use scenario::{Inputs, Scenario};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use umpire::Umpire;
 
 /// A job that takes more steps than this for each pair of ranks, beyond a first allowance, is spinning.
 const STEPS: (u64, u64) = (20_000_000, 2000);
+/// A round with thousands of lots takes up to this many more for each pair, and earns them by committing.
+const STEPS_A_LONG_ROUND: u64 = 200;
 
 /// What happened in one run.
 #[derive(Debug)]
@@ -79,7 +81,11 @@ pub fn run(seed: u64, options: &Options) -> Report {
 
 fn play(job: &mut Job, nemesis: &mut Nemesis) -> Result<Ending> {
     let mut umpire = Umpire::new(job);
-    for _ in 0..STEPS.0 + STEPS.1 * (job.scenario.size() as u64).pow(2) {
+    let pairs = (job.scenario.size() as u64).pow(2);
+    let earned = if job.scenario.inputs == Inputs::ManyLots { STEPS_A_LONG_ROUND * pairs } else { 0 };
+    let mut steps = 0;
+    while steps < STEPS.0 + STEPS.1 * pairs + earned * job.judge.commits {
+        steps += 1;
         let due = job.agenda.advance().expect("the umpire is always due");
         if due == Due::Nemesis {
             nemesis.attend(job)?;

@@ -114,6 +114,20 @@ fn a_cut_is_gone_round_whichever_other_rank_is_down() {
 }
 
 #[test]
+fn a_cut_is_gone_round_while_the_link_to_the_nearest_relay_is_stalled() {
+    let mut ranks = Ranks::on(&[0, 0, 1, 1, 2, 2]);
+    ranks.send(3, 1, 0..3);
+    let is_stalled = |link| [(3, 5), (5, 3)].contains(&link);
+    ranks.run(TIMEOUT / 3, |(from, to), _| {
+        usize::from((from / 2, to / 2) != (0, 1) && !is_stalled((from, to)))
+    });
+    assert_eq!(
+        (&ranks.got[1][..], ranks.channels[3].health(ranks.now, Rank(1))),
+        (&[0, 1, 2][..], Health::Well)
+    );
+}
+
+#[test]
 fn every_rank_of_the_other_hosts_is_tried_as_the_relay_and_only_along_rails() {
     let hosts = [0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5];
     for relay in 4..12 {

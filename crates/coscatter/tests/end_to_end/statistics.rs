@@ -1,7 +1,7 @@
 //! What a round says that each rank did.
 
-use crate::harness::threads::job;
-use coscatter::{Layout, Stats, Sum};
+use crate::harness::threads::{job, job_with};
+use coscatter::{Config, Layout, Stats, Sum};
 use std::time::{Duration, Instant};
 
 const WRITES: u64 = 50_000;
@@ -32,4 +32,25 @@ fn the_times_fit_the_call_the_late_ranks_time_is_apart_and_the_hot_block_is_show
     assert!(total(|it| it.bytes_sent).min(total(|it| it.bytes_received)) > entries[0]);
     let hot = &stats[0].hot_ranges;
     assert!(!hot.is_empty() && hot.iter().all(|range| range.end <= WRITES && range.merger.index() != 0));
+}
+
+#[test]
+fn a_small_round_sends_no_more_for_being_recorded() {
+    let folder = tempfile::tempdir().unwrap();
+    let [plain, recorded] = [None, Some(folder.path().to_owned())].map(|record| {
+        let adjust = |config: &mut Config| config.record.clone_from(&record);
+        job_with(&[2, 2], adjust, |world| {
+            let (layout, cells) =
+                (Layout::blocks(4000, world.size()), (0..4000).step_by(7).collect::<Vec<u32>>());
+            let step = || world.scatter(&layout, Sum, &cells, &vec![0.5; cells.len()]).unwrap();
+            // The first round of an epoch always has a plan.
+            let [_, small] = [step(), step()];
+            (small.stats().plan_bytes, small.stats().estimates.clone())
+        })
+    });
+    // The epoch's random name is in each message, and may be a byte or two shorter.
+    for ((plain_bytes, _), (bytes, estimates)) in plain.into_iter().zip(recorded) {
+        assert!(bytes.abs_diff(plain_bytes) < 8, "{bytes} bytes against {plain_bytes}");
+        assert_eq!(estimates, Default::default());
+    }
 }
