@@ -184,6 +184,12 @@ records of a block that is to be removed are dropped where they wait (`store/bac
 Holding back the next round until the disk had caught up would have turned those refusals into a wait.
 `the_blocks_of_failed_rounds_do_not_wait_in_memory_for_a_disk_that_hangs` fails without the cure.
 
+**A long read got its healthy reader blamed.** The node sorted all of a read's cells by owner in one event, and held them three
+times over. One rank of three read a whole array of 9e7 cells, with a timeout of 1 s. The others' next round failed, naming it as *unreachable*, and
+the process peaked at 3.1 GB, of which 1.1 GB were the caller's own. Now `Scattered::read` hands the node batches within the budget's share for
+reads, each taken from 16 places of the list so that as many owners still answer at once. No round failed, the peak was 1.4 GB, and the
+read took 5.0 s against 5.8 s (one run each, on a busy machine). That trial is too large to keep; the tests hold the batches' sizes and answers.
+
 **In bare mode, a living rank's block read as *lost*** behind a firewall that rejects. With no copy to ask, a refused
 dial passed for a death. It was known, and the simulator's judge excused it. But *lost* tells the caller to compute
 again, and here it was untrue.

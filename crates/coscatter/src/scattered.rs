@@ -9,6 +9,10 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
+
+/// A batch of a long read takes its cells from so many places, so that as many owners can answer at once.
+const SPANS_A_BATCH: usize = 16;
 
 /// What the log holds about a committed round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,11 +94,22 @@ impl<T: Element> Scattered<T> {
                 "cannot read cell {cell}, at position {position}: round {round} has {count} cells"
             )));
         }
-        let (layout, cells) = (self.layout.clone(), cells.to_vec());
-        match self.desk.ask(None, |ticket| Request::Read(ticket, self.record, layout, cells))? {
-            Answer::Values(bits) => Ok(bits.into_iter().map(T::from_raw).collect()),
-            other => Err(self.desk.error_for(round, other)),
+        let (began, width) = (Instant::now(), self.layout.components() as usize);
+        // In a forked child there is no roster, and the first request fails.
+        let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values()) / width;
+        let mut values = vec![T::from_raw(0); cells.len() * width];
+        for spans in batches(cells.len(), most) {
+            let asked = spans.iter().flat_map(|span| &cells[span.clone()]).copied().collect();
+            let deadline = self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
+            let request = |ticket| Request::Read(ticket, self.record, self.layout.clone(), asked);
+            let bits = match self.desk.ask(deadline, request)? {
+                Answer::Values(bits) => bits,
+                other => return Err(self.desk.error_for(round, other)),
+            };
+            let places = spans.into_iter().flat_map(|span| span.start * width..span.end * width);
+            places.zip(bits).for_each(|(place, bits)| values[place] = T::from_raw(bits));
         }
+        Ok(values)
     }
 
     /// The round that made this result.
@@ -118,10 +133,39 @@ impl<T: Element> Scattered<T> {
     }
 }
 
+/// Cuts the positions of a read into one batch or more, of about `most` each.
+///
+/// The engine takes in a request at one go, and in memory of its own. A long one would make its rank seem dead.
+fn batches(cells: usize, most: usize) -> impl Iterator<Item = Vec<Range<usize>>> {
+    let (part, step) = (cells.div_ceil(SPANS_A_BATCH).max(1), (most / SPANS_A_BATCH).max(1));
+    (0..part).step_by(step).map(move |offset| {
+        let span = |start: usize| (start + offset).min(cells)..(start + part.min(offset + step)).min(cells);
+        (0..cells).step_by(part).map(span).collect()
+    })
+}
+
 impl<T: Element> fmt::Debug for Scattered<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut out = f.debug_struct("Scattered");
         out.field("commit", &Commit::of(&self.record)).field("local_cells", &self.local_cells());
         out.finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_batches_of_a_read_are_small_and_hold_each_position_once() {
+        for (cells, most) in (0..200).flat_map(|cells| [0, 16, 40, 1000].map(|most| (cells, most))) {
+            let all: Vec<Vec<usize>> =
+                batches(cells, most).map(|it| it.into_iter().flatten().collect()).collect();
+            assert!(!all.is_empty() && all.iter().all(|batch| batch.len() <= most.max(SPANS_A_BATCH)));
+            assert!(all.len() == 1 || cells > most / 2);
+            let mut positions = all.concat();
+            positions.sort();
+            assert!(positions.into_iter().eq(0..cells));
+        }
     }
 }

@@ -174,6 +174,11 @@ impl Terms {
         (self.share(1) / self.size.max(1) as usize / 32).clamp(8, 16 << 10)
     }
 
+    /// The most values that a reader has in hand at once. A longer read is made in batches.
+    pub fn read_batch_values(&self) -> usize {
+        self.share(1) / 32
+    }
+
     /// The most memory that a rank with `wards` wards uses, if no round has blocks larger than `layout`'s.
     ///
     /// A block counts 8 bytes a value. Beside the kept ones there are: one being made, two for

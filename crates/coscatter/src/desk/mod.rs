@@ -88,7 +88,7 @@ pub(crate) struct Desk {
     changed: Condvar,
     waker: Arc<mio::Waker>,
     process: u32,
-    default_deadline: Option<Duration>,
+    pub default_deadline: Option<Duration>,
 }
 
 /// The engine's side.

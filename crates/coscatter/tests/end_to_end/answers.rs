@@ -163,6 +163,15 @@ fn an_input_of_several_budgets_aimed_at_one_block_is_summed_within_the_budget() 
 }
 
 #[test]
+fn a_read_of_many_batches_gives_each_cell_in_its_place() {
+    job_with(
+        &[2, 1],
+        |config| config.budget_bytes = 9 << 20,
+        |world| check::<u32, i64>(world, &Layout::blocks(20_011, 3).with_components(3), Sum),
+    );
+}
+
+#[test]
 fn values_spread_over_all_binades_are_summed_exactly() {
     let cells = skewed_cells(3, 200_000, 5000);
     let wide = |at| Some(f64::from_bits(noise(at))).filter(|value| value.abs() < 1e300).unwrap_or(1.0);
