@@ -229,6 +229,10 @@ fn a_rank_killed_in_a_founding_without_a_log_is_named_by_those_in_doubt_and_all_
         first.iter().for_each(|&rank| assert_eq!(job.got(rank), Got::Joined { restarted: true }));
         let outcome = job.ask(&job.all(), Order::Outcome(round));
         let Got::Failed { mut fault, .. } = outcome else { panic!("{outcome:?}") };
+        // The voters that were left may have had such a failure in their logs, undecided.
+        if matches!(fault, Fault::Unreachable { rank } if first.contains(&rank.index())) {
+            fault = job.fail(&survivors, 3);
+        }
         // If the first founding got as far as its charter, it has failed a round of its own.
         if fault == (Fault::Restarted { ranks: first.iter().map(|&rank| Rank(rank as u32)).collect() }) {
             fault = job.fail(&survivors, 3);
