@@ -253,3 +253,16 @@ It also held runs to promises that docs/guarantees.md does not make; simulator.m
 **A process that was paused before it joined could take its rank back**, from a successor whose clock was ahead: it
 looked like a restart whose clock is behind. One that knows that it was paused now gives way. That leaves a pause too
 short to notice, or a cut. Both cases needed an order of starts that is no wall clock: [succession.md](succession.md).
+
+## I/O errors that pass
+
+**Three losses of committed data**, found by the outside check once it failed reads and syncs *while a store was being opened*
+(`cargo xtask chaos --seed 9000000`, and seed 8000005). The store took an I/O error for damage, on the guess that it means a bad sector. But a disk
+that drops out for a second gives the same error for every file, and on one machine for blocks and copies alike.
+
+- A sync that failed at the start deleted every intact block.
+- A read that failed at the start made the store a new one. A job of one machine began again at round 1, without a word, and overwrote its history.
+- A read that failed later gave up the copy that was being loaded, for good.
+
+Now only bytes that were read and are wrong count as damage. The price is that a real bad sector needs a person: the start fails, and says which file
+to remove. The simulator could not have found these, since its store is not the real one, and its judge excused blocks that a failing disk could not load.

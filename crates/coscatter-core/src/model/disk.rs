@@ -47,6 +47,6 @@ pub enum DiskReply {
     Sealed(BlockId, Result<(), String>),
     /// Answers [`DiskRequest::Load`]. After an error, the block is given up.
     Loaded(BlockId, Result<Vec<Bytes>, String>),
-    /// Answers it when the process is short of descriptors or memory, which says nothing about the block.
+    /// Answers it after an error that may pass, and so says nothing about the block.
     NotNow(BlockId, String),
 }

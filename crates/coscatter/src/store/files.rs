@@ -4,11 +4,10 @@
 //! a small round costs. So files have numbers for names, and the small ones are used again.
 
 use super::block::{self, Encoder, HEADER_BYTES, TITLE_BYTES};
-use super::folder::Folder;
+use super::folder::{Folder, unreadable};
 use bytes::Bytes;
 use coscatter_core::model::BlockId;
 use rustix::fs::OFlags;
-use rustix::io::Errno;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
@@ -54,8 +53,7 @@ impl Files {
                     sealed.insert(id, Sealed { name, small: false });
                     blocks.push((id, first.unwrap_or_default()));
                 }
-                // Too few descriptors, say, is no reason to destroy what may be the last copy.
-                Err(error) if !is_damage(&error) => return Err(io::Error::other(format!("{name}: {error}"))),
+                Err(error) if !is_beyond_repair(&error) => return Err(unreadable(&name, &error)),
                 _ => folder.remove(&name),
             }
         }
@@ -120,9 +118,13 @@ impl Files {
 
     /// The records of a sealed block, verified.
     pub fn load(&self, folder: &Folder, id: BlockId) -> io::Result<Vec<Bytes>> {
-        let sealed = self.sealed.get(&id).ok_or_else(|| io::Error::other("there is no such block"))?;
+        let sealed = self
+            .sealed
+            .get(&id)
+            .ok_or_else(|| io::Error::new(ErrorKind::NotFound, "there is no such block"))?;
         let mut records = Vec::new();
-        let (found, _) = read(folder, &sealed.name, |record| records.push(record))?;
+        let explain = |error| if is_beyond_repair(&error) { error } else { unreadable(&sealed.name, &error) };
+        let (found, _) = read(folder, &sealed.name, |record| records.push(record)).map_err(explain)?;
         if found == id { Ok(records) } else { Err(block::damaged()) }
     }
 
@@ -158,6 +160,7 @@ fn read(folder: &Folder, name: &str, take: impl FnMut(Bytes)) -> io::Result<(Blo
     Ok((block::decode(BufReader::with_capacity(SMALL_BYTES, &file), take)?, file))
 }
 
-fn is_damage(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::InvalidData || Errno::from_io_error(error) == Some(Errno::IO)
+/// Whether a file is gone, or was read and is wrong. Any other error may pass, and this may be the last copy.
+pub(super) fn is_beyond_repair(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound)
 }

@@ -119,6 +119,13 @@ impl Drop for Folder {
     }
 }
 
+/// The error for a file that may be intact. Only the user can know that it will never be read again.
+pub(super) fn unreadable(name: &str, error: &io::Error) -> io::Error {
+    io::Error::other(format!(
+        "cannot verify `{name}` (mend the disk, or remove that file to give it up): {error}"
+    ))
+}
+
 fn try_lock(file: &File) -> io::Result<bool> {
     match rustix::fs::flock(file, FlockOperation::NonBlockingLockExclusive) {
         Err(Errno::WOULDBLOCK) => Ok(false),

@@ -1,6 +1,7 @@
 //! A rank's disk: its saved state and its blocks, in one locked folder, served by one thread.
 //!
-//! A fault of the disk is an error in a reply. What cannot be verified at the start is not there.
+//! A fault of the disk is an error in a reply. What is read at the start and is wrong is not there.
+//! What cannot be read is never given up, since the error may pass.
 
 mod backlog;
 mod block;
@@ -17,9 +18,8 @@ use crate::threads;
 use backlog::Backlog;
 use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
-use files::Files;
+use files::{Files, is_beyond_repair};
 use folder::Folder;
-use rustix::io::Errno;
 use state::StateFile;
 use std::io;
 use std::sync::Arc;
@@ -48,10 +48,11 @@ impl Store {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
             let mut folder = Folder::lock(place)?;
-            let (state, saved) = StateFile::open(folder.state_file()?, random()?)?;
-            if saved.is_some() {
+            let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?));
+            if !matches!(opened, Ok((_, None))) {
                 folder.keep_for_restart();
             }
+            let (state, saved) = opened?;
             let (files, blocks) = Files::open(&folder, random()?)?;
             let found = Found { id: state.id(), saved, blocks };
             io::Result::Ok((Store { files, state, folder }, found))
@@ -100,7 +101,9 @@ impl Store {
                 DiskRequest::Load(id) => {
                     self.confirm(&mut sealed, reply);
                     reply(match self.files.load(&self.folder, id) {
-                        Err(error) if is_shortage(&error) => DiskReply::NotNow(id, self.explain(&error)),
+                        Err(error) if !is_beyond_repair(&error) => {
+                            DiskReply::NotNow(id, self.explain(&error))
+                        }
                         records => DiskReply::Loaded(id, records.map_err(|error| self.explain(&error))),
                     });
                 }
@@ -125,11 +128,6 @@ impl Store {
     fn explain(&self, error: &io::Error) -> String {
         format!("{error}, in {}", self.folder.path().display())
     }
-}
-
-fn is_shortage(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::OutOfMemory
-        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 enum Order {

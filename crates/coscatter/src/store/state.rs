@@ -6,6 +6,7 @@
 //!
 //! A slot is a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
 
+use super::folder::{STATE, unreadable};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
 use std::fs::File;
@@ -55,8 +56,10 @@ impl StateFile {
     /// Reads the newest intact slot. With none, the store is a new one: it gets `new_id`.
     pub fn open(file: File, new_id: u64) -> io::Result<(StateFile, Option<Bytes>)> {
         let mut bytes = Vec::new();
-        // What cannot be read counts as damaged.
-        let _ = (&file).take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes);
+        (&file)
+            .take(2 * SLOT_BYTES as u64)
+            .read_to_end(&mut bytes)
+            .map_err(|error| unreadable(STATE, &error))?;
         let slots =
             bytes.chunks(SLOT_BYTES).enumerate().filter_map(|(at, slot)| Some((at, Slot::decode(slot)?)));
         let (newest, slot) = slots.max_by_key(|(_, slot)| slot.saves).unwrap_or_else(|| {

@@ -27,6 +27,7 @@ fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Ve
             DiskReply::Saved(Ok(())) => "saved".into(),
             DiskReply::Sealed(id, Ok(())) => format!("sealed {}", id.round),
             DiskReply::Loaded(_, Ok(records)) => String::from_utf8_lossy(&records.join(&b'|')).into(),
+            DiskReply::NotNow(..) => "later".into(),
             _ => "error".into(),
         });
     });
@@ -155,6 +156,40 @@ fn a_block_damaged_later_fails_to_load_and_is_gone_after_a_restart() {
     drop(store);
     assert_eq!(open(folder.path()).1.blocks, []);
     assert_eq!(files(folder.path()), 2);
+}
+
+/// Puts a file in the place of `file` whose reads fail with EIO, until the result is called.
+fn fail_reads(file: &Path) -> impl FnOnce() + use<> {
+    let (file, aside) = (file.to_owned(), file.with_file_name("aside"));
+    fs::rename(&file, &aside).unwrap();
+    // Nothing is mapped at its start.
+    std::os::unix::fs::symlink("/proc/self/mem", &file).unwrap();
+    move || {
+        assert!(file.is_symlink(), "a file that could not be read was removed");
+        fs::rename(aside, file).unwrap();
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_neither_removed_nor_taken_for_damaged() {
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    ask(&mut store, [block(1, &["a"]), vec![Save("state".into())]].concat());
+    let mend = fail_reads(&names(folder.path())[0]);
+    assert_eq!(ask(&mut store, [Load(id(1))]), ["later"]);
+    mend();
+    assert_eq!(ask(&mut store, [Load(id(1))]), ["a"]);
+    drop(store);
+
+    let intact = open(folder.path()).1;
+    for file in names(folder.path()) {
+        let mend = fail_reads(&file);
+        let error = Store::open(Place::Given(folder.path().to_owned())).err().unwrap().to_string();
+        let name = file.file_name().unwrap().to_str().unwrap();
+        assert!(error.contains(&format!("`{name}`")) && error.contains("os error 5"), "{error}");
+        mend();
+        assert_eq!(open(folder.path()).1, intact);
+    }
 }
 
 #[test]
