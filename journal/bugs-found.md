@@ -266,3 +266,6 @@ that drops out for a second gives the same error for every file, and on one mach
 
 Now only bytes that were read and are wrong count as damage. The price is that a real bad sector needs a person: the start fails, and says which file
 to remove. The simulator could not have found these, since its store is not the real one, and its judge excused blocks that a failing disk could not load.
+
+The same scenes found two errors that misled. A restarted rank whose `join` timed out named nobody, or itself, instead of the rank that was
+still dead; survivors now tell the seeds whom they miss. And asking for the outcome of a `close` in doubt gave a usage error when it went through.

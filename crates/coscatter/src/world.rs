@@ -220,13 +220,17 @@ impl World {
     ///
     /// With no deadline here, the world's applies. If a call was in doubt and this gives its failure,
     /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
+    /// A `close` that went through is given as a commit of no cells.
     ///
     /// # Errors
     /// [`Error::Failed`], [`Error::Cancelled`], [`Error::InDoubt`] or [`Error::Expired`].
     pub fn outcome(&self, round: Round, deadline: Option<Duration>) -> Result<Commit> {
-        match self.engine.desk.ask(deadline, |ticket| Request::Outcome(ticket, round))? {
-            Answer::Committed { record, .. } => Ok(Commit::of(&record)),
-            other => Err(self.engine.desk.hand_over_outcome(other)),
+        let desk = &self.engine.desk;
+        match desk.ask(deadline, |ticket| Request::Outcome(ticket, round)) {
+            Ok(Answer::Committed { record, .. }) => Ok(Commit::of(&record)),
+            Ok(other) => Err(desk.hand_over_outcome(other)),
+            Err(_) if desk.is_closed() && desk.ledger()?.decided() == round => Ok(Commit::of_close(round)),
+            Err(error) => Err(error),
         }
     }
 

@@ -174,6 +174,13 @@ impl Council {
         let is_child = self.children.contains(&from);
         match (decode(bytes)?, &mut self.log) {
             (Message::Pulse(pulse), _) => self.watch.handle(mail.now, from, pulse),
+            // Whoever heard the job close before its seal came ignores the founding, which can then never end.
+            (Message::Decided(ledger), _)
+                if self.sealed && ledger.is_closed() && !self.ledger.is_closed() =>
+            {
+                self.sealed = false;
+                self.learn(mail, ledger);
+            }
             _ if self.sealed => {}
             (Message::Yes(round, balance), _) if is_child && round == self.ledger.decided().next() => {
                 self.tally.children.insert(from);
@@ -257,9 +264,9 @@ impl Council {
         known.into_iter().copied().filter(|&rank| self.is_away(mail, rank)).take(Fault::MAX_LISTED).collect()
     }
 
-    /// Whether any rank of the job is known to be away.
-    pub fn misses_anyone(&self, mail: &Mail) -> bool {
-        !self.news(mail, Pulse::default()).unreachable.is_empty()
+    /// Some ranks that anybody in the job knows to be away.
+    pub fn missed(&self, mail: &Mail) -> Vec<Rank> {
+        self.news(mail, Pulse::default()).unreachable
     }
 
     /// The news of the whole job, given this rank's own.
@@ -329,7 +336,7 @@ impl Council {
     fn is_held_up(&self, mail: &Mail, rank: Rank) -> bool {
         let is_back =
             |rank: &Rank| self.replaced.contains_key(rank) && !mail.channels.suspects().contains(rank);
-        is_back(&rank) && !self.news(mail, Pulse::default()).unreachable.iter().all(is_back)
+        is_back(&rank) && !self.missed(mail).iter().all(is_back)
     }
 
     /// A rank that hears of an unreachable one may itself have been cut off with it, and then its silent

@@ -22,10 +22,12 @@ const LINGER: Duration = Duration::from_secs(2);
 #[derive(Debug, Serialize, Deserialize)]
 enum Post {
     /// The sender's claim and others that it knows. An `impatient` sender wants to hear who is missing.
+    /// One that has joined says who is `away`, since the seed may itself have restarted.
     Hello {
         claim: Claim,
         others: Vec<Claim>,
         impatient: bool,
+        away: Vec<Rank>,
     },
     /// A claim that the sender holds in place of the receiver's, and the stamp of the one that it refused.
     Taken(Claim, Stamp),
@@ -67,7 +69,7 @@ pub(super) struct Directory {
     forward_at: Option<Time>,
     /// Who has announced itself of late. Rank 0 may know a newer card for it than the last roster had.
     announced: BTreeSet<Rank>,
-    /// Whom a seed last said that the job is waiting for.
+    /// Whom a seed or a survivor last said that the job is waiting for.
     waiting_for: Vec<Rank>,
     /// The greatest name that others hold for a process that this one succeeds, if it is above its own.
     pub name_to_pass: Option<Incarnation>,
@@ -206,8 +208,7 @@ impl Directory {
             }
             Verdict::Undecided if now >= self.challenge_at => {
                 self.challenge_at = now + CHALLENGE_GAP;
-                let hello = Post::Hello { claim: self.own.claim(now), others: Vec::new(), impatient: false };
-                self.post(rival.card.address, &hello);
+                self.post(rival.card.address, &self.greeting(now, Vec::new()));
             }
             Verdict::Undecided | Verdict::Yields => {}
         }
@@ -241,20 +242,34 @@ impl Directory {
 
     /// Some ranks that the job is waiting for before it can begin.
     pub fn missing(&self) -> Vec<Rank> {
-        if self.waiting_for.is_empty() { self.absent(Vec::new()) } else { self.waiting_for.clone() }
+        let others: Vec<Rank> =
+            self.waiting_for.iter().copied().filter(|&rank| rank != self.card().rank).collect();
+        if others.is_empty() { self.absent(others) } else { others }
+    }
+
+    fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
+        Post::Hello { claim: self.own.claim(now), others, impatient: false, away: Vec::new() }
     }
 
     fn post(&mut self, to: SocketAddr, post: &Post) {
         self.out.push_back((to, encode(post).into()));
     }
 
-    /// Takes in a post. `joined` ranks are sure of their settings; `away` are ranks known not to answer.
-    pub fn handle(&mut self, now: Time, bytes: &[u8], joined: bool, away: impl FnOnce() -> Vec<Rank>) {
+    /// Takes in a post. A rank that has joined is sure of its settings, and knows some ranks to be `away`.
+    pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<Vec<Rank>>) {
+        let joined = away.is_some();
         match decode(bytes) {
-            Ok(Post::Hello { claim, others, impatient }) if claim.card != *self.card() => {
-                let address = claim.card.address;
+            Ok(Post::Hello { claim, others, impatient, away: theirs }) if claim.card != *self.card() => {
+                let Card { address, rank, .. } = claim.card;
                 self.hello(now, claim, others, joined);
-                let missing = if impatient { self.absent(away()) } else { Vec::new() };
+                if !joined && !theirs.is_empty() {
+                    self.waiting_for = theirs;
+                }
+                let mut missing = Vec::new();
+                if impatient {
+                    missing = self.absent(away.unwrap_or_else(|| self.waiting_for.clone()));
+                    missing.retain(|&other| other != rank);
+                }
                 if !missing.is_empty() {
                     self.post(address, &Post::Waiting(missing));
                 }
@@ -315,8 +330,8 @@ impl Directory {
         self.announced.insert(card.rank);
     }
 
-    /// Posts what is due, and says if this rank should stop.
-    pub fn tick(&mut self, now: Time, voice: Voice) -> Option<Stop> {
+    /// Posts what is due, and says if this rank should stop. `away` is as for [`Directory::handle`].
+    pub fn tick(&mut self, now: Time, voice: Voice, away: impl Fn() -> Option<Vec<Rank>>) -> Option<Stop> {
         let founder = self.seats.get(&Rank(0)).map(|seat| seat.card().clone());
         if let (Some(_), Some(founder)) = (self.forward_at.take_if(|at| *at <= now), &founder) {
             let announced = std::mem::take(&mut self.announced);
@@ -326,21 +341,25 @@ impl Directory {
             let news = self.seats.values().filter(|seat| is_news(seat.card()));
             let others: Vec<Claim> = news.map(|seat| seat.claim(now)).collect();
             if !others.is_empty() || is_news(self.card()) {
-                let hello = Post::Hello { claim: self.own.claim(now), others, impatient: false };
-                self.post(founder.address, &hello);
+                self.post(founder.address, &self.greeting(now, others));
             }
         }
         if self.owes_hello && now >= self.announced_at + FIRST_GAP {
-            self.announce(now, Voice::Quiet, founder.as_ref().map(|card| card.address));
+            self.announce(now, Voice::Quiet, founder.as_ref().map(|card| card.address), away());
         }
         if voice == Voice::Quiet {
             if self.card().rank == Rank(0) && now >= self.announced_at + REMINDER_GAP {
-                self.announce(now, voice, None);
+                self.announce(now, voice, None, away());
             }
             (self.hello_at, self.gap) = (None, Duration::from_millis(250));
         } else if *self.hello_at.get_or_insert(now + self.gap) <= now {
             // Rank 0 hears from the seeds. Only the few ranks that are cut off from the tree also try it directly.
-            self.announce(now, voice, founder.filter(|_| voice == Voice::AllCards).map(|card| card.address));
+            self.announce(
+                now,
+                voice,
+                founder.filter(|_| voice == Voice::AllCards).map(|card| card.address),
+                away(),
+            );
             std::mem::take(&mut self.disputed).into_iter().for_each(|held| self.dispute(now, held.at(now)));
         }
         if self.is_superseded {
@@ -356,7 +375,7 @@ impl Directory {
         few
     }
 
-    fn announce(&mut self, now: Time, voice: Voice, founder: Option<SocketAddr>) {
+    fn announce(&mut self, now: Time, voice: Voice, founder: Option<SocketAddr>, away: Option<Vec<Rank>>) {
         let others = match voice {
             Voice::OwnCard => self.next_few_claims(now),
             Voice::AllCards => {
@@ -365,9 +384,10 @@ impl Directory {
             }
             Voice::Quiet => Vec::new(),
         };
-        // Each answer is a connection of the seed's, and is of use only to a rank that knows of no roster.
-        let impatient = self.enrolled.is_empty() && self.gap > 30 * FIRST_GAP;
-        let hello = Post::Hello { claim: self.own.claim(now), others, impatient };
+        // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
+        let impatient = away.is_none() && self.gap > 30 * FIRST_GAP;
+        let hello =
+            Post::Hello { claim: self.own.claim(now), others, impatient, away: away.unwrap_or_default() };
         self.owes_hello = false;
         for to in self.seeds.clone().into_iter().chain(founder) {
             self.post(to, &hello);

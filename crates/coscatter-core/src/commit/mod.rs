@@ -192,9 +192,7 @@ impl Commit {
     }
 
     pub fn post(&mut self, mail: &Mail, bytes: &[u8]) {
-        let council = self.council.as_ref();
-        let away = || council.map_or(Vec::new(), |council| council.news(mail, Pulse::default()).unreachable);
-        self.directory.handle(mail.now, bytes, council.is_some(), away);
+        self.directory.handle(mail.now, bytes, self.council.as_ref().map(|council| council.missed(mail)));
     }
 
     pub fn council_message(
@@ -274,11 +272,12 @@ impl Commit {
             _ if self.directory.objects() => Voice::AllCards,
             Some(council) if council.is_orphan(mail) => Voice::AllCards,
             // A rank that is away may come back as the only seed, and must hear where rank 0 is.
-            Some(council) if mail.me == Rank(0) && council.misses_anyone(mail) => Voice::OwnCard,
+            Some(council) if mail.me == Rank(0) && !council.missed(mail).is_empty() => Voice::OwnCard,
             Some(_) if self.attempt.is_none() && self.directory.is_on_roster() => Voice::Quiet,
             _ => Voice::OwnCard,
         };
-        self.out.extend(self.directory.tick(mail.now, voice).map(Output::Stopped));
+        let away = || self.council.as_ref().map(|council| council.missed(mail));
+        self.out.extend(self.directory.tick(mail.now, voice, away).map(Output::Stopped));
         self.out.extend(self.directory.out.drain(..).map(|(to, post)| Output::Post(to, post)));
         if let Some((ballot, claims)) = self.refused.take_if(|_| !self.directory.objects()) {
             _ = self.roll_call(mail, ballot, claims);

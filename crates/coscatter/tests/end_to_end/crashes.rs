@@ -7,6 +7,14 @@ use std::thread::sleep;
 use std::time::Duration;
 
 #[test]
+fn a_close_that_was_in_doubt_has_an_outcome_once_the_late_rank_has_closed() {
+    let job = Job::start(&[2, 1], &[("COSCATTER_DEADLINE", "3s")]);
+    assert!(matches!(job.ask(&[0, 1], Order::Close), Got::InDoubt(Round(1), _)));
+    assert_eq!(job.ask(&[2], Order::Close), Got::Done);
+    assert_eq!(job.ask(&[0, 1], Order::Outcome(Round(1))), Got::Commit { round: Round(1), tag: 0 });
+}
+
+#[test]
 fn any_killed_rank_is_named_on_all_survivors_and_its_block_is_read_from_the_copy() {
     for victim in 0..6 {
         let mut job = Job::start(&[2, 2, 2], &[]);

@@ -245,6 +245,18 @@ fn a_rank_killed_in_a_founding_without_a_log_is_named_by_those_in_doubt_and_all_
 }
 
 #[test]
+fn a_restarted_rank_that_cannot_join_names_the_rank_that_is_still_dead() {
+    for (dead, restarted) in [(5, 0), (2, 5), (0, 4)] {
+        let mut job = after_two_steps(&[2, 2, 2], &[]);
+        job.kill(&[dead, restarted]);
+        job.set("COSCATTER_JOIN_TIMEOUT", "5s".into());
+        job.spawn(restarted);
+        let expected = coscatter::Error::JoinTimeout { missing: vec![Rank(dead as u32)] };
+        assert_eq!(job.got(restarted), Got::Other(expected.to_string()));
+    }
+}
+
+#[test]
 fn a_woken_older_process_is_shut_out() {
     // Its successor must reach a seed (promise 9), so the only one is any rank's but the sleeper's.
     (0..3).for_each(shuts_out_a_woken_rank_3);
