@@ -119,6 +119,7 @@ impl Channels {
         }
         let topology = roster.topology();
         self.pacer.share_link(topology.members(topology.host(self.me.0)).len());
+        self.patience.fit(topology.hosts());
         // Ranks may have moved to other hosts, so detours must be found again.
         for peer in self.peers.values_mut() {
             peer.came_by = Way::Usual;

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// With up to so many hosts, a stalled stream is probed as soon as it is late.
+const PROMPT_HOSTS: f64 = 48.0;
+
 /// The two orders in which messages travel. Control overtakes bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -45,6 +48,8 @@ pub enum Health {
 pub(super) struct Patience {
     pub ack: Duration,
     pub probe: Duration,
+    /// Before the first probe of a stream that has only stalled.
+    stall: Duration,
     pub detour: Duration,
     pub refusal: Duration,
     pub silence: Duration,
@@ -53,9 +58,11 @@ pub(super) struct Patience {
 
 impl Patience {
     pub fn new(timeout: Duration) -> Patience {
+        let probe = Duration::from_millis(300).min(timeout / 8);
         Patience {
             ack: Duration::from_millis(50).min(timeout / 40),
-            probe: Duration::from_millis(300).min(timeout / 8),
+            probe,
+            stall: probe,
             detour: Duration::from_millis(1500).min(timeout / 4),
             refusal: Duration::from_millis(500),
             // Long enough for TCP to try a lost connection again.
@@ -63,6 +70,11 @@ impl Patience {
             // A rank that wakes just inside the timeout needs a moment to answer.
             silence: timeout.saturating_add(Duration::from_millis(500)),
         }
+    }
+
+    /// Every host probes a rank that is slow, and on a large job that would be much of what its link takes.
+    pub fn fit(&mut self, hosts: usize) {
+        self.stall = self.probe.mul_f64(hosts as f64 / PROMPT_HOSTS).clamp(self.probe, self.detour);
     }
 }
 
@@ -209,11 +221,12 @@ impl Peer {
     /// When the next probe is due.
     pub fn probe_at(&self, patience: &Patience) -> Option<Time> {
         let stalled = self.streams.iter().filter(|stream| !stream.unacked.is_empty());
-        let wanted = stalled.map(|stream| stream.moved_at + patience.probe).min();
+        let wanted = stalled.map(|stream| stream.moved_at + patience.stall).min();
         let wanted = if self.shaken { Some(Time::ZERO) } else { wanted };
         let hurry = self.shaken && self.probes < 4;
         // Probes are traffic too, and a link that is merely full must be left to drain.
-        let gap = if hurry { patience.probe / 4 } else { patience.probe * (self.probes / 3).clamp(1, 4) };
+        let usual_gap = (patience.probe * (self.probes / 3).clamp(1, 4)).max(patience.stall / 2);
+        let gap = if hurry { patience.probe / 4 } else { usual_gap };
         wanted.map(|at| self.probed_at.map_or(at, |last| at.max(last + gap)))
     }
 

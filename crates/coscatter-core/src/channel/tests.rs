@@ -303,3 +303,18 @@ fn a_reply_behind_many_to_dead_readers_does_not_wait_for_each_of_them() {
     ranks.run(TIMEOUT / 4, |(_, to), _| usize::from(to != 1));
     assert_eq!(ranks.got[2], [7]);
 }
+
+#[test]
+fn the_hosts_of_a_large_job_leave_a_slow_rank_alone_for_a_while_and_still_make_up_for_a_loss() {
+    for (hosts, probes) in [(8, 4 * 7), (256, 0)] {
+        let (mut ranks, mut frames) = (Ranks::on(&(0..hosts).collect::<Vec<_>>()), 0);
+        (1..hosts).for_each(|from| ranks.send(from as usize, 0, 0..1));
+        ranks.run(Duration::from_millis(1400), |_, _| {
+            frames += 1;
+            0
+        });
+        assert_eq!(frames, hosts - 1 + probes);
+        ranks.run(Duration::from_millis(200), |_, _| 1);
+        assert_eq!(ranks.got[0].len() as u64, hosts - 1);
+    }
+}
