@@ -34,8 +34,11 @@ pub(super) fn moves(
     durability: Durability,
 ) -> Vec<HotRange> {
     let Some(mut loads) = Loads::if_uneven(summary, layout, topology) else { return Vec::new() };
-    if durability == Durability::Stored && topology.hosts() > 1 {
-        loads.add_copies(layout, topology);
+    if topology.hosts() > 1 {
+        loads.add_summaries(summary, topology);
+        if durability == Durability::Stored {
+            loads.add_copies(layout, topology);
+        }
     }
     let planner = Planner::new(loads, summary, layout);
     let (mut low, mut high) = (1.0, HIGHEST_LEVEL);

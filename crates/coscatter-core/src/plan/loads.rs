@@ -1,7 +1,6 @@
 //! What each link and each rank would take if nothing moved, and which of them take too much.
 
-use super::summary::Spread;
-use super::summary::Summary;
+use super::summary::{Spread, Summary};
 use crate::model::{Host, Layout, Rank, Topology};
 use std::slice;
 
@@ -119,15 +118,37 @@ impl<'a> Loads<'a> {
     /// Charges the partners' links for the blocks' copies. Those can't move, but they take room, and
     /// under a wide hot spot the copy of a full block is far larger than that of a cold one.
     pub fn add_copies(&mut self, layout: &Layout, topology: &Topology) {
-        let (before, mut added) = (self.links.iter().map(|link| link.entries).sum::<f64>(), 0.0);
+        let mut copies = vec![0.0; self.links.len()];
         for (owner, partner) in topology.ranks().filter_map(|rank| Some((rank, topology.partner(rank)?))) {
             let block = layout.block(owner.index());
             let cells = ((block.end - block.start) as f64).max(1.0);
-            let copy = COPIED_VALUE * touched(cells, self.written[owner.index()]);
-            self.links[topology.host(partner).index()].entries += copy;
-            added += copy;
+            copies[topology.host(partner).index()] +=
+                COPIED_VALUE * touched(cells, self.written[owner.index()]);
         }
-        self.links.iter_mut().for_each(|link| link.share *= 1.0 + added / before.max(1.0));
+        self.charge(&copies);
+    }
+
+    /// Charges the parents in the tree for the summaries that they have taken in. With little input
+    /// and many hosts, those are a tenth of what the root's link carries.
+    pub fn add_summaries(&mut self, summary: &Summary, topology: &Topology) {
+        let (mut hosts_below, mut costs) = (vec![1; self.links.len()], vec![0.0; self.links.len()]);
+        for (host, members) in self.members.iter().enumerate().rev() {
+            let Some(parent) = topology.parent(members[0]).map(|rank| topology.host(rank).index()) else {
+                continue;
+            };
+            hosts_below[parent] += hosts_below[host];
+            costs[parent] += summary.cost_of_part(hosts_below[host], topology.size());
+        }
+        self.charge(&costs);
+    }
+
+    /// Adds entries that can't move to each link, and raises the shares to match.
+    fn charge(&mut self, entries: &[f64]) {
+        let before = self.links.iter().map(|link| link.entries).sum::<f64>();
+        let growth = 1.0 + entries.iter().sum::<f64>() / before.max(1.0);
+        for (link, entries) in self.links.iter_mut().zip(entries) {
+            (link.entries, link.share) = (link.entries + entries, link.share * growth);
+        }
     }
 }
 

@@ -106,6 +106,17 @@ fn no_link_or_rank_takes_much_more_than_its_share() {
 }
 
 #[test]
+fn the_parents_in_the_tree_are_relieved_of_what_summaries_add_to_a_small_round() {
+    let job = Job::new(256, 8, 20_000);
+    let written = job.write(storm, 1);
+    let mut counts = written.counts(Policy::Adaptive);
+    let by_host = counts.links.iter_mut().zip(&written.summary_bytes);
+    by_host.for_each(|(entries, &bytes)| *entries += bytes as f64 / 8.0);
+    assert!(written.summary_bytes[0] as f64 / 8.0 > 0.08 * counts.traffic() / 256.0);
+    assert!(counts.link_skew() <= 1.06, "{}", counts.link_skew());
+}
+
+#[test]
 fn even_or_local_input_moves_nothing() {
     let round_robin = Job::on(Topology::new((0..128).map(|rank| rank % 16)), 20_000);
     let lopsided = Job::on(Topology::new((0..100u32).map(u32::isqrt)), 20_000);

@@ -77,6 +77,8 @@ pub struct Written<'a> {
     job: &'a Job,
     touched: Vec<Vec<u64>>,
     pub summary: Summary,
+    /// By host: the bytes of the summaries that came in.
+    pub summary_bytes: Vec<usize>,
 }
 
 impl Job {
@@ -105,22 +107,25 @@ impl Job {
             samples[host.index()].unite(sampler.finish());
             written.iter().for_each(|cell| touched[host.index()][*cell as usize / 64] |= 1 << (cell % 64));
         }
-        Written { job: self, touched, summary: self.summarise(&samples, seed, false) }
+        let (summary, summary_bytes) = self.summarise(&samples, seed, false);
+        Written { job: self, touched, summary, summary_bytes }
     }
 
-    /// What rank 0 has, once the hosts' samples have come up the tree as bytes.
-    pub fn summarise(&self, samples: &[Sample], seed: u64, remainders: bool) -> Summary {
+    /// What rank 0 has, once the hosts' samples have come up the tree, and the bytes that each host took in.
+    pub fn summarise(&self, samples: &[Sample], seed: u64, remainders: bool) -> (Summary, Vec<usize>) {
         let of_host =
             |(host, sample)| Summary::of_host(sample, Host(host), &self.layout, &self.topology, remainders);
         let mut summaries: Vec<Summary> = (0..).zip(samples).map(of_host).collect();
+        let mut received = vec![0; samples.len()];
         for host in (1..samples.len()).rev() {
             let mut summary = summaries.pop().unwrap();
             summary.shrink(self.topology.size(), seed << 32 | host as u64);
             let parent = self.topology.parent(self.topology.members(Host(host as u32))[0]).unwrap();
-            summaries[self.topology.host(parent).index()]
-                .merge(codec::decode(&codec::encode(&summary)).unwrap());
+            let (parent, bytes) = (self.topology.host(parent).index(), codec::encode(&summary));
+            summaries[parent].merge(codec::decode(&bytes).unwrap());
+            received[parent] += bytes.len();
         }
-        summaries.remove(0)
+        (summaries.remove(0), received)
     }
 
     pub fn plan(&self, policy: Policy, summary: &Summary) -> Plan {

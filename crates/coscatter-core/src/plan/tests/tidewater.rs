@@ -64,7 +64,7 @@ impl Tidewater {
         let shore = start..start + 12_000_000;
         let ranks = |host| job.topology.members(Host(host as u32)).len() as u16;
         let samples: Vec<_> = (0..hosts).map(|host| sample_of_host(&mut rng, ranks(host), &shore)).collect();
-        Tidewater { summary: job.summarise(&samples, seed, true), job, shore }
+        Tidewater { summary: job.summarise(&samples, seed, true).0, job, shore }
     }
 
     /// The expected loads of a float sum. A link's are in whole entries, of which a remainder is a fifth.
