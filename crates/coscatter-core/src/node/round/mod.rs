@@ -114,10 +114,11 @@ impl Current {
             Some(Call::Close) => self.survey(Report::called(rank, Intent::Close, None), None),
             Some(Call::Refuse(what)) => self.survey(Report::faulty(Fault::BadInput { rank, what }), None),
             Some(Call::Scatter { spec, layout, input }) => {
-                let place = (self.roster.topology().host(rank), self.round);
-                match Intake::new(&self.settings, place, spec, layout, input) {
+                let (topology, host) = (self.roster.topology(), self.roster.topology().host(rank));
+                match Intake::new(&self.settings, (host, self.round), spec, layout, input) {
                     Ok(mut intake) => {
-                        self.goes_ahead &= intake.deposit().is_small(&self.settings.terms);
+                        self.goes_ahead = self.goes_ahead
+                            && intake.deposit().is_small(&self.settings.terms, host, topology);
                         if self.goes_ahead {
                             intake.skip_sample();
                         }
