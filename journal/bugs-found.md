@@ -269,3 +269,9 @@ to remove. The simulator could not have found these, since its store is not the 
 
 The same scenes found two errors that misled. A restarted rank whose `join` timed out named nobody, or itself, instead of the rank that was
 still dead; survivors now tell the seeds whom they miss. And asking for the outcome of a `close` in doubt gave a usage error when it went through.
+
+## A close that raced a seal
+
+In `--replay 28333 --weather feud` at 3d72a56, some ranks were sealed and ignored the news that the job had closed. The others had heard it, and ignored
+the seal. Each side waited for the other for ever. A sealed rank now still hears of a close, since its founding can then never end. With that change
+alone the seed passes. 12,000 storms that all close early did not hit the race again, even without the cure.

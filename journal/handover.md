@@ -51,4 +51,8 @@ The first version passed 5,000 simulated seeds at once. Reading it found five fa
 | always sealing, as before | 144 |
 | without the answer to a rank in another epoch | 16 |
 
+Two of 2,000 seeds then failed, each with three deaths in a row. In one, a roll call came while a voter had yet to hear of the last handover, so
+the log seemed to lack a majority and all were sealed. Such a voter now counts. In the other, a new rank 0 had taken over its children's channels
+with a roll call that they refused, so they no longer missed their parent.
+
 The check's first version demanded the dead rank's name, and failed rightly behaved jobs in which that rank was the only seed: nobody could know that the other was back.

@@ -18,6 +18,13 @@ pub struct Epoch {
     pub voters: Vec<(Rank, u64)>,
 }
 
+impl Epoch {
+    /// Whether `rank` is one of its voters.
+    pub fn has_voter(&self, rank: Rank) -> bool {
+        self.voters.iter().any(|(voter, _)| *voter == rank)
+    }
+}
+
 /// How a new epoch begins.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Charter {

@@ -134,6 +134,14 @@ impl Council {
         }
     }
 
+    /// A successor that speaks to us takes over the channel, even while its roll call is refused.
+    pub fn note_speaker(&mut self, mail: &mut Mail, rank: Rank) {
+        let member = self.roster.cards().get(rank.index()).map(|card| card.incarnation);
+        if mail.channels.ends(rank).zip(member).is_some_and(|([_, theirs], member)| theirs > member) {
+            self.replaced.entry(rank).or_insert(mail.now);
+        }
+    }
+
     pub fn called(&mut self, now: Time) {
         self.tally.called_at = Some(now);
     }

@@ -89,6 +89,8 @@ pub struct Evidence {
     clash: Option<(Rank, Rank)>,
     /// For each voter whose log still works: its epoch.
     logs: Vec<EpochId>,
+    /// The same for the logs that voters will keep, if they hear that those epochs have begun.
+    promised_logs: Vec<EpochId>,
 }
 
 impl Evidence {
@@ -102,12 +104,26 @@ impl Evidence {
     ) -> Evidence {
         let strays = stray_owners.iter().map(|&owner| (owner, rank)).collect();
         let fresh = if fresh { vec![rank] } else { Vec::new() };
-        Evidence { memory, source: rank, witness: last_yes, fresh, strays, clash: None, logs: Vec::new() }
+        Evidence {
+            memory,
+            source: rank,
+            witness: last_yes,
+            fresh,
+            strays,
+            clash: None,
+            logs: Vec::new(),
+            promised_logs: Vec::new(),
+        }
     }
 
     /// The evidence of a rank that still serves the log of `epoch`, if of any.
     pub fn serving(self, epoch: Option<EpochId>) -> Evidence {
         Evidence { logs: Vec::from_iter(epoch), ..self }
+    }
+
+    /// The evidence of a rank that has promised these epochs, and is a voter in them.
+    pub fn awaiting(self, epochs: impl Iterator<Item = EpochId>) -> Evidence {
+        Evidence { promised_logs: epochs.collect(), ..self }
     }
 
     /// The number for the next epoch.
@@ -149,6 +165,7 @@ impl Evidence {
         }
         self.clash = self.clash.or(other.clash);
         self.logs.extend(other.logs);
+        self.promised_logs.extend(other.promised_logs);
         self.strays.extend(other.strays);
         self.fresh.extend(other.fresh);
         self.fresh.sort();
@@ -158,8 +175,10 @@ impl Evidence {
     /// From the evidence of *all* ranks, sealed or not: the way to `next`, if most voters still serve the last log.
     pub fn handover(&self, next: Epoch) -> Option<Handover> {
         let old = self.memory.epoch.as_ref().filter(|_| self.clash.is_none())?;
-        let serving = self.logs.iter().filter(|&&epoch| epoch == old.id).count();
-        (serving > old.voters.len() / 2).then(|| Handover {
+        let [serving, lagging] =
+            [&self.logs, &self.promised_logs].map(|it| it.iter().filter(|&&id| id == old.id).count());
+        // A voter that has begun an epoch tells the others.
+        (serving > 0 && serving + lagging > old.voters.len() / 2).then(|| Handover {
             from: old.id,
             to: Epoch { history: old.history, ..next },
             fresh: self.fresh.clone(),

@@ -29,6 +29,7 @@ impl Commit {
     }
 
     pub fn founding_message(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
+        self.council.iter_mut().for_each(|council| council.note_speaker(mail, from));
         match decode(bytes)? {
             // A rank that has heard the job close is leaving, and must not wait for ranks that have restarted.
             Message::Order(_, Order::RollCall(claims)) if self.is_closed() => {
@@ -141,7 +142,14 @@ impl Commit {
         let strays = Vec::from_iter(held.filter(is_stray).collect::<BTreeSet<Rank>>());
         let is_fresh = self.council.as_ref().is_none_or(|it| it.roster.cards()[me.index()] != *self.card());
         let evidence = Evidence::of(me, self.memory.clone(), self.last_yes, is_fresh, &strays)
-            .serving(serving.filter(|council| council.keeps_log()).map(|council| council.epoch));
+            .serving(serving.filter(|council| council.keeps_log()).map(|council| council.epoch))
+            .awaiting(
+                self.heirs
+                    .iter()
+                    .map(|(heir, _)| &heir.to)
+                    .filter(|epoch| epoch.has_voter(me))
+                    .map(|epoch| epoch.id),
+            );
         self.done(mail, me, attempt.step, Some(evidence));
     }
 

@@ -229,7 +229,13 @@ impl Judge {
         // With the log gone, a witness can vouch that a round did not commit, but not for the reason.
         let may_differ = !was_commit && !is_commit && self.losses.exceed_the_log();
         let is_remembered = self.witnesses.iter().any(|witness| witness.decided >= round);
-        let may_recur = !is_remembered && (may_differ || (is_told && self.losses.may_forget()));
+        // Voters that could not save a failure leave it to the disks of the others, and those may be lost.
+        let may_be_unsaved =
+            matches!(known, Outcome::Failed(Fault::Disk { .. })) && self.losses.may_lack_a_disk_failure();
+        let may_recur = !is_remembered
+            && (may_differ
+                || (may_be_unsaved && !self.losses.is_empty())
+                || (is_told && self.losses.may_forget()));
         // A majority of replaced voters that still run can fail rounds among themselves, but none that
         // committed with their writes.
         let is_left_over = self.has_outlived_log && self.witnesses[rank.index()].pid != pid && !is_commit;
@@ -239,9 +245,7 @@ impl Judge {
         // The ranks of the running job must agree even then, so from now on this fault is the one.
         let has_heard = |witness: &Witness| witness.is_alive && self.hearers[&round].contains(&witness.pid);
         // A failure that no disk could take keeps its number, but not its reason.
-        let was_unsaved = matches!(known, Outcome::Failed(Fault::Disk { .. }))
-            && matches!(outcome, Outcome::Failed(Fault::Restarted { .. }))
-            && self.losses.may_lack_a_disk_failure();
+        let was_unsaved = may_be_unsaved && matches!(outcome, Outcome::Failed(Fault::Restarted { .. }));
         if ((may_differ && is_remembered) || was_unsaved) && !self.witnesses.iter().any(has_heard) {
             self.outcomes.insert(round, outcome.clone());
             self.hearers.remove(&round);
