@@ -24,6 +24,8 @@ Three rules, each a pure function in `commit/evidence.rs`, so that the model che
 
 1. **A voter acknowledges a *disk* failure unsaved** once two saves in a row have failed, and nothing else. Some rank voted no in that
    round, so no log anywhere holds a commit of it. Waiting for the second failure costs 0.2 s, and lets sound disks make the majority first.
+   It holds for the other faults that are a rank's own no, such as bad input or a deadline. At first it did not, and the outside check found that
+   one such round stopped the log again: setting a deadline was what made the job hang.
 2. **The leader proposes a second *disk* failure only when some voter has saved the first.** Every log message carries the last
    position known to be on any disk. A founding fails one round beyond the newest saved log anyway, so the one unsaved number is never used again.
    With one sound voter, retries fail for ever. With none, the first round fails and the retry waits.

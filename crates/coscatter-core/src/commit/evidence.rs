@@ -211,7 +211,7 @@ impl Evidence {
         // A log that lacks what somebody heard has come from an old disk.
         let is_current = tail.extends(heard);
         // But the last that was heard may be a failure that no disk could take.
-        let lacks_only_the_unsaved = heard.is_disk_failure(heard.decided())
+        let lacks_only_the_unsaved = heard.is_vetoed(heard.decided())
             && tail.outcome(heard.decided()) != heard.outcome(heard.decided())
             && tail.decided().0.abs_diff(heard.decided().0) <= 1
             && tail.kept() == heard.kept();
@@ -244,13 +244,13 @@ pub fn extended(ledger: &Ledger, round: Round, outcome: &Outcome, keep: u32) -> 
     })
 }
 
-/// Whether a voter that cannot save `tail` may acknowledge it: it adds at most a *disk* failure to `decided`.
+/// Whether a voter that cannot save `tail` may acknowledge it: it adds at most a vetoed round to `decided`.
 ///
 /// A rank voted no in that round, so no log can hold a commit of it, and nothing but the reason can be lost.
 pub fn is_forgettable(decided: &Ledger, tail: &Ledger) -> bool {
     match tail.decided().0.checked_sub(decided.decided().0) {
         Some(0) => true,
-        Some(1) => tail.is_disk_failure(tail.decided()),
+        Some(1) => tail.is_vetoed(tail.decided()),
         _ => false,
     }
 }
@@ -259,5 +259,5 @@ pub fn is_forgettable(decided: &Ledger, tail: &Ledger) -> bool {
 ///
 /// A founding fails one round beyond the newest saved log. A second unsaved failure would get its number used again.
 pub fn needs_saved_tail(tail: &Ledger, outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Failed(Fault::Disk { .. })) && tail.is_disk_failure(tail.decided())
+    matches!(outcome, Outcome::Failed(fault) if fault.is_veto()) && tail.is_vetoed(tail.decided())
 }

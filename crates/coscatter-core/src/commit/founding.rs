@@ -55,7 +55,7 @@ pub(super) enum Step {
 pub(super) enum Message {
     Order(Ballot, Order),
     /// A whole subtree has obeyed.
-    Done(Ballot, Step, Option<Evidence>),
+    Done(Ballot, Step, Option<Box<Evidence>>),
     /// The last entry of an epoch's log, which is decided.
     HandedOver(Ledger),
 }
@@ -119,7 +119,11 @@ impl Attempt {
         }
         match self.roster.topology().parent(mail.me) {
             Some(parent) if self.awaited.is_empty() => {
-                mail.send(parent, Topic::Founding, &Message::Done(self.ballot, step, self.evidence.take()));
+                mail.send(
+                    parent,
+                    Topic::Founding,
+                    &Message::Done(self.ballot, step, self.evidence.take().map(Box::new)),
+                );
                 false
             }
             _ => self.awaited.is_empty(),

@@ -2,7 +2,7 @@
 //!
 //! A voter lives for one epoch and never comes back, so its term and vote need no disk. Only the end
 //! of its log is saved, before it is acknowledged, for the next founding to read. The one exception is a
-//! round that failed for a disk, which must be reported even if the voters' disks are the ones that fail.
+//! round that a rank has vetoed, which must be reported even if the voters' disks are the ones that fail.
 
 use super::evidence::{Handover, Tail, extended, is_forgettable, needs_saved_tail};
 use super::wire::RaftMessage;

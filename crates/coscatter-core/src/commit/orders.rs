@@ -40,7 +40,7 @@ impl Commit {
             Message::Order(ballot, Order::RollCall(claims)) => self.roll_call(mail, ballot, claims)?,
             Message::Order(ballot, order) if ballot == self.ballot => self.obey(mail, order),
             Message::Done(ballot, step, evidence) if ballot == self.ballot => {
-                self.done(mail, from, step, evidence)
+                self.done(mail, from, step, evidence.map(|it| *it))
             }
             Message::HandedOver(last) => self.inherit(mail, last),
             _ => {}

@@ -105,6 +105,13 @@ impl Fault {
         matches!(self, Fault::Restarted { .. } | Fault::HistoryLost { .. })
     }
 
+    /// Whether a rank says this in place of its yes, so that the round could never have committed.
+    #[doc(hidden)]
+    pub fn is_veto(&self) -> bool {
+        use Fault::*;
+        matches!(self, BadInput { .. } | Mismatch { .. } | GaveUp { .. } | Disk { .. } | OutOfMemory { .. })
+    }
+
     /// Cuts free text short, so that the log's records stay small.
     pub fn brief(text: &str) -> String {
         text[..text.floor_char_boundary(200)].to_owned()

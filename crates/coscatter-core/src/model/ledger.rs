@@ -82,9 +82,9 @@ impl Ledger {
         Some(Outcome::Failed(reason.map_or(Fault::Forgotten, |(_, _, fault)| fault.clone())))
     }
 
-    /// Whether `round` is known to have failed for a rank's disk.
-    pub fn is_disk_failure(&self, round: Round) -> bool {
-        matches!(self.outcome(round), Some(Outcome::Failed(Fault::Disk { .. })))
+    /// Whether `round` is known to have failed by a rank's veto.
+    pub fn is_vetoed(&self, round: Round) -> bool {
+        matches!(self.outcome(round), Some(Outcome::Failed(fault)) if fault.is_veto())
     }
 
     /// The epoch to which the log has handed over.

@@ -78,8 +78,8 @@ impl Losses {
         self.are_most_voters(|voter| self.lost.contains(voter))
     }
 
-    /// Whether a *disk* failure may be on no voter's disk.
-    pub fn may_lack_a_disk_failure(&self) -> bool {
+    /// Whether a round that a rank voted against may be on no voter's disk.
+    pub fn may_lack_a_failure(&self) -> bool {
         self.are_most_voters(|voter| self.lost.contains(voter) || self.failing.contains(voter))
     }
 

@@ -231,7 +231,7 @@ impl Judge {
         let is_remembered = self.witnesses.iter().any(|witness| witness.decided >= round);
         // Voters that could not save a failure leave it to the disks of the others, and those may be lost.
         let may_be_unsaved =
-            matches!(known, Outcome::Failed(Fault::Disk { .. })) && self.losses.may_lack_a_disk_failure();
+            matches!(known, Outcome::Failed(fault) if is_no_vote(fault)) && self.losses.may_lack_a_failure();
         let may_recur = !is_remembered
             && (may_differ
                 || (may_be_unsaved && !self.losses.is_empty())
@@ -393,4 +393,12 @@ impl Judge {
         }
         Ok(())
     }
+}
+
+/// The faults that docs/guarantees.md lets a failing disk acknowledge.
+fn is_no_vote(fault: &Fault) -> bool {
+    matches!(
+        fault,
+        Fault::Disk { .. } | Fault::BadInput { .. } | Fault::Mismatch { .. } | Fault::GaveUp { .. }
+    )
 }
