@@ -51,3 +51,6 @@ failing, and used their numbers again. That is four bad disks of four; the guara
 | "and nothing else" in rule 1 | 41 | rounds change their outcomes; intact disks stop as *log lost* |
 | rule 2 | 56 | a failed round's number commits, as in [the first attempt](bugs-found.md#by-the-outside-check) |
 | rule 3 | 1 | intact disks stop as *log lost* |
+
+One seed of 10,000 still fails the judge (9188), on a stated limit of promise 11 that has nothing to do with disks. All other ranks restarted at once, and a woken
+older process reached the new seed before its successor did. The guarantees had said that the successor must be silent; half a second between its posts was enough.
