@@ -61,11 +61,6 @@ def until_a_kill(history, fault):
     return fault | {"healing": min([fault["healing"], *kills])}
 
 
-def was_founding(process, time):
-    stages = [it["stage"] for it in process.events["stage"] if it["t"] < time]
-    return stages[-1:] == ["founding"]
-
-
 def led_before(history, fault, ranks):
     """Whether one of these is rank 0, or led since before the restart. In a founding, nobody knows of a leader."""
     death = max((it["begin"] for it in history.faults if it["end"] < fault["begin"]), default=0)
@@ -81,7 +76,10 @@ def nobody_holds_up_a_founding(history):
     for fault in (it for it in history.faults or [] if "founding" in it):
         fault, gone = until_a_kill(history, fault), fault["ranks"] + fault["founding"]
         them = list(survivors(history, fault, gone))
-        hit = any(was_founding(it, fault["begin"]) for it in them)
+        started = [
+            it for rank in fault["founding"] for it in history.by_rank[rank] if it.started < fault["begin"]
+        ]
+        hit = any(not it.joined or fault["struck"] < it.joined["t"] for it in started[-1:])
         history.counts[f"{fault['kind']} {'in' if hit else 'beside'} a founding"] += 1
         if fault["kind"] == "dead-disks" or not history.hosts.majority_without(gone):
             continue

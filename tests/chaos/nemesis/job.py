@@ -96,6 +96,7 @@ class Job:
             self.settings["DEADLINE"] = f"{round(topology.deadline * 1000)}ms"
         self.limit = recovery_limit(topology.timeout) + 5
         self.lock, self.down, self.ending = threading.RLock(), set(), False
+        self.founding_seconds = None  # on slow disks, once a scene has measured it
         self.clocks = Clocks(topology.clocks, seed)
         self.processes = [Process(self, rank) for rank in self.ranks]
 

@@ -91,7 +91,9 @@ impl Rounds<'_> {
         let variant = if self.retrying && (rank + number).is_multiple_of(4) { self.dice.below(2) } else { 0 };
         let mut call = Call::new(&step, number, step.input(rank, variant));
         let mistakes = ["index", "lengths", "tag", "op", "fill"];
-        let bad = self.dice.one_in(60 * job.ranks).then(|| self.dice.pick(&mistakes));
+        // A rank that is alone has nobody to differ from.
+        let mistakes = if job.ranks == 1 { &mistakes[..2] } else { &mistakes };
+        let bad = self.dice.one_in(60 * job.ranks).then(|| self.dice.pick(mistakes));
         match bad {
             Some("index") => {
                 call.cells.push(step.cells());

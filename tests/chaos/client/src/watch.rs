@@ -34,7 +34,7 @@ pub fn leader(client: &Client) {
     }
 }
 
-/// Records what this rank says that it is doing, so that faults can be aimed at a founding.
+/// Records what this rank says that it is doing, so that faults can be aimed at a moment of a round.
 pub fn stages(client: &Client) {
     let mut known = String::new();
     while let Ok(status) = client.world.status() {

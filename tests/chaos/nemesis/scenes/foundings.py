@@ -5,23 +5,36 @@ import time
 
 from .links import isolated
 
-SLOW_SYNC = 0.04
+SLOW_SYNC, OPENING = 0.04, 0.02
+
+
+def restart_slowly(stage, restarted):
+    """Slow disks draw out the founding. Gives the new process, which has had the time to open its store."""
+    job = stage.job
+    with stage.killed(restarted) as death:
+        if stage.dice.random() < 0.5 and job.hosts.majority_without(restarted):
+            stage.hold_until_named(restarted, stage.others(restarted), death["begin"])
+        for rank, valve in enumerate(job.valves):
+            valve.sync_seconds = 0 if rank in restarted else SLOW_SYNC
+    process = job.processes[restarted[0]]
+    job.wait(lambda: "settings" in process.latest, job.limit, nap=0.001)
+    if job.valves:
+        time.sleep(OPENING)
+        job.valves[restarted[0]].sync_seconds = SLOW_SYNC
+    return process
 
 
 def restart_and_await_the_founding(stage, restarted):
-    """Returns at some moment of a founding that slow disks have drawn out."""
-    job, dice = stage.job, stage.dice
-    survivors = stage.others(restarted)
-    with stage.killed(restarted) as death:
-        if dice.random() < 0.5 and job.hosts.majority_without(restarted):
-            stage.hold_until_named(restarted, survivors, death["begin"])
-        for valve in job.valves:
-            valve.sync_seconds = SLOW_SYNC
-    since = time.time()
-    founds = lambda it: it.latest["stage"]["t"] > since and it.latest["stage"]["stage"] == "founding"
-    joined = lambda: "joined" in job.processes[restarted[0]].latest
-    job.wait(lambda: any(map(founds, survivors)) or joined(), 5, nap=0.001)
-    time.sleep(dice.choice([0, 1, 1, 1]) * dice.uniform(0, 5 * SLOW_SYNC if job.valves else 0.01))
+    """Returns at some moment of a founding. A job's first such restart is undisturbed, to see how long one takes."""
+    job = stage.job
+    if job.founding_seconds is None:
+        process, since = restart_slowly(stage, restarted), time.time()
+        job.wait(lambda: "joined" in process.latest, job.limit, nap=0.001)
+        job.founding_seconds = time.time() - since
+        speed_up(job)
+        job.settle()
+    process = restart_slowly(stage, restarted)
+    job.wait(lambda: "joined" in process.latest, stage.dice.uniform(0, job.founding_seconds), nap=0.001)
 
 
 def speed_up(job):
