@@ -36,6 +36,21 @@ def a_restart_on_a_dead_disk_holds_up_the_others(history):
     a_long_wait(history, kind="dead-disks", restarting=True)
 
 
+@breaks(12)
+def a_dead_disk_holds_up_a_founding(history):
+    a_long_wait(history, kind="dead-disks", founding=[1])
+
+
+@breaks(12)
+def a_founding_is_blamed_on_a_bystander(history):
+    lost = next(it for it in history.rounds.values() if it.failure and it.failure["fault"] == "Restarted")
+    hearer = next(it for it in lost.failures if it.process.joined["t"] < it.outcome["t"] - 0.002)
+    hearer.outcome.update(fault="Unreachable", ranks=[hearer.process.rank])
+    other = (hearer.process.rank + 1) % history.size
+    invent_fault(history, "kill", hearer.outcome["t"] - 0.001, hearer.outcome["t"] + 0.001, [other])
+    history.faults[0]["founding"] = [other]
+
+
 @breaks("F2")
 def a_late_refusal_during_a_cut(history):
     a_long_wait(history, cut=[0, 1])

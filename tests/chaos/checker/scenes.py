@@ -1,6 +1,6 @@
 """Promises that only the scenes of nemesis/scenes bring out: who is named, and how soon, in the corners."""
 
-from .faults import ELECTION, doubt_names_the_missing, led
+from .faults import CAUSES, ELECTION, doubt_names_the_missing, led
 
 CALLERS_FAULTS = ("BadInput", "Mismatch", "GaveUp")
 
@@ -55,6 +55,13 @@ def is_named_in_time(history, process, fault, limit, promise, what, joining=()):
         yield promise, f"{process} heard of several restarts before it heard of {fault}"
 
 
+def only_these_are_blamed(history, fault, processes, ranks, promise):
+    refusals = (it for process in processes for it in failures(process, fault) if it["fault"] in CAUSES)
+    for it in {it["round"]: it for it in refusals if not set(it["ranks"]) <= set(ranks)}.values():
+        if not history.starved(it["t"]):
+            yield promise, f"round {it['round']} failed as {it['text']}, during {fault}"
+
+
 def until_a_kill(history, fault):
     """A scene may end by killing ranks before its fault heals."""
     kills = [it["begin"] for it in history.faults if it["kind"] == "kill" and it["begin"] > fault["begin"]]
@@ -81,7 +88,12 @@ def nobody_holds_up_a_founding(history):
         ]
         hit = any(not it.joined or fault["struck"] < it.joined["t"] for it in started[-1:])
         history.counts[f"{fault['kind']} {'in' if hit else 'beside'} a founding"] += 1
-        if fault["kind"] == "dead-disks" or not history.hosts.majority_without(gone):
+        if not history.hosts.majority_without(gone):
+            continue
+        yield from only_these_are_blamed(history, fault, them, gone, 12)
+        if fault["kind"] == "dead-disks":
+            for process in them:
+                yield from no_call_waits(history, process, fault, disk_limit(history), 12)
             continue
         limit = 1 if fault["kind"] == "kill" else history.timeout + 2
         limit += ELECTION * led_before(history, fault, gone)
@@ -101,7 +113,9 @@ def disk_limit(history):
 def a_restart_on_a_dead_disk_holds_up_nobody(history):
     for fault in (it for it in history.faults or [] if it.get("restarting")):
         history.counts["restarts on a dead disk"] += 1
-        for process in survivors(history, fault, fault["ranks"]):
+        them = list(survivors(history, fault, fault["ranks"]))
+        yield from only_these_are_blamed(history, fault, them, fault["ranks"], 12)
+        for process in them:
             yield from no_call_waits(history, process, fault, disk_limit(history), 12)
 
 
@@ -140,7 +154,9 @@ def kills_during_a_cut_are_heard(history):
         hidden = host in fault["cut"] and set(history.hosts.ranks[host]) <= set(fault["ranks"])
         limit = (history.timeout + 2 if hidden else 1) + ELECTION * led(history, fault)
         what = "lone kill behind a cut" if hidden else "kill during a cut"
-        for process in survivors(history, fault, fault["ranks"]):
+        them = list(survivors(history, fault, fault["ranks"]))
+        yield from only_these_are_blamed(history, fault, them, fault["ranks"], "F1")
+        for process in them:
             yield from is_named_in_time(history, process, fault, limit, "F2", what)
 
 
