@@ -98,8 +98,32 @@ def a_fault_that_no_disk_held_dies_with_its_hearers(history):
 
 
 @breaks(4)
-def a_fault_changes_though_a_voter_could_write(history):
-    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters)[1:])
+def a_fault_changes_though_most_voters_could_write(history):
+    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters)[:2])
+
+
+@keeps(4)
+def a_fault_that_a_failing_majority_took_dies_with_its_hearers(history):
+    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters)[:3])
+
+
+def a_number_goes_with_a_disk(history, failing):
+    *dead, lost = sorted(history.hosts.voters)[: failing + 1]
+    told = a_failure_is_recalled_as_restarted(history, dead)
+    told["decided"], told["asked"] = told["decided"] - 1, told["asked"] + 1
+    history.faults.append(
+        {"kind": "kill", "ranks": [lost], "of": lost, "begin": told["t"] - 2, "end": told["t"] - 1}
+    )
+
+
+@keeps(4)
+def a_number_is_lost_beyond_the_tolerance(history):
+    a_number_goes_with_a_disk(history, 2)
+
+
+@breaks(4)
+def a_number_is_lost_within_the_tolerance(history):
+    a_number_goes_with_a_disk(history, 1)
 
 
 @breaks(4)

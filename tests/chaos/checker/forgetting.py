@@ -1,6 +1,9 @@
-"""The two cases in which the documents give up what only replaced processes had heard."""
+"""The cases in which the documents give up what only replaced processes had heard."""
 
 import math
+
+# The faults of rounds that a rank has voted against. A voter acknowledges them even if it cannot write.
+VETOES = ("Disk", "BadInput", "Mismatch", "GaveUp")
 
 
 def forgettable(history):
@@ -15,6 +18,19 @@ def forgettable(history):
         vouched = [it for by, it in heard if by.rank not in fault["ranks"] and it["t"] < fault["begin"]]
         vouched += [it for it in commits if it["t"] < fault["end"]]
         yield fault["ranks"], 1 + max((it["round"] for it in vouched), default=0), fault["healing"]
+
+    # A voter's disk was lost while, or since, too many others failed: the failures between two commits.
+    for loss in (it for it in faults if it.get("of") in history.hosts.voters):
+        until = min((it["t"] for it in commits if it["t"] > loss["end"]), default=math.inf)
+        since = max((it["t"] for it in commits if it["t"] < until), default=0)
+        dead = (
+            it
+            for it in faults
+            if it["kind"] == "dead-disks" and it["begin"] < loss["end"] and since < it["end"]
+        )
+        if not history.hosts.may_lose_log({loss["of"], *(rank for it in dead for rank in it["ranks"])}):
+            known = max((it["round"] for it in commits if it["t"] < until), default=0)
+            yield range(history.size), known + 1, until
 
     # A bare job was told that its history is lost.
     for lost in (it for _, it in heard if history.bare and it.get("fault") == "HistoryLost"):

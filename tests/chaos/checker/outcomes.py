@@ -3,6 +3,8 @@
 import bisect
 import itertools
 
+from .forgetting import VETOES
+
 
 def one_outcome_everywhere(history):
     for it in history.rounds.values():
@@ -21,7 +23,7 @@ def one_outcome_everywhere(history):
 
 
 def died_with_its_hearers(history, it, outcomes):
-    """Whether these differ only as they may once all have died who heard a failure that no disk could hold."""
+    """Whether these differ only as they may once all have died who heard a failure that only failing disks took."""
     later = [one for one in outcomes if one["fault"] == "Restarted"]
     first = [call for call in it.failures if call.outcome["fault"] != "Restarted"]
     if len({one["text"] for one in later}) != 1 or len({call.outcome["text"] for call in first}) != 1:
@@ -32,7 +34,7 @@ def died_with_its_hearers(history, it, outcomes):
         rank for one in dead if one["begin"] < it.heard and called < one["end"] for rank in one["ranks"]
     }
     all_died = max(call.process.replaced for call in first) < min(one["t"] for one in later)
-    return history.hosts.voters <= unwritable and all_died
+    return first[0].outcome["fault"] in VETOES and not history.hosts.may_lose_log(unwritable) and all_died
 
 
 def restarted_ranks_recall_the_same(history):

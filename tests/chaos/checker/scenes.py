@@ -1,8 +1,7 @@
 """Promises that only the scenes of nemesis/scenes bring out: who is named, and how soon, in the corners."""
 
 from .faults import CAUSES, ELECTION, doubt_names_the_missing, led
-
-CALLERS_FAULTS = ("BadInput", "Mismatch", "GaveUp")
+from .forgetting import VETOES
 
 
 def survivors(history, fault, but=()):
@@ -137,9 +136,7 @@ def dead_disks_fail_the_round(history):
             yield from doubt_names_the_missing(history, fault, process)
             if waits:
                 continue
-            # With no disk to write to, the one round that fails may do so by its callers' fault.
-            reasons = ("Disk",) if writable else ("Disk", *CALLERS_FAULTS)
-            first = next((it["t"] for it in failures(process, fault) if it["fault"] in reasons), None)
+            first = next((it["t"] for it in failures(process, fault) if it["fault"] in VETOES), None)
             if first:
                 history.times["dead disks until refusal"].append(max(0, first - fault["struck"]))
             if waited := overdue(history, process, fault["struck"], first or fault["healing"], limit):
