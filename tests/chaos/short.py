@@ -12,15 +12,20 @@ from pathlib import Path
 import checker
 import doctored_scenes  # noqa: F401 (it adds to DOCTORS)
 from checker.history import History
-from checker.report import summarise
+from checker.report import Report, summarise
 from doctored import DOCTORS
 from run import HERE, can_play_scenes, make_out, run_job, why_no_testbed
 
 CLEAN_SEEDS = [0, 1, 3, 4]
 # For each seed with scenes: its seconds, and what the report must count if they have hit their aim.
 SCENES = {
+    4_000_000: (10, "kill in a founding"),
+    5_000_000: (6, "most disks dead"),
+    6_000_001: (6, "joins timed out"),
+    6_000_002: (3, "reads that met their deadline"),
     6_000_003: (6, "kill during a cut until named"),
     7_000_000: (4, "launchers ended by out of restarts"),
+    9_000_001: (5, "restarts on empty disks"),
 }
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)
@@ -48,7 +53,9 @@ def keeps_its_promises(out, seed):
 def scenes_keep_their_promises(out, seed):
     seconds, aim = SCENES[seed]
     folder, history, violations = run_job(out, seed, seconds)
-    hits = history.counts[aim] + len(history.times[aim])
+    report = Report()
+    report.add(history)
+    hits = report.counts[aim] + len(report.times[aim])
     name = f"seed {seed} keeps every promise ({len(history.faults)} faults; {aim}: {hits})"
     return [verdict(name, hits > 0 and not violations, f"  kept in {folder}", *summarise(violations))]
 
