@@ -248,11 +248,12 @@ delays. The older seeds play as before.
 lifted, but gives EPERM and cannot slow a sync. A preloaded library would miss raw system calls. So the nemesis serves each store
 through 200 lines of FUSE, in front of the same ext4. That it can fail syncs alone, or reads alone, found both losses below.
 
-**Aiming at a founding.** Syncs are slowed to 40 ms, and the second fault comes up to 0.2 s after a survivor's `World::status` says
-*founding*. At `3d72a56`, 26 of 49 kills and pauses fell inside one. All 6 such jobs failed there, as did all 6 with dead disks,
-by waiting: the library did not yet promise otherwise, so those checks can fail.
+**Aiming at a founding.** Syncs are slowed to 40 ms, one restart is timed undisturbed, and later second faults come at a random part
+of that time. A *hit* falls between the restarted rank's start and its joining: 184 of 253 kills and pauses did. The first aim was the
+survivors' stage, *founding*. It hit 26 of 49, and then none of 89, once survivors went on working meanwhile; only the count showed it.
+At `3d72a56` all 6 such jobs failed by waiting, as did all 6 with dead disks. The library did not yet promise otherwise, so those checks can fail.
 
-**What the scenes found,** at `3d72a56` and `c4226d2`:
+**What the scenes found,** from `3d72a56` to `9d97600`. The first three were cured by `d694851`, the next two by `92bfff8`, and the sixth by `2eaf046`.
 
 | promise | seen | seed |
 |---|---|---|
@@ -261,9 +262,28 @@ by waiting: the library did not yet promise otherwise, so those checks can fail.
 | 13 | A copy that could not be read for a second stayed *lost* once its disk was mended. | 9000001 |
 | J | A restarted rank whose join timed out named nobody, or itself, and not the dead rank that held it up. | 6000001 |
 | 7 | `World::outcome` of a `close` in doubt gave a usage error when that close committed. | 6000002 |
+| F7 | With half of the voters' disks dead, a round with bad input or a passed deadline waited until they were mended: 21 scenes of 212. | 5000003 |
+| 4 | Three failing voters of five acknowledged a failure before the two sound disks had it. All were killed 5 ms later, and it came back as *restarted*. The documents allowed that only if no disk could write. | 5000001 |
 
-One alarm was the new check's own mistake. It excused a read that met its deadline only if the owner was paused, but a pause of
+The last was settled by narrowing the promise, and the check with it: failing disks count as lost ones for a failure's reason and
+number. Falsified records show that both must still stand within the tolerance.
+
+Two alarms were the new test's own mistakes. In a world of one, the client took another tag for bad input, with nobody to differ from.
+And a check excused a read that met its deadline only if the owner was paused, but a pause of
 any rank may delay a read, and the documents make it *unavailable* at the deadline.
+
+**After the cures,** each command once. No job failed, and no stall was allowed for.
+
+| `cargo xtask chaos --seconds` | at | jobs | faults | seconds, as median / most |
+|---|---|---|---|---|
+| `60 --testbeds 6 --seed 4000000` | `9d97600` | 6 | 336 | a kill in a founding is named in 0.51 / 1.79, and a pause in 2.50 / 2.71 (timeout 2 s) |
+| `50 --testbeds 12 --seed 5000000` | `34ea5d9` | 12 | 680 | dead disks refuse a round in 0.22 / 0.34 |
+| `60 --testbeds 8 --seed 6000000` | `9d97600` | 8 | 322 | a kill during a cut is named in 0.51 / 1.10; status names the culprit in 0.63 / 1.61 |
+| `60 --testbeds 12 --seed 8000000` | `9d97600` | 12 | 1,112 | a storm's end to the next commit, 0.21 / 1.83 |
+| `50 --testbeds 6 --seed 8500000` | `34ea5d9` | 6 | 539 | the same, 0.18 / 1.10 |
+| `15 --testbeds 3 --seed 9000000` | `9d97600` | 3 | 133 | |
+
+The times over 1 s passed because an election was allowed, or because the caller spent part of them outside the library.
 
 **`reused-voter` is caught now.** The first guess was the textbook race: a voter of a bare majority restarts on an old disk and
 meets only the minority. That showed nothing in 12 tries, nor did 1,406 cuts and kills on slow disks. What shows it is beyond the
