@@ -98,7 +98,7 @@ A developer who wrote none of them held every change to a fault test since b2deb
 | `SIGXFSZ` blocked in the tests' ranks (541006b) | No. | **No:** the library's threads inherited the mask, so a full disk no longer showed that they block it themselves. It is now blocked after joining. |
 | The model's failing disks dropped (845490d) | No, and they passed. | **No:** with one kind of fault left to propose, two leaders could not differ on a round's fault. They are back, at 6 s. |
 
-**Feud 4306 still fails, within a stated limit.** Two of three voters are started on empty disks, which is one too many, and the
+**Feud 4306 failed then, within a stated limit** ([in full](succession.md#what-a-second-reader-found)). Two of three voters are started on empty disks, which is one too many, and the
 job goes on by the third's word. Their older processes still run, cut off from the seed. Being a majority, they fail rounds 18 to 56 among
 themselves and commit none. The job later commits its own 36 and 37. The judge excuses that only if the job's outcome is heard first.
 It was not widened; the guarantees now spell the case out.

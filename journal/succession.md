@@ -92,6 +92,31 @@ fail a round whose number the job then commits (feud 4306 at 46f28e8). So about 
 and not the living holder of the seat. 50805 was the simulator's: a connection whose reset was lost in a cut kept its buffer
 full for ever, where TCP would write again. After both cures, `--seeds 60000 --weather feud` fails only seed 4306.
 
+**Feud 4306, step by step** (`--replay 4306 --weather feud` at 46f28e8; since then the seed runs otherwise, and passes). Three ranks, all voters.
+
+1. Ranks 0 and 1 share a host, which is cut off from rank 2 and the seed. They are a majority, and fail round after round, as they must.
+2. Both are started again on empty disks, while they still run. That is one disk too many for the log. But rank 2 has voted yes in nothing
+   since round 17, so nothing later has committed, and the job goes on by its word from round 18.
+3. Now two logs give out the same numbers. The old one fails 18 to 56, and can commit nothing. The job commits its own 36 and 37.
+
+The judge forgets what replaced processes heard from the first number on that the job contradicts. It did so at round 27. But it looks at each
+ledger's last few rounds again, and so noted the old 37 once more, and then met the job's. So it excuses this limit or not by the order of events.
+
+Can the system avoid it? The old two can't tell their plight from the death of rank 2, where they must refuse each retry. The new three
+can't tell theirs from the death of the old two with their disks, after any number of failures.
+
+| way out | price |
+|---|---|
+| Stop with *log lost* instead of going on by a witness | A job ends that has lost no commit. A bare job must go on anyway. |
+| Go on from a far greater round number | The next call is no longer the round after the failed one (promise 6), which callers count on. |
+| Let a majority fail only so many rounds without hearing from all | Retries would hang while a rank is dead. And the job would still have to skip that many. |
+
+Each breaks a promise within the tolerance, or ends a job, to tidy what a replaced process hears beyond it. None was built.
+
+**The feuds were run again at 3d72a56**, and 3 of 60,000 failed. In 53070 and 53428 the only other rank restarted while the member was paused or dead,
+and an older process that had never joined got in: the limit of 58643 above. A disk would have to hold each member's start by its own wall clock.
+Seed 28333 was a new hang: a founding sealed some ranks just as the others heard that the job had closed, and each half waited for the other.
+
 Posts do not grow with the square of the ranks: five runs of `--weather feud --ranks 2048` sent 13,500 to 28,300 in all,
 the start included, by a count added for the purpose. A sixth was still committing rounds when it was stopped.
 
