@@ -217,6 +217,9 @@ impl Channels {
             let enrolled = self.roster.as_ref().map(|roster| roster.cards()[from.index()].incarnation);
             if header.to == self.me && enrolled <= Some(incarnation) {
                 self.jam.get_or_insert([now; 2])[1] = now;
+            } else if header.kind == Kind::Probe && header.to > self.me && known == Some(incarnation) {
+                // The sender's channel may be jammed by a greater name than ours. It finds out only if we speak.
+                self.emit(from, header.way, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
             }
             return None;
         }

@@ -241,6 +241,18 @@ fn a_channel_that_a_greater_name_has_taken_without_a_roll_call_is_jammed() {
     assert!(ranks.channels[1].is_jammed());
 }
 
+#[test]
+fn such_a_channel_is_found_jammed_even_if_the_member_has_nothing_to_say() {
+    let mut ranks = Ranks::on(&[0, 1]);
+    ranks.channels[1].peers.insert(Rank(0), Peer::new(Incarnation(2)));
+    ranks.send(1, 0, 0..3);
+    ranks.run(TIMEOUT, |_, _| 1);
+    assert_eq!(
+        (ranks.channels[1].is_jammed(), ranks.channels[0].is_jammed(), ranks.got[0].len()),
+        (true, false, 0)
+    );
+}
+
 fn any_frame() -> impl Strategy<Value = Frame> {
     let kind = prop::sample::select(vec![Kind::Control, Kind::Bulk, Kind::Ack, Kind::Probe, Kind::Echo]);
     let number = || prop_oneof![4 => 0..5u32, 1 => u32::MAX - 2.., 1 => any::<u32>()];
