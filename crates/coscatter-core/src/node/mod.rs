@@ -7,25 +7,27 @@ mod overview;
 mod round;
 #[cfg(test)]
 mod tests;
+mod waiting;
 
 pub use crate::model::Stop;
 pub use io::{Action, Answer, Boot, Call, Event, Notice, Request, Status, Ticket};
 pub use overview::{Ended, Neighbour, Overview};
 
 use crate::channel::{self, Channels, Mail, Topic};
-use crate::commit::{self, Commit, Pulse};
+use crate::commit::{self, Commit};
 use crate::exchange::Legacy;
 use crate::model::codec::decode;
 use crate::model::{
     Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Roster, Round, Settings, Time,
 };
-use crate::results::{Label, Places, Reading, Results, Shelf};
+use crate::results::{Holders, Label, Reading, Results, Shelf};
 use bytes::Bytes;
-use calls::{Calls, Open};
+use calls::Calls;
 use round::{Current, Parts};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
+use waiting::own_news;
 
 /// A node that runs this much later than it asked to was paused, and blames no peer for that time.
 const ABSENCE: Duration = Duration::from_millis(200);
@@ -233,8 +235,8 @@ impl Node {
         self.out.push_back(Action::Notice(Notice::Roster(roster.clone())));
         self.current = Some(Current::new(&self.settings, &self.mail, roster.clone(), epoch, next));
         self.decided(ledger.clone());
-        let places = Places { roster, durability: self.settings.terms.durability, strays };
-        self.results.start(&mut self.mail, places, ledger);
+        let holders = Holders { roster, durability: self.settings.terms.durability, strays };
+        self.results.start(&mut self.mail, holders, ledger);
     }
 
     fn decided(&mut self, ledger: Arc<Ledger>) {
@@ -292,46 +294,6 @@ impl Node {
         }
     }
 
-    /// No wait goes unexplained: after one timeout, then two, four and so on, a warning names the cause.
-    fn explain_waiting(&mut self) {
-        let Some(open) = self.calls.as_ref().and_then(|calls| calls.open.front()) else { return };
-        let (round, waited) = (open.round, self.mail.now.saturating_sub(open.began));
-        let last = if self.warned.0 == round { self.warned.1 } else { Duration::ZERO };
-        if waited < self.settings.timeout.max(2 * last) || self.mail.now < self.looked_at + ABSENCE {
-            return;
-        }
-        self.looked_at = self.mail.now;
-        let status = self.status();
-        // A large round waits for credit and for disks as a matter of course, but not for this long.
-        let is_usual = waited < self.settings.timeout.saturating_mul(12);
-        let is_missing =
-            [&status.unreachable, &status.catching_up, &status.late].iter().any(|ranks| !ranks.is_empty());
-        if !self.commit.cannot_save() && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
-            return;
-        }
-        self.warned = (round, waited);
-        let disk = if self.commit.cannot_save() { "; this rank cannot save the log" } else { "" };
-        let line = format!("round {round} has been open for {} s: {status}{disk}", waited.as_secs());
-        // Thousands of ranks have the same news, so only the highest in the tree that wait say it aloud.
-        if disk.is_empty() && self.commit.parent_waits(&self.mail) {
-            tracing::info!("{line}");
-        } else {
-            tracing::warn!("{line}");
-        }
-    }
-
-    /// A close can't wait for ever: the others may have heard that the job is closed, and gone for good.
-    fn end_abandoned_close(&mut self) {
-        let overdue =
-            |open: &&Open| self.mail.now > open.began.saturating_add(self.settings.timeout.saturating_mul(3));
-        let close =
-            self.calls.iter().flat_map(|calls| &calls.open).filter(|open| open.is_close).filter(overdue);
-        let ticket = close.filter_map(|open| open.ticket).next();
-        if let Some(ticket) = ticket.filter(|_| !self.status().unreachable.is_empty()) {
-            self.give_up(ticket);
-        }
-    }
-
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         if let Some(output) = self.mail.channels.poll() {
@@ -372,43 +334,6 @@ impl Node {
     pub fn ranks_on_host(&self) -> usize {
         let topology = self.mail.channels.roster().map(|roster| roster.topology());
         topology.map_or(1, |topology| topology.members(topology.host(self.settings.rank)).len())
-    }
-
-    /// What this rank knows about the job.
-    pub fn status(&self) -> Status {
-        let own = own_news(&self.settings, &self.results, &self.current, self.commit.awaits_disk());
-        let news = self.commit.news(&self.mail, own);
-        let stage = match &self.current {
-            _ if self.ledger.is_closed() => "closing",
-            None if self.commit.is_founding() => "founding",
-            None => "joining",
-            Some(_) if !self.results.has_caught_up() => "catching up",
-            Some(current) => current.stage(),
-        };
-        // The news can be a pulse old, but there is no plan before all have called.
-        let is_planned = matches!(stage, "exchanging" | "storing");
-        Status {
-            decided: self.ledger.decided(),
-            stage: stage.into(),
-            quiet: news.quiet.into_iter().filter(|rank| !news.unreachable.contains(rank)).collect(),
-            late: if news.called && !is_planned { news.late } else { Vec::new() },
-            unreachable: news.unreachable,
-            catching_up: news.catching_up,
-            out_of_credit: news.out_of_credit,
-            storing: news.storing,
-            leader: self.commit.leader(),
-        }
-    }
-}
-
-fn own_news(settings: &Settings, results: &Results, current: &Option<Current>, is_saving: bool) -> Pulse {
-    let is_storing = is_saving || current.as_ref().is_some_and(|round| round.stage() == "storing");
-    let catching_up = if results.has_caught_up() { Vec::new() } else { vec![settings.rank] };
-    Pulse {
-        catching_up,
-        out_of_credit: current.as_ref().map_or(Vec::new(), Current::debtors),
-        storing: Vec::from_iter(is_storing.then_some(settings.rank)),
-        ..Pulse::default()
     }
 }
 

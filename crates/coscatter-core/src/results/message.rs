@@ -1,9 +1,8 @@
 //! The messages of reads and of catching up. They name blocks, not epochs, so they work between epochs too.
 
-use crate::model::{BlockId, Durability, Incarnation, Rank, Roster};
+use crate::model::{BlockId, Incarnation, Rank};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 /// Pairs a question with its reply.
 pub(super) type Nonce = u64;
@@ -37,21 +36,4 @@ pub(super) enum Refusal {
     NotYet,
     Missing,
     Expired,
-}
-
-/// Where blocks are kept in the present epoch.
-pub(crate) struct Places {
-    pub roster: Arc<Roster>,
-    pub durability: Durability,
-    /// Owner and holder of the copies that an earlier epoch put somewhere else.
-    pub strays: Vec<(Rank, Rank)>,
-}
-
-impl Places {
-    /// The ranks that may hold a block of `owner`'s, the likeliest first.
-    pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
-        let partner = self.roster.topology().partner(owner).filter(|_| self.durability == Durability::Stored);
-        let strays = self.strays.iter().filter(|(of, _)| *of == owner).map(|(_, holder)| *holder);
-        [owner].into_iter().chain(partner).chain(strays).collect()
-    }
 }

@@ -2,6 +2,7 @@
 
 mod deaths;
 mod debts;
+mod holders;
 mod message;
 mod reader;
 mod repair;
@@ -9,7 +10,7 @@ mod shelf;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use message::Places;
+pub(crate) use holders::Holders;
 pub(crate) use reader::Reading;
 pub(crate) use shelf::{Label, Shelf};
 
@@ -35,7 +36,7 @@ pub(crate) struct Results {
     settings: Settings,
     pub shelf: Shelf,
     /// Known once this rank has been in an epoch.
-    places: Option<Places>,
+    holders: Option<Holders>,
     ledger: Arc<Ledger>,
     reader: Reader,
     repair: Repair,
@@ -53,7 +54,7 @@ impl Results {
         Results {
             settings: *settings,
             shelf,
-            places: None,
+            holders: None,
             ledger: Arc::default(),
             reader: Reader::new(settings),
             repair: Repair::default(),
@@ -65,11 +66,11 @@ impl Results {
     }
 
     /// An epoch begins.
-    pub fn start(&mut self, mail: &mut Mail, places: Places, ledger: Arc<Ledger>) {
+    pub fn start(&mut self, mail: &mut Mail, holders: Holders, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, true);
-        self.repair.restart(mail.me, &places, &ledger);
-        self.reader.deaths = Deaths::new(places.roster.clone());
-        (self.places, self.ledger) = (Some(places), ledger);
+        self.repair.restart(mail.me, &holders, &ledger);
+        self.reader.deaths = Deaths::new(holders.roster.clone());
+        (self.holders, self.ledger) = (Some(holders), ledger);
         self.mend(mail);
     }
 
@@ -79,12 +80,12 @@ impl Results {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.places.is_some() && self.repair.is_done()
+        self.holders.is_some() && self.repair.is_done()
     }
 
     fn mend(&mut self, mail: &mut Mail) {
         if let Some(id) =
-            self.places.as_ref().and_then(|places| self.repair.advance(mail, places, &self.shelf))
+            self.holders.as_ref().and_then(|holders| self.repair.advance(mail, holders, &self.shelf))
         {
             self.load(id);
         }
@@ -100,8 +101,8 @@ impl Results {
     pub fn read(&mut self, mail: &mut Mail, id: u64, record: Record, layout: &Layout, cells: Vec<u64>) {
         // The record came from a peer or a disk, and the read takes its sizes from it.
         let is_kept = self.ledger.kept().contains(&record) && record.spec.components == layout.components();
-        match self.places.as_ref().filter(|_| is_kept) {
-            Some(places) => self.reader.begin(mail, places, id, record, layout, cells),
+        match self.holders.as_ref().filter(|_| is_kept) {
+            Some(holders) => self.reader.begin(mail, holders, id, record, layout, cells),
             None => self.reader.done.push_back((id, Reading::Expired(record.round))),
         }
     }
@@ -119,10 +120,10 @@ impl Results {
     }
 
     pub fn handle(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
-        match (decode(bytes)?, &self.places) {
+        match (decode(bytes)?, &self.holders) {
             (question @ (Message::Read { .. } | Message::Fetch(..)), _) => self.serve(mail, from, question),
-            (Message::Values(nonce, values), Some(places)) => {
-                self.reader.values(mail, places, from, nonce, &values)
+            (Message::Values(nonce, values), Some(holders)) => {
+                self.reader.values(mail, holders, from, nonce, &values)
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
             (Message::Record(nonce, record), _) => self.repair.record(nonce, record),
@@ -146,7 +147,7 @@ impl Results {
                 return self.load(id).push((from, question));
             }
             Message::Fetch(nonce, _) => Message::End(nonce),
-            Message::Read { nonce, .. } if self.places.is_none() => Message::Refusal(nonce, Refusal::NotYet),
+            Message::Read { nonce, .. } if self.holders.is_none() => Message::Refusal(nonce, Refusal::NotYet),
             Message::Read { nonce, block: id, components, ref places } => {
                 let newest = self
                     .shelf

@@ -2,7 +2,8 @@
 
 use super::deaths::Deaths;
 use super::debts::Debts;
-use super::message::{Message, Nonce, Places, Refusal};
+use super::holders::Holders;
+use super::message::{Message, Nonce, Refusal};
 use crate::channel::{Health, Mail};
 use crate::model::{Durability, Layout, Rank, Record, Round, Settings, Time, mix};
 use std::collections::{BTreeMap, VecDeque};
@@ -73,14 +74,14 @@ impl Reader {
     pub fn begin(
         &mut self,
         mail: &mut Mail,
-        at: &Places,
+        holders: &Holders,
         id: u64,
         record: Record,
         layout: &Layout,
         mut cells: Vec<u64>,
     ) {
         if self.next_nonce == 0 {
-            self.next_nonce = mix(at.roster.cards()[mail.me.index()].incarnation.0) / 2;
+            self.next_nonce = mix(holders.roster.cards()[mail.me.index()].incarnation.0) / 2;
         }
         let mut owners = BTreeMap::<Rank, Vec<usize>>::new();
         for (position, cell) in cells.iter_mut().enumerate() {
@@ -90,13 +91,13 @@ impl Reader {
         }
         let values = vec![0; cells.len() * record.spec.components as usize];
         self.reads.insert(id, Read { record, places: cells, values, waiting: owners.into_iter().collect() });
-        (0..OWNERS_AT_ONCE).for_each(|_| self.next_owner(mail, at, id));
+        (0..OWNERS_AT_ONCE).for_each(|_| self.next_owner(mail, holders, id));
     }
 
-    fn next_owner(&mut self, mail: &mut Mail, places: &Places, id: u64) {
+    fn next_owner(&mut self, mail: &mut Mail, holders: &Holders, id: u64) {
         let Some(read) = self.reads.get_mut(&id) else { return };
         if let Some((owner, positions)) = read.waiting.pop() {
-            let holders = places.holders(owner).into_iter().map(|holder| (holder, Asked::No)).collect();
+            let holders = holders.of(owner).into_iter().map(|holder| (holder, Asked::No)).collect();
             self.pose(mail, Question { read: id, owner, positions, holders, began: mail.now, inquest: None });
         } else if !self.questions.values().any(|question| question.read == id) {
             let values = std::mem::take(&mut read.values);
@@ -168,7 +169,7 @@ impl Reader {
         }
     }
 
-    pub fn values(&mut self, mail: &mut Mail, places: &Places, from: Rank, nonce: Nonce, values: &[u64]) {
+    pub fn values(&mut self, mail: &mut Mail, holders: &Holders, from: Rank, nonce: Nonce, values: &[u64]) {
         self.note_reply(mail.now, from, nonce);
         let Some(mut question) = self.questions.remove(&nonce) else { return };
         let Some(record) = self.reads.get(&question.read).map(|read| read.record) else { return };
@@ -182,7 +183,7 @@ impl Reader {
             read.values[position * components..][..components].copy_from_slice(cell);
         }
         if question.positions.is_empty() {
-            return self.next_owner(mail, places, question.read);
+            return self.next_owner(mail, holders, question.read);
         }
         question.holders.sort_by_key(|(holder, _)| *holder != from);
         question.holders.iter_mut().for_each(|(_, asked)| *asked = Asked::No);

@@ -1,6 +1,7 @@
 //! Catching up: when an epoch begins, each rank gets back every kept block and copy that it should hold.
 
-use super::message::{Message, Nonce, Places};
+use super::holders::Holders;
+use super::message::{Message, Nonce};
 use super::shelf::{Shelf, assemble};
 use crate::channel::{Mail, Topic};
 use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, mix};
@@ -29,14 +30,14 @@ enum Step {
 }
 
 impl Repair {
-    pub fn restart(&mut self, me: Rank, places: &Places, ledger: &Ledger) {
+    pub fn restart(&mut self, me: Rank, holders: &Holders, ledger: &Ledger) {
         if self.nonce == 0 {
-            self.nonce = mix(places.roster.cards()[me.index()].incarnation.0);
+            self.nonce = mix(holders.roster.cards()[me.index()].incarnation.0);
         }
         self.wanted.clear();
         self.step = None;
-        if places.durability == Durability::Stored {
-            for owner in [me].into_iter().chain(places.roster.topology().wards(me)) {
+        if holders.durability == Durability::Stored {
+            for owner in [me].into_iter().chain(holders.roster.topology().wards(me)) {
                 self.wanted.extend(ledger.kept().iter().rev().map(|record| record.block(owner)));
             }
         }
@@ -51,11 +52,10 @@ impl Repair {
     }
 
     /// Starts on the next block, unless one is under way. Gives the block to load, if that is the next step.
-    pub fn advance(&mut self, mail: &mut Mail, places: &Places, shelf: &Shelf) -> Option<BlockId> {
+    pub fn advance(&mut self, mail: &mut Mail, holders: &Holders, shelf: &Shelf) -> Option<BlockId> {
         while let Some(&id) = self.wanted.front().filter(|_| self.step.is_none()) {
             if !shelf.sealed.contains(&id) {
-                let holders =
-                    places.holders(id.owner).into_iter().filter(|&holder| holder != mail.me).collect();
+                let holders = holders.of(id.owner).into_iter().filter(|&holder| holder != mail.me).collect();
                 self.fetch(mail, id, holders);
             } else if id.owner == mail.me && shelf.block(id).is_none() {
                 self.step = Some(Step::Loading);

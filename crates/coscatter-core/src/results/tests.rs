@@ -39,7 +39,7 @@ impl Asker {
         let (record, mut ledger) = (Record { round: Round(1), epoch: EpochId(1), spec }, Ledger::default());
         ledger.push(Outcome::Committed(record), terms.keep);
         let mut results = Results::new(&settings, Shelf::default());
-        results.start(&mut mail, Places { roster, durability, strays: Vec::new() }, ledger.into());
+        results.start(&mut mail, Holders { roster, durability, strays: Vec::new() }, ledger.into());
         Asker { settings, mail, results, record }
     }
 
