@@ -62,7 +62,21 @@ By calculation that is 0.01% of the 64x4 step of 1.7 s. We also timed whole runs
 
 In the first, the pairs differ by 0.2% on average, give or take 0.6% (95%): under 1%. The second is too noisy to say
 anything. The third shows that we had guessed low: a tiny round pays about 40 µs, or 5%. We did not isolate why, but a
-recorded round always takes its samples, which a tiny one otherwise skips. So 1% holds from steps of about 4 ms on.
+recorded round always takes its samples, which a tiny one otherwise skips.
+
+It was the samples. A small round now takes none, recorded or not, and so has no floor or stripes on the page; it has no plan for
+them to judge, either. Sampling one such round in 64 would have kept a few marks, for one more rule. What is left is the first two rows above,
+calculated as 0.1% of such a round on its own thread and 0.3% on another. We timed the third run in 25 shuffled turns of three, on a busy machine,
+taking the mean of each run's steps from the 10th to the 30th percentile.
+
+| | median of the runs | range | median ratio to the unrecorded run of its turn |
+|---|---|---|---|
+| not recorded | 799 µs | 732-6,837 | |
+| recorded, with samples | 834 µs | 745-6,451 | 1.044 |
+| recorded, without | 762 µs | 702-6,336 | 0.987 |
+
+In the eight quietest turns in a row the means were 772, 809 and 771 µs, each give or take 15 to 20 (95%). So the 5% is gone, but these
+runs can't resolve 1%. `a_small_round_sends_no_more_for_being_recorded` holds the bytes.
 
 A disk that is full can't hurt a round through the recorder, but a recorder that fills the store's disk would. So it
 stops at 256 MiB free.
