@@ -262,7 +262,7 @@ At `3d72a56` all 6 such jobs failed by waiting, as did all 6 with dead disks. Th
 | 13 | A copy that could not be read for a second stayed *lost* once its disk was mended. | 9000001 |
 | J | A restarted rank whose join timed out named nobody, or itself, and not the dead rank that held it up. | 6000001 |
 | 7 | `World::outcome` of a `close` in doubt gave a usage error when that close committed. | 6000002 |
-| F7 | With half of the voters' disks dead, a round with bad input or a passed deadline waited until they were mended: 21 scenes of 212. | 5000003 |
+| F7 | With half of the voters' disks dead, a round with bad input or a passed deadline waited until they were mended, in 5 jobs of 6. | 5000003 |
 | 4 | Three failing voters of five acknowledged a failure before the two sound disks had it. All were killed 5 ms later, and it came back as *restarted*. The documents allowed that only if no disk could write. | 5000001 |
 
 The last was settled by narrowing the promise, and the check with it: failing disks count as lost ones for a failure's reason and
