@@ -183,7 +183,14 @@ impl Commit {
     }
 
     pub fn vote_no(&mut self, fault: Fault) {
-        self.serving().into_iter().for_each(|council| council.vote_no(fault.clone()));
+        let (rank, last_yes) = (self.settings.rank, self.last_yes);
+        let Some(council) = self.serving() else { return };
+        // Failing disks acknowledge a veto unsaved, which is safe only if no commit can have been proposed.
+        if fault.is_veto() && last_yes == Some(council.round()) {
+            council.vote_no(Fault::Inconsistent { rank, what: Fault::brief(&fault.to_string()) });
+        } else {
+            council.vote_no(fault);
+        }
     }
 
     /// On rank 0: all ranks have called `close`.

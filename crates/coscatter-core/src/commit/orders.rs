@@ -212,7 +212,13 @@ impl Commit {
         }
         let message = Message::HandedOver(self.handed_over.insert(last).clone());
         hearers.into_iter().for_each(|rank| _ = mail.send(rank, Topic::Founding, &message));
-        self.attempt.take_if(|attempt| attempt.handover.as_ref().is_some_and(|it| it.to == charter.epoch));
+        if self
+            .attempt
+            .take_if(|attempt| attempt.handover.as_ref().is_some_and(|it| it.to == charter.epoch))
+            .is_some()
+        {
+            self.directory.recount();
+        }
         self.seal();
         self.install(mail, &charter, Saver::Charter);
         self.start(mail, roster, charter);
