@@ -42,8 +42,8 @@ Three rules, each a pure function in `commit/evidence.rs`, so that the model che
 ## The check can fail
 
 `cargo xtask sim --weather blight` fails most or all disks, and crashes their ranks meanwhile. With the judge unchanged, 18 of 1,500 seeds failed, all for
-the one expected cause: *disk* became *restarted* after every process had died. The judge now allows just that change, only if no living rank has heard
-the old reason, and only if most voters' disks have failed. One seed of 8,000 then lost the only two disks that had saved a run of failures, beside two that were
+the one expected cause: *disk* became *restarted* after every process had died. The judge now allows another reason for the last failure alone, only if no living rank has heard
+the old one, and only if most voters' disks have failed. One seed of 8,000 then lost the only two disks that had saved a run of failures, beside two that were
 failing, and used their numbers again. That is four bad disks of four; the guarantees now state it, and the judge allows it only with disks really lost. Each rule was taken out in turn, for `--seeds 2000`:
 
 | without | seeds that fail | how |

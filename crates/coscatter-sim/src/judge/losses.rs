@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Losses {
     bare: bool,
     lost: BTreeSet<Rank>,
-    /// Ranks whose disks have ever refused to save the log.
-    failing: BTreeSet<Rank>,
+    /// The ranks whose disks have refused to save the log, and whether they still do.
+    failing: BTreeMap<Rank, bool>,
     any_old: bool,
     ever: bool,
     /// The ways in which the ranks have been placed since.
@@ -37,7 +37,11 @@ impl Losses {
     }
 
     pub fn fail(&mut self, rank: Rank) {
-        self.failing.insert(rank);
+        self.failing.insert(rank, true);
+    }
+
+    pub fn mend(&mut self, rank: Rank) {
+        self.failing.entry(rank).and_modify(|still| *still = false);
     }
 
     pub fn spoil(&mut self, block: BlockId) {
@@ -46,6 +50,7 @@ impl Losses {
 
     /// All ranks have caught up, and committed `round` while placed as in `topology`.
     pub fn recovered(&mut self, round: Round, topology: &Topology) {
+        self.failing.retain(|_, still| *still);
         let doomed: Vec<Rank> = self.lost.iter().copied().filter(|&owner| self.dooms(owner)).collect();
         self.doomed.extend(doomed.into_iter().map(|owner| (owner, round)));
         (self.lost, self.any_old, self.topologies) = (BTreeSet::new(), false, vec![topology.clone()]);
@@ -80,7 +85,11 @@ impl Losses {
 
     /// Whether a round that a rank voted against may be on no voter's disk.
     pub fn may_lack_a_failure(&self) -> bool {
-        self.are_most_voters(|voter| self.lost.contains(voter) || self.failing.contains(voter))
+        self.are_most_voters(|voter| self.lost.contains(voter) || self.failing.contains_key(voter))
+    }
+
+    pub fn include_a_voter(&self) -> bool {
+        self.topologies.iter().flat_map(Topology::voters).any(|voter| self.lost.contains(&voter))
     }
 
     fn are_most_voters(&self, is_bad: impl Fn(&&Rank) -> bool) -> bool {

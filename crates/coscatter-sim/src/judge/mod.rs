@@ -234,7 +234,7 @@ impl Judge {
             matches!(known, Outcome::Failed(fault) if is_no_vote(fault)) && self.losses.may_lack_a_failure();
         let may_recur = !is_remembered
             && (may_differ
-                || (may_be_unsaved && !self.losses.is_empty())
+                || (may_be_unsaved && self.losses.include_a_voter())
                 || (is_told && self.losses.may_forget()));
         // A majority of replaced voters that still run can fail rounds among themselves, but none that
         // committed with their writes.
@@ -244,8 +244,9 @@ impl Judge {
         }
         // The ranks of the running job must agree even then, so from now on this fault is the one.
         let has_heard = |witness: &Witness| witness.is_alive && self.hearers[&round].contains(&witness.pid);
-        // A failure that no disk could take keeps its number, but not its reason.
-        let was_unsaved = may_be_unsaved && matches!(outcome, Outcome::Failed(Fault::Restarted { .. }));
+        // The last failure may be on no disk yet. It keeps its number, but not its reason.
+        let is_last = self.outcomes.last_key_value().is_some_and(|(last, _)| *last == round);
+        let was_unsaved = may_be_unsaved && is_last && matches!(outcome, Outcome::Failed(_));
         if ((may_differ && is_remembered) || was_unsaved) && !self.witnesses.iter().any(has_heard) {
             self.outcomes.insert(round, outcome.clone());
             self.hearers.remove(&round);

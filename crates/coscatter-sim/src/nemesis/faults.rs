@@ -3,7 +3,7 @@
 use super::{Kind, Nemesis, Step};
 use crate::agenda::{Draw, Pid, ms};
 use crate::disk::{Disk, Fate, Health};
-use crate::job::Job;
+use crate::job::{Job, Process};
 use crate::mangle;
 use crate::net::Cut;
 use crate::scenario::Weather;
@@ -131,6 +131,17 @@ impl Nemesis {
         job.say(1, || format!("nemesis: {cut:?}"));
         job.net.cuts.push(cut.clone());
         self.plan(job, lasts, Step::Heal(cut));
+    }
+}
+
+pub(super) fn mend(job: &mut Job, pid: Pid) {
+    let rank = job.net.ends[pid].rank;
+    job.processes[pid].disk.health = Health::Sound;
+    let fails = |(other, process): (Pid, &Process)| {
+        job.net.ends[other].rank == rank && process.disk.health == Health::Failing
+    };
+    if !job.processes.iter().enumerate().any(fails) {
+        job.judge.losses.mend(rank);
     }
 }
 

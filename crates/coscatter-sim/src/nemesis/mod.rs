@@ -8,7 +8,7 @@ mod victims;
 pub use faults::restart;
 
 use crate::agenda::{Draw, Due, Pid, ms};
-use crate::disk::{Disk, Fate, Health};
+use crate::disk::{Disk, Fate};
 use crate::job::{Cue, Job};
 use crate::mangle::Forger;
 use crate::net::Cut;
@@ -17,6 +17,7 @@ use aftershock::Chain;
 use anyhow::{Result, ensure};
 use bounds::{RESTART_BOUND, expect_blame};
 use coscatter_core::model::{Rank, Round, Time, Topology};
+use faults::mend;
 use std::time::Duration;
 use victims::victims;
 
@@ -182,7 +183,7 @@ impl Nemesis {
             }
             Step::Resume(pid) => job.set_paused(pid, false),
             Step::Heal(cut) => job.net.heal(job.agenda.now, &cut),
-            Step::Mend(pid) => job.processes[pid].disk.health = Health::Sound,
+            Step::Mend(pid) => mend(job, pid),
             Step::ExpectBlame(victims, after) => expect_blame(job, &victims, after)?,
             Step::ExpectNamed(chain, after) => chain.expect_named(job, after)?,
             Step::ExpectFailure(before) => {

@@ -95,13 +95,31 @@ fn rounds_fail_cleanly_as_long_as_one_voter_can_save_the_log() {
 }
 
 #[test]
+fn a_close_waits_for_most_voters_disks_and_names_those_that_fail() {
+    for (shape, victims) in [(&[1, 1][..], &[1][..]), (&[2, 2, 2], &[1, 2, 4])] {
+        let job = Job::start(shape, &[("COSCATTER_DEADLINE", "6s")]);
+        job.commit(1);
+        job.limit(victims, Resource::Fsize, Some(0));
+        assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { .. }));
+        job.limit(victims, Resource::Fsize, None);
+        assert_eq!(job.commit(2), Round(3));
+        job.limit(victims, Resource::Fsize, Some(0));
+        let named = victims.iter().map(|&rank| Rank(rank as u32)).collect();
+        assert_eq!(job.ask(&job.all(), Order::Close), Got::InDoubt(Round(4), named));
+        job.limit(victims, Resource::Fsize, None);
+        assert_eq!(job.ask(&job.all(), Order::Outcome(Round(4))), Got::Commit { round: Round(4), tag: 0 });
+    }
+}
+
+#[test]
 fn with_no_disk_left_one_round_fails_and_the_retry_names_the_voters_until_they_are_mended() {
-    for shape in [&[1][..], &[1, 1], &[2, 2, 1]] {
+    for shape in [&[1][..], &[1, 1], &[2, 2, 2]] {
         let job = Job::start(shape, &[]);
         let round = job.commit(1);
         job.limit(&job.all(), Resource::Fsize, Some(0));
         assert!(matches!(job.fail(&job.all(), 2), Fault::Disk { .. }));
-        let named = job.all().into_iter().map(|rank| Rank(rank as u32)).collect();
+        // Of six ranks, the last is no voter.
+        let named = job.all().into_iter().take(5).map(|rank| Rank(rank as u32)).collect();
         let doubt = job.ask(&job.all(), Order::StepWithin(2, Duration::from_secs(6)));
         assert_eq!(doubt, Got::InDoubt(Round(3), named));
         job.check_kept(round, 1);

@@ -198,14 +198,26 @@ fn a_rank_killed_in_a_founding_fails_round_after_round_until_it_is_back() {
         // Before that, rounds may have failed for the first death and for its restart.
         let named = Fault::Unreachable { rank: Rank(victim as u32) };
         assert!((0..4).any(|_| job.fail(&survivors, 3) == named));
-        job.fail(&survivors, 3);
+        let again = job.fail(&survivors, 3);
+        assert!([named, Fault::Unreachable { rank: Rank(1) }].contains(&again), "{again:?}");
         job.check_read(&survivors, Round(2), 2);
 
         job.restart(&[victim]);
         assert_eq!(job.got(1), Got::Joined { restarted: true });
         let is_told = |fault: Fault| fault.is_restart() && fault.ranks().contains(&Rank(victim as u32));
-        assert!((0..4).any(|_| is_told(job.fail(&survivors, 3))));
+        let failure = || match job.ask(&survivors, Order::Step(3)) {
+            Got::Failed { round, fault, .. } => (round, fault),
+            other => panic!("{other:?}"),
+        };
+        let (last, _) =
+            std::iter::repeat_with(failure).take(4).find(|(_, fault)| is_told(fault.clone())).unwrap();
+        // If rank 1 got in without the victim, it has those failures still to hear.
+        let is_ours = |round: &u64| matches!(job.ask(&[0], Order::Outcome(Round(*round))), Got::Failed { fault: Fault::Restarted { ranks }, .. } if ranks.contains(&Rank(1)));
+        let joined_at = (3..=last.0).find(is_ours).unwrap();
+        (joined_at..last.0).for_each(|_| _ = job.fail(&[1], 3));
         job.check_kept(Round(2), 2);
+        assert_eq!(job.commit(3), last.next());
+        job.close();
     }
 }
 
