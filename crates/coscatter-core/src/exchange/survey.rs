@@ -69,7 +69,8 @@ impl Report {
             return;
         };
         if topology.seat(rank) == 0 {
-            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec)) if spec.op == Op::Sum && spec.ty.is_float());
+            let is_float_sum = |spec: Spec| spec.op == Op::Sum && spec.ty.is_float();
+            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec)) if is_float_sum(spec));
             let host = topology.host(rank);
             let own =
                 self.sample.take().map(|all| Summary::of_host(&all, host, layout, topology, remainders));

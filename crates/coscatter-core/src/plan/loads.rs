@@ -1,6 +1,6 @@
 //! What each link and each rank would take if nothing moved, and which of them take too much.
 
-use super::summary::{Spread, Summary};
+use super::summary::Summary;
 use crate::model::{Host, Layout, Rank, Topology};
 use std::slice;
 
@@ -61,7 +61,7 @@ pub(super) struct Loads<'a> {
 impl<'a> Loads<'a> {
     /// The loads, if any is so high that something should move.
     pub fn if_uneven(summary: &Summary, layout: &Layout, topology: &'a Topology) -> Option<Loads<'a>> {
-        let (remote, home) = (by_owner(&summary.remote, layout), by_owner(&summary.home, layout));
+        let (remote, home) = (summary.remote.by_owner(layout), summary.home.by_owner(layout));
         let (remote_total, home_total) = (remote.iter().sum::<f64>(), home.iter().sum::<f64>());
         let (members, link_alarm, rank_alarm): (Vec<&[Rank]>, _, _) = match topology.hosts() as u32 {
             1 => {
@@ -84,7 +84,7 @@ impl<'a> Loads<'a> {
         };
         let mut links: Vec<Load> = members.iter().map(link).collect();
 
-        let surplus = by_owner(&summary.surplus, layout);
+        let surplus = summary.surplus.by_owner(layout);
         let spreads = [&summary.remote, &summary.home, &summary.surplus];
         let variance: f64 =
             spreads.iter().map(|spread| spread.noise().variance(spread.entries() / size, 1)).sum();
@@ -155,20 +155,6 @@ impl<'a> Loads<'a> {
 /// How many of `cells` are touched by `entries` that fall on them at random.
 pub(super) fn touched(cells: f64, entries: f64) -> f64 {
     -cells * (-entries / cells).exp_m1()
-}
-
-pub(super) fn by_owner(spread: &Spread, layout: &Layout) -> Vec<f64> {
-    let mut entries = vec![0.0; layout.ranks()];
-    for part in spread.parts() {
-        let mut owner = 0;
-        for point in part.take_while(|point| point.cell < layout.cells()) {
-            while point.cell >= layout.block(owner).end {
-                owner += 1;
-            }
-            entries[owner] += point.entries;
-        }
-    }
-    entries
 }
 
 /// Whoever looks lightest is given most, and is the likeliest to have been underestimated.

@@ -1,7 +1,7 @@
 //! Cuts the blocks of overloaded owners into stretches, and says what moving each would gain.
 
 use super::loads::touched;
-use super::summary::{Noise, Point, Summary};
+use super::summary::{Noise, Point, Spread, Summary};
 use crate::model::{Layout, Rank};
 use std::ops::Range;
 
@@ -56,8 +56,7 @@ impl Stretches {
             (points(summary, layout, wanted), Vec::new(), Vec::new());
         let (mut first, unseen_home) = (0, 2.0 * summary.home.noise().variance(0.0, 1).sqrt());
         let noise = summary.remote.noise();
-        let mut surplus: Vec<Point> = summary.surplus.parts().flatten().collect();
-        surplus.retain(|point| layout.owner(point.cell).is_some_and(|owner| wanted[owner]));
+        let mut surplus: Vec<Point> = wanted_points(&summary.surplus, layout, wanted).collect();
         surplus.sort_by_key(|point| point.cell);
         while let Some(owner) = points.get(first).and_then(|point| layout.owner(point.start)) {
             let block = layout.block(owner);
@@ -108,22 +107,25 @@ fn smooth(slivers: &[Sliver], noise: Noise, into: &mut Vec<Sliver>) {
     smooth(right, noise, into);
 }
 
+fn wanted_points<'a>(
+    spread: &'a Spread,
+    layout: &'a Layout,
+    wanted: &'a [bool],
+) -> impl Iterator<Item = Point> {
+    spread.owned(layout).filter(|&(owner, _)| wanted[owner]).map(|(_, point)| point)
+}
+
 /// The summary's points in the wanted blocks, as slivers of one cell, in order.
 fn points(summary: &Summary, layout: &Layout, wanted: &[bool]) -> Vec<Sliver> {
     let mut slivers = Vec::new();
     for (spread, home_part) in [(&summary.remote, 0.0), (&summary.home, 1.0)] {
-        for part in spread.parts() {
-            let mut owner = 0;
-            for point in part.take_while(|point| point.cell < layout.cells()) {
-                while point.cell >= layout.block(owner).end {
-                    owner += 1;
-                }
-                if wanted[owner] && point.entries > 0.0 {
-                    let (start, entries) = (point.cell, point.entries);
-                    slivers.push(Sliver { start, end: start + 1, entries, home: entries * home_part });
-                }
-            }
-        }
+        let points = wanted_points(spread, layout, wanted).filter(|point| point.entries > 0.0);
+        slivers.extend(points.map(|Point { cell, entries }| Sliver {
+            start: cell,
+            end: cell + 1,
+            entries,
+            home: entries * home_part,
+        }));
     }
     slivers.sort_by_key(|sliver| sliver.start);
     slivers.dedup_by(|next, kept| {

@@ -94,6 +94,26 @@ impl Spread {
         self.parts.iter().map(Quantiles::points)
     }
 
+    /// The points that lie in `layout`, with their owners.
+    pub fn owned<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = (usize, Point)> + 'a {
+        self.parts().flat_map(move |part| {
+            let mut owner = 0;
+            part.take_while(|point| point.cell < layout.cells()).map(move |point| {
+                while point.cell >= layout.block(owner).end {
+                    owner += 1;
+                }
+                (owner, point)
+            })
+        })
+    }
+
+    /// The entries for each rank's block.
+    pub fn by_owner(&self, layout: &Layout) -> Vec<f64> {
+        let mut entries = vec![0.0; layout.ranks()];
+        self.owned(layout).for_each(|(owner, point)| entries[owner] += point.entries);
+        entries
+    }
+
     pub fn entries(&self) -> f64 {
         self.parts.iter().map(|part| sane(part.entries_each) * part.gaps.len() as f64).sum()
     }
