@@ -69,7 +69,7 @@ that the design notes measured on real machines, and that figure is still our on
 - **Small packets.** The machines' tunnel took a fifth of their cores, and we blamed acknowledgements and credits.
   Larger parcels and fewer of both cut the packets from 136,000 to 95,000, and system time only from 41 s to 38. It goes by bytes.
 - **BBR**, the machines' default, might pace short flows badly. Cubic gave 1.25 against 1.30, in one run each: too
-  little to override a machine's setting for.
+  little to override a machine's setting for. It was a right guess after all: see [slow-links](slow-links.md#the-odd-slow-step).
 - **One fast period means a fast link.** A longer period, with the same threshold in bytes, made a 500 Mbit/s link
   look fast. Entries went unmerged, and the step sent 21% more. The threshold is now a rate, and needs two periods.
 

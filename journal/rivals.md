@@ -67,4 +67,4 @@ reading is that the plan evens out the links, so the saving is shared among all 
 
 And the price would not end with the missing code. A block would be lost with its owner's disk and that of *any* of
 its mergers, where now it takes one certain pair. A read of a dead owner's block would need all of them to be up.
-So the fixed partner stays.
+So the fixed partner stays. It has since [moved further away](slow-links.md#zipf-again), and gets its pieces from the mergers.

@@ -44,7 +44,26 @@ Answers are checked by a fingerprint of all cells, and about 4,800 cells a step 
 **Again, at 84b620b, one check of 51 failed:** at 2,048 ranks the busiest host received **1.157** times the mean, against 1.15 (direct: 2.339).
 The ranks joined in 2.1 s, and the busiest merger took 1.10. To see why, four more steps were run with each host's bytes printed. They gave 1.08 to 1.11, and
 the busiest hosts were mostly parents in the tree. Summaries and pulses are up to a tenth of a link's 1.2 MB here, pulses go by the clock, and
-the failing run's steps took 2.5 s against 1.5. The plan does not charge a parent's link for them. That is not cured.
+the failing run's steps took 2.5 s against 1.5. The plan did not charge a parent's link for them.
+
+**Half of that was a wrong guess.** Next we counted what each host received by kind of frame, on a crowded machine. In kB a step, with
+`COSCATTER_BUDGET=16MiB coscatter run -n 2048 --hosts 256 -- coscatter bench storm --writes 2e4 --warmup 0 --steps 4`:
+
+| | data | summaries and plans | pulses, votes, log | probes | echoes | all, over the mean |
+|---|--:|--:|--:|--:|--:|--:|
+| the mean host, in a step of 2.8 s | 1,005 | 9 | 1 | 103 | 103 | |
+| the root | 1,017 | **94** | 4 | 163 | 103 | 1.127 |
+| the busiest: a leaf that was slow | 1,021 | 4 | 0.5 | **285** | 79 | 1.146 |
+| the busiest, in a step of 13 s | 1,019 | 4 | 2 | **504** | 100 | 1.236 |
+
+Pulses are nothing. But when a rank is 300 ms late, every host that waits for it sends a probe, and another each 300 ms. Two cures:
+
+- **The first probe of a stalled stream waits longer in a large job** (7de51c5): 300 ms up to 48 hosts, and 1.5 s from 240, when detours are
+  tried anyway. A broken link is still probed at once. The price is that a frame which a relay dropped is missed that much later.
+  A ration for each sender would not have helped: each of them sees only one late peer.
+- **The plan charges parents for summaries** (1665f3d), whose size follows from the summary itself. Counted without a network, in five
+  rounds, the busiest link went from 1.093-1.096 to 1.023-1.035; that is now a test. Coarser summaries would have cost the mergers' balance.
+
 
 ## What broke
 
