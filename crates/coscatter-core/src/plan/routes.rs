@@ -15,6 +15,8 @@ use std::ops::Range;
 
 /// How many cells are located together where some blocks have moves.
 const BATCH: usize = 256;
+/// How many of them show whether most are in such blocks.
+const GLANCE: usize = 12;
 
 /// Consecutive cells of one block that one merger merges in one sweep.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -180,8 +182,13 @@ impl Routes {
     }
 
     /// Calculates all places, and looks up those in irregular blocks again. Most of the tables then stay cold.
+    /// But if most cells would need both, they are only looked up.
     #[inline(always)]
     fn calculate_most(&self, even: Even, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
+        let is_irregular = |cell: &&u64| self.irregular[even.locate(**cell).0 as usize];
+        if cells.iter().take(GLANCE).filter(is_irregular).count() > GLANCE / 2 {
+            return self.look_up(cells, lots, slots);
+        }
         let mut owners = [0; BATCH];
         for (((&cell, owner), lot), slot) in cells.iter().zip(&mut owners).zip(&mut *lots).zip(&mut *slots) {
             (*owner, *lot, *slot) = even.locate(cell);
