@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 /// A fast link takes this much in a millisecond or two, so it is no backlog.
 const IDLE_BYTES: usize = 2 << 20;
 /// A slow link is kept busy by so much from each speaker, beside what it has in flight.
-const LEAD_BYTES: usize = 128 << 10;
+const LEAD_BYTES: usize = 64 << 10;
 
 /// The parcels for one merger.
 #[derive(Default)]

@@ -9,7 +9,7 @@ use crate::model::{Bug, Input};
 
 const MAX_BATCH_BYTES: usize = 128 << 10;
 /// The credit that is enough to keep a slow link busy.
-const SLOW_CREDIT_BYTES: usize = 2 * MAX_BATCH_BYTES;
+const SLOW_CREDIT_BYTES: usize = 128 << 10;
 /// The fewest entries for which a segment is begun.
 const MIN_SEGMENT_ENTRIES: usize = 64;
 
@@ -18,6 +18,8 @@ pub(super) struct Source {
     pub staging: Staging,
     /// By the speaker's seat, once the speakers have been told what to expect.
     credits: Vec<usize>,
+    /// At most half of a whole credit, so that one can be filled while another is merged.
+    batch_bytes: usize,
     /// What this rank's own speaker fetched last.
     lent: Vec<u8>,
 }
@@ -25,7 +27,7 @@ pub(super) struct Source {
 impl Source {
     pub fn new(schedule: &Schedule, input: Box<dyn Input>, memory: Vec<u8>) -> Source {
         let staging = Staging::new(schedule, &input.writes(), memory);
-        Source { input: Some(input), staging, credits: Vec::new(), lent: Vec::new() }
+        Source { input: Some(input), staging, credits: Vec::new(), batch_bytes: 0, lent: Vec::new() }
     }
 
     /// Does one quantum of work, if there is any.
@@ -53,6 +55,7 @@ impl Source {
         let fits = values.saturating_mul(schedule.packing.bytes()) <= schedule.settings.terms.staging_bytes();
         let holds_back = fits && schedule.topology().hosts() > 1 && !outbox.link_is_fast;
         let credit = schedule.local_credit().min(if holds_back { SLOW_CREDIT_BYTES } else { usize::MAX });
+        self.batch_bytes = (credit / 2).min(MAX_BATCH_BYTES);
         for (turns, &speaker) in manifests.into_iter().zip(schedule.neighbours()) {
             self.credits.push(if schedule.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { credit });
             outbox.share(speaker, outbox.begin(&Message::Manifest { turns, credit: credit as u32 }, 0));
@@ -60,7 +63,7 @@ impl Source {
     }
 
     fn hand_over(&mut self, schedule: &Schedule, outbox: &mut Outbox) -> Result<bool, Trouble> {
-        let (batch_bytes, mut handed) = ((schedule.local_credit() / 2).min(MAX_BATCH_BYTES), 0);
+        let (batch_bytes, mut handed) = (self.batch_bytes, 0);
         // The speaker that is furthest behind goes first: the others can't finish a sweep without it.
         while handed < QUANTUM * schedule.packing.bytes() / 4 {
             let able = (0..self.credits.len())
@@ -112,7 +115,7 @@ impl Source {
             return Ok(None);
         }
         let entry_bytes = schedule.packing.bytes();
-        let most = (schedule.local_credit() / 2).min(MAX_BATCH_BYTES) / entry_bytes;
+        let most = self.batch_bytes / entry_bytes;
         self.lent.clear();
         let is_last = self.staging.take(schedule, schedule.seat, most, &mut self.lent)?;
         outbox.stats.entries_combined += (self.lent.len() / entry_bytes) as u64;
