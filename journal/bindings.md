@@ -31,7 +31,7 @@ only a test of addresses found it (`bindings/tests/programs/no_copy.f90`: 2 of 3
 module now asks `is_contiguous` itself.
 
 **A wrong answer, found by reading.** With components, the library takes a flat array and checks only its length. Fortran codes
-often keep `velocity(n, 3)`, which has the right length and the wrong order, and was summed without complaint. Python had always
+often keep `velocity(n, 3)`, which has the right length and the wrong order, and was summed without complaint. Python already
 checked the shape. Now Fortran does too (f755c5d), though a square table can't be told apart.
 
 ## Python
