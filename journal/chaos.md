@@ -193,7 +193,7 @@ named while disks or a death hold up the log or a founding (12), the corners of 
 
 ## The check repeated at `ee975bb`
 
-This is the library's last change. Someone who had not read its source ran each command once, with the checker unchanged. No value was
+Someone who had not read its source ran each command once, with the checker unchanged. No value was
 wrong, no commit lost and no limit of time broken. No stall was allowed for (at most 0.00 s), and no refusal was put down to one.
 **It was not clean: one job of 56 failed, on a read that the documents allow to fail.**
 

@@ -171,7 +171,7 @@ The runtime: its sockets, rings, store and threads are stood in for, and the cha
 other way flow, where TCP would soon stall both. Memory is checked by the node's own count and the links' queues, not by the allocator.
 Clocks differ in their offset, never in their rate.
 
-## Repeated after the last change to the library
+## Repeated on later commits
 
 At ee975bb, `--seeds 100000` passed all seeds: [chaos.md](chaos.md) has the counts.
 

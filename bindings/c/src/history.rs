@@ -36,6 +36,7 @@ impl From<coscatter::Commit> for Commit {
 
 /// Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 /// coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
+/// A close that went through is given as a commit of no cells.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_outcome(
     world: Option<&WorldHandle>,

@@ -113,6 +113,7 @@ impl World {
     }
 
     /// Waits for the outcome of a round, such as one in doubt. Raises RoundFailed if it failed.
+    /// A `close` that went through is given as a commit of no cells.
     #[pyo3(signature = (round, deadline = None))]
     fn outcome(&self, py: Python<'_>, round: u64, deadline: Option<f64>) -> PyResult<Commit> {
         let (world, deadline) = (self.joined()?, deadline.map(convert::duration).transpose()?);

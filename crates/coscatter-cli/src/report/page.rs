@@ -116,7 +116,8 @@ fn times(run: &Run, series: &Series) -> String {
     let has_floor = series.steps.iter().any(|step| run.floor_seconds(series.kind, step).is_some());
     let floor = match (has_floor, run.is_speed_given) {
         (false, _) => {
-            "There is no floor: it needs traffic between hosts, and the adaptive policy&#39;s samples.".into()
+            "There is no floor: it needs traffic between hosts, and samples, which only the adaptive policy takes \
+             and small rounds skip.".into()
         }
         (true, true) => format!("{meaning}, at {link}. Values that compress well can beat it."),
         (true, false) => format!(
