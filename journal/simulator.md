@@ -46,7 +46,8 @@ blocks far beyond the budget, quick hardware and any weather, and aims most faul
 In `--seeds 200 --many-lots` at 7f5d05a, a counter added for the purpose saw 159 jobs stage in bundles, 104,189 times in all, and 23 of those
 jobs also had rounds of several passes. There were 374 faults, 4,128 commits and 858 refusals, and no wrong answer. Seeds 94 and 97 were called *spinning*
 while they committed round after round: the allowance of steps was made for rounds with few lots. Such a job now earns steps
-with each commit; one that stops committing has the same allowance as any other.
+with each commit; one that stops committing has the same allowance as any other. Staging has been rewritten since. At fd57544 the same counter saw
+bundles in 27 of the first 40 such seeds, all of the first 8 among them, and in none of 2,000 ordinary ones. `--seeds 60 --many-lots` passed.
 
 **A wrong guess:** that the bugs would be in the exchange or in the rule for taking over the log. No judged run gave a
 wrong value, or lost a commit within the tolerance. Most bugs were in how ranks find each other.

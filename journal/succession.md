@@ -117,13 +117,17 @@ Each breaks a promise within the tolerance, or ends a job, to tidy what a replac
 and an older process that had never joined got in: the limit of 58643 above. A disk would have to hold each member's start by its own wall clock.
 Seed 28333 was a new hang: a founding sealed some ranks just as the others heard that the job had closed, and each half waited for the other.
 
-**And at ecc6323**, 3 of 60,000 others failed. Any change to the library deals the seeds afresh, so expect about that many.
+**And at ecc6323**, 3 of 60,000 others failed. Any change to the library deals the seeds afresh.
 
 | seed | what showed | cause | cure |
 |---|---|---|---|
 | 40920 | Every round failed for ever | The jam of 20742, by a dead process that only one rank had heard from. That rank only sent to the member, so it dropped no frame, and never noticed. | A rank that is probed under a greater name than its own answers with a bare acknowledgement. The prober drops it, and so finds the jam. |
 | 19761 | A replaced majority had failed a number that the job committed | As 4306. | None. |
 | 32686 | The newest stopped | Its predecessor had stored an epoch by news that made it look 3.5 s younger, and was dead when asked. This is the first seed to show the limit under **Left**. | None. |
+
+**At fd57544, 9 of 60,000 failed**, none with a wrong value. Two were as 4306 (34224, 55094), and one as 58643 (57608). In 58371 a rank with 23 wards took 40 s to
+fetch 192 blocks, since it syncs each before it asks for the next, and the run ran out of time. Five were as 32686 (24233, 30297, 40476, 53335, 56108), which no
+feud had shown before the handover. A rival now counts as joined from the promise on, even if it never begins the epoch. We suspect that, and have not shown it.
 
 Posts do not grow with the square of the ranks: five runs of `--weather feud --ranks 2048` sent 13,500 to 28,300 in all,
 the start included, by a count added for the purpose. A sixth was still committing rounds when it was stopped.
