@@ -85,15 +85,16 @@ pub(super) fn unpack<const N: usize, State>(
     packed: &[u8],
     states: *const State,
 ) -> Result<(impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>), Malformed> {
-    const AHEAD: usize = 6;
+    const AHEAD: usize = 20;
     let (entries, []) = packed.as_chunks::<N>() else {
         return Err(Malformed("packed entries end in the middle of one"));
     };
+    entries.iter().take(4 * AHEAD).for_each(|entry| prefetch::<SOON, _>(states, slot_of(entry) as usize));
     let (fours, rest) = entries.as_chunks::<4>();
     let fours = fours.iter().enumerate().map(
         #[inline(always)]
         move |(at, [a, b, c, d])| {
-            prefetch::<LATER, _>(fours.as_ptr(), at + 16 * AHEAD);
+            prefetch::<LATER, _>(fours.as_ptr(), at + 5 * AHEAD);
             if let Some(coming) = fours.get(at + AHEAD) {
                 coming.iter().for_each(|entry| prefetch::<SOON, _>(states, slot_of(entry) as usize));
             }

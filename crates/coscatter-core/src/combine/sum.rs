@@ -111,12 +111,17 @@ impl ExactSum {
     #[inline(always)]
     fn drain_pairs(&mut self, max_entries: usize, run: &mut Run) {
         const BATCH: usize = 256;
+        const AHEAD: usize = 48;
         let (mut mains, mut extras, mut extra_slots) = ([0; BATCH], [0; 2 * BATCH], [0; 2 * BATCH]);
         let (pairs, short) = (&mut self.pairs[..], self.ty == Type::F32);
         loop {
             let room = (max_entries - run.words.len() - run.extra_words.len()) / 3;
             let (mut done, mut extra_count) = (0, 0);
-            for &slot in run.slots[run.words.len()..].iter().take(room.min(BATCH)) {
+            let slots = &run.slots[run.words.len()..];
+            for (at, &slot) in slots.iter().enumerate().take(room.min(BATCH)) {
+                if let Some(&coming) = slots.get(at + AHEAD) {
+                    cpu::prefetch::<{ cpu::SOON }, _>(pairs.as_ptr(), coming as usize);
+                }
                 let pair = &mut pairs[slot as usize];
                 let (sum, lost) = two_sum(pair.high, pair.low);
                 if lost.is_nan() {

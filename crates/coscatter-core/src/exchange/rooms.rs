@@ -9,8 +9,8 @@ use crate::model::{Malformed, cpu};
 
 /// A place in a bundle is a byte.
 pub(super) const MOST_BUNDLED_LOTS: usize = 256;
-/// Two cache lines.
-const PREFETCH_BYTES: usize = 128;
+/// How many entries have their lines fetched together.
+const BURST: usize = 128;
 
 /// The entries of one lot, or of a bundle.
 pub(super) struct Room {
@@ -102,23 +102,26 @@ impl Rooms {
         let mut next = 0;
         loop {
             let (places, cursors, memory) = (&self.places[..], &mut self.cursors[..], &mut pages.memory[..]);
-            while next < count {
-                let (lot, slot, word) = entry(next);
-                let place = places[lot as usize] as usize;
+            // All places first and then all stores, so that the lines are fetched together.
+            let (first, mut targets) = (next, [(0u32, 0u8); BURST]);
+            for target in &mut targets[..BURST.min(count - first)] {
+                let place = places[entry(next).0 as usize] as usize;
                 let cursor = &mut cursors[place / MOST_BUNDLED_LOTS];
                 let Some(left) = cursor.left.checked_sub(1) else { break };
-                let at = cursor.at as usize;
+                *target = (cursor.at, place as u8);
+                cpu::prefetch::<{ cpu::SOON }, _>(memory.as_ptr(), cursor.at as usize + N);
                 (cursor.at, cursor.left) = (cursor.at + u32::from(cursor.entry_bytes), left);
-                // The processor can't foresee a thousand streams, and would stall on each new line.
-                cpu::prefetch::<{ cpu::LATER }, _>(memory.as_ptr(), at + PREFETCH_BYTES);
+                next += 1;
+            }
+            for (nth, &(at, place)) in (first..next).zip(&targets) {
+                let ((_, slot, word), at) = (entry(nth), at as usize);
                 let (packed, after) = memory[at..at + N + 1].split_at_mut(N);
                 pack::<N>(&mut packed.as_chunks_mut().0[0], slot, word);
-                after[0] = place as u8;
-                next += 1;
+                after[0] = place;
             }
             if next == count {
                 return Ok(());
-            } else if !self.turn_page(pages, entry(next).0)? {
+            } else if next - first < BURST && !self.turn_page(pages, entry(next).0)? {
                 self.homeless.push(entry(next));
                 next += 1;
             }
@@ -137,7 +140,6 @@ impl Rooms {
             self.flush(pages, number)?;
         }
         let Some(page) = pages.take() else { return Ok(false) };
-        cpu::prefetch::<{ cpu::LATER }, _>(pages.memory.as_ptr(), page as usize + PREFETCH_BYTES / 2);
         let (chain, cursor) = (&mut self.rooms[number].chain, &mut self.cursors[number]);
         chain.pages.push_back(page);
         chain.bytes += chain.full_bytes;
