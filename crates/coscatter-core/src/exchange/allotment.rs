@@ -25,11 +25,13 @@ const OVERLAP: usize = 8;
 const MARGIN: usize = 32;
 
 /// What the census says of the memory.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Allotment {
     /// For pages, and for dense lots at `slot_bytes` a slot.
     limit_bytes: usize,
     slot_bytes: usize,
+    /// The rank's own lots are never dense: its merger adds them up anyway. This must not cost a pass.
+    keeps_own_raw: bool,
     pub page_bytes: usize,
     /// The most that a bundle is expected to get: none if every lot has its own room.
     bundled_entries: usize,
@@ -58,12 +60,26 @@ pub(super) struct Draft {
 
 impl Allotment {
     pub fn new(schedule: &Schedule, census: &Census, slot_bytes: usize) -> Allotment {
+        let usual = Allotment::with(schedule, census, slot_bytes, false);
+        if !usual.needs(schedule, census, 0).any(|(turn, need)| need.dense_slots > 0 && schedule.is_own(turn))
+        {
+            return usual;
+        }
+        let raw = Allotment::with(schedule, census, slot_bytes, true);
+        let draft = raw.draft(schedule, census, 0);
+        if draft.turns.end == schedule.turns() && draft.least_bytes <= draft.most_bytes { raw } else { usual }
+    }
+
+    fn with(schedule: &Schedule, census: &Census, slot_bytes: usize, keeps_own_raw: bool) -> Allotment {
         let (own_bytes, entry_bytes) = (own_bytes(schedule), schedule.packing.bytes());
-        let mut it = Allotment { slot_bytes, ..Allotment::default() };
+        let mut it = Allotment { slot_bytes, keeps_own_raw, ..Allotment::default() };
         let (mut lots, mut bytes, mut longest, mut has_dense) = (0, 0, 0, false);
-        for (_, need) in it.needs(schedule, census, 0) {
+        for (turn, need) in it.needs(schedule, census, 0) {
             (lots, bytes) = (lots + 1, bytes + need.entries * entry_bytes + need.dense_slots * slot_bytes);
-            (longest, has_dense) = (longest.max(need.entries), has_dense || need.dense_slots > 0);
+            (longest, has_dense) = (
+                longest.max(if schedule.is_own(turn) { 0 } else { need.entries }),
+                has_dense || need.dense_slots > 0,
+            );
         }
         let feeds = schedule.neighbours().len();
         if lots > MOST_ROOMS * bytes.div_ceil(own_bytes).max(1) {
@@ -95,13 +111,14 @@ impl Allotment {
         census: &Census,
         first: usize,
     ) -> impl Iterator<Item = (usize, Need)> {
-        let (entry_bytes, slot_bytes) = (schedule.packing.bytes(), self.slot_bytes);
+        let (entry_bytes, Allotment { slot_bytes, keeps_own_raw, .. }) = (schedule.packing.bytes(), *self);
         schedule.lots_from(first).filter(|&(.., lot)| census.may_have_writes(lot)).map(
             move |(turn, merger, lot)| {
                 let entries = census.writes(lot) as usize * schedule.spec.components as usize;
                 let slots = schedule.routes.lot_slots(merger);
                 let dense_bytes = DENSE_BUFFER_ENTRIES * entry_bytes + slots * slot_bytes;
-                match entries * entry_bytes > (2 * dense_bytes).min(own_bytes(schedule) / 2) {
+                let is_long = entries * entry_bytes > (2 * dense_bytes).min(own_bytes(schedule) / 2);
+                match is_long && !(keeps_own_raw && merger == schedule.me()) {
                     true => (turn, Need { entries: DENSE_BUFFER_ENTRIES, dense_slots: slots }),
                     false => (turn, Need { entries, dense_slots: 0 }),
                 }

@@ -40,13 +40,14 @@ impl Feed {
             out.extend_from_slice(&self.tray[start..span.start]);
             return Ok(self.sorted.pop_front_if(|(_, span)| span.start == span.end).is_some());
         }
-        let Some(Room { chain, dense, .. }) = self.rooms.front_mut() else { return Ok(true) };
+        let Some(Room { chain, dense, turns, .. }) = self.rooms.front_mut() else { return Ok(true) };
         let is_last = if let Some(dense) = dense {
             let is_last = dense.accumulator.drain(most, &mut combiner.run);
             combiner.run.pack(schedule.packing, out);
             is_last
         } else {
             if !self.begun
+                && !schedule.is_own(turns[0] as usize)
                 && let Some(fewer) = combiner.combine(schedule, chain.parts(pages), chain.bytes)?
             {
                 chain.replace(pages, fewer);

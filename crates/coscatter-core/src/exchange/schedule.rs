@@ -146,6 +146,11 @@ impl Schedule {
         (first..self.turns()).map(|turn| (turn, self.visit(turn).1, self.lot(turn)))
     }
 
+    /// Whether this rank is the merger of a turn.
+    pub fn is_own(&self, turn: usize) -> bool {
+        self.visit(turn).1 == self.me()
+    }
+
     /// The seat of the speaker of a turn.
     pub fn seat_of(&self, turn: usize) -> usize {
         self.topology().seat(self.speaker(self.visit(turn).1))

@@ -112,7 +112,10 @@ fn thousands_of_lots_are_bundled_beside_dense_ones_and_give_the_same_answers() {
     let mut first = exchanges(job).remove(0);
     first.work(false).unwrap();
     assert!(first.source.staging.bundles());
-    assert!(run(job, |step| mix(step).is_multiple_of(2)).iter().all(|stats| stats.passes > 1));
+    let mut stats = run(job, |step| mix(step).is_multiple_of(2));
+    // The owner of the crowded cells has no dense lot, so it can borrow enough for one pass.
+    assert_eq!(stats.remove(15).passes, 1);
+    assert!(stats.iter().all(|stats| stats.passes > 1));
 }
 
 #[test]
@@ -152,7 +155,8 @@ fn a_sample_that_misses_most_writes_to_some_lots_costs_only_a_count() {
 
 #[test]
 fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
-    let left = |aim| total(&run(Job { aim, ..USUAL }, |_| false), |stats| stats.entries_combined);
-    assert!(left(USUAL.aim) > 239_000);
-    assert!(left(|_, random| random % 500) < 12_000);
+    let left = |aim| run(Job { aim, ..USUAL }, |_| false).into_iter().map(|stats| stats.entries_combined);
+    assert!(left(USUAL.aim).sum::<u64>() > 239_000);
+    // Rank 0 owns these cells, and leaves the work to its merger.
+    assert!(left(|_, random| random % 500).skip(1).sum::<u64>() < 10_000);
 }
