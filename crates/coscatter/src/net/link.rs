@@ -257,9 +257,10 @@ impl Link {
         }
     }
 
-    /// Gives up a connection that carries nothing any more, and says whether it did. The next read tells the core.
-    pub fn break_if_stuck(&mut self, now: Instant) -> bool {
+    /// Tends the connection, or gives it up if it carries nothing any more, and says so. The next read tells the core.
+    pub fn audit(&mut self, now: Instant) -> bool {
         let State::Open(open) = &mut self.state else { return false };
+        open.transport.tend();
         open.broken |= open.transport.is_stuck(now);
         open.broken
     }

@@ -125,7 +125,7 @@ impl Links {
         }
         self.next_audit = now + BETWEEN_AUDITS;
         for number in 0..self.all.len() {
-            if self.all[number].break_if_stuck(now) {
+            if self.all[number].audit(now) {
                 self.stir(number);
             }
         }

@@ -169,6 +169,11 @@ impl Socket {
         bytes.try_into().unwrap_or(0)
     }
 
+    /// Has TCP hold its next acknowledgement back for our own answer. It forgets this whenever none comes.
+    pub fn expect_to_answer(&self) {
+        self.wish(libc::TCP_QUICKACK, 0);
+    }
+
     /// Tells the peer that nothing follows what has been sent.
     pub fn finish(&self) {
         // This fails only if the connection has already ended.

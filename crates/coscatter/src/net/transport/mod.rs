@@ -39,6 +39,9 @@ pub(super) trait Transport: Send {
         false
     }
 
+    /// Called at each audit, about twice a second.
+    fn tend(&mut self) {}
+
     /// Whether written bytes have stood still for too long, judging by this call and the earlier ones.
     fn is_stuck(&mut self, _now: Instant) -> bool {
         false

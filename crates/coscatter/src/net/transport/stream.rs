@@ -17,6 +17,8 @@ pub(in crate::net) struct Stream {
     /// How many of those bytes had arrived at the last look, and since when the rest has been seen waiting.
     arrived: u64,
     waiting_since: Option<Instant>,
+    /// How many more audits follow the last read. TCP may forget between the read and the second.
+    reminders: u8,
 }
 
 impl Stream {
@@ -30,6 +32,7 @@ impl Stream {
             written: 0,
             arrived: 0,
             waiting_since: None,
+            reminders: 0,
         }
     }
 }
@@ -57,6 +60,7 @@ impl Transport for Stream {
         let count = if_ready(self.socket.append(into, limit))?.unwrap_or(0);
         // A short read has emptied the socket. Asking again would double the calls for a small frame.
         self.readable = count == limit || (self.ending && count > 0);
+        self.reminders = 2;
         Ok(count)
     }
 
@@ -73,6 +77,14 @@ impl Transport for Stream {
 
     fn is_at_rest(&self) -> bool {
         !self.readable
+    }
+
+    /// With hundreds of hosts a link rests between parcels, and TCP would then acknowledge each by itself.
+    fn tend(&mut self) {
+        if let Some(fewer) = self.reminders.checked_sub(1) {
+            self.reminders = fewer;
+            self.socket.expect_to_answer();
+        }
     }
 
     /// The kernel's own limit counts only from its first repeat, and it may put that off.
