@@ -190,9 +190,10 @@ impl Schedule {
         self.settings.terms.local_credit_bytes(self.topology().members(self.host).len())
     }
 
-    /// A merger gives credit back once it has so much.
+    /// A merger gives credit back once it has so much. On hundreds of hosts that should still be several lots',
+    /// so that a host which has fallen behind does not pay a packet for each.
     pub fn withheld_credit(&self) -> usize {
-        self.remote_credit() / 4
+        self.remote_credit() / 8 * 3
     }
 
     /// The most in a parcel: all the credit that is sure to come back. Each parcel costs several packets.

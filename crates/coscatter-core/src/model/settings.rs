@@ -90,9 +90,9 @@ impl Settings {
 /// |---|---|
 /// | staged writes | 12 |
 /// | accumulators, at their widest; staging borrows what its own cannot need | 6 |
-/// | outbox | 2 |
+/// | outbox | 1 |
 /// | frames in flight, and their image in socket buffers | 1 + 1 |
-/// | parcels from other hosts, in socket buffers or waiting for their sweep | 3 |
+/// | parcels from other hosts, in socket buffers or waiting for their sweep | 4 |
 /// | batches from this host, at the sender and at the speaker | 1 + 1 |
 /// | shared-memory rings | 1 |
 /// | frames relayed for others | 1 |
@@ -134,7 +134,7 @@ impl Terms {
 
     /// Room for parcels that are encoded, but not yet sent.
     pub fn outbox_bytes(&self) -> usize {
-        self.share(2)
+        self.share(1)
     }
 
     /// Room for frames that are sent to other hosts, but not yet acknowledged.
@@ -144,7 +144,7 @@ impl Terms {
 
     /// How much a speaker may have sent to a merger and not seen merged.
     pub fn remote_credit_bytes(&self, hosts: usize) -> usize {
-        (self.share(3) / hosts).clamp(4 << 10, 8 << 20)
+        (self.share(4) / hosts).clamp(4 << 10, 8 << 20)
     }
 
     /// How much a rank may have sent to a speaker of its host and not seen merged.
