@@ -87,7 +87,7 @@ impl Allotment {
         }
         // Pages of a power of two would compete for the same lines of the cache.
         let page_bytes = bytes.min(own_bytes) / lots.clamp(1, MOST_ROOMS) / PAGES_A_ROOM;
-        it.page_bytes = 64 + (1 << page_bytes.clamp(128, 8 << 10).ilog2());
+        it.page_bytes = 64 + (1 << page_bytes.clamp(128, 32 << 10).ilog2());
         it.combined_entries = (2 * longest).min(own_bytes / 4 / entry_bytes);
         // With no dense lot, one accumulator is used, and only for entries that fall on a third as many slots.
         // What that cannot need of the source's share, whatever the values, is borrowed. It saves passes.

@@ -90,7 +90,7 @@ impl<const N: usize> OverValues for Fill<'_, N> {
             return Err(CHANGED);
         }
         let waiting = std::mem::take(&mut rooms.homeless);
-        rooms.put::<N>(pages, waiting.len(), |at| waiting[at])?;
+        rooms.put::<N, false>(pages, waiting.len(), |at| waiting[at])?;
         let (mut cells, mut positions) = ([0; SIFTED], [0; SIFTED]);
         let (mut lots, mut slots) = ([0; SIFTED], [0; SIFTED]);
         let step = if sieve.is_some() { SIFTED.div_ceil(components) } else { CHUNK };
@@ -102,7 +102,7 @@ impl<const N: usize> OverValues for Fill<'_, N> {
             *position = span.end;
             let Some(sieve) = sieve else {
                 routes.locate(scan::cells(writes, span, &mut [0; CHUNK]), &mut lots, &mut slots);
-                rooms.put::<N>(pages, values.len().min(CHUNK), |at| {
+                rooms.put::<N, false>(pages, values.len().min(CHUNK), |at| {
                     prefetch::<LATER, _>(values.as_ptr(), at + SIFTED);
                     (lots[at], slots[at], values[at].to_word())
                 })?;
@@ -112,7 +112,7 @@ impl<const N: usize> OverValues for Fill<'_, N> {
             let count = sift(sieve, writes, span, fetched, &mut cells, &mut positions).min(SIFTED);
             routes.locate(&cells[..count], &mut lots, &mut slots);
             for component in 0..components {
-                rooms.put::<N>(pages, count, |at| {
+                rooms.put::<N, true>(pages, count, |at| {
                     let value = values[usize::from(positions[at]) * components + component];
                     (lots[at], slots[at] + component as u32, value.to_word())
                 })?;

@@ -5,12 +5,15 @@
 
 use super::pages::{self, Chain, Pages};
 use crate::combine::{Accumulator, Packing, pack};
-use crate::model::{Malformed, cpu};
+use crate::model::Malformed;
+use crate::model::cpu::{LATER, SOON, prefetch};
 
 /// A place in a bundle is a byte.
 pub(super) const MOST_BUNDLED_LOTS: usize = 256;
 /// How many entries have their lines fetched together.
 const BURST: usize = 128;
+/// Two cache lines.
+const EARLY_BYTES: usize = 128;
 
 /// The entries of one lot, or of a bundle.
 pub(super) struct Room {
@@ -92,40 +95,41 @@ impl Rooms {
     }
 
     /// Puts `count` entries, of `N` bytes when packed, in their rooms.
+    ///
+    /// The processor can't foresee a thousand streams, and would stall on each new line. So a room's next lines
+    /// are fetched early, unless `IS_SIFTED`: far more input then passes through the cache, and would push them out.
     #[inline(always)]
-    pub fn put<const N: usize>(
+    pub fn put<const N: usize, const IS_SIFTED: bool>(
         &mut self,
         pages: &mut Pages,
         count: usize,
         entry: impl Fn(usize) -> Entry,
     ) -> Result<(), Malformed> {
         let mut next = 0;
-        loop {
+        while next < count {
             let (places, cursors, memory) = (&self.places[..], &mut self.cursors[..], &mut pages.memory[..]);
-            // All places first and then all stores, so that the lines are fetched together.
-            let (first, mut targets) = (next, [(0u32, 0u8); BURST]);
-            for target in &mut targets[..BURST.min(count - first)] {
-                let place = places[entry(next).0 as usize] as usize;
-                let cursor = &mut cursors[place / MOST_BUNDLED_LOTS];
-                let Some(left) = cursor.left.checked_sub(1) else { break };
-                *target = (cursor.at, place as u8);
-                cpu::prefetch::<{ cpu::SOON }, _>(memory.as_ptr(), cursor.at as usize + N);
-                (cursor.at, cursor.left) = (cursor.at + u32::from(cursor.entry_bytes), left);
+            let (first, end, mut spots) = (next, count.min(next + BURST), [(0, 0); BURST]);
+            while next < end
+                && let Some(spot) = claim(places, cursors, entry(next).0)
+            {
+                if IS_SIFTED {
+                    prefetch::<SOON, _>(memory.as_ptr(), spot.0 as usize + N);
+                    spots[(next - first) % BURST] = spot;
+                } else {
+                    prefetch::<LATER, _>(memory.as_ptr(), spot.0 as usize + EARLY_BYTES);
+                    store::<N>(memory, spot, entry(next));
+                }
                 next += 1;
             }
-            for (nth, &(at, place)) in (first..next).zip(&targets) {
-                let ((_, slot, word), at) = (entry(nth), at as usize);
-                let (packed, after) = memory[at..at + N + 1].split_at_mut(N);
-                pack::<N>(&mut packed.as_chunks_mut().0[0], slot, word);
-                after[0] = place;
+            if IS_SIFTED {
+                (first..next).zip(spots).for_each(|(nth, spot)| store::<N>(memory, spot, entry(nth)));
             }
-            if next == count {
-                return Ok(());
-            } else if next - first < BURST && !self.turn_page(pages, entry(next).0)? {
+            if next < end && !self.turn_page(pages, entry(next).0)? {
                 self.homeless.push(entry(next));
                 next += 1;
             }
         }
+        Ok(())
     }
 
     /// Gives the room of `lot` another page, if one is free.
@@ -184,4 +188,25 @@ impl Rooms {
     pub fn table_bytes(&self) -> usize {
         size_of_val(&self.rooms[..]) + size_of_val(&self.cursors[..]) + size_of_val(&self.places[..])
     }
+}
+
+/// Where an entry lies, and its lot's place in the bundle.
+type Spot = (u32, u8);
+
+/// A spot for an entry of `lot`, unless its room's page is full.
+#[inline(always)]
+fn claim(places: &[u32], cursors: &mut [Cursor], lot: u32) -> Option<Spot> {
+    let place = places[lot as usize] as usize;
+    let cursor = &mut cursors[place / MOST_BUNDLED_LOTS];
+    let at = cursor.at;
+    (cursor.left, cursor.at) = (cursor.left.checked_sub(1)?, at + u32::from(cursor.entry_bytes));
+    Some((at, place as u8))
+}
+
+/// Outside a bundle, the next entry overwrites the place.
+#[inline(always)]
+fn store<const N: usize>(memory: &mut [u8], (at, place): Spot, (_, slot, word): Entry) {
+    let (packed, after) = memory[at as usize..at as usize + N + 1].split_at_mut(N);
+    pack::<N>(&mut packed.as_chunks_mut().0[0], slot, word);
+    after[0] = place;
 }
