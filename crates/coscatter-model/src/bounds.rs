@@ -19,6 +19,28 @@ pub(crate) enum Flaw {
     EarlyAck,
     /// A commit is proposed with one vote missing.
     MissingVote,
+    /// The old log is asked to hand over before all have stored the heir's number.
+    HastyHandover,
+    /// A sealed rank still begins the heirs that it has promised.
+    HeirAfterSeal,
+    /// A block's label names its epoch, and lacks the epoch's first ledger.
+    ThinLabel,
+    /// A restarted rank has joined, and so recovered, before it has saved its epoch.
+    EarlyJoin,
+    /// A disk failure follows another that no voter has saved.
+    TwoUnsaved,
+    /// Failures of any kind are acknowledged unsaved.
+    UnsavedTimeout,
+}
+
+/// Whose saves can fail. Rounds then fail for a disk, and voters acknowledge that unsaved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failing {
+    Never,
+    /// A voter counts as bad until it has saved all that it acknowledged.
+    AsBad,
+    /// Everybody's, however many disks are bad besides.
+    All,
 }
 
 /// The counts are for a whole run, which begins before the first founding.
@@ -34,10 +56,15 @@ pub(crate) struct Bounds {
     pub elections: u8,
     /// How many of the restarts may be on an old disk.
     pub old_disks: u8,
-    /// How many voters may have had a bad disk since an epoch last started. Other ranks always may.
+    /// Whether an old disk can be a copy. Otherwise it is a paused process's, which is far fewer states.
+    pub backups: bool,
+    /// How many voters may have had a bad disk since the last complete recovery. Other ranks always may.
     pub bad_voters: usize,
-    /// Whether saves can fail, and rounds with them.
-    pub failing_disks: bool,
+    pub failing: Failing,
+    /// Whether the roll can also be called without a new process: for a new name, or after a long wait.
+    pub renames: bool,
+    /// Whether every founding seals, as it does when the roll call comes at a bad moment. That is far fewer states.
+    pub always_seals: bool,
     pub bare: bool,
     pub flaw: Option<Flaw>,
 }
@@ -52,8 +79,11 @@ impl Bounds {
             proposals,
             elections,
             old_disks: 0,
+            backups: false,
             bad_voters: ranks / 2,
-            failing_disks: false,
+            failing: Failing::Never,
+            renames: false,
+            always_seals: false,
             bare: false,
             flaw: None,
         }
@@ -64,11 +94,27 @@ impl Bounds {
     }
 
     pub fn with_old_disks(self, old_disks: u8) -> Bounds {
-        Bounds { old_disks, ..self }
+        Bounds { old_disks, backups: true, ..self }
     }
 
-    pub fn with_failing_disks(self) -> Bounds {
-        Bounds { failing_disks: true, ..self }
+    pub fn with_sleeper(self) -> Bounds {
+        Bounds { old_disks: 1, ..self }
+    }
+
+    pub fn with_failing(self, failing: Failing) -> Bounds {
+        Bounds { failing, ..self }
+    }
+
+    pub fn with_bad_voters(self, bad_voters: usize) -> Bounds {
+        Bounds { bad_voters, ..self }
+    }
+
+    pub fn with_renames(self) -> Bounds {
+        Bounds { renames: true, ..self }
+    }
+
+    pub fn sealed(self) -> Bounds {
+        Bounds { always_seals: true, ..self }
     }
 
     pub fn with_flaw(self, flaw: Flaw) -> Bounds {
@@ -80,7 +126,7 @@ impl Bounds {
     }
 
     pub fn beyond_tolerance(self) -> Bounds {
-        Bounds { bad_voters: self.voters, ..self }
+        self.with_bad_voters(self.voters)
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {
@@ -97,7 +143,14 @@ impl fmt::Display for Bounds {
         let Bounds { voters, restarts, old_disks, bad_voters, proposals, elections, .. } = self;
         write!(f, "voters {voters}+{}, bad {bad_voters}, ", self.ranks - voters)?;
         write!(f, "restarts {restarts} (old {old_disks}), proposals {proposals}, elections {elections}")?;
-        let modes = [(self.bare, "bare"), (self.failing_disks, "failing disks")];
+        let modes = [
+            (self.always_seals, "sealed"),
+            (*old_disks > 0 && !self.backups, "no copies"),
+            (self.bare, "bare"),
+            (self.renames, "renames"),
+            (self.failing == Failing::AsBad, "failing disks"),
+            (self.failing == Failing::All, "all disks fail"),
+        ];
         modes.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, mode)| write!(f, ", {mode}"))?;
         self.flaw.iter().try_for_each(|flaw| write!(f, ", {flaw:?}"))
     }

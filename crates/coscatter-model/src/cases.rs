@@ -1,8 +1,11 @@
 //! What is checked, and what each check must find.
 
-use crate::bounds::{Bounds, Flaw};
+use crate::bounds::{Bounds, Failing, Flaw};
 use crate::finding::Finding::{
-    self, HistoryLost, LostCommit, OtherFault, ReusedNumber, Split, Stop, Unvoted,
+    self, DiskForgotten, HistoryLost, LostCommit, OtherFault, ReusedNumber, Split, Stop, Unvoted,
+};
+use crate::path::Path::{
+    self, EndedLog, Handover, HeardOnly, LateHeir, Rivals, SealedHeir, Skip, Unsaved, Woken,
 };
 use crate::search::{Report, explore};
 use std::fmt;
@@ -16,9 +19,10 @@ pub enum Size {
     Large,
 }
 
+#[derive(Clone, Copy)]
 enum Expect {
-    /// The search is exhaustive, and finds just these.
-    Exactly(&'static [Finding]),
+    /// The search is exhaustive. It finds just these, and takes at least those paths.
+    Exactly(&'static [Finding], &'static [Path]),
     /// The search ends when it finds this.
     Counterexample(Finding),
 }
@@ -37,7 +41,7 @@ impl Case {
     /// Searches on so many threads.
     pub fn run(&self, threads: usize) -> Report {
         let goal = match self.expect {
-            Expect::Exactly(_) => None,
+            Expect::Exactly(..) => None,
             Expect::Counterexample(finding) => Some(finding),
         };
         explore(&self.bounds, goal, threads)
@@ -46,7 +50,10 @@ impl Case {
     /// Whether the search has found what it must, and nothing that it must not.
     pub fn accepts(&self, report: &Report) -> bool {
         match &self.expect {
-            Expect::Exactly(findings) => report.findings.keys().eq(*findings),
+            Expect::Exactly(findings, paths) => {
+                report.findings.keys().eq(*findings)
+                    && paths.iter().all(|path| report.reached.contains_key(path))
+            }
             Expect::Counterexample(finding) => report.findings.contains_key(finding),
         }
     }
@@ -60,43 +67,43 @@ impl fmt::Display for Case {
 
 /// Every case, by claim.
 pub fn cases() -> Vec<Case> {
-    [tolerated(), failing(), lost(), bare(), old(), flawed()].into_iter().flatten().collect()
+    [tolerated(), handover(), failing(), mended(), lost(), bare(), old(), flawed()]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// Voters, restarts, proposals and elections. It takes three proposals to reuse a number: two failures
 /// that are forgotten, and a commit.
 const RUN: fn(usize, u8, u8, u8) -> Bounds = Bounds::tolerated;
 
+/// What two restarts can do to a handover.
+const RACES: &[Path] = &[Handover, Rivals, LateHeir, SealedHeir, EndedLog];
+
 fn exhaustive(
     claim: &'static str,
-    findings: &'static [Finding],
+    (findings, paths): (&'static [Finding], &'static [Path]),
     small: &[Bounds],
     large: &[Bounds],
 ) -> Vec<Case> {
     let sized = small.iter().map(|it| (Size::Small, it)).chain(large.iter().map(|it| (Size::Large, it)));
-    sized.map(|(size, &bounds)| Case { claim, size, bounds, expect: Expect::Exactly(findings) }).collect()
+    sized
+        .map(|(size, &bounds)| Case { claim, size, bounds, expect: Expect::Exactly(findings, paths) })
+        .collect()
 }
 
 fn counterexample(claim: &'static str, bounds: Bounds, finding: Finding) -> Case {
     Case { claim, size: Size::Small, bounds, expect: Expect::Counterexample(finding) }
 }
 
-/// Within the tolerance nothing goes wrong at all.
+/// Within the tolerance nothing goes wrong at all, in foundings under seal.
 fn tolerated() -> Vec<Case> {
-    let small = [
-        RUN(1, 3, 3, 1),
-        RUN(2, 2, 1, 1).with_old_disks(1),
-        RUN(3, 1, 1, 1),
-        RUN(3, 1, 1, 0).with_old_disks(1),
-        RUN(3, 2, 1, 0),
-        RUN(2, 2, 1, 0).with_non_voter(),
-        RUN(3, 2, 1, 0).bare(),
-    ];
+    let small =
+        [RUN(1, 3, 3, 1), RUN(2, 2, 1, 0).with_old_disks(1), RUN(2, 2, 1, 1), RUN(3, 2, 1, 0).sealed()];
     let large = [
         RUN(2, 2, 2, 1).with_old_disks(1),
         RUN(2, 3, 1, 0).with_old_disks(2),
         RUN(2, 4, 1, 0),
-        RUN(2, 2, 1, 0).with_non_voter().with_old_disks(1),
         RUN(3, 1, 1, 2),
         RUN(3, 1, 2, 1),
         RUN(3, 2, 1, 1),
@@ -110,61 +117,115 @@ fn tolerated() -> Vec<Case> {
         RUN(4, 2, 1, 0).with_old_disks(1),
         RUN(5, 2, 1, 0),
     ];
-    exhaustive("tolerated", &[], &small, &large)
+    exhaustive("tolerated", (&[], &[]), &small, &large.map(Bounds::sealed))
 }
 
-/// Rounds that fail for want of a disk are saved like any others, so nothing is forgotten.
+/// Nor does it when logs hand over.
+fn handover() -> Vec<Case> {
+    let once = [RUN(3, 1, 1, 1), RUN(3, 1, 1, 0).with_old_disks(1), RUN(3, 2, 1, 0).bare()];
+    let twice = [RUN(3, 2, 1, 0), RUN(2, 2, 1, 0).with_non_voter().with_renames()];
+    let large = [RUN(3, 2, 2, 0), RUN(3, 2, 0, 1), RUN(3, 3, 0, 0), RUN(4, 2, 0, 0), RUN(5, 2, 0, 0)];
+    let old = [RUN(2, 2, 1, 0).with_non_voter(), RUN(1, 3, 1, 0).with_non_voter(), RUN(3, 2, 1, 0)];
+    let thrice =
+        [RUN(1, 3, 2, 0).with_non_voter().with_renames(), RUN(2, 3, 1, 0).with_non_voter().with_renames()];
+    let woken = [RUN(1, 2, 1, 0).with_non_voter().with_old_disks(1)];
+    [
+        exhaustive("handover", (&[], &[Handover]), &once, &[RUN(5, 1, 1, 0)]),
+        exhaustive("handover", (&[], RACES), &twice, &large),
+        exhaustive("handover", (&[], &[Rivals, Woken]), &woken, &old.map(|it| it.with_old_disks(1))),
+        exhaustive("handover", (&[], &[Rivals, Skip]), &[], &thrice),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
+}
+
+/// Nor if disks fail, and count as bad ones while they do.
 fn failing() -> Vec<Case> {
-    let small = [RUN(1, 2, 3, 0).with_failing_disks()];
-    let large = [RUN(2, 2, 3, 0).with_failing_disks()];
-    let mut cases = exhaustive("failing", &[], &small, &large);
-    let large = [RUN(2, 1, 2, 1), RUN(3, 2, 2, 0)].map(Bounds::with_failing_disks);
-    cases.extend(exhaustive("failing", &[], &[], &large));
+    let failing = |bounds: Bounds| bounds.with_failing(Failing::AsBad);
+    let large = [RUN(2, 2, 3, 0), RUN(2, 1, 2, 1), RUN(3, 1, 2, 0), RUN(3, 2, 1, 0)];
+    exhaustive("failing", (&[], &[Unsaved]), &[failing(RUN(2, 2, 2, 0))], &large.map(failing))
+}
+
+/// If all disks fail and come back intact, one reason can change. With a lost disk besides, still no commit does.
+fn mended() -> Vec<Case> {
+    let intact = |bounds: Bounds| bounds.with_failing(Failing::All).with_bad_voters(0);
+    let small = [RUN(1, 2, 3, 0), RUN(2, 1, 3, 0), RUN(1, 2, 1, 0).with_non_voter()].map(intact);
+    let large = [
+        RUN(1, 2, 3, 0).with_non_voter(),
+        RUN(1, 2, 2, 1).with_non_voter(),
+        RUN(2, 1, 3, 1),
+        RUN(2, 1, 3, 0).with_non_voter(),
+        RUN(3, 1, 1, 1),
+        RUN(3, 1, 2, 0),
+        RUN(3, 2, 1, 0),
+    ];
+    let mut cases =
+        exhaustive("mended", (&[DiskForgotten], &[Unsaved, HeardOnly]), &small, &large.map(intact));
+    let findings = &[Stop, DiskForgotten, OtherFault, ReusedNumber];
+    cases.extend(exhaustive(
+        "mended",
+        (findings, &[Unsaved]),
+        &[],
+        &[RUN(2, 2, 3, 0).with_failing(Failing::All)],
+    ));
     cases
 }
 
 /// However many disks are empty or damaged, no commit is lost or made up.
 fn lost() -> Vec<Case> {
-    let small = [RUN(1, 2, 3, 0).with_non_voter()].map(Bounds::beyond_tolerance);
-    let large = [RUN(2, 2, 3, 0).with_non_voter()].map(Bounds::beyond_tolerance);
-    let mut cases = exhaustive("lost", &[Stop, OtherFault, ReusedNumber], &small, &large);
-    let small = [RUN(3, 2, 1, 0)].map(Bounds::beyond_tolerance);
-    let large = [RUN(3, 3, 1, 0), RUN(3, 2, 1, 1), RUN(3, 2, 1, 0).with_non_voter()];
-    cases.extend(exhaustive("lost", &[Stop, OtherFault], &small, &large.map(Bounds::beyond_tolerance)));
+    let beyond = Bounds::beyond_tolerance;
+    let (small, large) = ([RUN(1, 2, 3, 0).with_non_voter()], [RUN(2, 2, 3, 0).with_non_voter().sealed()]);
+    let mut cases =
+        exhaustive("lost", (&[Stop, OtherFault, ReusedNumber], &[]), &small.map(beyond), &large.map(beyond));
+    let sealed =
+        [RUN(3, 3, 1, 0), RUN(3, 2, 1, 1), RUN(3, 2, 1, 0).with_non_voter()].map(|it| beyond(it).sealed());
+    cases.extend(exhaustive("lost", (&[Stop, OtherFault], &[]), &[], &sealed));
+    cases.extend(exhaustive("lost", (&[Stop, OtherFault], RACES), &[beyond(RUN(3, 2, 1, 0))], &[]));
     // With both of two ranks gone, no witness is left.
-    cases.extend(exhaustive("lost", &[Stop], &[], &[RUN(2, 4, 1, 0).beyond_tolerance()]));
+    cases.extend(exhaustive("lost", (&[Stop], &[]), &[], &[beyond(RUN(2, 4, 1, 0))]));
     cases
 }
 
 /// A bare job never stops, and is told if it may have lost a commit.
 fn bare() -> Vec<Case> {
     let small = [RUN(1, 2, 3, 0).with_non_voter()].map(|it| it.bare().beyond_tolerance());
-    let large = [RUN(3, 2, 3, 0)].map(|it| it.bare().beyond_tolerance());
-    exhaustive("bare", &[HistoryLost, OtherFault, ReusedNumber], &small, &large)
+    let large =
+        [RUN(3, 2, 3, 0).sealed(), RUN(2, 2, 3, 0).with_non_voter()].map(|it| it.bare().beyond_tolerance());
+    exhaustive("bare", (&[HistoryLost, OtherFault, ReusedNumber], &[]), &small, &large)
 }
 
 /// One bad disk too many can give a wrong answer unnoticed, if one of them is old.
 fn old() -> Vec<Case> {
-    let beyond = |bounds: Bounds| Bounds { bad_voters: bounds.bad_voters + 1, ..bounds.with_old_disks(1) };
+    let beyond = |bounds: Bounds| bounds.with_bad_voters(bounds.bad_voters + 1).with_old_disks(1);
     let runs = [
         (RUN(1, 1, 1, 0), LostCommit),
         (RUN(2, 2, 1, 0), LostCommit),
-        (RUN(3, 2, 1, 0), LostCommit),
+        (RUN(3, 2, 1, 0).sealed(), LostCommit),
         (RUN(2, 3, 1, 0), Split),
     ];
     runs.map(|(bounds, finding)| counterexample("old", beyond(bounds), finding)).into()
 }
 
-/// Each part of the protocol is needed. Without its flaw, each of these lies within an exhaustive case.
+/// Each part of the protocol is needed. Without its flaw, none of these finds the same.
 fn flawed() -> Vec<Case> {
     let flaws = [
-        (Flaw::Trusting, RUN(3, 2, 1, 0).beyond_tolerance(), LostCommit),
-        (Flaw::CarelessWitness, RUN(3, 2, 1, 0).beyond_tolerance(), LostCommit),
-        (Flaw::NoPromise, RUN(2, 3, 1, 0).with_old_disks(1), LostCommit),
-        (Flaw::NoSeal, RUN(3, 1, 1, 0), LostCommit),
+        (Flaw::Trusting, RUN(2, 2, 1, 0).beyond_tolerance(), LostCommit),
+        (Flaw::CarelessWitness, RUN(1, 2, 1, 0).with_non_voter().beyond_tolerance(), LostCommit),
+        (Flaw::NoPromise, RUN(2, 3, 1, 0).with_sleeper(), LostCommit),
+        (Flaw::NoSeal, RUN(2, 1, 1, 0), LostCommit),
         (Flaw::NoTail, RUN(2, 1, 1, 0), LostCommit),
         (Flaw::EarlyAck, RUN(2, 2, 1, 0), LostCommit),
         (Flaw::MissingVote, RUN(2, 1, 1, 0), Unvoted),
+        (Flaw::HeirAfterSeal, RUN(2, 2, 1, 0).with_non_voter(), LostCommit),
+        (Flaw::ThinLabel, RUN(1, 2, 1, 0).with_non_voter(), Stop),
+        (Flaw::EarlyJoin, RUN(3, 3, 0, 0), Stop),
+        (Flaw::TwoUnsaved, RUN(1, 1, 3, 0).with_failing(Failing::All), ReusedNumber),
+        (Flaw::UnsavedTimeout, RUN(1, 1, 1, 0).with_failing(Failing::All), OtherFault),
     ];
-    flaws.map(|(flaw, bounds, finding)| counterexample("flawed", bounds.with_flaw(flaw), finding)).into()
+    let mut cases =
+        Vec::from(flaws.map(|(flaw, bounds, found)| counterexample("flawed", bounds.with_flaw(flaw), found)));
+    let hasty = RUN(1, 4, 1, 0).with_non_voter().with_sleeper().with_flaw(Flaw::HastyHandover);
+    cases.push(Case { size: Size::Large, ..counterexample("flawed", hasty, LostCommit) });
+    cases
 }

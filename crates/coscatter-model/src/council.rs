@@ -3,19 +3,19 @@
 //! There are no messages. Instead a leader's log, a yes, an acknowledgement and the right to vote in an
 //! election all outlive their process, which covers any delay. Only a live seat can take in an entry.
 
-use crate::bounds::{Bounds, Flaw};
+use crate::bounds::{Bounds, Failing, Flaw};
 use crate::digits::{Digits, Log, Verdict};
-use crate::real;
-use crate::state::{MAX_TERMS, Memory, Stage, State};
+use crate::state::{MAX_TERMS, Member, Memory, Stage, State, Unsaved};
+use crate::{handover, real};
 
 /// The voter that takes in entries, and the leader that they come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Link {
     rank: usize,
-    epoch: usize,
+    pub epoch: usize,
     term: u8,
     /// Otherwise it acknowledges them although its save has failed.
-    saves: bool,
+    pub saves: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,10 @@ pub(crate) enum Step {
     Hear {
         rank: usize,
         round: u8,
+    },
+    /// A save that was under way, or had failed, succeeds.
+    Save {
+        rank: usize,
     },
     /// The voters with a bit in `quorum` elect the one with the newest log.
     Elect {
@@ -47,18 +51,23 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
         offer(Step::Conclude(Verdict::Commit(state.charters - 1)));
     }
     for (rank, member) in state.members[..bounds.ranks].iter().enumerate() {
-        let Some(epoch) = member.memory.epoch.filter(|_| member.serving) else { continue };
-        let next = member.memory.heard.len() + 1;
-        if member.seats[usize::from(epoch)].yes & bit(next) == 0 {
+        let process = &member.process;
+        if process.unsaved != Unsaved::default() {
+            offer(Step::Save { rank });
+        }
+        let Some(epoch) = process.served() else { continue };
+        let (next, decided) = (process.memory.heard.len() + 1, state.epochs[epoch].decided);
+        if member.seats[epoch].yes & bit(next) == 0 {
             offer(Step::Vote { rank });
         }
-        (next..=state.epochs[usize::from(epoch)].decided.len())
-            .for_each(|round| offer(Step::Hear { rank, round }));
+        // To hear of an heir that it has promised is to inherit.
+        let inherits = decided.successor().is_some_and(|heir| process.heirs >> heir & 1 == 1);
+        (next..=decided.len() - u8::from(inherits)).for_each(|round| offer(Step::Hear { rank, round }));
     }
-    for epoch in 0..state.epochs().len() {
+    for epoch in (0..state.epochs().len()).filter(|&epoch| state.epochs[epoch].started) {
         let live = (0..bounds.voters).filter(|&rank| state.members[rank].seats[epoch].live);
         // Nobody else can tell when older incarnations act, so they may as well act last.
-        if !state.is_served(epoch) && !state.is_final(bounds) {
+        if !state.is_heeded(epoch) && !state.is_final(bounds) {
             continue;
         }
         if state.elections < bounds.elections && live.clone().next().is_some() {
@@ -90,46 +99,86 @@ fn missing_votes(state: &State, bounds: &Bounds, epoch: usize, round: u8) -> usi
     state.members[..bounds.ranks].iter().filter(|member| member.seats[epoch].yes & bit(round) == 0).count()
 }
 
+/// Whether the voter can fail to save a log that ends with `tail`, and acknowledge it all the same.
+fn may_skip_save(state: &State, bounds: &Bounds, link: Link, tail: Digits) -> bool {
+    // Nobody will read the disk of an older incarnation, nor any disk after the last restart.
+    if state.members[link.rank].process.served() != Some(link.epoch) || state.restarts == bounds.restarts {
+        return false;
+    }
+    let can_fail = match bounds.failing {
+        Failing::Never => false,
+        Failing::AsBad => state.may_go_bad(bounds, link.rank),
+        Failing::All => true,
+    };
+    // A voter may know less to be decided, and then saves more.
+    let decided = state.epochs[link.epoch].decided.first(tail.len());
+    match bounds.flaw {
+        Some(Flaw::EarlyAck) => true,
+        Some(Flaw::UnsavedTimeout) if tail.last() == Verdict::Timeout.digit() => {
+            can_fail && real::is_forgettable(decided, tail.first(tail.len() - 1))
+        }
+        _ => can_fail && real::is_forgettable(decided, tail),
+    }
+}
+
 fn replication(state: &State, bounds: &Bounds, link: Link, offer: &mut impl FnMut(Step)) {
     let (leaders, own) = (reign(state, link), state.members[link.rank].seats[link.epoch].log);
-    let unsaved = bounds.has(Flaw::EarlyAck).then_some(Link { saves: false, ..link });
-    let links = || [link].into_iter().chain(unsaved);
+    let unsaved = |tail| may_skip_save(state, bounds, link, tail).then_some(Link { saves: false, ..link });
+    let links = |tail| [link].into_iter().chain(unsaved(tail));
     for entries in 1..=leaders.terms.len() {
         let log = leaders.first(entries);
         if !own.terms.starts_with(log.terms) {
-            links().for_each(|link| offer(Step::Accept(link, entries)));
+            links(log.ledger).for_each(|link| offer(Step::Accept(link, entries)));
         }
     }
-    if state.proposals == bounds.proposals {
-        return;
+    let heirs =
+        (0..state.charters).filter(|&at| state.epochs[usize::from(at)].from == Some(link.epoch as u8));
+    for verdict in outcomes(state, bounds, link).chain(heirs.map(Verdict::HandOver)) {
+        links(leaders.ledger.with(verdict.digit())).for_each(|link| offer(Step::Propose(link, verdict)));
     }
+}
+
+/// What a leader can be asked to record for its next round.
+fn outcomes(state: &State, bounds: &Bounds, link: Link) -> impl Iterator<Item = Verdict> {
+    let (leaders, epoch) = (reign(state, link), &state.epochs[link.epoch]);
     let round = leaders.ledger.len() + 1;
+    // Only a rank that has heard of one round says anything about the next.
+    let is_open = state.proposals < bounds.proposals && round <= epoch.decided.len() + 1;
     let missing = missing_votes(state, bounds, link.epoch, round);
-    let is_refused = state.epochs[link.epoch].refused & bit(round) != 0;
+    let is_refused = epoch.refused & bit(round) != 0;
+    let awaits_save = || {
+        let is_saved = epoch.saved >= leaders.position() || bounds.has(Flaw::TwoUnsaved);
+        !is_saved && real::needs_saved_tail(leaders.ledger, Verdict::Disk)
+    };
     let verdicts = [
         (Verdict::Timeout, true),
-        (Verdict::Disk, bounds.failing_disks && missing > 0),
+        (Verdict::Disk, bounds.failing != Failing::Never && missing > 0 && !awaits_save()),
         (Verdict::Commit(link.epoch as u8), missing <= bounds.has(Flaw::MissingVote).into() && !is_refused),
     ];
-    for (verdict, _) in verdicts.into_iter().filter(|(_, is_possible)| *is_possible) {
-        links().for_each(|link| offer(Step::Propose(link, verdict)));
-    }
+    verdicts.into_iter().filter(move |(_, is_possible)| is_open && *is_possible).map(|(verdict, _)| verdict)
 }
 
 pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
     match step {
         Step::Vote { rank } => {
-            let member = &mut state.members[rank];
-            let round = member.memory.heard.len() + 1;
-            member.seats[usize::from(member.memory.epoch.unwrap_or(0))].yes |= bit(round);
-            member.last_yes = Some(round);
-            let label = Memory { position: (0, 0), tail: Digits::default(), ..member.memory };
-            member.disk.label = Some(label).filter(|_| !bounds.bare);
+            let Member { process, seats, disk, .. } = &mut state.members[rank];
+            let (epoch, round) = (process.served().unwrap_or(0), process.memory.heard.len() + 1);
+            seats[epoch].yes |= bit(round);
+            process.last_yes = Some(round);
+            let first = state.epochs[epoch].first_ledger();
+            let tail = if bounds.has(Flaw::ThinLabel) { Digits::default() } else { first };
+            let label = Memory { position: (0, 0), tail, ..process.memory };
+            disk.label = Some(label).filter(|_| !bounds.bare);
         }
         Step::Hear { rank, round } => {
-            let memory = &mut state.members[rank].memory;
-            memory.heard = state.epochs[usize::from(memory.epoch.unwrap_or(0))].decided.first(round);
+            let member = &mut state.members[rank];
+            let heard = state.epochs[member.process.served().unwrap_or(0)].decided.first(round);
+            member.process.memory.heard = heard;
+            if heard.successor().is_some() {
+                member.leave();
+            }
         }
+        Step::Save { rank } => state.save(bounds, rank),
         Step::Elect { epoch, quorum } => {
             let (term, mut newest) = (last_term(state, epoch) + 1, None::<Log>);
             assert!(usize::from(term) <= MAX_TERMS, "the bounds are too large for the model");
@@ -143,27 +192,30 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             state.elections += 1;
         }
         Step::Conclude(verdict) => {
-            let epoch = &mut state.epochs[usize::from(state.charters - 1)];
-            epoch.decided = real::extended(epoch.decided, verdict);
+            let (at, decided) = (state.last_epoch(), state.epochs[state.last_epoch()].decided);
+            state.epochs[at].decided =
+                real::extended(state, bounds, decided, verdict).expect("it has no heir");
             state.proposals += 1;
         }
         Step::Accept(link, entries) => accept(state, bounds, link, entries),
-        Step::Propose(link, verdict) => {
-            let old = reign(state, link);
-            let log = Log { terms: old.terms.with(link.term), ledger: real::extended(old.ledger, verdict) };
-            let round = log.ledger.len();
-            let is_unanimous = missing_votes(state, bounds, link.epoch, round) == 0;
-            let epoch = &mut state.epochs[link.epoch];
-            epoch.reigns[usize::from(link.term - 1)] = log;
-            match verdict {
-                Verdict::Commit(_) if !is_unanimous => epoch.unvoted |= bit(round),
-                Verdict::Disk => epoch.refused |= bit(round),
-                _ => {}
-            }
-            state.proposals += 1;
-            accept(state, bounds, link, log.terms.len());
-        }
+        Step::Propose(link, verdict) => propose(state, bounds, link, verdict),
     }
+}
+
+fn propose(state: &mut State, bounds: &Bounds, link: Link, verdict: Verdict) {
+    let old = reign(state, link);
+    let Some(ledger) = real::extended(state, bounds, old.ledger, verdict) else { return };
+    let (log, round) = (Log { terms: old.terms.with(link.term), ledger }, ledger.len());
+    let is_unanimous = missing_votes(state, bounds, link.epoch, round) == 0;
+    let epoch = &mut state.epochs[link.epoch];
+    epoch.reigns[usize::from(link.term - 1)] = log;
+    match verdict {
+        Verdict::Commit(_) if !is_unanimous => epoch.unvoted |= bit(round),
+        Verdict::Disk => epoch.refused |= bit(round),
+        _ => {}
+    }
+    state.proposals += u8::from(ledger.successor().is_none());
+    accept(state, bounds, link, log.terms.len());
 }
 
 fn accept(state: &mut State, bounds: &Bounds, link: Link, entries: u8) {
@@ -172,11 +224,15 @@ fn accept(state: &mut State, bounds: &Bounds, link: Link, entries: u8) {
     let seat = &mut member.seats[link.epoch];
     (seat.term, seat.log, seat.acked[term]) = (link.term, log, entries);
     // The seat may be an older incarnation's, whose disk nobody will read.
-    if member.serving && member.memory.epoch == Some(link.epoch as u8) {
-        (member.memory.position, member.memory.tail) = (log.position(), log.ledger);
+    if member.process.served() == Some(link.epoch) {
+        let process = &mut member.process;
+        (process.memory.position, process.memory.tail) = (log.position(), log.ledger);
+        process.unsaved.entries = true;
         if link.saves {
             state.save(bounds, link.rank);
         }
+    } else {
+        state.note_saved(bounds, link.epoch, log.position());
     }
     // Raft counts acknowledgements only for entries of the leader's own term.
     let voters = &state.members[..bounds.voters];
@@ -184,8 +240,12 @@ fn accept(state: &mut State, bounds: &Bounds, link: Link, entries: u8) {
     let is_decided = |&index: &u8| log.terms.at(index) == link.term && acks(index) >= bounds.majority();
     let Some(index) = (1..=entries).rev().find(is_decided) else { return };
     let (ledger, decided) = (log.first(index).ledger, &mut state.epochs[link.epoch].decided);
-    if ledger.starts_with(*decided) {
-        *decided = ledger;
+    if decided.starts_with(ledger) {
+        return;
     }
-    state.forked |= !decided.starts_with(ledger);
+    state.forked |= !ledger.starts_with(*decided);
+    if !state.forked {
+        *decided = ledger;
+        handover::start_heir(state, bounds, link.epoch);
+    }
 }

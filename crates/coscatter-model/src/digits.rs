@@ -1,5 +1,6 @@
 //! Ledgers and logs in a few bytes, so that a state is cheap to copy and to hash.
 
+use crate::state::MAX_EPOCHS;
 use std::fmt;
 
 /// Up to eight numbers from 1 to 15.
@@ -36,22 +37,38 @@ impl Digits {
     pub fn iter(self) -> impl Iterator<Item = u8> {
         (1..=self.len()).map(move |place| self.at(place))
     }
+
+    /// The heir that a ledger names.
+    pub fn successor(self) -> Option<u8> {
+        if let Some(Verdict::HandOver(heir)) = Verdict::of(self.last()) { Some(heir) } else { None }
+    }
+
+    /// A ledger as callers hear it.
+    pub fn as_heard(self) -> Digits {
+        self.successor().map_or(self, |_| self.first(self.len() - 1).with(Verdict::Restarted.digit()))
+    }
 }
 
 /// A round's outcome, as one digit of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
+    /// Any failure that can race with a commit.
     Timeout,
+    /// Any veto.
     Disk,
     Restarted,
     HistoryLost,
     /// With the epoch in which the round ran.
     Commit(u8),
+    /// The last entry of a log, with the heir that it names. The first epoch is nobody's heir.
+    HandOver(u8),
 }
 
 impl Verdict {
     const FAILURES: [Verdict; 4] =
         [Verdict::Timeout, Verdict::Disk, Verdict::Restarted, Verdict::HistoryLost];
+    const FIRST_COMMIT: u8 = 5;
+    const LAST_COMMIT: u8 = Verdict::FIRST_COMMIT + MAX_EPOCHS as u8 - 1;
 
     pub fn digit(self) -> u8 {
         match self {
@@ -59,13 +76,20 @@ impl Verdict {
             Verdict::Disk => 2,
             Verdict::Restarted => 3,
             Verdict::HistoryLost => 4,
-            Verdict::Commit(epoch) => 5 + epoch,
+            Verdict::Commit(epoch) => Verdict::FIRST_COMMIT + epoch,
+            Verdict::HandOver(heir) => Verdict::LAST_COMMIT + heir,
         }
     }
 
     pub fn of(digit: u8) -> Option<Verdict> {
-        let failure = Verdict::FAILURES.get(usize::from(digit.checked_sub(1)?));
-        Some(failure.copied().unwrap_or_else(|| Verdict::Commit(digit - 5)))
+        match digit {
+            0 => None,
+            1..Verdict::FIRST_COMMIT => Some(Verdict::FAILURES[usize::from(digit - 1)]),
+            Verdict::FIRST_COMMIT..=Verdict::LAST_COMMIT => {
+                Some(Verdict::Commit(digit - Verdict::FIRST_COMMIT))
+            }
+            _ => Some(Verdict::HandOver(digit - Verdict::LAST_COMMIT)),
+        }
     }
 }
 

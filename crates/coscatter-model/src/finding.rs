@@ -14,11 +14,15 @@ pub enum Finding {
     Split,
     /// A round has committed without every rank's yes.
     Unvoted,
+    /// A process that is still its rank has heard an outcome that the new epoch lacks.
+    Retold,
     /// The founding stops all ranks with an error.
     Stop,
     /// A bare job is told that its history is lost.
     HistoryLost,
-    /// An earlier epoch has failed a round for one reason, and a later one for another.
+    /// An earlier epoch has failed one round for a disk, and a later one gives it another reason.
+    DiskForgotten,
+    /// The same of any other failure, or of a second one.
     OtherFault,
     /// An earlier epoch has failed a round, and a later one commits another call under its number.
     ReusedNumber,
@@ -27,13 +31,16 @@ pub enum Finding {
 impl Finding {
     /// Whether a caller has been given a wrong answer. Nothing after that is explored.
     pub(crate) fn is_wrong(self) -> bool {
-        self <= Finding::Unvoted
+        self <= Finding::Retold
     }
 }
 
 pub(crate) fn findings(state: &State, found: &mut impl FnMut(Finding)) {
     if state.forked {
         found(Finding::Split);
+    }
+    if state.retold {
+        found(Finding::Retold);
     }
     if state.stage == Stage::Stopped {
         found(Finding::Stop);
@@ -59,13 +66,17 @@ fn compare((earlier, at): (&Epoch, u8), later: &Epoch, found: &mut impl FnMut(Fi
     if losses(later) > losses(earlier) {
         return;
     }
-    for round in 1..=earlier.decided.len() {
-        match (Verdict::of(earlier.decided.at(round)), Verdict::of(later.decided.at(round))) {
+    let (earlier, later, mut forgot_one) = (earlier.decided.as_heard(), later.decided.as_heard(), false);
+    for round in 1..=earlier.len() {
+        match (Verdict::of(earlier.at(round)), Verdict::of(later.at(round))) {
             (then, now) if then == now => {}
             (Some(Verdict::Commit(_)), _) => found(Finding::LostCommit),
             (_, None) => {}
             (_, Some(Verdict::Commit(ran))) if ran <= at => found(Finding::Split),
             (_, Some(Verdict::Commit(_))) => found(Finding::ReusedNumber),
+            (Some(Verdict::Disk), _) if !std::mem::replace(&mut forgot_one, true) => {
+                found(Finding::DiskForgotten)
+            }
             _ => found(Finding::OtherFault),
         }
     }

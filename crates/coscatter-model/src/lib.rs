@@ -1,9 +1,9 @@
 //! An exhaustive check of commit and epoch founding at small sizes: `cargo xtask model`.
 //!
 //! Every decision about a ledger is taken by the production code, which `real` calls. The rest is
-//! abstracted: `council` is the votes and the majority log, `founding` the steps that begin an epoch,
-//! and `restart` what happens to processes and disks. Where the model differs from the code, it allows
-//! more. journal/founding.md says what is left out.
+//! abstracted: `council` is the votes and the majority log, `founding` and `handover` the two ways to begin
+//! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
+//! allows more. journal/founding.md says what is left out.
 
 mod bounds;
 mod cases;
@@ -11,6 +11,8 @@ mod council;
 mod digits;
 mod finding;
 mod founding;
+mod handover;
+mod path;
 mod real;
 mod restart;
 mod search;
@@ -20,4 +22,5 @@ mod tidy;
 
 pub use cases::{Case, Size, cases};
 pub use finding::Finding;
+pub use path::Path;
 pub use search::Report;

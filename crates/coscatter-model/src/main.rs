@@ -35,6 +35,9 @@ fn main() -> ExitCode {
         let (is_expected, seconds) = (case.accepts(&report), start.elapsed().as_secs_f64());
         let (verdict, found) = (if is_expected { "ok" } else { "FAILED" }, report.findings.keys());
         println!("{verdict:6} {case}: {} states, {seconds:.1} s, found {found:?}", report.states);
+        if !report.reached.is_empty() {
+            println!("       reached {:?}", report.reached);
+        }
         for (finding, run) in report.findings.iter().filter(|_| args.traces || !is_expected) {
             println!("  {finding:?}:\n    {}", run.join("\n    "));
         }

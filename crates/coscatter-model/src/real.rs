@@ -3,7 +3,7 @@
 use crate::bounds::{Bounds, Flaw};
 use crate::digits::{Digits, Verdict};
 use crate::state::{Disk, Memory, State};
-use coscatter_core::commit::evidence::{self, Epoch, Evidence, Tail};
+use coscatter_core::commit::evidence::{self, Charter, Epoch, Evidence, Handover, Tail};
 use coscatter_core::model::{
     Card, Durability, EpochId, Fault, HostName, Incarnation, Ledger, Op, Outcome, Policy, Rank, Record,
     Round, Spec, Terms, Type,
@@ -27,7 +27,7 @@ fn outcome(round: Round, verdict: Verdict) -> Outcome {
         Verdict::Commit(epoch) => return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC }),
         Verdict::Timeout => Fault::Unreachable { rank: Rank(0) },
         Verdict::Disk => Fault::Disk { rank: Rank(0), error: String::new() },
-        Verdict::Restarted => Fault::Restarted { ranks: Vec::new() },
+        Verdict::Restarted | Verdict::HandOver(_) => Fault::Restarted { ranks: Vec::new() },
         Verdict::HistoryLost => Fault::HistoryLost { ranks: Vec::new() },
     })
 }
@@ -35,17 +35,23 @@ fn outcome(round: Round, verdict: Verdict) -> Outcome {
 fn unpack(digits: Digits) -> Ledger {
     let mut ledger = Ledger::default();
     for verdict in digits.iter().filter_map(Verdict::of) {
-        ledger.push(outcome(ledger.decided().next(), verdict), KEEP);
+        match (verdict, outcome(ledger.decided().next(), verdict)) {
+            (Verdict::HandOver(heir), Outcome::Failed(fault)) => ledger = ledger.ended(id(heir), &fault),
+            (_, outcome) => ledger.push(outcome, KEEP),
+        }
     }
     ledger
 }
 
 fn pack(ledger: &Ledger) -> Digits {
+    let heir = |round| ledger.successor().filter(|_| Round(round) == ledger.decided()).map(place);
     let verdict = |round| match ledger.outcome(Round(round)) {
         Some(Outcome::Committed(record)) => Verdict::Commit(place(record.epoch)),
         Some(Outcome::Failed(Fault::Unreachable { .. })) => Verdict::Timeout,
         Some(Outcome::Failed(Fault::Disk { .. })) => Verdict::Disk,
-        Some(Outcome::Failed(Fault::Restarted { .. })) => Verdict::Restarted,
+        Some(Outcome::Failed(Fault::Restarted { .. })) => {
+            heir(round).map_or(Verdict::Restarted, Verdict::HandOver)
+        }
         Some(Outcome::Failed(Fault::HistoryLost { .. })) => Verdict::HistoryLost,
         other => panic!("round {round} has an outcome that nobody proposed: {other:?}"),
     };
@@ -73,11 +79,50 @@ fn memory(state: &State, bounds: &Bounds, it: Memory) -> evidence::Memory {
     }
 }
 
-/// The ledger that a leader puts in its next entry.
-pub(crate) fn extended(ledger: Digits, verdict: Verdict) -> Digits {
-    let round = Round(u64::from(ledger.len()) + 1);
-    let extended = evidence::extended(&unpack(ledger), round, &outcome(round, verdict), KEEP);
-    pack(&extended.expect("the round is the next one"))
+fn pack_memory(it: &evidence::Memory) -> Memory {
+    Memory {
+        promised: it.promised as u8,
+        epoch: it.epoch.as_ref().map(|epoch| place(epoch.id)),
+        position: (it.tail.position.0 as u8, it.tail.position.1 as u8),
+        tail: pack(&it.tail.ledger),
+        heard: pack(&it.heard),
+    }
+}
+
+fn way_to(state: &State, bounds: &Bounds, heir: u8) -> Handover {
+    let from = id(state.epochs[usize::from(heir)].from.expect("it is an heir"));
+    Handover { from, to: epoch(state, bounds, heir), fresh: Vec::new(), strays: Vec::new() }
+}
+
+/// The ledger that a leader puts in its next entry, unless its log has ended.
+pub(crate) fn extended(state: &State, bounds: &Bounds, ledger: Digits, verdict: Verdict) -> Option<Digits> {
+    let (round, ledger) = (Round(u64::from(ledger.len()) + 1), unpack(ledger));
+    let extended = match verdict {
+        Verdict::HandOver(heir) => way_to(state, bounds, heir).last_entry(&ledger),
+        _ => evidence::extended(&ledger, round, &outcome(round, verdict), KEEP),
+    };
+    extended.as_ref().map(pack)
+}
+
+pub(crate) fn is_forgettable(decided: Digits, tail: Digits) -> bool {
+    evidence::is_forgettable(&unpack(decided), &unpack(tail))
+}
+
+pub(crate) fn needs_saved_tail(tail: Digits, verdict: Verdict) -> bool {
+    evidence::needs_saved_tail(&unpack(tail), &outcome(Round(u64::from(tail.len()) + 1), verdict))
+}
+
+/// The first ledger of `heir`, if `decided` names it.
+pub(crate) fn inheritance(state: &State, bounds: &Bounds, heir: u8, decided: Digits) -> Option<Digits> {
+    way_to(state, bounds, heir).charter(&unpack(decided)).map(|charter| pack(&charter.ledger))
+}
+
+/// What a process remembers once it has taken in the charter of epoch `at`.
+pub(crate) fn install(state: &State, bounds: &Bounds, own: Memory, at: u8) -> Memory {
+    let (mut own, ledger) =
+        (memory(state, bounds, own), unpack(state.epochs[usize::from(at)].first_ledger()));
+    own.install(&Charter { epoch: epoch(state, bounds, at), ledger, strays: Vec::new() });
+    pack_memory(&own)
 }
 
 /// What a process remembers when it starts on `disk`.
@@ -86,24 +131,22 @@ pub(crate) fn boot(state: &State, bounds: &Bounds, disk: &Disk) -> Memory {
     for found in [disk.saved].into_iter().chain(disk.label) {
         all.absorb(memory(state, bounds, found));
     }
-    Memory {
-        promised: all.promised as u8,
-        epoch: all.epoch.map(|epoch| place(epoch.id)),
-        position: (all.tail.position.0 as u8, all.tail.position.1 as u8),
-        tail: pack(&all.tail.ledger),
-        heard: pack(&all.heard),
-    }
+    pack_memory(&all)
 }
 
 fn evidence(state: &State, bounds: &Bounds, first: usize) -> Evidence {
     let of_rank = |rank: usize| {
-        let (mut own, last_yes) = (state.members[rank].memory, state.members[rank].last_yes);
+        let process = &state.members[rank].process;
+        let mut own = process.memory;
         if bounds.has(Flaw::NoTail) {
             (own.position, own.tail) = ((0, own.heard.len()), own.heard);
         }
-        let last_yes =
-            last_yes.map(|round| Round(if bounds.has(Flaw::CarelessWitness) { 0 } else { round.into() }));
+        let is_careless = bounds.has(Flaw::CarelessWitness);
+        let last_yes = process.last_yes.map(|round| Round(if is_careless { 0 } else { round.into() }));
+        let as_voter = |epoch: usize| (rank < bounds.voters).then(|| id(epoch as u8));
         Evidence::of(Rank(rank as u32), memory(state, bounds, own), last_yes, false, &[])
+            .serving(process.served().and_then(as_voter))
+            .awaiting(process.heirs().filter_map(as_voter))
     };
     let mut all = of_rank(first);
     (1..bounds.ranks).for_each(|after| all.merge(of_rank((first + after) % bounds.ranks)));
@@ -112,6 +155,13 @@ fn evidence(state: &State, bounds: &Bounds, first: usize) -> Evidence {
 
 pub(crate) fn next_number(state: &State, bounds: &Bounds) -> u8 {
     evidence(state, bounds, 0).next_number() as u8
+}
+
+/// The number to promise and the epoch to ask, if the roll call shows that one can hand over.
+pub(crate) fn handover(state: &State, bounds: &Bounds) -> Option<(u8, u8)> {
+    let evidence = evidence(state, bounds, 0);
+    let next = Epoch { number: evidence.next_number(), ..epoch(state, bounds, 0) };
+    evidence.handover(next).map(|handover| (handover.to.number as u8, place(handover.from)))
 }
 
 /// The history and the first ledger of the epoch after the last charter, unless the job must stop.

@@ -2,6 +2,7 @@
 
 use crate::bounds::Bounds;
 use crate::finding::{Finding, findings};
+use crate::path::{Path, paths};
 use crate::state::{Mixer, State};
 use crate::step::Step;
 use std::collections::{BTreeMap, HashSet};
@@ -18,6 +19,8 @@ pub struct Report {
     pub states: usize,
     /// Each finding, with the steps of a run that leads to it.
     pub findings: BTreeMap<Finding, Vec<String>>,
+    /// How many steps have taken each path.
+    pub reached: BTreeMap<Path, usize>,
 }
 
 /// The steps that led to a state, the last first.
@@ -31,6 +34,7 @@ struct Search<'a> {
     /// States to expand, and the number of threads that may add more.
     pool: Mutex<(Vec<Visit>, usize)>,
     found: Mutex<BTreeMap<Finding, Vec<Step>>>,
+    reached: Mutex<BTreeMap<Path, usize>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -41,10 +45,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) fn explore(bounds: &Bounds, goal: Option<Finding>, threads: usize) -> Report {
     let seen = (0..SHARDS).map(|_| Mutex::default()).collect();
     let pool = Mutex::new((vec![(State::default(), None)], 0));
-    let search = Search { bounds, goal, seen, pool, found: Mutex::default() };
+    let search = Search { bounds, goal, seen, pool, found: Mutex::default(), reached: Mutex::default() };
     std::thread::scope(|scope| (0..threads.max(1)).for_each(|_| _ = scope.spawn(|| search.work())));
     let found = std::mem::take(&mut *lock(&search.found));
+    let reached = std::mem::take(&mut *lock(&search.reached));
     Report {
+        reached,
         states: 1 + search.seen.iter().map(|shard| lock(shard).len()).sum::<usize>(),
         findings: found
             .into_iter()
@@ -79,17 +85,22 @@ impl Search<'_> {
             pool.1 += 1;
             drop(pool);
             let _busy = Busy(&self.pool);
+            let mut reached = BTreeMap::new();
             for _ in 0..BATCH {
                 let Some(visit) = stack.pop() else { break };
-                self.expand(&visit, &mut stack);
+                self.expand(&visit, &mut stack, &mut reached);
             }
+            reached
+                .into_iter()
+                .for_each(|(path, count)| *lock(&self.reached).entry(path).or_default() += count);
             lock(&self.pool).0.append(&mut stack);
         }
     }
 
-    fn expand(&self, (state, trail): &Visit, stack: &mut Vec<Visit>) {
+    fn expand(&self, (state, trail): &Visit, stack: &mut Vec<Visit>, reached: &mut BTreeMap<Path, usize>) {
         for step in state.steps(self.bounds) {
             let next = state.after(self.bounds, step);
+            paths(state, step, &next, &mut |path| *reached.entry(path).or_default() += 1);
             let fingerprint = next.fingerprint(self.bounds);
             if !lock(&self.seen[fingerprint as usize % SHARDS]).insert(fingerprint) {
                 continue;

@@ -1,12 +1,12 @@
 //! The state of the whole job. All that concerns one rank is in its `Member`, so that ranks can trade places.
 
-use crate::bounds::Bounds;
+use crate::bounds::{Bounds, Failing};
 use crate::digits::{Digits, Log};
 use coscatter_core::model::mix;
 use std::hash::{Hash, Hasher};
 
 const MAX_RANKS: usize = 5;
-pub(crate) const MAX_EPOCHS: usize = 5;
+pub(crate) const MAX_EPOCHS: usize = 6;
 pub(crate) const MAX_TERMS: usize = 3;
 
 /// The production `Memory`, with its epoch as a place in [`State::epochs`].
@@ -27,12 +27,45 @@ pub(crate) struct Disk {
     pub label: Option<Memory>,
 }
 
+/// What a process has acted on, and its disk lacks.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Unsaved {
+    /// The epoch that it has inherited.
+    pub charter: bool,
+    /// Entries that it has acknowledged.
+    pub entries: bool,
+}
+
+/// One incarnation of a rank.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Process {
+    pub memory: Memory,
+    /// It serves the epoch that it remembers.
+    pub serving: bool,
+    /// A bit for each epoch that it will begin if a log names it.
+    pub heirs: u8,
+    pub last_yes: Option<u8>,
+    pub unsaved: Unsaved,
+}
+
+impl Process {
+    /// The epoch that it serves.
+    pub fn served(&self) -> Option<usize> {
+        self.memory.epoch.filter(|_| self.serving).map(usize::from)
+    }
+
+    pub fn heirs(&self) -> impl Iterator<Item = usize> + use<> {
+        let heirs = self.heirs;
+        (0..MAX_EPOCHS).filter(move |heir| heirs >> heir & 1 == 1)
+    }
+}
+
 /// What a rank can come back with later.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Past {
     Backup(Disk),
-    /// A paused incarnation: its disk, its memory and its last yes.
-    Sleeper(Disk, Memory, u8),
+    /// A paused incarnation.
+    Sleeper(Disk, Process),
 }
 
 /// One rank's part in one epoch. It outlives the process, as its messages can.
@@ -50,14 +83,12 @@ pub(crate) struct Seat {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Member {
-    /// Its newest incarnation serves the epoch that it remembers.
-    pub serving: bool,
+    /// Its newest incarnation.
+    pub process: Process,
     /// It has done the present step of the founding.
     pub done: bool,
-    /// It has had a bad disk since an epoch last started.
+    /// It has had a bad disk since the last complete recovery.
     pub bad: bool,
-    pub last_yes: Option<u8>,
-    pub memory: Memory,
     pub disk: Disk,
     pub past: Option<Past>,
     /// The greatest name that a store of this rank has had.
@@ -67,11 +98,28 @@ pub(crate) struct Member {
     pub seats: [Seat; MAX_EPOCHS],
 }
 
+impl Member {
+    /// Its newest incarnation stops serving.
+    pub fn leave(&mut self) {
+        self.process.served().into_iter().for_each(|epoch| self.seats[epoch].live = false);
+        self.process.serving = false;
+    }
+
+    pub fn counts_as_bad(&self, bounds: &Bounds) -> bool {
+        self.bad || (self.process.unsaved.entries && bounds.failing == Failing::AsBad)
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Epoch {
     pub history: u8,
     pub number: u8,
+    /// The epoch whose log was asked to hand over to it, if it is an heir.
+    pub from: Option<u8>,
+    /// An heir has started once it is named, even if nobody has heard that.
     pub started: bool,
+    /// The length of its first ledger.
+    pub inherited: u8,
     /// Its first ledger, and then all that a majority has acknowledged: what any caller may have heard.
     pub decided: Digits,
     /// A bit for each round whose commit was proposed without every vote, and for each that a disk has refused.
@@ -79,13 +127,29 @@ pub(crate) struct Epoch {
     pub refused: u8,
     /// The log of each term's leader. Empty until it is elected.
     pub reigns: [Log; MAX_TERMS],
+    /// The last position that any voter has saved, if disks can fail.
+    pub saved: (u8, u8),
+}
+
+impl Epoch {
+    pub fn begin_with(&mut self, ledger: Digits) {
+        (self.decided, self.inherited) = (ledger, ledger.len());
+    }
+
+    pub fn first_ledger(&self) -> Digits {
+        self.decided.first(self.inherited)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) enum Stage {
+    RollCall,
     #[default]
     Seal,
-    Promise(u8),
+    /// With the number, and the epoch that is to hand over.
+    Promise(u8, Option<u8>),
+    /// The last epoch is an heir that has not been named.
+    HandOver,
     Install,
     Serve,
     /// All ranks have stopped with an error.
@@ -97,7 +161,7 @@ pub(crate) enum Stage {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct State {
     pub members: [Member; MAX_RANKS],
-    /// Every charter that has been made, in order.
+    /// Every charter that has been made, and every heir that all have promised, in order.
     pub epochs: [Epoch; MAX_EPOCHS],
     pub charters: u8,
     pub stage: Stage,
@@ -108,6 +172,8 @@ pub(crate) struct State {
     pub old_disks: u8,
     /// One epoch's log has decided a round in two ways.
     pub forked: bool,
+    /// A charter differs from what one of its own processes has heard.
+    pub retold: bool,
 }
 
 impl State {
@@ -115,33 +181,64 @@ impl State {
         &self.epochs[..self.charters.into()]
     }
 
+    pub fn last_epoch(&self) -> usize {
+        usize::from(self.charters - 1)
+    }
+
     pub fn save(&mut self, bounds: &Bounds, rank: usize) {
+        let Member { process, disk, .. } = &mut self.members[rank];
+        process.unsaved = Unsaved::default();
         if !bounds.bare {
-            self.members[rank].disk.saved = self.members[rank].memory;
+            disk.saved = process.memory;
         }
+        if let (Some(epoch), position) = (process.served(), process.memory.position) {
+            self.note_saved(bounds, epoch, position);
+        }
+    }
+
+    pub fn note_saved(&mut self, bounds: &Bounds, epoch: usize, position: (u8, u8)) {
+        if bounds.failing != Failing::Never {
+            self.epochs[epoch].saved = self.epochs[epoch].saved.max(position);
+        }
+    }
+
+    /// Whether one more bad disk, this rank's, is within the bounds.
+    pub fn may_go_bad(&self, bounds: &Bounds, rank: usize) -> bool {
+        let others = (0..bounds.voters).filter(|&it| it != rank && self.members[it].counts_as_bad(bounds));
+        rank >= bounds.voters || others.count() < bounds.bad_voters
     }
 
     /// Whether no founding can follow, so that only the ledgers matter.
     pub fn is_final(&self, bounds: &Bounds) -> bool {
-        let is_last_epoch = self.stage == Stage::Serve && self.restarts == bounds.restarts;
-        is_last_epoch || matches!(self.stage, Stage::Stopped | Stage::Erased)
+        let has_rival = || {
+            let from = self.epochs[self.last_epoch()].from;
+            self.epochs[..self.last_epoch()].iter().any(|epoch| epoch.from == from)
+        };
+        match self.stage {
+            Stage::Serve => self.restarts == bounds.restarts,
+            Stage::HandOver => self.restarts == bounds.restarts && !has_rival(),
+            Stage::RollCall | Stage::Seal | Stage::Promise(..) | Stage::Install => false,
+            Stage::Stopped | Stage::Erased => true,
+        }
     }
 
-    /// Whether the newest incarnation of some rank serves this epoch.
-    pub fn is_served(&self, epoch: usize) -> bool {
-        self.members.iter().any(|member| member.serving && member.memory.epoch == Some(epoch as u8))
+    /// Whether the newest incarnation of some rank serves this epoch, or waits for it to name an heir.
+    pub fn is_heeded(&self, epoch: usize) -> bool {
+        let is_awaited =
+            |heir: usize| !self.epochs[heir].started && self.epochs[heir].from == Some(epoch as u8);
+        self.members.iter().any(|it| it.process.served() == Some(epoch) || it.process.heirs().any(is_awaited))
     }
 
     /// The same for states that differ only in the order of the voters, or of the other ranks.
     pub fn fingerprint(&self, bounds: &Bounds) -> u64 {
         let epochs = usize::from(self.charters);
         let of_member = |(rank, it): (usize, &Member)| {
-            let process = (rank < bounds.voters, it.serving, it.done, it.bad, it.last_yes, it.memory);
+            let process = (rank < bounds.voters, it.process, it.done, it.bad);
             hash((process, it.disk, it.past, it.newest_store, &it.stores[..epochs], &it.seats[..epochs]))
         };
         let members = self.members[..bounds.ranks].iter().enumerate().map(of_member);
         let used = [self.restarts, self.proposals, self.elections, self.old_disks];
-        hash((members.fold(0, u64::wrapping_add), self.epochs(), self.stage, used, self.forked))
+        hash((members.fold(0, u64::wrapping_add), self.epochs(), self.stage, used, self.forked, self.retold))
     }
 }
 

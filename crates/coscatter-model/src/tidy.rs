@@ -1,29 +1,58 @@
 //! Clears what can never be looked at again, so that states that differ only there count as one.
 
 use crate::bounds::Bounds;
-use crate::state::{MAX_TERMS, Member, Seat, Stage, State};
+use crate::state::{MAX_TERMS, Member, Past, Process, Seat, Stage, State};
 
 pub(crate) fn tidy(state: &mut State, bounds: &Bounds) {
     if state.is_final(bounds) {
         forget_processes(state);
     }
-    for epoch in 0..state.epochs().len() {
-        if !state.is_served(epoch) && !can_decide(state, bounds, epoch) {
-            (state.epochs[epoch].reigns, state.epochs[epoch].refused) = Default::default();
-            state.members.iter_mut().for_each(|member| member.seats[epoch] = Seat::default());
-        }
-    }
+    (0..state.epochs().len()).for_each(|at| tidy_epoch(state, bounds, at));
     if state.restarts == bounds.restarts {
         state.old_disks = 0;
+        // A founding reads only the greatest promise.
+        let promised = state.members.iter().map(|member| member.process.memory.promised).max().unwrap_or(0);
         for member in &mut state.members {
             (member.disk.saved, member.disk.label, member.past) = Default::default();
+            (member.process.memory.promised, member.process.unsaved.charter) = (promised, false);
         }
     }
     rename_stores(state, bounds);
-    for member in &mut state.members[..bounds.ranks] {
+    for Member { process, .. } in &mut state.members[..bounds.ranks] {
         // All that counts is whether its last yes is for a round that it has not heard of.
-        member.last_yes = member.last_yes.map(|yes| if yes <= member.memory.heard.len() { 0 } else { yes });
+        process.last_yes =
+            process.last_yes.map(|yes| if yes <= process.memory.heard.len() { 0 } else { yes });
     }
+}
+
+fn tidy_epoch(state: &mut State, bounds: &Bounds, at: usize) {
+    let is_passed_over = is_passed_over(state, at);
+    if is_passed_over {
+        state.members.iter_mut().for_each(|member| member.process.heirs &= !(1 << at));
+    }
+    let has_ended = state.epochs[at].decided.successor().is_some() && state.elections == bounds.elections;
+    let is_served = state.members.iter().any(|member| may_serve(member, at));
+    if is_passed_over || !(is_served || (!has_ended && can_decide(state, bounds, at))) {
+        let epoch = &mut state.epochs[at];
+        (epoch.reigns, epoch.refused, epoch.saved) = Default::default();
+        state.members.iter_mut().for_each(|member| member.seats[at] = Seat::default());
+    } else if has_ended {
+        // Its last leader adds nothing more, so all that counts is what those who lag still take in.
+        let gone = state.members.iter_mut().filter(|member| !may_serve(member, at));
+        gone.for_each(|member| member.seats[at] = Seat::default());
+    }
+}
+
+/// Whether this is an heir of an epoch that has named another.
+fn is_passed_over(state: &State, at: usize) -> bool {
+    let has_ended = |from: u8| state.epochs[usize::from(from)].decided.successor().is_some();
+    !state.epochs[at].started && state.epochs[at].from.is_some_and(has_ended)
+}
+
+/// Whether a process that is this rank, or may be again, serves the epoch or has promised to.
+fn may_serve(member: &Member, at: usize) -> bool {
+    let is_in = |process: &Process| process.served() == Some(at) || process.heirs >> at & 1 == 1;
+    is_in(&member.process) || matches!(&member.past, Some(Past::Sleeper(_, sleeper)) if is_in(sleeper))
 }
 
 /// What is left is the ledgers, and the older incarnations that can still add to theirs.
@@ -57,10 +86,11 @@ fn rename_stores(state: &mut State, bounds: &Bounds) {
     if members.iter().any(|member| member.past.is_some()) {
         return;
     }
-    let remembered = members
-        .iter()
-        .flat_map(|it| [it.memory.epoch, it.disk.saved.epoch, it.disk.label.and_then(|label| label.epoch)]);
-    let oldest = remembered.flatten().min().unwrap_or(0).into();
+    let remembered = members.iter().flat_map(|it| {
+        [it.process.memory.epoch, it.disk.saved.epoch, it.disk.label.and_then(|label| label.epoch)]
+    });
+    let heirs = members.iter().flat_map(|member| member.process.heirs());
+    let oldest = remembered.flatten().map(usize::from).chain(heirs).min().unwrap_or(0);
     for member in members {
         for (epoch, store) in member.stores.iter_mut().enumerate() {
             *store = if epoch >= oldest && *store == member.disk.store { 0 } else { GONE };

@@ -18,8 +18,18 @@ fn within_the_tolerance_all_hear_the_same_and_no_founding_stops() {
 }
 
 #[test]
-fn failing_disks_forget_nothing() {
+fn the_same_holds_when_logs_hand_over_to_rival_heirs() {
+    check("handover");
+}
+
+#[test]
+fn failing_disks_within_the_tolerance_forget_nothing() {
     check("failing");
+}
+
+#[test]
+fn disks_that_all_fail_and_come_back_forget_one_reason_at_most() {
+    check("mended");
 }
 
 #[test]
