@@ -44,7 +44,7 @@ the runs. Both stopped a job with *log lost* inside the tolerance; neither gave 
 **A block's label hid the log.** A rank whose saved state is damaged still has its blocks, whose labels give the
 epoch and an empty tail at position (0, 0). If no voter had yet saved an entry of that epoch, the true tails were
 at (0, 0) too, and the first in the merge won. An empty tail lacks what was heard, so it looked like an old disk.
-Now the longer ledger wins a tie. The `tolerated` cases with two restarts fail without that.
+At first the longer ledger won a tie. Now a label has its epoch's first ledger as its tail, so there is no tie to break.
 
 **A disk that had been full looked old.** Voters acknowledge a *disk* failure that they cannot save. If the disk
 then recovers, the next block's label knows of a failure that no saved log has. After a crash at that moment, even

@@ -58,8 +58,7 @@ impl Memory {
         match order {
             Ordering::Less => *self = other,
             Ordering::Equal => {
-                let end = |tail: &Tail| (tail.position, tail.ledger.decided());
-                if end(&other.tail) > end(&self.tail) {
+                if other.tail.position > self.tail.position {
                     self.tail = other.tail;
                 }
                 if other.heard.decided() > self.heard.decided() {
