@@ -55,4 +55,8 @@ Two of 2,000 seeds then failed, each with three deaths in a row. In one, a roll 
 the log seemed to lack a majority and all were sealed. Such a voter now counts. In the other, a new rank 0 had taken over its children's channels
 with a roll call that they refused, so they no longer missed their parent.
 
+Counting the restarted process as a member from the promise on was a mistake too. If that step stalled, a newer process yielded to one that had never
+begun: 5 of 60,000 `--weather feud` seeds, against none before. It now counts from the order to hand over, as it did from the charter.
+One of the five remains (40476), in the corner that promise 11 states: the news of the member had been held up for seconds.
+
 The check's first version demanded the dead rank's name, and failed rightly behaved jobs in which that rank was the only seed: nobody could know that the other was back.

@@ -163,11 +163,6 @@ impl Directory {
         for member in members.into_iter().map(|held| held.at(now)) {
             self.seats.entry(member.card.rank).and_modify(|seat| seat.join(now, member, epoch));
         }
-        self.recount();
-    }
-
-    /// The last roster is the job's, so only a seat that has changed hands since calls for another.
-    pub fn recount(&mut self) {
         self.changed = self.seats.values().any(|seat| !self.is_enrolled(seat.card()));
     }
 

@@ -60,11 +60,19 @@ pub(super) enum Message {
     HandedOver(Ledger),
 }
 
+/// An epoch that a rank has promised, and begins if the old log names it.
+pub(super) struct Heir {
+    pub handover: Handover,
+    pub roster: Arc<Roster>,
+    /// The roster's claims, until their processes count as members.
+    pub claims: Vec<Held>,
+}
+
 /// One rank's view of one attempt.
 pub(super) struct Attempt {
     pub ballot: Ballot,
     pub roster: Arc<Roster>,
-    /// The roster's claims, until the epoch may begin without another word from this rank.
+    /// The roster's claims, until the charter or an heir takes them.
     pub claims: Vec<Held>,
     pub step: Step,
     /// This rank and its children, as long as they have not done the step.

@@ -26,8 +26,8 @@ use crate::model::{
 use bytes::Bytes;
 use council::Council;
 use directory::{Directory, Voice};
-use evidence::{Handover, Memory, Tail};
-use founding::{Attempt, Ballot, Step};
+use evidence::{Memory, Tail};
+use founding::{Attempt, Ballot, Heir, Step};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -81,8 +81,8 @@ pub(crate) struct Commit {
     attempt_at: Time,
     /// A roll call that is not answered while this rank objects to it. Rank 0 will not repeat it.
     refused: Option<(Ballot, Vec<Claim>)>,
-    /// The epochs that this rank has promised, and begins if an old log names one. Later roll calls don't change that.
-    heirs: Vec<(Handover, Arc<Roster>)>,
+    /// The latest first. They outlive their attempts, since a later roll call may never end.
+    heirs: Vec<Heir>,
     /// The last handover that was heard of, for ranks that are still in an earlier epoch.
     handed_over: Option<Ledger>,
     council: Option<Council>,

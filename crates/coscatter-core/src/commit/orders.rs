@@ -2,7 +2,7 @@
 
 use super::council::Council;
 use super::evidence::{Charter, Epoch, Evidence, Handover};
-use super::founding::{Attempt, Ballot, Message, Order, Step};
+use super::founding::{Attempt, Ballot, Heir, Message, Order, Step};
 use super::succession::{Claim, Held};
 use super::{Commit, Output, Saver};
 use crate::channel::{Mail, Topic};
@@ -94,15 +94,21 @@ impl Commit {
             }
             Order::Promise(number, _, handover) => {
                 if let Some(handover) = &handover {
-                    self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &handover.to);
-                    self.heirs.insert(0, (handover.clone(), attempt.roster.clone()));
+                    let (roster, claims) = (attempt.roster.clone(), std::mem::take(&mut attempt.claims));
+                    self.heirs.insert(0, Heir { handover: handover.clone(), roster, claims });
                     self.heirs.truncate(MAX_HEIRS);
                 }
                 attempt.handover = handover;
                 self.memory.promised = self.memory.promised.max(number);
                 self.save(mail, Saver::Founding(self.ballot, Step::Promise));
             }
-            Order::HandOver => attempt.expires_at = Some(mail.now + HANDOVER_PATIENCE),
+            Order::HandOver => {
+                attempt.expires_at = Some(mail.now + HANDOVER_PATIENCE);
+                // Not before all have promised: a member makes rivals yield, and this one might never have begun.
+                if let Some(Heir { handover, claims, .. }) = self.heirs.first_mut() {
+                    self.directory.join(mail.now, std::mem::take(claims), &handover.to);
+                }
+            }
             Order::Install(charter) => {
                 self.directory.join(mail.now, std::mem::take(&mut attempt.claims), &charter.epoch);
                 attempt.charter = Some(charter.clone());
@@ -132,8 +138,10 @@ impl Commit {
         let (me, topology) = (mail.me, attempt.roster.topology());
         let serving = self.council.as_ref().filter(|council| !council.sealed);
         // Until it is sealed, this rank may yet be given copies in the old epoch, or in one that it has promised.
-        let rosters =
-            serving.map(|council| &council.roster).into_iter().chain(self.heirs.iter().map(|it| &it.1));
+        let rosters = serving
+            .map(|council| &council.roster)
+            .into_iter()
+            .chain(self.heirs.iter().map(|heir| &heir.roster));
         let rosters = rosters.filter(|_| self.settings.terms.durability == Durability::Stored);
         let held = held.chain(rosters.flat_map(|roster| roster.topology().wards(me)));
         let is_stray = |&owner: &Rank| {
@@ -146,7 +154,7 @@ impl Commit {
             .awaiting(
                 self.heirs
                     .iter()
-                    .map(|(heir, _)| &heir.to)
+                    .map(|heir| &heir.handover.to)
                     .filter(|epoch| epoch.has_voter(me))
                     .map(|epoch| epoch.id),
             );
@@ -201,9 +209,11 @@ impl Commit {
 
     /// Begins the epoch that `last` names, if this rank has promised it, and waits for nobody.
     pub(super) fn inherit(&mut self, mail: &mut Mail, last: Ledger) {
-        let named = |(heir, roster): &(Handover, Arc<Roster>)| Some((heir.charter(&last)?, roster.clone()));
-        let Some((charter, roster)) = self.heirs.iter().find_map(named) else { return };
-        self.heirs.retain(|(heir, _)| heir.to.number > charter.epoch.number);
+        let named = |heir: &mut Heir| {
+            Some((heir.handover.charter(&last)?, heir.roster.clone(), std::mem::take(&mut heir.claims)))
+        };
+        let Some((charter, roster, claims)) = self.heirs.iter_mut().find_map(named) else { return };
+        self.heirs.retain(|heir| heir.handover.to.number > charter.epoch.number);
         // This goes ahead of all that is said in the new epoch, which others would drop until they have it.
         let (topology, me) = (roster.topology(), mail.me);
         let mut hearers = BTreeSet::from_iter(topology.parent(me).into_iter().chain(topology.children(me)));
@@ -212,12 +222,11 @@ impl Commit {
         }
         let message = Message::HandedOver(self.handed_over.insert(last).clone());
         hearers.into_iter().for_each(|rank| _ = mail.send(rank, Topic::Founding, &message));
-        if self
-            .attempt
-            .take_if(|attempt| attempt.handover.as_ref().is_some_and(|it| it.to == charter.epoch))
-            .is_some()
-        {
-            self.directory.recount();
+        self.attempt.take_if(|attempt| attempt.handover.as_ref().is_some_and(|it| it.to == charter.epoch));
+        self.directory.join(mail.now, claims, &charter.epoch);
+        // A later roster was to follow the epoch that has now ended.
+        if self.attempt.as_ref().is_some_and(|it| it.step == Step::HandOver && it.awaited.is_empty()) {
+            self.directory.reopen();
         }
         self.seal();
         self.install(mail, &charter, Saver::Charter);
