@@ -76,10 +76,8 @@ impl Allotment {
         let (mut lots, mut bytes, mut longest, mut has_dense) = (0, 0, 0, false);
         for (turn, need) in it.needs(schedule, census, 0) {
             (lots, bytes) = (lots + 1, bytes + need.entries * entry_bytes + need.dense_slots * slot_bytes);
-            (longest, has_dense) = (
-                longest.max(if schedule.is_own(turn) { 0 } else { need.entries }),
-                has_dense || need.dense_slots > 0,
-            );
+            longest = longest.max(if schedule.is_own(turn) { 0 } else { need.entries });
+            has_dense |= need.dense_slots > 0;
         }
         let feeds = schedule.neighbours().len();
         if lots > MOST_ROOMS * bytes.div_ceil(own_bytes).max(1) {
@@ -97,6 +95,14 @@ impl Allotment {
         let beside = (it.combined_entries + feeds * it.tray_entries()) * entry_bytes;
         it.limit_bytes = (own_bytes - beside).saturating_add(loan).min(Pages::MOST_BYTES);
         it
+    }
+
+    /// Makes do with the memory that is there, if that is nearly as much. The limit moves a little with each
+    /// round's sample, and fresh pages cost more than filling them does.
+    pub fn settle_for(&mut self, bytes: usize) {
+        if (self.limit_bytes - self.limit_bytes / MARGIN..self.limit_bytes).contains(&bytes) {
+            self.limit_bytes = bytes;
+        }
     }
 
     /// The most that a bundle may turn out to have.
@@ -171,7 +177,8 @@ impl Allotment {
         let bytes = (1 + (taken + margin(taken)).div_ceil(in_page)) * self.page_bytes;
         let most_bytes = self.limit_bytes.saturating_sub(dense_bytes);
         // Later passes may begin in the same pages.
-        let least_bytes = if end < schedule.turns() { bytes.max(most_bytes) } else { bytes };
+        let may_overlap = end < schedule.turns() && dense_bytes == 0;
+        let least_bytes = if may_overlap { bytes.max(most_bytes) } else { bytes };
         Draft { turns: first..end, rooms, dense_bytes, least_bytes, most_bytes, spare_entries }
     }
 

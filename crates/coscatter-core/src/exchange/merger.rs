@@ -10,7 +10,7 @@ use super::owner::Owner;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
 use crate::combine::{Accumulator, Run};
-use crate::model::{Bug, Host, Malformed, Rank};
+use crate::model::{Bug, Host, Malformed};
 use crate::plan::Bucket;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -223,8 +223,7 @@ impl Merger {
         if let Some(accumulator) = sweep.accumulator.as_mut().filter(|_| sweep.entries > 0) {
             accumulator.finish(bucket.slots.start..bucket.slots.start + width, &mut self.run);
         }
-        let to: Rank = bucket.owner;
-        owner.deliver(schedule, outbox, to, (bucket.offset, width), &self.run)?;
+        owner.deliver(schedule, outbox, bucket.owner, (bucket.offset, width), &self.run)?;
         bucket.slots.start += width;
         bucket.offset += u64::from(width);
         buckets.pop_front_if(|bucket| bucket.slots.is_empty());

@@ -24,7 +24,10 @@ impl Pages {
 
     /// Starts afresh with `least` bytes, or more if they are there already, but not over `most`.
     pub fn reset(&mut self, page_bytes: usize, least: usize, most: usize) -> Result<(), Trouble> {
-        if !(least..=most.max(least)).contains(&self.memory.len()) {
+        if self.memory.len() > most.max(least) {
+            self.memory.truncate(most.max(least));
+            self.memory.shrink_to_fit();
+        } else if self.memory.len() < least {
             // Untouched pages cost nothing, so leave slack for the next round.
             let bytes = (least + least / 4).min(most).max(least);
             self.memory = Vec::new();
@@ -39,8 +42,10 @@ impl Pages {
         self.page_bytes
     }
 
-    pub fn free_bytes(&self) -> usize {
-        self.freed.len() * self.page_bytes + self.memory.len() - self.fresh
+    /// Whether more than one page in so many is free.
+    pub fn has_free(&self, one_in: usize) -> bool {
+        let all = self.memory.len() / self.page_bytes;
+        self.freed.len() + all - self.fresh / self.page_bytes > all / one_in
     }
 
     pub fn take(&mut self) -> Option<u32> {

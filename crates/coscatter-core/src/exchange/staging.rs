@@ -67,9 +67,7 @@ impl Staging {
             Next::Begin(draft) => {
                 self.may_overlap && draft.dense_bytes == 0 && draft.least_bytes <= self.pages.memory.len()
             }
-            Next::Fill(pass) => {
-                !pass.is_held_up() || self.pages.free_bytes() >= self.pages.memory.len() / RESUMES_AT
-            }
+            Next::Fill(pass) => !pass.is_held_up() || self.pages.has_free(RESUMES_AT),
         };
         if !can_go_on && !self.is_empty() {
             return Ok(false);
@@ -87,6 +85,7 @@ impl Staging {
 
     fn allot(&mut self, schedule: &Schedule, first: usize) -> Next {
         self.allotment = Allotment::new(schedule, &self.census, self.slot_bytes);
+        self.allotment.settle_for(self.pages.memory.len());
         self.may_overlap = false;
         self.combiner = Combiner::new(self.allotment.combined_entries);
         Next::Begin(self.allotment.draft(schedule, &self.census, first))

@@ -5,6 +5,7 @@ use crate::combine::Element;
 use crate::model::{
     Card, Cells, Durability, HostName, Incarnation, Input, Layout, Op, Policy, Spec, Terms, Type, Writes, mix,
 };
+use std::cell::Cell;
 use std::time::Duration;
 
 /// Two ranks to a host, with a budget that takes several sweeps and passes.
@@ -37,6 +38,10 @@ fn writes(job: Job, rank: u32) -> Held {
 }
 
 fn exchanges(job: Job) -> Vec<Exchange> {
+    exchanges_of(job, |rank| (Box::new(writes(job, rank)), Legacy::default()))
+}
+
+fn exchanges_of(job: Job, mut start: impl FnMut(u32) -> (Box<dyn Input>, Legacy)) -> Vec<Exchange> {
     let (durability, policy) = (Durability::Bare, Policy::Direct);
     let terms = Terms { size: job.ranks, budget_bytes: 1 << 20, durability, keep: 2, policy };
     let card = |rank: u32| Card {
@@ -52,9 +57,9 @@ fn exchanges(job: Job) -> Vec<Exchange> {
         let (timeout, layout) = (Duration::MAX, Layout::blocks(job.cells, job.ranks as usize));
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
         let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
-        let (spec, input) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), Box::new(writes(job, rank)));
+        let (spec, (input, legacy)) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), start(rank));
         let deposit = Deposit { spec, layout, input, block };
-        Exchange::new(&settings, roster.clone(), deposit, &Plan::default(), Default::default()).unwrap()
+        Exchange::new(&settings, roster.clone(), deposit, &Plan::default(), (Vec::new(), legacy)).unwrap()
     };
     (0..job.ranks).map(exchange).collect()
 }
@@ -151,6 +156,35 @@ fn a_sample_that_misses_most_writes_to_some_lots_costs_only_a_count() {
         watch(Job { aim, ..even }, |_| false, look);
         assert!(sampled[0] && (sampled[1] || !is_misled));
     }
+}
+
+#[test]
+fn a_round_with_other_writes_stages_them_in_the_memory_that_the_last_one_left() {
+    let (job, mut legacy) =
+        (Job { ranks: 1, cells: 3_000_000, writes: 3_000_000, ..USUAL }, Legacy::default());
+    for round in 0..6 {
+        let mut all = exchanges_of(job, |_| (Box::new(writes(job, round)), std::mem::take(&mut legacy)));
+        (0..20).for_each(|_| _ = all[0].work(false).unwrap());
+        assert!(all[0].holds_input());
+        legacy = all.remove(0).end().1;
+        // No entry is ever put in the middle of the first page.
+        assert_eq!(std::mem::replace(&mut legacy.memory[99], 1), u8::from(round > 0));
+    }
+}
+
+#[test]
+fn writes_that_move_to_a_lot_which_had_none_when_they_were_counted_are_noticed() {
+    struct Fickle([Held; 2], Cell<usize>);
+    impl Input for Fickle {
+        fn writes(&self) -> Writes<'_> {
+            // The first look is for the number of writes, and the second is the count.
+            self.0[usize::from(self.1.replace(self.1.get() + 1) >= 2)].writes()
+        }
+    }
+    let fickle = || Fickle([0, 89_999].map(|cell| Held(vec![7, cell], vec![1.0; 2])), Cell::new(0));
+    let mut first = exchanges_of(USUAL, |_| (Box::new(fickle()), Legacy::default())).remove(0);
+    first.work(false).unwrap();
+    assert!(matches!(first.work(false), Err(Trouble::Malformed(pass::CHANGED))));
 }
 
 #[test]
