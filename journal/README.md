@@ -47,6 +47,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [planning](planning.md) | Which ranges move, and where to? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
+| [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
 | [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |

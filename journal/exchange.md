@@ -15,7 +15,7 @@ All ranks take the cells in the same order. Every range of the plan is cut into 
 - A speaker needs accumulators for one lot, and a merger for two. They fit the second-level cache, and even at
   their widest they fit the budget.
 - Reading a lot's bitmap of touched slots gives its entries sorted. Nothing is ever sorted.
-- Writes are counted first, so each lot gets exactly its room. An input that does not fit is read again.
+- Writes are put in pages by lot. An input that does not fit is read again.
 - A block is finished a sweep at a time, so its copy and its disk overlap the round.
 
 A first sketch put a moved range in the sweep where it lies in its owner's block. With every write aimed at one
@@ -23,7 +23,7 @@ block, each sweep would then have used only a few mergers' links. Cutting *every
 
 **Credit** is a fixed share of the pool for each sender, not granted on demand. It needs no round trip before
 the first byte, and can't deadlock, since each sender's sweeps are in order. The price is small shares on very
-many hosts: 96 KiB at 256, and 24 KiB at 1,000 (calculated).
+many hosts: 128 KiB at 256, and 33 KiB at 1,000 (calculated).
 
 **Components and types** are flattened at the source: k values become k entries, and every value a 64-bit word.
 So the stages are compiled once. It costs about 4 bits a value on the link for k > 1 (calculated).
@@ -71,5 +71,5 @@ But the bytes came out of staging, so five passes became nine, and reading the i
 
 ## Since then
 
-How the passes were made cheap, and to overlap, is in [grouping](grouping.md).
+How the passes were made cheap, and to overlap, is in [grouping](grouping.md) and [pages](pages.md).
 Never merging within a host, and the merger as the second copy, were built later: see [rivals](rivals.md).

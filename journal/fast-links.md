@@ -123,3 +123,32 @@ These were settings changed by hand. Steps vary by 10%, so a gain of a few perce
 
 Not built: a second thread. The race leaves half of the cores idle, so it could well pass calm's bar. But most jobs have a rank for each
 core, and there a helper that loses its core would hold up its engine. Two copies could also still go, if a frame's payload could be in two parts.
+
+## The third attempt
+
+[Staging in pages](pages.md) needs no count, so intake no longer counts, and a speaker always fetches its own rank's entries. One change
+was made for halo. **A rank's own lots are not dense if all then fits one pass** (ce787ee). They had been added to accumulators, drained, packed, and
+added to the merger's. Now the merger adds them straight from staging. That costs memory: `grew_MB` went from 58 to 113, inside the same budget.
+
+Our time over mpi-direct's, and our CPU ns a write, on the quiet Zen 3 machine. Each run has 4 or 5 steps, and versions took turns.
+
+| version | calm | ns | halo | ns |
+|---|---|---|---|---|
+| 112db6d, before | 0.94, 0.97, 0.97, 0.94, 0.97, 0.95 | 33.5-36.1 | 0.81, 0.87, 0.82 | 18.7-20.8 |
+| pages, with a trial form of the inner loop, and own lots dense | **1.05**, 0.96, **1.12** | 35.9-37.7 | 0.87, 0.92, 0.96 | 21.1-21.9 |
+| the same, with own lots left to the merger | | | 0.76, 0.72, 0.70 | 18.1-18.5 |
+| fea02c3: places first, then stores | **1.06**, 1.00, 0.96 | 35.4-38.1 | 0.89, 0.83, 0.89 | 19.7-20.3 |
+
+So the loop that suits sifted input lost here, and 388d69a went back to fetching lines early when there is no sieve, with larger pages.
+That version was timed only without MPI, on six 8-core Zen 5 machines, as `coscatter run -n 8 --hosts 4 -- coscatter bench W --writes 1e7 --index-bits 64 --steps 5`, bare.
+Mean seconds, over one or two jobs on each machine:
+
+| | calm, 3.2e7 cells | halo, 8e6 | storm, 1.6e7 |
+|---|--:|--:|--:|
+| 3d72a56, before | 0.417 | 0.234 | 0.346 |
+| 388d69a | 0.387 | 0.216 | 0.335 |
+| the same with 1 MiB of credit between hosts | 0.383 | 0.208 | 0.330 |
+
+Jobs on one machine differ by up to 30%. A first series had seemed to show 9% for the smaller credit, and this one did not, so it stayed.
+Lots of half the width and smaller rings did nothing either. **Calm has gained no slack that we can show on Zen 3, and nothing is known for Intel:** that machine
+was too busy for a race. Its profile is flat: adding 5.5 ns, staging 5.4, the kernel 9.5, checksums 2, locating 1.9, and copies.

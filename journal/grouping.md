@@ -75,9 +75,12 @@ hosts' values decide what those need, so it would have to be given back in the m
 The link alone needs 5.5 s there. On the busy Intel machine at 1200 Mbit/s, where the cores were the limit, overlap alone
 gained nothing: 4.7-5.2 s against 4.7-5.0.
 
+## Since then
+
+The count, the ring and the bundles described here were replaced: see [pages](pages.md). The sieve and the loan remain.
+
 ## Left open
 
 - The time still grows with the square of the input, at 2 ns a write for each pass in place of 10. Ordered input could skip most of each.
-- The link is idle during the count and the first pass.
 - Sweeps that interleave by a few bits of the cell would need no sieve. But buckets would no longer be stretches of a block,
   and that is the format of pieces, on disk too.

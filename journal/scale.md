@@ -144,12 +144,12 @@ with its header, its credit and their acknowledgements.
 | summary | 16,384 points | 49 kB | about 55 kB |
 | plan | a range for each rank | 9 kB | 74 kB |
 | sweeps S | block / 49,152 | 20 | 20 |
-| passes over the input | 12 bytes a write, in 96 MiB | 5 | 5 |
+| passes over the input | 11 bytes a write, in about 118 MiB | 5 | 5 |
 | entries sent | the host's distinct cells / 8 | 26.7M | 29.8M |
-| credit for each merger | 24 MiB / H | 96 KiB | 12 KiB |
-| entries in a lot, and in a parcel at most | | 5,200, 3,506 | 730, 434 |
-| parcels | 2 S H | 10,200 | 82,000 |
-| bytes: entries, parcels' overhead, copy | | 214, 2, 8 MB | 238, 16, 8 MB |
+| credit for each merger | 32 MiB / H | 128 KiB | 16 KiB |
+| entries in a lot, and in a parcel at most | | 5,200, 5,846 | 730, 726 |
+| parcels | S H, or twice that | 5,100 | 82,000 |
+| bytes: entries, parcels' overhead, copy | | 214, 1, 8 MB | 238, 16, 8 MB |
 | tables by lot | 25 bytes x S x ranks | 1.0 MB | 8.2 MB |
 | routes | 155 bytes x ranks | 0.3 MB | 2.5 MB |
 | smallest budget | 8 MiB + 4 KiB x ranks | 16 MiB | 72 MiB |

@@ -32,7 +32,8 @@ this rival needed no code of its own, and stays in the measurement.
 - **Small rings lose to sockets when the two sides sleep:** each fills or empties the ring, and then waits
   for the other to wake. At first a side published its count only after copying all that it could, and
   128 KiB rings gave 1.5, 1.6 and 1.4 GB/s without spin. Publishing every 16 KiB lets the peer wake during
-  the copy, and gives the second row.
+  the copy, and gives the second row. Since 7516f72 the peer is woken only once a write is complete or the ring half full, so that
+  on a crowded host it does not take the writer's core for each stride. [That saved little](pages.md#packets), and this table was not taken again.
 - In that earlier run the unix socket's round trip without spin was once 9.6 µs (7.4-52). The scheduler
   had probably put both threads on one core; this was not checked.
 
