@@ -41,6 +41,9 @@ The first version passed 5,000 simulated seeds at once. Reading it found five fa
 - Rank 0 learned of a void handover only if every rank said so, and one could be unable to. Only voters need to now, and there is a timer behind that.
 - Copies that a rank was yet to be given were missing from its evidence.
 
+Left: a rank 0 that is paused for 10 s just after it has ordered the handover may call the roll once more when it wakes. One more round
+then fails as *restarted*, and names nobody.
+
 ## The check can fail
 
 `cargo xtask sim --seeds 400 --weather aftershock` kills or pauses a rank at a chosen moment of another's founding, in chains, and holds the time bounds against it.

@@ -262,7 +262,8 @@ impl Directory {
             Ok(Post::Hello { claim, others, impatient, away: theirs }) if claim.card != *self.card() => {
                 let Card { address, rank, .. } = claim.card;
                 self.hello(now, claim, others, joined);
-                if !joined && !theirs.is_empty() {
+                // A survivor below this rank in the tree may miss nobody else.
+                if !joined && theirs.iter().any(|&other| other != self.card().rank) {
                     self.waiting_for = theirs;
                 }
                 let mut missing = Vec::new();
