@@ -150,5 +150,8 @@ Mean seconds, over one or two jobs on each machine:
 | the same with 1 MiB of credit between hosts | 0.383 | 0.208 | 0.330 |
 
 Jobs on one machine differ by up to 30%. A first series had seemed to show 9% for the smaller credit, and this one did not, so it stayed.
-Lots of half the width and smaller rings did nothing either. **Calm has gained no slack that we can show on Zen 3, and nothing is known for Intel:** that machine
-was too busy for a race. Its profile is flat: adding 5.5 ns, staging 5.4, the kernel 9.5, checksums 2, locating 1.9, and copies.
+Lots of half the width and smaller rings did nothing either. **Calm has gained no slack that we can show on Zen 3, nor either input on Intel.** That machine
+was overloaded, and gave one race of each. At f2224ca calm took **1.02** times MPI's time and halo 0.86, against 0.90 and 0.79 at 3d72a56. CPU time was level: 27.0 and 14.6 ns
+against 27.4 and 15.1. An earlier pair, as loaded, gave **1.27 and 1.14** for 388d69a against 0.98 and 0.93.
+
+Calm's profile on Zen 3 is flat: adding 5.5 ns, staging 5.4, the kernel 9.5, checksums 2, locating 1.9, and copies.
