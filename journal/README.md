@@ -35,7 +35,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [full-size](full-size.md) | How does it do on many machines? |
 | [scale](scale.md) | What broke at 2,048 ranks, and what would at 16,384? |
 | [small-rounds](small-rounds.md) | What does a tiny round cost? |
-| [slow-links](slow-links.md) | Where is a slow link idle, and how do other inputs fare against MPI? |
+| [slow-links](slow-links.md) | Where is a slow link idle, what made the odd step slow, and how do other inputs fare against MPI? |
 | [fast-links](fast-links.md) | What happens when the cores are the limit, and not the links? |
 
 ## The way of a write

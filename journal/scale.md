@@ -59,10 +59,15 @@ the failing run's steps took 2.5 s against 1.5. The plan did not charge a parent
 Pulses are nothing. But when a rank is 300 ms late, every host that waits for it sends a probe, and another each 300 ms. Two cures:
 
 - **The first probe of a stalled stream waits longer in a large job** (7de51c5): 300 ms up to 48 hosts, and 1.5 s from 240, when detours are
-  tried anyway. A broken link is still probed at once. The price is that a frame which a relay dropped is missed that much later.
+  tried anyway. A broken link is still probed at once. The price is that a frame which a relay dropped is missed that much later,
+  and a detour is taken about half a second later (calculated).
   A ration for each sender would not have helped: each of them sees only one late peer.
 - **The plan charges parents for summaries** (1665f3d), whose size follows from the summary itself. Counted without a network, in five
   rounds, the busiest link went from 1.093-1.096 to 1.023-1.035; that is now a test. Coarser summaries would have cost the mergers' balance.
+
+With both, `cargo xtask scale --ranks 2048` passed every check at e899b2d: the busiest host received **1.065** times the mean, and the mean link fell
+from 1.26 to 1.11 MB. Six more steps, of 1.4 to 5.4 s, had 1.04 to 1.08 in the busier direction. The refusal after a host's death took 3.3 s, against 2.2 in the first run. We put that
+down to the crowded machine: `cargo xtask sim --hosts 256` gives 503 ms after a kill and 10.5 s after a power loss, with the longer wait and without it.
 
 
 ## What broke

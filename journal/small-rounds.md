@@ -111,6 +111,19 @@ So the limit is 32,768, and skewed rounds just under it still lose a millisecond
 testbed lets a burst of 128 kB pass at once, so a real link that slow would lose more. At 2,048 ranks the limit is
 16 writes a rank: this helps small jobs, and does next to nothing for large ones.
 
+**A rank can see a crowd coming** (9d97600). It now waits for the plan if one other host would take over 8,192 entries, were all ranks to write
+as it does, and that is twice an even share. Only distinct cells count, so a few scalding ones still go ahead. With 2,048 writes a rank, before
+and after, in ms, two runs each on a busy machine:
+
+| | before | after |
+|---|---|---|
+| one-block, 100 Mbit/s | 3.2, 3.2 | 1.6, 1.5 |
+| one-block, 1,000 Mbit/s | 1.2, 1.1 | **1.4, 1.3** |
+| storm, unthrottled: it still goes ahead | 1.4, 1.4 | 1.6, 1.4 |
+
+The first two rows span other commits too. A rank cannot know the link's speed, since small rounds never fill it. So a fast link now loses
+a survey's time where a slow one lost several.
+
 ## The thread that woke for nothing
 
 A caller that drove the engine still woke its thread twice: with the request, and at the end so that it could set its
