@@ -151,7 +151,8 @@ Mean seconds, over one or two jobs on each machine:
 
 Jobs on one machine differ by up to 30%. A first series had seemed to show 9% for the smaller credit, and this one did not, so it stayed.
 Lots of half the width and smaller rings did nothing either. **Calm has gained no slack that we can show on Zen 3, nor either input on Intel.** That machine
-was overloaded, and gave one race of each. At f2224ca calm took **1.02** times MPI's time and halo 0.86, against 0.90 and 0.79 at 3d72a56. CPU time was level: 27.0 and 14.6 ns
+was overloaded, and gave few races. At f2224ca calm took **1.02** times MPI's time and halo 0.86, against 0.90 and 0.79 at 3d72a56. CPU time was level: 27.0 and 14.6 ns
 against 27.4 and 15.1. An earlier pair, as loaded, gave **1.27 and 1.14** for 388d69a against 0.98 and 0.93.
+With less load, calm took 0.384 and 0.379 s against 0.368 and 0.389 before, which was **1.16** and 0.91 of MPI's time against 0.89 and 0.92.
 
 Calm's profile on Zen 3 is flat: adding 5.5 ns, staging 5.4, the kernel 9.5, checksums 2, locating 1.9, and copies.
