@@ -76,7 +76,7 @@ of a state are kept: at 20 million states the chance that a search misses any is
 
 Handovers took that case to 1.36 million, since each rank now leaves the old epoch at a moment of its own. Sealing all at once after the
 last restart, and clearing the seats of logs that have ended, brought it to 0.50 million. That is still four times the same case under seal,
-and three voters with two restarts and an election no longer finish in a minute. So the large cases are marked *sealed*: every
+and the larger cases grow more. So the large cases are marked *sealed*: every
 founding in them seals, as it does when the roll call comes at a bad moment. Handovers have smaller cases of their own.
 We first called the roll within the restart's step. As a step of its own it adds 16% to the states, and took about half the time (noisy),
 since many restarts lead to one state. One reduction was not made: ordering all of a log's steps before the restart that they follow.
@@ -163,8 +163,8 @@ any number fail besides the bad ones.
 
 - **Within the tolerance** nothing goes wrong, and no founding stops, under seal or by handover, with failing disks or without.
   That is after two fixes: see [bugs-found.md](bugs-found.md).
-- **If all disks fail and come back intact**, one vetoed round can get another reason (*DiskForgotten*): *restarted*, or that of a rival
-  leader's undecided entry. No process that is still its rank has heard the old one. No number is used again, and no founding stops.
+- **If all disks fail and come back intact**, one vetoed round can get another reason (*DiskForgotten*).
+  No process that is still its rank has heard the old one. No number is used again, and no founding stops.
   With a lost disk besides, all of those can happen, and still no commit is lost.
 - **With any number of empty or damaged disks**, no commit is lost, made up or contradicted. The job may *Stop*, or
   a bare one be told *HistoryLost*. Failures can be forgotten: a replaced process heard an *OtherFault*, or a failure
@@ -174,7 +174,9 @@ any number fail besides the bad ones.
 
 Too large to finish in the minute or two given to each, and so not checked: 3 voters with 2 restarts, 2 proposals and
 an election; 3 voters with 3 restarts and an old disk. With 5 voters, old disks and elections were not tried. With handovers and a proposal,
-also: 3 voters with 3 restarts, or with 2 and an election or a fourth rank, and 4 voters with 2 restarts.
+also: 3 voters with 3 restarts, or with 2 and an election or a fourth rank, and 4 voters with 2 restarts; most of these were tried only before the last reductions.
+One gap is known by name: an unsaved veto against a former leader's saved entry for the same round. It takes 3 voters, 2 proposals and an election,
+and with all disks failing that search was stopped after 9 minutes and 4.7 GB. `adopt` has a branch for it, which we have only read.
 
 ### The corners are reached
 
@@ -214,3 +216,15 @@ A case fails if it no longer takes the paths that it is there for. These are the
 
 The label and the join were in the first draft of the handover. We had thought that a label was safe once its writer had saved the epoch.
 The model showed otherwise: that state can be damaged, and the label is then all that knows of the epoch.
+
+We also broke the production rules, one at a time, and ran `cargo xtask model --small` on *mended* or *handover*:
+
+| the change | found |
+|---|---|
+| `adopt` never excuses a log that lacks the unsaved failure | Stop |
+| `is_forgettable` takes any one entry | LostCommit |
+| `needs_saved_tail` is never true | ReusedNumber |
+| `extended` adds to a log that has ended | Split |
+| `last_entry` does | the log outgrows the model, which panics |
+| `charter` begins any heir, named or not | at first nothing, since two restarts are too few for harm; now two heirs of one epoch are a Split |
+| `install` forgets a later promise | nothing: other ranks still remember the number |

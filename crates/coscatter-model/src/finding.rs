@@ -10,7 +10,7 @@ use crate::state::{Epoch, Stage, State};
 pub enum Finding {
     /// A later epoch lacks a commit, and nobody is told.
     LostCommit,
-    /// One call has both failed and committed, or one epoch's log has decided a round in two ways.
+    /// One call has both failed and committed, or one epoch's log has decided a round in two ways, or has two heirs.
     Split,
     /// A round has committed without every rank's yes.
     Unvoted,
@@ -36,7 +36,8 @@ impl Finding {
 }
 
 pub(crate) fn findings(state: &State, found: &mut impl FnMut(Finding)) {
-    if state.forked {
+    let heirs = || state.epochs().iter().filter(|epoch| epoch.started).filter_map(|epoch| epoch.from);
+    if state.forked || heirs().enumerate().any(|(n, from)| heirs().take(n).any(|other| other == from)) {
         found(Finding::Split);
     }
     if state.retold {
