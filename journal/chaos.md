@@ -297,3 +297,73 @@ and did in 32 jobs of 32. With the bug it went on, and failed the committed roun
 - Seed 601 (`4897814`). The paused process had heard its commit 0.35 s before it was replaced, and stopped as *superseded* when it
   woke. In a bare job that lost its history, that is now forgiven. Falsified records in which it hears the commit after its
   replacement, a survivor hears it, or the job is stored, still break promise 4.
+
+## The full run at `d9211cc`
+
+Someone who had not read the library's source ran each of [the twelve commands](../tests/chaos/README.md#the-full-run) once, with the
+checker unchanged. No value was wrong, no commit lost and no outcome disputed. No stall was allowed for (at most 0.00 s).
+**It was not clean: one job of 132 failed, and one that passed missed promise 9's time.** The test of flat memory failed too.
+None of the three was run again, and none is cured.
+
+| `cargo xtask chaos --seconds` | jobs passed | faults | rounds committed | failed | blocks checked | reads checked |
+|---|---|---|---|---|---|---|
+| `120 --testbeds 20 --seed 100` | 40 of 40 | 2,439 | 15,364 | 3,254 | 318,360 | 168,603 |
+| `120 --testbeds 6 --seed 3000100` | 12 of 12 | 835 | 4,265 | 955 | 74,080 | 37,232 |
+| `30 --testbeds 2 --seed 1000005` | 2 of 2, **but see below** | 44 | 139 | 70 | 42,194 | 29,482 |
+| `60 --testbeds 2 --seed 2000000` | 2 of 2 | 116 | 611 | 139 | 10,452 | 4,868 |
+| `50 --testbeds 12 --seed 4000100` | 12 of 12 | 574 | 499 | 1,504 | 71,520 | 63,283 |
+| `30 --testbeds 12 --seed 5000100` | 12 of 12 | 373 | 1,357 | 620 | 33,659 | 26,181 |
+| `40 --testbeds 16 --seed 6000100` | 16 of 16 | 445 | 1,315 | 643 | 65,176 | 46,115 |
+| `10 --testbeds 2 --seed 7000100` | 2 of 2 | 68 | 669 | 106 | 6,099 | 1,781 |
+| `50 --testbeds 12 --seed 8000100` | **11 of 12** | 990 | 1,469 | 727 | 38,169 | 23,314 |
+| `20 --testbeds 8 --seed 8500100` | 8 of 8 | 311 | 804 | 188 | 10,870 | 6,325 |
+| `15 --testbeds 8 --seed 8600100` | 8 of 8 | 71 | 118 | 39 | 1,703 | 919 |
+| `10 --testbeds 6 --seed 9000100` | 6 of 6 | 188 | 219 | 39 | 1,735 | 383 |
+| all | 131 of 132 | 6,454 | 26,829 | 8,284 | 674,017 | 408,486 |
+
+The scenes hit their aims: 123 kills and 65 pauses in a founding, of 142 and 73; most disks dead 114 times and all 130 times; and 32 commits
+unheard by a minority. Two builds ran beside the first two commands, at the lowest priority.
+
+**Seed 8000100 (F1): a healthy rank was blamed.** In a bare job of 5 hosts with a timeout of 1 s, ranks 6 to 9 were partitioned off for 0.78 s,
+with no other fault. 0.72 s after that healed, a round failed everywhere as *unreachable*, naming rank 1. That rank was on the
+majority's side and the leader's host, and never stalled. The next round committed 0.15 s later. A refusal was allowed, but not in that name, so the check is right.
+It is the symptom of seeds 110 and 229 again. Our guess is that a complaint from the minority arrived late, when TCP's back-off ended.
+
+**Seed 1000005 (9): 7.66 s from a restart to the next commit.** 22 of 40 ranks, rank 0 among them, restarted together on empty or damaged
+disks, over links of 2 Mbit/s. They joined after 6.83 to 7.34 s, most within a tenth of a second of each other, so the time seems to be the founding's.
+The promise is 5 s plus the fetch, which the test puts at 0.67 s. The checker does not time a restart beyond the tolerance; only the report's table showed it.
+
+| seconds | most | |
+|---|---|---|
+| from a kill on its own to a refusal | 0.97 | 1,122 refusals |
+| from a kill in a founding until it is named | 1.92 | 9 of 142 kills took over 1 s |
+| from a kill during a cut until it is named | 1.09 | 11 of 46 kills took over 1 s |
+| from a silence to a refusal, beyond the timeout | 0.65 | 0.80 in a founding |
+| from a restart to the next commit | **7.66** | otherwise 2.38, and 3.00 after overlapping faults |
+
+In all 20 kills over 1 s the victim was rank 0, and it led, so an election was due. In those scenes, a kill with no election due took at most 0.55 s.
+
+`RUST_BACKTRACE=0 cargo xtask sim --seeds 100000` passed every seed: 395,460 faults, 4,104,362 commits and 857,541 refusals in 627.3
+simulated hours. 712 jobs rightly lost their log, and 13,219 were hostile or beyond the promises. None committed a round with thousands of lots.
+
+**The test of flat memory failed.** `cargo test --release -p coscatter --test end_to_end -- --ignored --nocapture disk_and_memory_stay_flat_over_100_000_rounds`
+ran once, beside the simulation of 2,048 ranks, and ended after 114 s with "rank 0 grew from 768 to 1396 KiB". It was not run again, and the cause is not known.
+Another program, of 4 ranks and 200,000 tiny stored rounds, grew in steps that died away: rank 0 had 700 KiB of anonymous memory at round 1,000,
+884 at 100,000 and 912 at 200,000. That looks like high-water marks and not a leak in each round, but it does not explain the test's 628 KiB.
+
+**The promises, listed a fifth time,** added a few to those [not checked](../tests/chaos/PROMISES.md#not-checked-here), and a table of
+[where a check allows more than the documents](../tests/chaos/PROMISES.md#where-a-check-allows-more-than-the-documents). The records of the last ten commands, 80 jobs, were
+read again without most of those allowances. Only seed 1000005 needed one: promise 9's. All 200 reasons recalled as *restarted* were of the last failure, no number
+recurred, no short pause made a read *unavailable*, no rank was blamed in a founding after it had joined, and no join named a healthy rank.
+All 72 joins that failed on a disk that failed only its reads named the file.
+
+**The replaced checks, read a second time.**
+
+| | verdict |
+|---|---|
+| `9764c40`, `4897814` | Stricter than the documents, and their falsified records test both sides of the line. |
+| `1b163e4` | Stricter than before: those records now break promise 14 only by what was falsified. |
+| `8b8e3ff` | Promise 14's formula, exactly. |
+| `8155d6e` | No limit changed. A rank that is alone cannot mismatch. A "hit" is from the start to the joining, which is a little more than the founding. |
+| `33c75b6` | Its limits and names are promise 12's. One gap: the restarted rank may still be blamed after it has joined. |
+| `534a3c7` | As strict within the tolerance. **Beyond it, looser than "Failing disks"**, for both reasons and numbers: see the table. This run needed neither allowance. |
