@@ -345,6 +345,7 @@ In all 20 kills over 1 s the victim was rank 0, and it led, so an election was d
 
 `RUST_BACKTRACE=0 cargo xtask sim --seeds 100000` passed every seed: 395,460 faults, 4,104,362 commits and 857,541 refusals in 627.3
 simulated hours. 712 jobs rightly lost their log, and 13,219 were hostile or beyond the promises. None committed a round with thousands of lots.
+`cargo xtask sim --seeds 4 --ranks 2048` was **stopped unfinished** after 16 minutes. It had printed nothing, so it shows nothing.
 
 **The test of flat memory failed.** `cargo test --release -p coscatter --test end_to_end -- --ignored --nocapture disk_and_memory_stay_flat_over_100_000_rounds`
 ran once, beside the simulation of 2,048 ranks, and ended after 114 s with "rank 0 grew from 768 to 1396 KiB". It was not run again, and the cause is not known.
