@@ -97,7 +97,8 @@ impl Source {
         }
         let bytes = batch.len() - start;
         if bytes < most / 2 {
-            batch.shrink_to_fit();
+            // Shrinking in place would leave a small block at the start of each large hole, and the heap would creep.
+            batch = batch.as_slice().to_vec();
         }
         self.credits[seat] -= bytes;
         outbox.share(speaker, batch);
