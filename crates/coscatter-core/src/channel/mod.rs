@@ -238,6 +238,7 @@ impl Channels {
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
         }
+        let was_quiet = peer.is_half_silent(now, &self.patience);
         let freed = peer.acknowledge(now, header.acks);
         if freed > 0 {
             self.pacer.delivered(now, freed);
@@ -264,6 +265,9 @@ impl Channels {
                     self.owed.insert(from);
                 }
             }
+        }
+        if was_quiet && self.peers.get(&from).is_some_and(|peer| !peer.is_half_silent(now, &self.patience)) {
+            self.patience.healing_until = now + peer::HEALING;
         }
         if self.suspects.contains(&from) && self.health(now, from) < Health::Silent {
             // A healed network comes back link by link, and the slowest must not get a healthy rank blamed.

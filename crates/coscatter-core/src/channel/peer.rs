@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// With up to so many hosts, a stalled stream is probed as soon as it is late.
 const PROMPT_HOSTS: f64 = 48.0;
+/// The most that a verdict of silence is put off while links come back. It must still fall within the timeout plus 2 s.
+pub(super) const HEALING: Duration = Duration::from_millis(600);
 
 /// The two orders in which messages travel. Control overtakes bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +56,8 @@ pub(super) struct Patience {
     pub refusal: Duration,
     pub silence: Duration,
     pub reprieve: Duration,
+    /// Until then links are coming back, for one has after a long silence.
+    pub healing_until: Time,
 }
 
 impl Patience {
@@ -67,6 +71,7 @@ impl Patience {
             refusal: Duration::from_millis(500),
             // Long enough for TCP to try a lost connection again.
             reprieve: Duration::from_millis(2500).min(timeout),
+            healing_until: Time::ZERO,
             // A rank that wakes just inside the timeout needs a moment to answer.
             silence: timeout.saturating_add(Duration::from_millis(500)),
         }
@@ -261,7 +266,7 @@ impl Peer {
 
     /// Whether a link off the rails is worth trying: the relay is lost, or half the timeout has passed.
     pub fn wants_straight(&self, now: Time, patience: &Patience) -> bool {
-        self.relay_lost || self.quiet_since.is_some_and(|since| now >= since + patience.silence / 2)
+        self.relay_lost || self.is_half_silent(now, patience)
     }
 
     /// Takes in an echo that came by `way`, and says which lanes must be sent again.
@@ -305,7 +310,13 @@ impl Peer {
     /// When the peer will count as silent, if it stays as it is.
     pub fn silent_at(&self, patience: &Patience) -> Option<Time> {
         let since = self.quiet_since?;
-        Some(since.max(self.seen_at.unwrap_or(since)).saturating_add(patience.silence))
+        let due = since.max(self.seen_at.unwrap_or(since)).saturating_add(patience.silence);
+        Some(patience.healing_until.clamp(due, due.saturating_add(HEALING)))
+    }
+
+    /// Whether it has been quiet for half of the time that makes it silent.
+    pub fn is_half_silent(&self, now: Time, patience: &Patience) -> bool {
+        self.quiet_since.is_some_and(|since| now >= since + patience.silence / 2)
     }
 
     /// When the peer will count as gone, if it stays as it is.
