@@ -14,6 +14,9 @@ use std::time::Duration;
 const FIRST_GAP: Duration = Duration::from_millis(10);
 const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 const FEW_CARDS: usize = 16;
+/// How often a rank may post all the claims that it knows: the more there are, the more seldom.
+const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
+const MAX_CLAIMS_GAP: Duration = Duration::from_millis(1200);
 /// How often rank 0 announces itself while all is well. A seed may have passed to a process that knows nobody.
 const REMINDER_GAP: Duration = Duration::from_secs(3);
 /// How long a rank that has seen settings differ stays, to tell the others.
@@ -64,6 +67,7 @@ pub(super) struct Directory {
     hello_at: Option<Time>,
     gap: Duration,
     announced_at: Time,
+    all_claims_at: Time,
     /// The first of the next few cards to announce.
     turn: Rank,
     forward_at: Option<Time>,
@@ -95,6 +99,7 @@ impl Directory {
             hello_at: Some(Time::ZERO),
             gap: FIRST_GAP,
             announced_at: Time::ZERO,
+            all_claims_at: Time::ZERO,
             forward_at: None,
             announced: BTreeSet::new(),
             waiting_for: Vec::new(),
@@ -376,13 +381,22 @@ impl Directory {
         few
     }
 
+    /// Many ranks may post all their claims at once, so between times only those in dispute go.
+    fn all_claims_if_due(&mut self, now: Time) -> Vec<Claim> {
+        let disputed: Vec<Claim> = self.disputed.iter().map(|held| held.at(now)).collect();
+        let is_due = now >= self.all_claims_at;
+        if is_due {
+            self.all_claims_at = now + (GAP_PER_CLAIM * self.card().terms.size).min(MAX_CLAIMS_GAP);
+        }
+        let goes = |rank: Rank| is_due || disputed.iter().any(|claim| claim.card.rank == rank);
+        let holders = self.seats.iter().filter(|(rank, _)| goes(**rank)).map(|(_, seat)| seat.claim(now));
+        holders.chain(disputed.iter().cloned()).collect()
+    }
+
     fn announce(&mut self, now: Time, voice: Voice, founder: Option<SocketAddr>, away: Option<Vec<Rank>>) {
         let others = match voice {
             Voice::OwnCard => self.next_few_claims(now),
-            Voice::AllCards => {
-                let disputed = self.disputed.iter().map(|held| held.at(now));
-                self.seats.values().map(|seat| seat.claim(now)).chain(disputed).collect()
-            }
+            Voice::AllCards => self.all_claims_if_due(now),
             Voice::Quiet => Vec::new(),
         };
         // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
