@@ -275,3 +275,19 @@ still dead; survivors now tell the seeds whom they miss. And asking for the outc
 In `--replay 28333 --weather feud` at 3d72a56, some ranks were sealed and ignored the news that the job had closed. The others had heard it, and ignored
 the seal. Each side waited for the other for ever. A sealed rank now still hears of a close, since its founding can then never end. With that change
 alone the seed passes. 12,000 storms that all close early did not hit the race again, even without the cure.
+
+## After the check at f3bb8fc
+
+None of these three gave a wrong answer. [chaos.md](chaos.md) has the run that found them.
+
+**A rank's heap crept up by about 16 bytes a round**, and the test of 100,000 rounds failed. Counting live allocations showed no leak: they stayed
+at 165 KB while the heap passed 2 MB. A source took 64 KiB for each batch, and shrank it in place if it stayed short. The small block then pinned the start
+of the hole, so the next batch needed new ground. A short batch is now copied. Growth over 100,000 rounds fell from 628 and 1,500 KiB to 132 to 152.
+
+**A restart of 22 ranks of 40 took 7 s**, on links of 2 Mbit/s (chaos seed 1000005). Every orphan posted all 40 cards to every seed twice a second,
+which filled the seeds' links, and the posts that settle each succession queued behind them. Our first guess, repeated roll calls, was wrong: there were five.
+A rank now posts all cards only every 30 ms for each rank of the job, and at least every 1.2 s. The same seed had joined after 4.8 to 7.3 s, and now did after 1.6 to 2.6 (two runs each).
+
+**A healthy rank was blamed after a partition just short of the timeout** (seed 8000100; timeout 1 s). TCP brings links back one by one, and a rank that had been cut off
+gave its verdict on the last. That cause is inferred from the record. Other peers got a reprieve only once a *suspect* answered, and there had been none. Now an answer after half
+the time of silence puts other verdicts off too, by at most 0.6 s, which is what the promised bound leaves. That narrows the window and does not close it, and the guarantees now say so.
