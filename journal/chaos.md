@@ -139,6 +139,10 @@ That job's log of faults has no `fetch`, so its restarts were timed but not held
 machine was destroyed with its records and replaced. There was no violation in 2,232 commits, 285 failures, 109,166 blocks and 46,754 reads.
 Refusals came 0.47 s after the power loss and 10.3 s after a silence, and a commit at most 0.2 s after a restart.
 
+**A fourth**, at `d7cb086`, followed the [handover](handover.md), with the same shape and [the same four faults](../docs/results/chaos-8x3-handover-faults.jsonl). The replaced machine's
+records were copied off first. There was no violation in 2,725 commits, 324 failures, 133,738 blocks and 54,624 reads. Refusals came at most 0.94 s after a power loss and 10.4 s after
+the partition, and a commit at most 0.35 s after a restart.
+
 **The checker seemed to hang** on the first record: nothing in 500 s on a crowded machine. Fast links had let the job commit 10,599
 rounds, and one oracle made all their inputs again, which is about ten minutes of one core. Now each core runs an oracle (5dceb94), and
 the check took 70 s. No check changed, and `short.py` still caught every falsified record and planted bug.

@@ -73,10 +73,41 @@ The third run, at `2e8683c`, took **1.48 to 1.62** times the floor. It had other
 
 **A wrong guess** was that small packets caused the kernel's share. Most of it is the machines' tunnel, and goes by bytes.
 
+## The fourth run: 256 hosts
+
+The third request for 256 machines was met. Since the last run, passes had been made smooth and a write cheaper ([pages.md](pages.md)), and we expected 1.5 to hold narrowly.
+**That guess was wrong by half.** At `f3bb8fc` storm took 2.20 to 2.30 times its floor, and calm 1.72. Nothing broke: the job joined, stayed even and within its memory, and
+survived a power loss. The links no longer dipped, but ran at a steady 200 to 245 Mbit/s of their 500.
+
+| seconds of a host's two cores in step 1, of 62.9 s | programs | kernel | stolen | idle |
+|---|--:|--:|--:|--:|
+| a fast host | 27 | 37 | 5 | 55 |
+| the median | 40 | 44 | 15 | 24 |
+| the slowest | 49 | 50 | 25 | 0 |
+
+Each byte cost the median host 1.7 times the kernel's time that it had on 128 hosts. The same host was the slowest in steps 0 to 2. We watched it for 20 s of the calm step, in which it
+took in 0.80 GB and sent 0.71 GB, in packets of 8 KB on average:
+
+| | core-seconds, by each process's own count |
+|---|--:|
+| coscatter: its own code | 11.1 |
+| coscatter: in the kernel, a quarter of it for fresh pages | 4.7 |
+| the machine's tunnel: two processes and their kernel threads | 18.2 |
+
+So the tunnel alone would take about 43 core-seconds of a storm step on that host (calculated). At the bar a step has 85, of which a fifth would be stolen. That leaves coscatter
+about 25, where it takes about 56. Some of the tunnel's cost grows with the peers: its two busiest functions search a list of sockets.
+
+**Not the cause.** Twice the budget gave three passes instead of five, and twice the credit, and took 65.5 s against 64.1. So neither the passes nor a lack of credit set the pace.
+There were no resends and no detours.
+
+**Why the stand-ins misled.** Twelve machines with full-size lots took 1.2 to 1.7 times their link's time, and 16 hosts 1.4 times their floor. They had the real job's work for each write,
+but a twentieth of its peers. And the slowest of 256 machines is slower than the slowest of 12.
+
 ## What is left
 
-- Storm misses 1.5 by up to 8%, and the goal of 1.2 by far. The link is idle for the first 2 to 3 s, during the count and the first pass, and
-  halves in each later pass, when the cores are full. A short first pass would start it sooner. A slow host could also merge less than its share,
-  at the price of moving cold ranges.
-- 256 hosts have not been run.
+- Storm misses 1.5 by half, and calm by 15%. A cheaper write cannot close that alone.
+- **We do not know what plain TCP reaches among 256 of these hosts.** The design notes' 87% was among 32. Measure that first: it may be below what the bar needs.
+- Fewer and larger packets are the lever that is left on the tunnel. A rank has 255 peers, and sends each a parcel at a time. The ranks of a host could share their connections,
+  or send several sweeps' parcels together.
+- All wait for the slowest host. It could merge less than its share, at the price of moving cold ranges. The median host had only a fifth of its cores to spare, so that gains at most a fifth.
 - Each job ran once, so the spread between runs is unknown.
