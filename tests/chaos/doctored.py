@@ -176,6 +176,13 @@ def a_slow_restart(history):
     history.faults[0].update(begin=history.faults[0]["end"], fetch=0)
 
 
+@breaks(9)
+def a_slow_restart_after_another_fault(history):
+    a_slow_restart(history)
+    earlier = history.faults[0]["begin"] - 1
+    history.faults.append({"kind": "reset", "ranks": [0], "begin": earlier, "end": earlier})
+
+
 @breaks(10)
 def survivors_are_not_told(history):
     for call in (call for it in history.rounds.values() for call in it.failures):
@@ -229,6 +236,22 @@ def a_read_beside_a_close(history, still_open):
 @keeps(14)
 def unavailable_once_owner_and_partner_have_closed(history):
     a_read_beside_a_close(history, [history.size - 1])
+
+
+def a_read_by_a_paused_rank(history, timeouts):
+    a_read_beside_a_close(history, range(history.size))
+    read = history.by_rank[-1][-1].all[-1]
+    invent_fault(history, "pause", read["t"] - timeouts * history.timeout, read["t"], [history.size - 1])
+
+
+@keeps(14)
+def unavailable_after_a_long_pause(history):
+    a_read_by_a_paused_rank(history, 1.1)
+
+
+@breaks(14)
+def unavailable_after_a_short_pause(history):
+    a_read_by_a_paused_rank(history, 0.9)
 
 
 @breaks(14)

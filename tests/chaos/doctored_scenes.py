@@ -51,6 +51,28 @@ def a_founding_is_blamed_on_a_bystander(history):
     history.faults[0]["founding"] = [other]
 
 
+def a_restarted_rank_is_blamed(history, joined):
+    """Another rank is killed in its founding. The refusal is of its first round, or of the one before."""
+    process, time = history.by_rank[a_restart(history).rank][-1], history.ended + 10
+    first = next(it["round"] for it in process.events["outcome"] if "round" in it)
+    victim, hearer = [them[-1] for them in history.by_rank if process not in them][:2]
+    told = {"is": "outcome", "call": 0, "error": "Failed", "fault": "Unreachable", "text": "", "last": None}
+    hearer.all[1:] = [hearer.joined, {"is": "call", "call": 0, "t": time}]
+    hearer.all.append(told | {"round": first - (not joined), "ranks": [process.rank], "t": time})
+    invent_fault(history, "kill", time - 0.001, time + 0.001, [victim.rank])
+    history.faults[0]["founding"] = [process.rank]
+
+
+@keeps(12)
+def a_rank_is_blamed_while_it_joins(history):
+    a_restarted_rank_is_blamed(history, joined=False)
+
+
+@breaks(12)
+def a_rank_is_blamed_after_it_has_joined(history):
+    a_restarted_rank_is_blamed(history, joined=True)
+
+
 @breaks("F2")
 def a_late_refusal_during_a_cut(history):
     a_long_wait(history, cut=[0, 1])
@@ -117,13 +139,27 @@ def a_number_goes_with_a_disk(history, failing):
 
 
 @keeps(4)
-def a_number_is_lost_beyond_the_tolerance(history):
+def a_number_is_lost_with_the_last_disk_that_could_write(history):
+    a_number_goes_with_a_disk(history, len(history.hosts.voters) - 1)
+
+
+@breaks(4)
+def a_number_is_lost_though_a_disk_that_could_write_is_left(history):
     a_number_goes_with_a_disk(history, 2)
 
 
 @breaks(4)
 def a_number_is_lost_within_the_tolerance(history):
     a_number_goes_with_a_disk(history, 1)
+
+
+@breaks(4)
+def a_fault_changes_though_it_was_not_the_last(history):
+    a_failure_is_recalled_as_restarted(history, sorted(history.hosts.voters))
+    events = history.by_rank[0][-1].all
+    events += [events[-2] | {"call": 1}, events[-1] | {"call": 1, "round": events[-1]["round"] + 1}]
+    events[-2]["t"] += 0.001
+    history.records["successor"][1]["decided"] += 1
 
 
 @breaks(4)
@@ -170,6 +206,11 @@ def a_join_times_out_late(history):
 @breaks("J")
 def a_join_names_another_rank(history):
     a_join(history, 5.1, [0])
+
+
+@breaks("J")
+def a_join_names_a_healthy_rank_too(history):
+    a_join(history, 5.1, [1, 2])
 
 
 @breaks("D")

@@ -8,7 +8,7 @@ import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-from .faults import CAUSES
+from .faults import CAUSES, is_short_pause
 
 HANGING_UP = 0.1
 
@@ -136,7 +136,10 @@ def read_errors_are_justified(history):
         elif error == "Unavailable":
             episodes = history.episodes_between(began, got["t"])
             excused = any(
-                not it.single or out_of_reach(history, it.single, process, got["owner"]) for it in episodes
+                not it.single
+                or out_of_reach(history, it.single, process, got["owner"])
+                and not is_short_pause(history, it.single)
+                for it in episodes
             )
             excused |= any(met_its_deadline(process, began, got, it.single) for it in episodes if it.single)
             excused |= have_closed(history, got["owner"], got["t"])

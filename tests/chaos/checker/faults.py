@@ -18,6 +18,11 @@ def recovery_limit(timeout):
     return 20 + 2 * timeout
 
 
+def is_short_pause(history, fault):
+    stalled = lambda: history.stalled(fault["begin"] - 0.2, fault["end"] + 0.5)
+    return fault["kind"] == "pause" and fault["end"] - fault["begin"] + stalled() < history.timeout
+
+
 def explains(history, episode, it):
     fault, named = it.failure["fault"], set(it.failure["ranks"])
     if not episode.single:
@@ -26,10 +31,8 @@ def explains(history, episode, it):
     one = episode.single
     if one["kind"] not in CAUSES[fault]:
         return False
-    if one["kind"] == "pause":
-        length = one["end"] - one["begin"]
-        if length + history.stalled(one["begin"] - 0.2, one["end"] + 0.5) < history.timeout:
-            return False
+    if is_short_pause(history, one):
+        return False
     if fault == "HistoryLost":
         return not history.hosts.majority_without(one["ranks"])
     if one["kind"] == "partition" and not history.hosts.majority_without(one["ranks"]):
@@ -124,6 +127,12 @@ def nothing_commits_that_lacks_a_vote(history):
                 yield "F5", f"round {commit.number} was begun and committed during {fault}"
 
 
+def final_restart(episode):
+    """The restart that ends an episode, if one does. From then on all ranks are up, so promise 9's time runs."""
+    last = max(episode.faults, key=lambda it: it["end"])
+    return last if last["kind"] in RESTARTS and "fetch" in last else None
+
+
 def rounds_go_on(history):
     limit = recovery_limit(history.timeout)
     for episode in history.episodes:
@@ -137,9 +146,11 @@ def rounds_go_on(history):
                 "L1",
                 f"no commit for {took:.1f} s after the end of {episode.faults}",
             )
-        elif one and one["kind"] in RESTARTS and "fetch" in one:
-            if took > 5 + one["fetch"] + history.stalled(episode.end, until):
-                yield 9, f"the first commit came {took:.2f} s after the restart of {one}"
+        elif (last := final_restart(episode)) and not (last.get("ruin") and history.log_is_lost()):
+            if episode.recovery:
+                history.times["restart until commit"].append(took)
+            if took > 5 + last["fetch"] + history.stalled(episode.end, until):
+                yield 9, f"the first commit came {took:.2f} s after the restart of {last}"
         if (
             one
             and one["kind"] in ("cut", "strangers")

@@ -19,7 +19,7 @@ def forgettable(history):
         vouched += [it for it in commits if it["t"] < fault["end"]]
         yield fault["ranks"], 1 + max((it["round"] for it in vouched), default=0), fault["healing"]
 
-    # A voter's disk was lost while, or since, too many others failed: the failures between two commits.
+    # A voter's disk was lost while, or since, all the others failed: the failures between two commits.
     for loss in (it for it in faults if it.get("of") in history.hosts.voters):
         until = min((it["t"] for it in commits if it["t"] > loss["end"]), default=math.inf)
         since = max((it["t"] for it in commits if it["t"] < until), default=0)
@@ -28,7 +28,7 @@ def forgettable(history):
             for it in faults
             if it["kind"] == "dead-disks" and it["begin"] < loss["end"] and since < it["end"]
         )
-        if not history.hosts.may_lose_log({loss["of"], *(rank for it in dead for rank in it["ranks"])}):
+        if history.hosts.voters <= {loss["of"], *(rank for it in dead for rank in it["ranks"])}:
             known = max((it["round"] for it in commits if it["t"] < until), default=0)
             yield range(history.size), known + 1, until
 

@@ -222,6 +222,8 @@ class History:
                 process.rank in it["ranks"] and stall["began"] < it["end"] and it["begin"] < stall["ended"]
                 for it in pauses
             )
+            # A replaced process holds up nobody, and may have been left paused on purpose.
+            stalls = [it for it in stalls if it["ended"] < process.replaced]
             spans = [min(end, it["ended"]) - max(begin, it["began"]) for it in stalls if not meant(it)]
             worst = max(worst, sum(spans))
         return worst

@@ -23,7 +23,7 @@ def one_outcome_everywhere(history):
 
 
 def died_with_its_hearers(history, it, outcomes):
-    """Whether these differ only as they may once all have died who heard a failure that only failing disks took."""
+    """Whether these differ only as they may once all have died whose last failure only failing disks took."""
     later = [one for one in outcomes if one["fault"] == "Restarted"]
     first = [call for call in it.failures if call.outcome["fault"] != "Restarted"]
     if len({one["text"] for one in later}) != 1 or len({call.outcome["text"] for call in first}) != 1:
@@ -34,7 +34,9 @@ def died_with_its_hearers(history, it, outcomes):
         rank for one in dead if one["begin"] < it.heard and called < one["end"] for rank in one["ranks"]
     }
     all_died = max(call.process.replaced for call in first) < min(one["t"] for one in later)
-    return first[0].outcome["fault"] in VETOES and not history.hosts.may_lose_log(unwritable) and all_died
+    heard = (told.get("round", 0) for call in first for told in call.process.events["outcome"])
+    was_last_veto = max(heard) == it.number and first[0].outcome["fault"] in VETOES
+    return was_last_veto and not history.hosts.may_lose_log(unwritable) and all_died
 
 
 def restarted_ranks_recall_the_same(history):

@@ -1,5 +1,7 @@
 """Promises that only the scenes of nemesis/scenes bring out: who is named, and how soon, in the corners."""
 
+import math
+
 from .faults import CAUSES, ELECTION, doubt_names_the_missing, led
 from .forgetting import VETOES
 
@@ -61,6 +63,19 @@ def only_these_are_blamed(history, fault, processes, ranks, promise):
             yield promise, f"round {it['round']} failed as {it['text']}, during {fault}"
 
 
+def the_joined_are_not_blamed(history, fault, processes):
+    """From its first round on, a restarted rank that the fault did not hit is as healthy as any."""
+    refusals = (
+        it for process in processes for it in failures(process, fault) if it["fault"] == "Unreachable"
+    )
+    for it in {it["round"]: it for it in refusals}.values():
+        for rank in set(it["ranks"]) & set(fault["founding"]) - set(fault["ranks"]):
+            for process in [one for one in history.by_rank[rank] if one.started < fault["begin"]][-1:]:
+                own = (told["round"] for told in process.events["outcome"] if "round" in told)
+                if min(own, default=math.inf) <= it["round"] and not history.starved(it["t"]):
+                    yield 12, f"round {it['round']} failed as {it['text']}, though {process} had joined"
+
+
 def until_a_kill(history, fault):
     """A scene may end by killing ranks before its fault heals."""
     kills = [it["begin"] for it in history.faults if it["kind"] == "kill" and it["begin"] > fault["begin"]]
@@ -90,6 +105,7 @@ def nobody_holds_up_a_founding(history):
         if not history.hosts.majority_without(gone):
             continue
         yield from only_these_are_blamed(history, fault, them, gone, 12)
+        yield from the_joined_are_not_blamed(history, fault, them)
         if fault["kind"] == "dead-disks":
             for process in them:
                 yield from no_call_waits(history, process, fault, disk_limit(history), 12)

@@ -12,6 +12,12 @@ def is_late(process, began, ended, allowed):
     return ended > began + allowed + LATE_SECONDS + stalled
 
 
+def gave_up(history, fault, time):
+    """The joiners that may have timed out and left by this time, and so are missing too."""
+    joiners = (it for it in history.processes if it.name in fault["joiners"])
+    return {it.rank for it in joiners if it.started + it.settings["join timeout"] <= time} - {*fault["ranks"]}
+
+
 def joins_time_out(history):
     for fault in (it for it in history.faults or [] if "joiners" in it):
         for process in (it for it in history.processes if it.name in fault["joiners"]):
@@ -24,7 +30,7 @@ def joins_time_out(history):
                 process, process.started, stop["t"], allowed
             ):
                 yield "J", f"{process} timed out after {stop['t'] - process.started:.2f} s, not {allowed}"
-            elif not set(fault["ranks"]) <= set(stop["ranks"]):
+            elif set(fault["ranks"]) != set(stop["ranks"]) - gave_up(history, fault, stop["t"]):
                 yield "J", f"{process} timed out naming {stop['ranks']}, but {fault['ranks']} were missing"
             history.counts["joins timed out"] += 1
 

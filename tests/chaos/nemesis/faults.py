@@ -115,7 +115,7 @@ class Strike:
     def ruin(self):
         """Takes too many disks. Blocks may be lost and the job may stop, but nothing may be wrong."""
         job = self.job
-        with self._logged("kill", ruin=True, disks="too many lost"):
+        with self._logged("kill", ruin=True, disks="too many lost", fetch=job.topology.fetch_seconds()):
             job.kill(self.ranks)
             self._hold(self.dice.choice([0, 0.3, 1.5]))
             for rank in self.ranks:

@@ -37,6 +37,7 @@ class Stage:
 
     def killed(self, ranks, settings=(), **details):
         job = self.job
+        details["fetch"] = job.topology.fetch_seconds()
         return self.fault(
             "kill", ranks, lambda: job.kill(ranks), lambda: job.start(ranks, None, settings), **details
         )
