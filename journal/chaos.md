@@ -372,3 +372,65 @@ All 72 joins that failed on a disk that failed only its reads named the file.
 | `8155d6e` | No limit changed. A rank that is alone cannot mismatch. A "hit" is from the start to the joining, which is a little more than the founding. |
 | `33c75b6` | Its limits and names are promise 12's. One gap: the restarted rank may still be blamed after it has joined. |
 | `534a3c7` | As strict within the tolerance. **Beyond it, looser than "Failing disks"**, for both reasons and numbers: see the table. This run needed neither allowance. |
+
+## The full run at `d7cb086`
+
+The three findings above had each had a fix. Someone who had not read the library's source ran each of the twelve commands once more, with
+`--keep` and the checker unchanged. **All 132 jobs passed.** Six single-threaded simulations ran beside them, and at a low priority
+a build, two small jobs and the reading of records.
+
+| `cargo xtask chaos --seconds` | jobs passed | faults | rounds committed | failed | blocks checked | reads checked |
+|---|---|---|---|---|---|---|
+| `120 --testbeds 20 --seed 100` | 40 of 40 | 2,420 | 16,013 | 3,357 | 323,177 | 168,979 |
+| `120 --testbeds 6 --seed 3000100` | 12 of 12 | 845 | 4,210 | 888 | 72,079 | 36,419 |
+| `30 --testbeds 2 --seed 1000005` | 2 of 2 | 46 | 155 | 65 | 44,118 | 30,385 |
+| `60 --testbeds 2 --seed 2000000` | 2 of 2 | 116 | 575 | 133 | 10,223 | 4,988 |
+| `50 --testbeds 12 --seed 4000100` | 12 of 12 | 568 | 497 | 1,492 | 70,128 | 61,602 |
+| `30 --testbeds 12 --seed 5000100` | 12 of 12 | 410 | 1,535 | 693 | 32,980 | 25,086 |
+| `40 --testbeds 16 --seed 6000100` | 16 of 16 | 452 | 1,383 | 646 | 66,269 | 46,410 |
+| `10 --testbeds 2 --seed 7000100` | 2 of 2 | 72 | 739 | 116 | 6,408 | 1,687 |
+| `50 --testbeds 12 --seed 8000100` | 12 of 12 | 986 | 1,499 | 750 | 37,822 | 22,860 |
+| `20 --testbeds 8 --seed 8500100` | 8 of 8 | 304 | 796 | 210 | 10,714 | 6,134 |
+| `15 --testbeds 8 --seed 8600100` | 8 of 8 | 67 | 94 | 31 | 1,464 | 775 |
+| `10 --testbeds 6 --seed 9000100` | 6 of 6 | 185 | 179 | 40 | 1,469 | 258 |
+| all | 132 of 132 | 6,471 | 27,675 | 8,421 | 676,851 | 405,583 |
+
+The scenes hit their aims: 117 kills and 57 pauses in a founding, of 142 and 70; most disks dead 126 times and all 145 times; and 32 commits
+unheard by a minority.
+
+| seconds | most | |
+|---|---|---|
+| from a kill on its own to a refusal | 1.03 | 1,143 refusals; one kill took over 1 s |
+| from a kill in a founding until it is named | 1.95 | 6 kills took over 1 s |
+| from a kill during a cut until it is named | 1.10 | 9 kills took over 1 s |
+| from a silence to a refusal, beyond the timeout | 0.60 | 0.79 in a founding |
+| from a restart to the next commit | 3.46 | seed 1000005; 1,395 restarts |
+
+In all 16 kills over 1 s the victim was rank 0, so an election was allowed.
+
+**Seed 1000005** restarted the same 22 of 40 ranks on lost disks. They joined after 2.32 to 2.94 s, and the next commit came 3.47 s after the first
+of them started. It had been 7.66 s, and 5.67 s are allowed. **Seed 8000100** blamed no healthy rank. That was a race, so one clean run says little. The guarantee for
+partitions has since been narrowed ("a failure can name a rank of either side"); the checker does not allow that, and no job needed it.
+
+Then these two ran together, once each:
+
+- `RUST_BACKTRACE=0 cargo xtask sim --seeds 100000` passed every seed: 395,476 faults, 4,103,961 commits and 857,072 refusals in 627.1
+  simulated hours. 711 jobs rightly lost their log, and 13,222 were hostile or beyond the promises. None committed a round with thousands of lots.
+  No simulation of 2,048 ranks was part of this check.
+- `cargo test --release -p coscatter --test end_to_end -- --ignored --nocapture disk_and_memory_stay_flat_over_100_000_rounds` passed in 280 s.
+  Its three ranks grew by 188, 136 and 84 KiB, from about 830, and had at most 16 files. Rank 0 had grown by 628.
+
+**The promises, listed a sixth time,** added only a few to those [not checked](../tests/chaos/PROMISES.md#not-checked-here). Then the checker was tightened, and nothing loosened:
+
+| | it allowed | now |
+|---|---|---|
+| 9 | L1's limit for restarts in scenes, after other faults or beyond the tolerance | 5 s plus the fetch for every restart that ends an episode. The old record of seed 1000005 fails this. |
+| 4 | any failure that failing disks took to lose its reason | only the last |
+| 4 | numbers to recur once failing and lost disks were over the tolerance | only if no other voter could write |
+| 12 | a restarted rank to be blamed after it had joined | in no round that it has called |
+| 14 | *unavailable* after a pause of any length | only after one of a whole timeout |
+| J | healthy ranks beside the missing ones | only those whose own joins have timed out |
+| all | the stalls of replaced processes to extend limits | they don't. In seed 138 one that was paused on purpose had counted as 4.56 s of a busy machine. |
+
+All but the last have a new falsified record. The 132 records were read again with these checks, the fetch filled in where the nemesis had not yet logged it:
+**no violation**, and no stall was allowed for. `short.py` passed with them, 108 of 108, at its first try and beside the simulation.
