@@ -1,7 +1,8 @@
 //! Ledgers and logs in a few bytes, so that a state is cheap to copy and to hash.
 
-use crate::state::MAX_EPOCHS;
 use std::fmt;
+
+pub(crate) const MAX_EPOCHS: usize = 6;
 
 /// Up to eight numbers from 1 to 15.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]

@@ -5,8 +5,9 @@
 
 use crate::bounds::{Bounds, Flaw};
 use crate::digits::Log;
+use crate::digits::MAX_EPOCHS;
 use crate::real;
-use crate::state::{MAX_EPOCHS, Member, Process, Stage, State};
+use crate::state::{Member, Process, Stage, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {

@@ -4,7 +4,8 @@
 //! leader of the old epoch may name it, however many foundings have begun since.
 
 use crate::bounds::{Bounds, Flaw};
-use crate::state::{MAX_EPOCHS, Stage, State};
+use crate::digits::MAX_EPOCHS;
+use crate::state::{Stage, State};
 use crate::{founding, real};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,12 +1,11 @@
 //! The state of the whole job. All that concerns one rank is in its `Member`, so that ranks can trade places.
 
 use crate::bounds::{Bounds, Failing};
-use crate::digits::{Digits, Log};
+use crate::digits::{Digits, Log, MAX_EPOCHS};
 use coscatter_core::model::mix;
 use std::hash::{Hash, Hasher};
 
 const MAX_RANKS: usize = 5;
-pub(crate) const MAX_EPOCHS: usize = 6;
 pub(crate) const MAX_TERMS: usize = 3;
 
 /// The production `Memory`, with its epoch as a place in [`State::epochs`].
