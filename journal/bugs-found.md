@@ -291,3 +291,6 @@ A rank now posts all cards only every 30 ms for each rank of the job, and at lea
 **A healthy rank was blamed after a partition just short of the timeout** (seed 8000100; timeout 1 s). TCP brings links back one by one, and a rank that had been cut off
 gave its verdict on the last. That cause is inferred from the record. Other peers got a reprieve only once a *suspect* answered, and there had been none. Now an answer after half
 the time of silence puts other verdicts off too, by at most 0.6 s, which is what the promised bound leaves. That narrows the window and does not close it, and the guarantees now say so.
+
+A second reader found two small risks in those cures, neither seen in a run, and both left. A rank that is already suspected can count as only slow again during the 0.6 s,
+and a frame from it then gives all quiet peers the longer reprieve. And a full post that is lost is not repeated for up to 1.2 s. That reader also found the tighter outside checker (e05b047) only stricter.

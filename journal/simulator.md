@@ -116,6 +116,7 @@ another call (it fails if the address is not compared), and sums added four at a
 | `--seeds 10000 --weather disaster` | 0227c03 | all | 26,553 | 111,395 and 20,764 |
 | `--seeds 2 --ranks 2048` | 29f9bd6 | all | 4 | 18 and 7 |
 | `--seeds 6 --from 2 --ranks 2048` | 9773e33 | all | 11 | 178 and 27 |
+| `--replay` 0 to 5, `--ranks 2048`; 1 to 16 minutes each | d7cb086 | all | not kept | not kept |
 
 Of the 100,000 jobs, 85,951 closed, 743 rightly stopped with *log lost*, and 13,306 were hostile (about 10,000) or went
 beyond the promises. Committed rounds had several sweeps in 22,195 jobs, several passes in 3,254, credit stalls in 9,961, moved
