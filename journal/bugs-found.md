@@ -292,5 +292,8 @@ A rank now posts all cards only every 30 ms for each rank of the job, and at lea
 gave its verdict on the last. That cause is inferred from the record. Other peers got a reprieve only once a *suspect* answered, and there had been none. Now an answer after half
 the time of silence puts other verdicts off too, by at most 0.6 s, which is what the promised bound leaves. That narrows the window and does not close it, and the guarantees now say so.
 
-A second reader found two small risks in those cures, neither seen in a run, and both left. A rank that is already suspected can count as only slow again during the 0.6 s,
-and a frame from it then gives all quiet peers the longer reprieve. And a full post that is lost is not repeated for up to 1.2 s. That reader also found the tighter outside checker (e05b047) only stricter.
+A second reader found two small risks in those cures, neither seen in a run. A full post that is lost is not repeated for up to 1.2 s; that is left. And a rank that was already suspected
+could count as only slow again during the 0.6 s, so that any frame from it gave all quiet peers the longer reprieve. Now only peers without a verdict are spared
+(`a_link_that_comes_back_does_not_take_back_the_verdict_on_another`). One reprieve for both cases was weighed, and not built. At 2.5 s, the end of any long pause would put the
+verdict on a dead host off to the timeout plus 3 s. At 0.6 s, a suspect's answer would no longer give TCP the time to bring back the other links.
+That reader also found the tighter outside checker (e05b047) only stricter.

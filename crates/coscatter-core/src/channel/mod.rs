@@ -266,13 +266,7 @@ impl Channels {
                 }
             }
         }
-        if was_quiet && self.peers.get(&from).is_some_and(|peer| !peer.is_half_silent(now, &self.patience)) {
-            self.patience.healing_until = now + peer::HEALING;
-        }
-        if self.suspects.contains(&from) && self.health(now, from) < Health::Silent {
-            // A healed network comes back link by link, and the slowest must not get a healthy rank blamed.
-            self.reprieve(now, (now + self.patience.reprieve).saturating_sub(self.patience.silence));
-        }
+        self.note_answer(now, from, was_quiet);
         message
     }
 

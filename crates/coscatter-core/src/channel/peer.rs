@@ -13,7 +13,7 @@ use std::time::Duration;
 /// With up to so many hosts, a stalled stream is probed as soon as it is late.
 const PROMPT_HOSTS: f64 = 48.0;
 /// The most that a verdict of silence is put off while links come back. It must still fall within the timeout plus 2 s.
-pub(super) const HEALING: Duration = Duration::from_millis(600);
+const HEALING: Duration = Duration::from_millis(600);
 
 /// The two orders in which messages travel. Control overtakes bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,8 +56,6 @@ pub(super) struct Patience {
     pub refusal: Duration,
     pub silence: Duration,
     pub reprieve: Duration,
-    /// Until then links are coming back, for one has after a long silence.
-    pub healing_until: Time,
 }
 
 impl Patience {
@@ -71,7 +69,6 @@ impl Patience {
             refusal: Duration::from_millis(500),
             // Long enough for TCP to try a lost connection again.
             reprieve: Duration::from_millis(2500).min(timeout),
-            healing_until: Time::ZERO,
             // A rank that wakes just inside the timeout needs a moment to answer.
             silence: timeout.saturating_add(Duration::from_millis(500)),
         }
@@ -130,6 +127,8 @@ pub(super) struct Peer {
     refused_since: Option<Time>,
     /// When the peer was last known to be there, however slow its way: by an echo on another, or by its vote.
     seen_at: Option<Time>,
+    /// Until then its link may be coming back, as another just has.
+    spared_until: Time,
     /// A link on the way has broken, and no probe has been echoed since.
     shaken: bool,
     /// The first relay on the way is gone or silent, and no probe has been echoed since.
@@ -153,6 +152,7 @@ impl Peer {
             quiet_since: None,
             refused_since: None,
             seen_at: None,
+            spared_until: Time::ZERO,
             shaken: false,
             relay_lost: false,
             probed_at: None,
@@ -311,7 +311,7 @@ impl Peer {
     pub fn silent_at(&self, patience: &Patience) -> Option<Time> {
         let since = self.quiet_since?;
         let due = since.max(self.seen_at.unwrap_or(since)).saturating_add(patience.silence);
-        Some(patience.healing_until.clamp(due, due.saturating_add(HEALING)))
+        Some(self.spared_until.clamp(due, due.saturating_add(HEALING)))
     }
 
     /// Whether it has been quiet for half of the time that makes it silent.
@@ -338,6 +338,11 @@ impl Peer {
         if self.quiet_since.is_some_and(|since| since < earliest) && self.seen_at < Some(earliest) {
             (self.seen_at, self.probed_at) = (Some(earliest), None);
         }
+    }
+
+    /// Puts off a verdict of silence that is about to fall: by [`HEALING`] in all, however often this is called.
+    pub fn spare(&mut self, now: Time) {
+        self.spared_until = now + HEALING;
     }
 
     pub fn paced_bytes(&self) -> usize {

@@ -344,3 +344,21 @@ fn a_link_that_comes_back_just_after_another_gets_nobody_blamed_and_one_that_sta
     ranks.run(ms(650), |(from, to), _| usize::from(from.max(to) < 3));
     assert_eq!(Vec::from_iter(ranks.channels[0].suspects()), [&Rank(3)]);
 }
+
+#[test]
+fn a_link_that_comes_back_does_not_take_back_the_verdict_on_another() {
+    let (mut ranks, ms) = (Ranks::on(&[0, 1, 2]), Duration::from_millis);
+    ranks.send(0, 1, 0..1);
+    ranks.run(ms(2000), |_, _| 0);
+    ranks.send(0, 2, 0..1);
+    ranks.run(TIMEOUT - ms(1450), |_, _| 0);
+    assert_eq!(Vec::from_iter(ranks.channels[0].suspects()), [&Rank(1)]);
+    ranks.channels[0].link_lost(ranks.now, Rank(2), false);
+    ranks.run(ms(200), |(from, to), _| usize::from(from != 1 && to != 1));
+    let health = [1, 2].map(|rank| ranks.channels[0].health(ranks.now, Rank(rank)));
+    assert_eq!(health, [Health::Silent, Health::Well]);
+    // A frame that acknowledges nothing does not show that ours arrive.
+    ranks.send(1, 0, 0..1);
+    ranks.run(ms(50), |(_, to), _| usize::from(to != 1));
+    assert_eq!((ranks.got[0].len(), Vec::from_iter(ranks.channels[0].suspects())), (1, vec![&Rank(1)]));
+}
