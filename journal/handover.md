@@ -41,8 +41,12 @@ The first version passed 5,000 simulated seeds at once. Reading it found five fa
 - Rank 0 learned of a void handover only if every rank said so, and one could be unable to. Only voters need to now, and there is a timer behind that.
 - Copies that a rank was yet to be given were missing from its evidence.
 
-Left: a rank 0 that is paused for 10 s just after it has ordered the handover may call the roll once more when it wakes. One more round
-then fails as *restarted*, and names nobody.
+That timer had a flaw of its own. A rank 0 that was paused for 10 s just after it had ordered the handover could call the roll once more when it woke.
+One more round then failed as *restarted*, and named nobody. A pause alone did not show it in the simulator, since the news is read before the timer.
+Freezing the whole host does (`a_rank_0_that_sleeps_through_a_handover_founds_no_second_epoch`). Time for which rank 0 did not run no longer counts.
+
+Left, and stated in promise 10: the same scene with rank 0 cut off but running, in a window of 0.7 ms there. Rank 0 cannot tell that from a handover
+that came to nothing, and a roll call once begun has no way to end without an epoch.
 
 ## The check can fail
 

@@ -207,6 +207,13 @@ impl Commit {
         }
     }
 
+    /// This rank was not running for a while, so the old log may have handed over unheard.
+    pub fn excuse(&mut self, absence: Duration) {
+        if let Some(Attempt { expires_at: Some(at), .. }) = &mut self.attempt {
+            *at = at.saturating_add(absence);
+        }
+    }
+
     /// Begins the epoch that `last` names, if this rank has promised it, and waits for nobody.
     pub(super) fn inherit(&mut self, mail: &mut Mail, last: Ledger) {
         let named = |heir: &mut Heir| {

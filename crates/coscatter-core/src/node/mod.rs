@@ -90,6 +90,7 @@ impl Node {
             if late > ABSENCE {
                 self.mail.channels.excuse(now, late);
                 self.results.excuse(now, late);
+                self.commit.excuse(late);
             }
         }
         self.mail.now = now.max(self.mail.now);

@@ -226,3 +226,6 @@ impl fmt::Display for Costs {
         write!(f, "  no link passes its floor by more than {excess_bytes_per_host} bytes for each other host")
     }
 }
+
+#[cfg(test)]
+mod tests;
