@@ -64,12 +64,11 @@ struct Tally {
 }
 
 pub(super) struct Council {
-    pub epoch: EpochId,
+    pub charter: Charter,
     pub roster: Arc<Roster>,
     pub ledger: Arc<Ledger>,
     parent: Option<Rank>,
     children: Vec<Rank>,
-    voters: Vec<Rank>,
     log: Option<Log>,
     /// This rank has promised to decide nothing more in this epoch.
     pub sealed: bool,
@@ -93,7 +92,7 @@ impl Council {
         let voters: Vec<Rank> = charter.epoch.voters.iter().map(|(rank, _)| *rank).collect();
         let neighbours = || parent.into_iter().chain(children.iter().copied());
         Council {
-            epoch: charter.epoch.id,
+            charter: charter.clone(),
             ledger: Arc::new(charter.ledger.clone()),
             log: Log::new(mail.me, &voters, settings.terms, charter.ledger.clone(), mail.now),
             watch: Watch::new(neighbours(), settings.timeout, mail.now),
@@ -101,7 +100,6 @@ impl Council {
             roster,
             parent,
             children,
-            voters,
             sealed: false,
             tally: Tally::default(),
             replaced: BTreeMap::new(),
@@ -113,8 +111,12 @@ impl Council {
         }
     }
 
+    pub fn epoch(&self) -> EpochId {
+        self.charter.epoch.id
+    }
+
     fn topic(&self) -> Topic {
-        Topic::Council(self.epoch)
+        Topic::Council(self.epoch())
     }
 
     /// The first undecided round.
@@ -159,10 +161,6 @@ impl Council {
     pub fn propose(&mut self, outcome: Outcome) {
         let round = self.round();
         self.log.iter_mut().for_each(|log| log.propose(round, outcome.clone()));
-    }
-
-    pub fn is_voter(&self, rank: Rank) -> bool {
-        self.voters.contains(&rank)
     }
 
     /// Whether this rank is a voter, and has not been sealed.
@@ -365,7 +363,7 @@ impl Council {
 
     fn plead(&self, mail: &mut Mail, fault: Option<Fault>, except: Option<Rank>) {
         let plea = Message::Plea(self.ledger.decided(), fault);
-        for &voter in self.voters.iter().filter(|&&voter| Some(voter) != except) {
+        for &(voter, _) in self.charter.epoch.voters.iter().filter(|(voter, _)| Some(*voter) != except) {
             mail.offer(voter, self.topic(), &plea);
         }
     }
@@ -401,7 +399,7 @@ impl Council {
                 self.tally.yes_sent = true;
                 (
                     Message::Yes(round, self.tally.balance),
-                    Outcome::Committed(Record { round, epoch: self.epoch, spec }),
+                    Outcome::Committed(Record { round, epoch: self.epoch(), spec }),
                 )
             }
             _ => return,

@@ -26,7 +26,7 @@ use crate::model::{
 use bytes::Bytes;
 use council::Council;
 use directory::{Directory, Voice};
-use evidence::{Memory, Tail};
+use evidence::Memory;
 use founding::{Attempt, Ballot, Heir, Step};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -71,8 +71,6 @@ pub(crate) struct Commit {
     entropy: u64,
     directory: Directory,
     memory: Memory,
-    /// The log as the epoch began. A label may reach a disk that the charter did not.
-    first_tail: Tail,
     /// The last round for which this rank voted yes. None until this process has stored an epoch.
     last_yes: Option<Round>,
     /// The last ballot heard, and its attempt while that is under way.
@@ -119,7 +117,6 @@ impl Commit {
             entropy,
             directory: Directory::new(card, seeds),
             memory,
-            first_tail: Tail::default(),
             last_yes: None,
             ballot: Ballot::default(),
             attempt: None,
@@ -155,10 +152,11 @@ impl Commit {
     }
 
     /// What goes on the label of a block: the epoch, its first ledger, and what is decided.
+    ///
+    /// A label may reach a disk that the charter did not.
     pub fn memory_for_label(&self) -> Bytes {
-        let (promised, epoch) = (self.memory.promised, self.memory.epoch.clone());
-        encode(&Memory { promised, epoch, tail: self.first_tail.clone(), heard: self.memory.heard.clone() })
-            .into()
+        let first = self.council.as_ref().map(|council| Memory::of(&council.charter)).unwrap_or_default();
+        encode(&Memory { promised: self.memory.promised, heard: self.memory.heard.clone(), ..first }).into()
     }
 
     fn serving(&mut self) -> Option<&mut Council> {
@@ -209,7 +207,7 @@ impl Commit {
         from: Rank,
         bytes: &[u8],
     ) -> Result<(), Malformed> {
-        match self.council.as_mut().filter(|council| council.epoch == epoch) {
+        match self.council.as_mut().filter(|council| council.epoch() == epoch) {
             Some(council) => council.handle(mail, from, bytes)?,
             None => self.tell_handover(mail, from),
         }
@@ -231,7 +229,7 @@ impl Commit {
         }
         match self.savers.pop_front() {
             Some(Saver::Log(epoch)) => {
-                let council = self.serving().filter(|council| council.epoch == epoch);
+                let council = self.serving().filter(|council| council.epoch() == epoch);
                 council.into_iter().for_each(|council| council.saved(mail.now, result.is_ok()));
             }
             Some(Saver::Founding(ballot, _)) if ballot != self.ballot => {}
@@ -251,7 +249,7 @@ impl Commit {
                 }
                 council::Output::Save(tail) => {
                     self.memory.tail = tail;
-                    self.savers.push_back(Saver::Log(council.epoch));
+                    self.savers.push_back(Saver::Log(council.epoch()));
                     Output::Save(encode(&self.memory).into())
                 }
                 council::Output::Left => Output::Left,

@@ -150,7 +150,7 @@ impl Commit {
         let strays = Vec::from_iter(held.filter(is_stray).collect::<BTreeSet<Rank>>());
         let is_fresh = self.council.as_ref().is_none_or(|it| it.roster.cards()[me.index()] != *self.card());
         let evidence = Evidence::of(me, self.memory.clone(), self.last_yes, is_fresh, &strays)
-            .serving(serving.filter(|council| council.keeps_log()).map(|council| council.epoch))
+            .serving(serving.filter(|council| council.keeps_log()).map(|council| council.epoch()))
             .awaiting(
                 self.heirs
                     .iter()
@@ -202,7 +202,7 @@ impl Commit {
         }
         let council = self.council.as_mut().filter(|council| council.keeps_log());
         match attempt.handover.as_ref().zip(council) {
-            Some((handover, council)) if council.epoch == handover.from => council.hand_over(handover),
+            Some((handover, council)) if council.epoch() == handover.from => council.hand_over(handover),
             _ => self.done(mail, mail.me, Step::HandOver, None),
         }
     }
@@ -224,7 +224,9 @@ impl Commit {
         // This goes ahead of all that is said in the new epoch, which others would drop until they have it.
         let (topology, me) = (roster.topology(), mail.me);
         let mut hearers = BTreeSet::from_iter(topology.parent(me).into_iter().chain(topology.children(me)));
-        if topology.voters().contains(&me) || self.council.as_ref().is_some_and(|old| old.is_voter(me)) {
+        if topology.voters().contains(&me)
+            || self.council.as_ref().is_some_and(|old| old.charter.epoch.has_voter(me))
+        {
             hearers.extend(topology.voters().into_iter().filter(|&voter| voter != me));
         }
         let message = Message::HandedOver(self.handed_over.insert(last).clone());
@@ -249,7 +251,6 @@ impl Commit {
 
     fn install(&mut self, mail: &mut Mail, charter: &Charter, saver: Saver) {
         self.memory.install(charter);
-        self.first_tail = self.memory.tail.clone();
         self.last_yes.get_or_insert(Round(0));
         self.save(mail, saver);
     }
