@@ -74,6 +74,7 @@ pub(super) struct Directory {
     /// Who has announced itself of late. Rank 0 may know a newer card for it than the last roster had.
     announced: BTreeSet<Rank>,
     /// Whom a seed or a survivor last said that the job is waiting for.
+    /// This rank may be among them: as a seed it passes them all on.
     waiting_for: Vec<Rank>,
     /// The greatest name that others hold for a process that this one succeeds, if it is above its own.
     pub name_to_pass: Option<Incarnation>,
@@ -260,8 +261,8 @@ impl Directory {
         self.out.push_back((to, encode(post).into()));
     }
 
-    /// Takes in a post. A rank that has joined is sure of its settings, and knows some ranks to be `away`.
-    pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<Vec<Rank>>) {
+    /// Takes in a post. A rank that has joined is sure of its settings, and can find some ranks that are `away`.
+    pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
         match decode(bytes) {
             Ok(Post::Hello { claim, others, impatient, away: theirs }) if claim.card != *self.card() => {
@@ -273,7 +274,7 @@ impl Directory {
                 }
                 let mut missing = Vec::new();
                 if impatient {
-                    missing = self.absent(away.unwrap_or_else(|| self.waiting_for.clone()));
+                    missing = self.absent(away.map_or_else(|| self.waiting_for.clone(), |away| away()));
                     missing.retain(|&other| other != rank);
                 }
                 if !missing.is_empty() {
@@ -336,7 +337,7 @@ impl Directory {
         self.announced.insert(card.rank);
     }
 
-    /// Posts what is due, and says if this rank should stop. `away` is as for [`Directory::handle`].
+    /// Posts what is due, and says if this rank should stop. `away` gives nothing until this rank has joined.
     pub fn tick(&mut self, now: Time, voice: Voice, away: impl Fn() -> Option<Vec<Rank>>) -> Option<Stop> {
         let founder = self.seats.get(&Rank(0)).map(|seat| seat.card().clone());
         if let (Some(_), Some(founder)) = (self.forward_at.take_if(|at| *at <= now), &founder) {

@@ -197,7 +197,7 @@ impl Commit {
     }
 
     pub fn post(&mut self, mail: &Mail, bytes: &[u8]) {
-        self.directory.handle(mail.now, bytes, self.council.as_ref().map(|council| council.missed(mail)));
+        self.directory.handle(mail.now, bytes, self.council.as_ref().map(|council| || council.missed(mail)));
     }
 
     pub fn council_message(
