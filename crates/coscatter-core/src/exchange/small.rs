@@ -23,34 +23,35 @@ impl Deposit {
 
     /// Whether a plan would pay if all ranks wrote as this one does.
     fn crowds_a_link(&self, host: Host, topology: &Topology) -> bool {
-        let (hosts, for_each_cell) = (topology.hosts(), topology.size() * self.layout.components() as usize);
-        let is_crowded = |cells: &[u64]| {
-            let mut by_host = vec![0; hosts];
-            for owner in cells.iter().filter_map(|&cell| self.layout.owner(cell)) {
-                by_host[topology.host(Rank(owner as u32)).index()] += 1;
-            }
-            by_host[host.index()] = 0;
-            let most = by_host.into_iter().max().unwrap_or(0);
-            most * for_each_cell > CROWD_ENTRIES && most * hosts > 2 * cells.len()
-        };
-        let mut cells = self.cells();
-        // Few inputs get as far as the sort.
-        is_crowded(&cells) && {
+        // Few inputs get as far as the copy and the sort.
+        self.is_crowd(self.cells(), host, topology) && {
+            let mut cells: Vec<u64> = self.cells().collect();
             cells.sort_unstable();
             cells.dedup();
-            is_crowded(&cells)
+            self.is_crowd(cells.into_iter(), host, topology)
         }
     }
 
-    fn cells(&self) -> Vec<u64> {
+    fn is_crowd(&self, cells: impl ExactSizeIterator<Item = u64>, host: Host, topology: &Topology) -> bool {
+        let (hosts, for_each_cell) = (topology.hosts(), topology.size() * self.layout.components() as usize);
+        let (mut by_host, count) = (vec![0; hosts], cells.len());
+        for owner in cells.filter_map(|cell| self.layout.owner(cell)) {
+            by_host[topology.host(Rank(owner as u32)).index()] += 1;
+        }
+        by_host[host.index()] = 0;
+        let most = by_host.into_iter().max().unwrap_or(0);
+        most * for_each_cell > CROWD_ENTRIES && most * hosts > 2 * count
+    }
+
+    fn cells(&self) -> impl ExactSizeIterator<Item = u64> {
         let writes = self.input.writes();
-        let cell = |at| (writes.cells.index(at) as u64).wrapping_sub(writes.first_index);
-        (0..writes.cells.count()).map(cell).collect()
+        let cell = move |at| (writes.cells.index(at) as u64).wrapping_sub(writes.first_index);
+        (0..writes.cells.count()).map(cell)
     }
 
     /// A second deposit of the same checked writes, if there is memory for it.
     pub fn duplicate(&self, block_values: u64) -> Option<Deposit> {
-        let input = scan::over_values(self.input.writes().values, WithCells(self.cells()));
+        let input = scan::over_values(self.input.writes().values, WithCells(self.cells().collect()));
         let block = Block::zeroed(self.spec.ty, block_values)?;
         Some(Deposit { spec: self.spec, layout: self.layout.clone(), input, block })
     }
