@@ -45,7 +45,8 @@ pub struct Terms {
 /// A defect that tests switch on, to show that they can fail. Release builds ignore it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// Senders don't wait for credit or for room in their outbox.
+    /// Senders don't wait for credit or for room in their outbox. Nor does a speaker fetch from its own rank,
+    /// which is another way of waiting and would hide the bug: that rank sends to it as the others do.
     NoCredit,
     /// Every host reports straight to rank 0.
     FlatTree,
