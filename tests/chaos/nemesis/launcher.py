@@ -44,10 +44,7 @@ class Launch:
         command = [Path(client).with_name("coscatter"), "run", "--store", SCRATCH / "store"]
         command += f"-n {len(self.ranks)} --hosts {len(topology.hosts)}".split()
         command += f"--max-restarts {RESTARTS} --grace {GRACE}s --".split()
-        environment = os.environ | {
-            "COSCATTER_TIMEOUT": f"{topology.timeout}s",
-            "XDG_RUNTIME_DIR": str(SCRATCH),
-        }
+        environment = os.environ | {"COSCATTER_TIMEOUT": f"{topology.timeout}s"}
         self.output = RECORDS / f"launcher-{len(self.earlier)}.log"
         with open(self.output, "w") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
