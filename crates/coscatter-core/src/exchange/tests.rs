@@ -69,8 +69,17 @@ fn run(job: Job, is_fast: impl Fn(u64) -> bool) -> Vec<Stats> {
     watch(job, is_fast, |_| {})
 }
 
-fn watch(job: Job, is_fast: impl Fn(u64) -> bool, mut look: impl FnMut(&Exchange)) -> Vec<Stats> {
-    let mut all = exchanges(job);
+fn watch(job: Job, is_fast: impl Fn(u64) -> bool, look: impl FnMut(&Exchange)) -> Vec<Stats> {
+    finish(job, (exchanges(job), |rank| writes(job, rank)), is_fast, look)
+}
+
+/// Runs these exchanges, whose answer must be the sum of what each rank has `written`.
+fn finish(
+    job: Job,
+    (mut all, written): (Vec<Exchange>, impl Fn(u32) -> Held),
+    is_fast: impl Fn(u64) -> bool,
+    mut look: impl FnMut(&Exchange),
+) -> Vec<Stats> {
     for step in 0..20_000 * u64::from(job.ranks) {
         let at = step as usize % all.len();
         all[at].work(is_fast(step)).unwrap();
@@ -81,7 +90,7 @@ fn watch(job: Job, is_fast: impl Fn(u64) -> bool, mut look: impl FnMut(&Exchange
     }
     assert!(all.iter().all(Exchange::is_done));
     let mut exact = vec![0_u128; job.cells as usize];
-    for Held(cells, values) in (0..job.ranks).map(|rank| writes(job, rank)) {
+    for Held(cells, values) in (0..job.ranks).map(written) {
         cells.iter().zip(values).for_each(|(&cell, value)| exact[cell as usize] += value as u128);
     }
     let (blocks, balances): (Vec<Block>, Vec<u64>) = all.iter_mut().map(Exchange::take_result).unzip();
@@ -172,15 +181,46 @@ fn a_round_with_other_writes_stages_them_in_the_memory_that_the_last_one_left() 
     }
 }
 
+/// An input that changes once it has been counted.
+struct Fickle([Held; 2], Cell<usize>);
+
+impl Input for Fickle {
+    fn writes(&self) -> Writes<'_> {
+        // The first look is for the number of writes, and the second is the count.
+        self.0[usize::from(self.1.replace(self.1.get() + 1) >= 2)].writes()
+    }
+}
+
+#[test]
+fn writes_that_move_within_a_bundle_after_they_were_counted_go_where_they_were_read() {
+    let job = Job { ranks: 64, cells: 12_800_000, writes: 10_000, ..USUAL };
+    let (schedule, counted) = (&exchanges(job)[0].schedule, writes(job, 0));
+    let mut census = census::Census::new(schedule.lots(), counted.0.len());
+    assert!(census.work(schedule, &counted.writes()));
+    let allotment = allotment::Allotment::new(schedule, &census, allotment::USUAL_SLOT_BYTES);
+    let rooms = allotment.rooms(schedule, allotment.draft(schedule, &census, 0)).unwrap();
+    let turns = &rooms.iter().find(|room| room.turns.len() > 2).unwrap().turns;
+    let is_in = |cell: u64, turn: u32| {
+        let mut lot = [0];
+        schedule.routes.lots(&[cell], &mut lot);
+        lot[0] as usize == schedule.lot(turn as usize)
+    };
+    // The bundle's first and last lots are left empty, and one between them gets more than was counted.
+    let target = *counted.0.iter().find(|&&cell| is_in(cell, turns[1])).unwrap();
+    let read = |rank| {
+        let mut held = writes(job, rank);
+        let moves = |cell| rank == 0 && (is_in(cell, turns[0]) || is_in(cell, turns[turns.len() - 1]));
+        held.0.iter_mut().filter(|cell| moves(**cell)).for_each(|cell| *cell = target);
+        held
+    };
+    assert_ne!(read(0).0, counted.0);
+    let fickle = |rank| Fickle([writes(job, rank), read(rank)], Cell::new(0));
+    let all = exchanges_of(job, |rank| (Box::new(fickle(rank)), Legacy::default()));
+    finish(job, (all, read), |_| false, |_| {});
+}
+
 #[test]
 fn writes_that_move_to_a_lot_which_had_none_when_they_were_counted_are_noticed() {
-    struct Fickle([Held; 2], Cell<usize>);
-    impl Input for Fickle {
-        fn writes(&self) -> Writes<'_> {
-            // The first look is for the number of writes, and the second is the count.
-            self.0[usize::from(self.1.replace(self.1.get() + 1) >= 2)].writes()
-        }
-    }
     let fickle = || Fickle([0, 89_999].map(|cell| Held(vec![7, cell], vec![1.0; 2])), Cell::new(0));
     let mut first = exchanges_of(USUAL, |_| (Box::new(fickle()), Legacy::default())).remove(0);
     first.work(false).unwrap();
