@@ -8,6 +8,7 @@ use common::{COSCATTER, Job, eventually, pid};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -240,4 +241,46 @@ fn a_job_is_found_by_its_processes_until_it_ends_and_no_other_key_gets_an_answer
     scripted.job.wait();
     let listed = complaint(status(&["--job", &ranks[5]]));
     assert!(!ranks.iter().any(|pid| listed.contains(&format!("--job {pid} "))), "{listed}");
+}
+
+/// Other tests have jobs too, so `test` is run again where it sees only its own processes. True there.
+///
+/// Without user namespaces it is skipped, and says so.
+fn is_alone(test: &str) -> bool {
+    if std::env::var_os("CONFINED_TEST").is_some() {
+        return true;
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--user", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"]);
+        command
+    };
+    if !unshare().arg("true").output().is_ok_and(|trial| trial.status.success()) {
+        _ = writeln!(std::io::stderr(), "{test}: skipped: it needs a namespace for its processes");
+        return false;
+    }
+    let output = unshare().arg(std::env::current_exe().unwrap()).arg(test).env("CONFINED_TEST", "1").output();
+    let said = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(said.contains("ok. 1 passed"), "{said}");
+    false
+}
+
+#[test]
+fn with_no_arguments_the_only_job_is_found_and_of_two_neither_is_guessed() {
+    if !is_alone("with_no_arguments") {
+        return;
+    }
+    assert!(complaint(status(&[])).contains("you have no rank running"));
+    let job = Scripted::start(&[], &[]);
+    job.run_to(1);
+    let output = status(&[]);
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.starts_with("job       8 ranks on 8 hosts"), "{text}");
+    assert!(text.contains("round 1 committed, tag 101"), "{text}");
+
+    let second = Scripted::start(&[], &[]);
+    second.until("/stage", json!("idle"));
+    let listed = complaint(status(&[]));
+    assert!(listed.contains("choose one of your jobs") && listed.matches("--job ").count() == 2, "{listed}");
 }
