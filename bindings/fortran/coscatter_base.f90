@@ -224,6 +224,7 @@ contains
   end subroutine
 
   !> Waits for the outcome of a round, such as one in doubt. It is no error if that committed.
+  !> For a close that went through, commit%round is 0.
   subroutine coscatter_outcome(world, round, commit, deadline, stat)
     type(coscatter_world), intent(in) :: world
     integer(c_int64_t), intent(in) :: round

@@ -253,7 +253,7 @@ coscatter_status coscatter_last_failure(struct coscatter_failure *failure);
 
 // Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 // coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
-// A close that went through is given as a commit of no cells.
+// For a close that went through, `commit->round` is 0: it commits no array.
 coscatter_status coscatter_outcome(const struct coscatter_world *world,
                                    uint64_t round,
                                    double deadline_s,

@@ -36,7 +36,7 @@ impl From<coscatter::Commit> for Commit {
 
 /// Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 /// coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
-/// A close that went through is given as a commit of no cells.
+/// For a close that went through, `commit->round` is 0: it commits no array.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_outcome(
     world: Option<&WorldHandle>,
@@ -46,7 +46,8 @@ pub extern "C" fn coscatter_outcome(
 ) -> Code {
     guard(|| {
         let (world, commit) = (&given(world, "world")?.0, given(commit, "commit")?);
-        commit.write(world.outcome(Round(round), args::deadline(deadline_s)?)?.into());
+        let outcome = world.outcome(Round(round), args::deadline(deadline_s)?)?;
+        commit.write(outcome.map(Commit::from).unwrap_or_default());
         Ok(())
     })
 }

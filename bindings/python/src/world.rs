@@ -113,11 +113,11 @@ impl World {
     }
 
     /// Waits for the outcome of a round, such as one in doubt. Raises RoundFailed if it failed.
-    /// A `close` that went through is given as a commit of no cells.
+    /// A `close` that went through is given as None: it commits no array.
     #[pyo3(signature = (round, deadline = None))]
-    fn outcome(&self, py: Python<'_>, round: u64, deadline: Option<f64>) -> PyResult<Commit> {
+    fn outcome(&self, py: Python<'_>, round: u64, deadline: Option<f64>) -> PyResult<Option<Commit>> {
         let (world, deadline) = (self.joined()?, deadline.map(convert::duration).transpose()?);
-        waiting::aside(py, move || world.outcome(Round(round), deadline)).map(Commit)
+        Ok(waiting::aside(py, move || world.outcome(Round(round), deadline))?.map(Commit))
     }
 
     /// The round that committed last, if any has.

@@ -33,10 +33,6 @@ pub struct Commit {
 }
 
 impl Commit {
-    pub(crate) fn of_close(round: Round) -> Commit {
-        Commit { round, tag: 0, op: Op::Sum, ty: Type::F64, cells: 0, components: 1 }
-    }
-
     pub(crate) fn of(&Record { round, spec, .. }: &Record) -> Commit {
         Commit {
             round,

@@ -220,16 +220,16 @@ impl World {
     ///
     /// With no deadline here, the world's applies. If a call was in doubt and this gives its failure,
     /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
-    /// A `close` that went through is given as a commit of no cells.
+    /// A `close` that went through is given as `None`: it commits no array.
     ///
     /// # Errors
     /// [`Error::Failed`], [`Error::Cancelled`], [`Error::InDoubt`] or [`Error::Expired`].
-    pub fn outcome(&self, round: Round, deadline: Option<Duration>) -> Result<Commit> {
+    pub fn outcome(&self, round: Round, deadline: Option<Duration>) -> Result<Option<Commit>> {
         let desk = &self.engine.desk;
         match desk.ask(deadline, |ticket| Request::Outcome(ticket, round)) {
-            Ok(Answer::Committed { record, .. }) => Ok(Commit::of(&record)),
+            Ok(Answer::Committed { record, .. }) => Ok(Some(Commit::of(&record))),
             Ok(other) => Err(desk.hand_over_outcome(other)),
-            Err(_) if desk.is_closed() && desk.ledger()?.decided() == round => Ok(Commit::of_close(round)),
+            Err(_) if desk.is_closed() && desk.ledger()?.decided() == round => Ok(None),
             Err(error) => Err(error),
         }
     }

@@ -11,7 +11,7 @@ fn a_close_that_was_in_doubt_has_an_outcome_once_the_late_rank_has_closed() {
     let job = Job::start(&[2, 1], &[("COSCATTER_DEADLINE", "3s")]);
     assert!(matches!(job.ask(&[0, 1], Order::Close), Got::InDoubt(Round(1), _)));
     assert_eq!(job.ask(&[2], Order::Close), Got::Done);
-    assert_eq!(job.ask(&[0, 1], Order::Outcome(Round(1))), Got::Commit { round: Round(1), tag: 0 });
+    assert_eq!(job.ask(&[0, 1], Order::Outcome(Round(1))), Got::Done);
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn a_close_waits_for_most_voters_disks_and_names_those_that_fail() {
         let named = victims.iter().map(|&rank| Rank(rank as u32)).collect();
         assert_eq!(job.ask(&job.all(), Order::Close), Got::InDoubt(Round(4), named));
         job.limit(victims, Resource::Fsize, None);
-        assert_eq!(job.ask(&job.all(), Order::Outcome(Round(4))), Got::Commit { round: Round(4), tag: 0 });
+        assert_eq!(job.ask(&job.all(), Order::Outcome(Round(4))), Got::Done);
     }
 }
 

@@ -123,7 +123,7 @@ fn a_dropped_round_goes_on_and_its_failure_is_not_missed() {
         |config| config.keep = 2,
         |world| {
             drop(begin(world, 1).unwrap());
-            assert_eq!(world.outcome(Round(1), None).unwrap().tag, 1);
+            assert_eq!(world.outcome(Round(1), None).unwrap().unwrap().tag, 1);
             check(world, &step(world, 2).unwrap(), 2, 2);
             drop(world.begin(&grid(world), Sum, [12], [1_u64], Options::new()).unwrap());
             assert!(matches!(step(world, 3), Err(Error::Cancelled { behind: Round(3), .. })));

@@ -28,7 +28,8 @@ pub fn recall_outcomes(client: &Client) -> Result<()> {
     let oldest = client.world.kept().first().map_or(1, |commit| commit.round.0);
     for round in oldest.max(decided.saturating_sub(20))..=decided {
         let outcome = client.world.outcome(Round(round), Some(Duration::from_secs(1)));
-        let fields = outcome.as_ref().map_or_else(describe, |commit| json!({"tag": commit.tag}));
+        let fields =
+            outcome.as_ref().map_or_else(describe, |commit| json!({"tag": commit.map_or(0, |it| it.tag)}));
         client.record.put("recalled", both(json!({"asked": round, "decided": decided}), fields));
     }
     Ok(())

@@ -169,7 +169,7 @@ impl Rounds<'_> {
             self.client.record.put("doubt", both(json!({"call": call}), describe(&doubt)));
             match self.client.world.outcome(round, Some(Duration::from_millis(700))) {
                 Err(again @ Error::InDoubt { .. }) => doubt = again,
-                known => return known.map(|commit| commit.tag),
+                known => return known.map(|commit| commit.map_or(0, |it| it.tag)),
             }
         }
     }

@@ -137,7 +137,7 @@ impl Caller {
                 let values = self.held[&round].read(&(0..self.layout.cells()).collect::<Vec<_>>())?;
                 Ok(Got::Values(Bits(bits(&values))))
             }
-            Order::Outcome(round) => self.world.outcome(round, None).map(commit),
+            Order::Outcome(round) => Ok(self.world.outcome(round, None)?.map_or(Got::Done, commit)),
             Order::LastCommitted => Ok(self.world.last_committed().map_or(Got::Done, commit)),
             Order::Fork => Ok(self.fork()),
             Order::Subscribe => {
