@@ -62,6 +62,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |
+| [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
 | [store](store.md) | What does a round pay for its disk? |

@@ -68,7 +68,7 @@ One of the five remains (40476), in the corner that promise 11 states: the news 
 
 The check's first version demanded the dead rank's name, and failed rightly behaved jobs in which that rank was the only seed: nobody could know that the other was back.
 
-**Seed 4263 fails**, alone of `cargo xtask sim --seeds 5000 --weather aftershock` at 714b3ae, and at 8826714 too: no commit within 5 s of a restart.
+**Seed 4263 failed**, alone of `cargo xtask sim --seeds 5000 --weather aftershock` at 714b3ae, and at 8826714 too: no commit within 5 s of a restart.
 Its founding takes 0.09 s. But rank 0 comes back on a second host, so it must hold copies for all seven others, of 8 kept rounds. It fetches them from one
 holder at a time, through sockets of 1 KiB with a round trip of 4 ms, and is at the third when the time is up. Promise 9 allows for the fetching; the judge's
-5 s do not, and were left as they are. Asking several holders at once would shorten it, and needs a place in the memory bound.
+5 s do not, and were left as they are. [Several holders are now asked at once.](catching-up.md)

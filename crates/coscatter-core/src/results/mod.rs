@@ -68,7 +68,7 @@ impl Results {
     /// An epoch begins.
     pub fn start(&mut self, mail: &mut Mail, holders: Holders, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, true);
-        self.repair.restart(mail.me, &holders, &ledger);
+        self.repair.restart(mail.me, &holders, &ledger, &self.shelf);
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.ledger) = (Some(holders), ledger);
         self.mend(mail);
@@ -126,14 +126,14 @@ impl Results {
                 self.reader.values(mail, holders, from, nonce, &values)
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
-            (Message::Record(nonce, record), _) => self.repair.record(nonce, record),
-            (Message::End(nonce), _) => {
-                self.repair.end(mail, &mut self.shelf, nonce);
+            (Message::Record(nonce, record), _) => self.repair.record(from, nonce, record),
+            (Message::End(nonce), Some(holders)) => {
+                self.repair.end(mail, holders, &mut self.shelf, from, nonce);
                 self.mend(mail);
             }
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
-            (Message::Values(..), None) | (Message::Nudge, _) => {}
+            (Message::Values(..) | Message::End(_), None) | (Message::Nudge, _) => {}
         }
         Ok(())
     }
@@ -210,7 +210,9 @@ impl Results {
         {
             self.serve(mail, from, question);
         }
-        self.repair.loaded(id);
+        if let Some(holders) = &self.holders {
+            self.repair.loaded(mail.me, holders, &self.shelf, id);
+        }
         self.mend(mail);
     }
 

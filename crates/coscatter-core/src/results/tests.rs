@@ -1,12 +1,13 @@
-//! Replies that outlive the incarnation that asked for them.
+//! Catching up, and replies that outlive the incarnation that asked for them.
 
 use super::*;
 use crate::channel::{self, Channels};
+use crate::combine::{Piece, Run};
 use crate::model::{
     Card, Durability, EpochId, HostName, Op, Outcome, Policy, Roster, Round, Spec, Terms, Type,
 };
 
-/// Rank 0 of two, which has just begun an epoch with an empty disk and one kept round.
+/// Rank 0, alone on its host, which has just begun an epoch with an empty disk. All others are on one host.
 struct Asker {
     settings: Settings,
     mail: Mail,
@@ -18,18 +19,28 @@ fn layout() -> Layout {
     Layout::blocks(8, 2)
 }
 
+/// Rank 1 is rank 0's partner.
+fn holder(id: BlockId) -> Rank {
+    id.owner.max(Rank(1))
+}
+
 fn roster(terms: Terms, name: u64) -> Arc<Roster> {
-    let card = |(rank, name)| {
-        let (address, host) = (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0 });
+    let card = |rank: u32| {
+        let (name, machine) = if rank == 0 { (name, 0) } else { (1, 1) };
+        let (address, host) = (([10, 0, 0, 1], 1).into(), HostName { name: machine.to_string(), machine });
         Card { rank: Rank(rank), incarnation: Incarnation(name), address, host, store: 0, terms }
     };
-    Roster::new([(0, name), (1, 1)].map(card).to_vec()).unwrap().into()
+    Roster::new((0..terms.size).map(card).collect()).unwrap().into()
 }
 
 impl Asker {
     fn start(name: u64, durability: Durability) -> Asker {
-        let (me, budget_bytes, policy) = (Rank(0), Terms::min_budget_bytes(2), Policy::Direct);
-        let terms = Terms { size: 2, budget_bytes, durability, keep: 2, policy };
+        Asker::among(2, 1, name, durability)
+    }
+
+    fn among(size: u32, rounds: u64, name: u64, durability: Durability) -> Asker {
+        let (me, budget_bytes, policy) = (Rank(0), Terms::min_budget_bytes(size), Policy::Direct);
+        let terms = Terms { size, budget_bytes, durability, keep: 4, policy };
         let settings =
             Settings { rank: me, terms, timeout: Duration::from_secs(10), estimates: false, planted: None };
         let (mut channels, roster) = (Channels::new(&settings, Incarnation(name)), roster(terms, name));
@@ -37,7 +48,9 @@ impl Asker {
         let mut mail = Mail { me, now: Time::ZERO, channels, own: VecDeque::new(), council_messages: 0 };
         let spec = Spec::new(&layout(), Op::Sum, Type::F64, 0, 0);
         let (record, mut ledger) = (Record { round: Round(1), epoch: EpochId(1), spec }, Ledger::default());
-        ledger.push(Outcome::Committed(record), terms.keep);
+        for round in (1..=rounds).map(Round) {
+            ledger.push(Outcome::Committed(Record { round, ..record }), terms.keep);
+        }
         let mut results = Results::new(&settings, Shelf::default());
         results.start(&mut mail, Holders { roster, durability, strays: Vec::new() }, ledger.into());
         Asker { settings, mail, results, record }
@@ -56,6 +69,58 @@ impl Asker {
 
     fn hear(&mut self, message: Message) {
         self.results.handle(&mut self.mail, Rank(1), &encode(&message)).unwrap();
+    }
+
+    /// The fetches that have been sent since the last call.
+    fn fetches(&mut self) -> Vec<(Nonce, BlockId)> {
+        let fetch = |output| {
+            let channel::Output::Send(_, frame, _) = output else { panic!("no frame") };
+            let message = decode(&Topic::read(&frame.payload).unwrap().1);
+            let Ok(Message::Fetch(nonce, id)) = message else { panic!("no fetch") };
+            (nonce, id)
+        };
+        std::iter::from_fn(|| self.mail.channels.poll()).map(fetch).collect()
+    }
+
+    /// Answers a fetch with a block of one value, or with only its label.
+    fn receive(&mut self, (nonce, id): (Nonce, BlockId), is_whole: bool) {
+        let label = encode(&Label { spec: self.record.spec, values: 1, memory: Bytes::new() });
+        let mut piece = Vec::new();
+        Piece { offset: 0, width: 1 }.encode(Type::F64, &Run::default(), &mut piece);
+        let records = [label].into_iter().chain(is_whole.then_some(piece));
+        for message in records.map(|it| Message::Record(nonce, it.into())).chain([Message::End(nonce)]) {
+            self.results.handle(&mut self.mail, holder(id), &encode(&message)).unwrap();
+        }
+    }
+
+    /// The blocks that the disk has been told to seal since the last call.
+    fn seals(&mut self) -> Vec<BlockId> {
+        let seal = |request| if let DiskRequest::Seal(id) = request { Some(id) } else { None };
+        self.results.shelf.disk.drain(..).filter_map(seal).collect()
+    }
+
+    fn sync(&mut self, id: BlockId) {
+        self.results.sealed(&mut self.mail, id, &Ok(()));
+    }
+
+    /// Answers `open` and all later fetches, and syncs only when no more come. Gives the size of each such batch.
+    fn serve_all(&mut self, mut open: Vec<(Nonce, BlockId)>) -> Vec<usize> {
+        let mut batches = Vec::new();
+        while !open.is_empty() {
+            while let Some(fetch) = open.pop() {
+                assert!(open.iter().all(|other| holder(other.1) != holder(fetch.1)), "two of one holder");
+                self.receive(fetch, true);
+                open.extend(self.fetches());
+            }
+            let seals = self.seals();
+            batches.push(seals.len());
+            for id in seals {
+                assert!(!self.results.has_caught_up() && self.results.repair.wants(id));
+                self.sync(id);
+            }
+            open = self.fetches();
+        }
+        batches
     }
 }
 
@@ -76,4 +141,59 @@ fn a_fetch_that_a_new_name_has_cut_short_is_repeated() {
     asker.mail.channels.set_roster(Time::ZERO, roster(asker.settings.terms, 2));
     asker.hear(Message::End(nonce));
     assert!(matches!(asker.sent(), Message::Fetch(_, again) if again == block));
+}
+
+#[test]
+fn all_holders_are_asked_at_once_and_as_many_blocks_await_their_sync_as_the_bound_allows() {
+    for (wards, asked, in_transit) in [(1, 1, 3), (7, 7, 9), (23, 16, 16)] {
+        let mut asker = Asker::among(wards + 1, 4, 1, Durability::Stored);
+        let first = asker.fetches();
+        assert_eq!(first.len(), asked);
+        assert_eq!(asker.serve_all(first).into_iter().max(), Some(in_transit));
+        assert!(asker.results.has_caught_up());
+        assert_eq!(asker.results.shelf.stored().count(), 4 * (wards as usize + 1));
+    }
+}
+
+#[test]
+fn a_holder_that_dies_holds_up_no_other_and_its_successor_is_asked_for_the_rest() {
+    let mut asker = Asker::among(4, 4, 1, Durability::Stored);
+    let mut open = asker.fetches();
+    let stale = open.pop().unwrap();
+    asker.serve_all(open);
+    assert_eq!((asker.results.shelf.stored().count(), asker.results.has_caught_up()), (12, false));
+    let (holders, ledger) = (asker.results.holders.take().unwrap(), asker.results.ledger.clone());
+    asker.results.start(&mut asker.mail, holders, ledger);
+    asker.receive(stale, false);
+    let open = asker.fetches();
+    asker.serve_all(open);
+    assert_eq!((asker.results.shelf.stored().count(), asker.results.has_caught_up()), (16, true));
+}
+
+#[test]
+fn a_block_that_comes_in_part_is_not_stored_and_the_others_are() {
+    let mut asker = Asker::among(4, 4, 1, Durability::Stored);
+    let mut open = asker.fetches();
+    let damaged = open.pop().unwrap();
+    asker.receive(damaged, false);
+    open.extend(asker.fetches());
+    asker.serve_all(open);
+    assert_eq!((asker.results.shelf.stored().count(), asker.results.has_caught_up()), (15, true));
+    assert!(asker.results.shelf.stored().all(|id| id != damaged.1));
+}
+
+#[test]
+fn a_new_epoch_waits_for_the_syncs_under_way_and_fetches_again_only_what_failed() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    for _ in 0..2 {
+        let fetch = asker.fetches()[0];
+        asker.receive(fetch, true);
+    }
+    let [own, copy] = asker.seals()[..] else { panic!("not two seals") };
+    let (holders, ledger) = (asker.results.holders.take().unwrap(), asker.results.ledger.clone());
+    asker.results.start(&mut asker.mail, holders, ledger);
+    asker.sync(own);
+    assert!(asker.fetches().is_empty() && !asker.results.has_caught_up());
+    asker.results.sealed(&mut asker.mail, copy, &Err("full".to_owned()));
+    assert!(matches!(asker.fetches()[..], [(_, again)] if again == copy));
 }

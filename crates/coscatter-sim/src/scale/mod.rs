@@ -57,7 +57,7 @@ impl Trial {
         let size = places.len() as u32;
         let budget_bytes = Terms::min_budget_bytes(size);
         let (latency, turn, sync) = (us(50), us(50), ms(2));
-        let scenario = Scenario {
+        Trial::start(Scenario {
             seed: 1,
             weather: Weather::Single,
             faults: 0,
@@ -78,7 +78,10 @@ impl Trial {
             inputs: Inputs::Shoreline,
             planted,
             places,
-        };
+        })
+    }
+
+    fn start(scenario: Scenario) -> Result<Trial> {
         let mut trial = Trial { job: Job::new(scenario, 0) };
         for (rank, &machine) in (0..).map(Rank).zip(&trial.job.scenario.clone().places) {
             let disk = Disk::empty(&mut trial.job.agenda.rng);
@@ -227,5 +230,7 @@ impl fmt::Display for Costs {
     }
 }
 
+#[cfg(test)]
+mod catching_up;
 #[cfg(test)]
 mod tests;
