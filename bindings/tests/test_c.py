@@ -22,6 +22,7 @@ def contract():
         "statistics_count_the_writes",
         "no_signal_handler_or_mask_changes",
         "a_forked_child_is_refused",
+        "the_outcome_of_a_close_is_no_commit",
     ],
 )
 def test_c(case, ranks):

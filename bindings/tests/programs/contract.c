@@ -271,6 +271,17 @@ static void doubt_ends(void) {
     EXPECT(committed == 0 || committed == me.size);
 }
 
+static void the_outcome_of_a_close_is_no_commit(void) {
+    coscatter_commit commit;
+    OK(scatter_one(&(coscatter_options){.tag = 7}));
+    OK(coscatter_close(world));
+    OK(coscatter_last_committed(world, &commit));
+    EXPECT(commit.round == 1 && commit.tag == 7);
+    OK(coscatter_outcome(world, 2, 0, &commit));
+    EXPECT(commit.round == 0 && commit.tag == 0 && commit.cells == 0);
+    EXPECT(coscatter_outcome(world, 3, 0, &commit) != COSCATTER_OK);
+}
+
 static void what_committed_before_the_kill_can_be_opened(void) {
     coscatter_commit last;
     OK(coscatter_last_committed(world, &last));
@@ -314,6 +325,7 @@ int main(int argc, char **argv) {
     CASE(no_signal_handler_or_mask_changes)
     CASE(a_forked_child_is_refused)
     CASE(doubt_ends)
+    CASE(the_outcome_of_a_close_is_no_commit)
     CASE(what_committed_before_the_kill_can_be_opened)
     CASE(a_killed_rank_resumes)
     OK(coscatter_close(world));
