@@ -78,7 +78,7 @@ struct State {
 
 /// An engine that a waiting caller can drive.
 pub(crate) trait Drive: Send + Sync {
-    /// Drives it on this thread, for at most a few milliseconds, and no longer than until `is_done`.
+    /// Drives it on this thread, until it would sleep, and no longer than until `is_done`.
     fn drive(&self, is_done: &dyn Fn() -> bool);
 }
 

@@ -1,4 +1,4 @@
-//! The two who turn the engine: its own thread, and a caller who waits for a brief round.
+//! The two who turn the engine: its own thread, and a caller who waits for it.
 
 use super::alarm::Alarm;
 use super::floats::PlainFloats;
@@ -21,15 +21,15 @@ pub(super) struct Shared {
     pub helm: Helm<Option<Engine>>,
     /// Set only by whoever has the helm.
     alarm: Alarm,
-    /// See [`Spin::is_brisk`](super::spin::Spin::is_brisk).
-    is_brisk: AtomicBool,
+    /// See [`Engine::wants_caller`].
+    wants_caller: AtomicBool,
     logs: Dispatch,
 }
 
 impl Shared {
     /// It has no engine yet.
     pub fn new(alarm: Alarm, logs: &Logs) -> Shared {
-        Shared { helm: Helm::new(None), alarm, is_brisk: false.into(), logs: logs.subscriber() }
+        Shared { helm: Helm::new(None), alarm, wants_caller: false.into(), logs: logs.subscriber() }
     }
 
     /// The loop of the engine's own thread.
@@ -46,7 +46,7 @@ impl Shared {
             if let Some(end) = engine.finish() {
                 return end;
             }
-            self.is_brisk.store(engine.spin.is_brisk(), Relaxed);
+            self.wants_caller.store(engine.wants_caller(), Relaxed);
             let nap = engine.nap(sleep);
             if nap.is_zero() {
                 continue;
@@ -62,19 +62,20 @@ impl Shared {
 impl Drive for Shared {
     fn drive(&self, is_done: &dyn Fn() -> bool) {
         let began = Instant::now();
-        let is_over = || is_done() || began.elapsed() > BRIEF_ROUND;
-        if !self.is_brisk.load(Relaxed) {
+        let is_late = || began.elapsed() > BRIEF_ROUND;
+        if !self.wants_caller.load(Relaxed) {
             return;
         }
-        self.helm.take_over(is_over, |engine| {
+        let gives_up = || is_done() || is_late();
+        self.helm.take_over(gives_up, |engine| {
             let Some(engine) = engine else { return };
             let (_logs, _floats) = (Logs::share(self.logs.clone()), PlainFloats::enter());
             // If this fails, the thread only wakes for nothing.
             let _ = self.alarm.turn_off();
-            let drove = threads::contain(|| engine.drive(is_over));
+            let drove = threads::contain(|| engine.drive(is_done, is_late));
             let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
             match drove.and(sleep.map_err(alarm_failed)) {
-                Ok(()) => self.is_brisk.store(engine.spin.is_brisk(), Relaxed),
+                Ok(()) => self.wants_caller.store(engine.wants_caller(), Relaxed),
                 Err(error) => engine.halt = Some(End::Broken(error)),
             }
         });

@@ -4,6 +4,7 @@ mod alarm;
 mod drivers;
 mod floats;
 mod helm;
+mod linger;
 mod spin;
 mod turns;
 

@@ -1,5 +1,6 @@
 //! One turn of the engine: events go to the node, and its actions to the links, the store and the desk.
 
+use super::linger::Linger;
 use super::spin::Spin;
 use crate::desk::{Desk, End, Message};
 use crate::error::Error;
@@ -36,7 +37,8 @@ pub(super) struct Engine {
     desk: Arc<Desk>,
     clock: Clock,
     observer: Observer,
-    pub spin: Spin,
+    spin: Spin,
+    linger: Linger,
     events: Vec<Event>,
     messages: Vec<Message>,
     /// Why it must stop, once its last frames are sent.
@@ -54,8 +56,21 @@ impl Engine {
         clock: Clock,
         observer: Observer,
     ) -> Engine {
-        let (spin, events, messages) = Default::default();
-        Engine { node, net, store, desk, clock, observer, spin, events, messages, end: None, halt: None }
+        let (spin, linger, events, messages) = Default::default();
+        Engine {
+            node,
+            net,
+            store,
+            desk,
+            clock,
+            observer,
+            spin,
+            linger,
+            events,
+            messages,
+            end: None,
+            halt: None,
+        }
     }
 
     /// Takes in what has come, and works for about a millisecond at most.
@@ -65,6 +80,7 @@ impl Engine {
         if self.end.is_some() || self.halt.is_some() {
             return None;
         }
+        let began = self.clock.now();
         self.net.turn(&self.node, Duration::ZERO, &mut self.events);
         self.desk.collect(&mut self.messages);
         let (now, was_quiet) = (self.clock.now(), self.events.is_empty() && self.messages.is_empty());
@@ -83,19 +99,27 @@ impl Engine {
         self.flush();
         let busy = self.end.is_none() && self.node.work(self.clock.now());
         self.carry_out();
-        let now = self.clock.now();
-        let spins = self.spin.should_spin(now, self.node.has_open_call());
-        if spins && was_quiet && !busy {
+        let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
+        let (spins, lingers) =
+            (self.spin.should_spin(now, is_open), self.linger.note([began, now], worked, is_open));
+        if (spins || lingers) && !worked {
             self.flush();
-            std::thread::yield_now();
+            if spins { std::thread::yield_now() } else { self.linger.give_way() }
         }
-        Some(if busy || spins { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
+        Some(if busy || spins || lingers { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
     }
 
-    /// Turns on a caller's thread, and gives how long the engine's own may then sleep.
-    pub fn drive(&mut self, is_over: impl Fn() -> bool) -> Duration {
+    /// Whether a waiting caller should drive it: its core is then not lost in two wake-ups.
+    pub fn wants_caller(&self) -> bool {
+        self.spin.is_brisk() || self.linger.has_core
+    }
+
+    /// Turns on a caller's thread until that would sleep, and gives how long the engine's own then may.
+    ///
+    /// On a crowded host a caller has no core of its own to offer, so it drives only a brief round.
+    pub fn drive(&mut self, is_done: &dyn Fn() -> bool, is_late: impl Fn() -> bool) -> Duration {
         let mut sleep = self.turn();
-        while sleep == Some(Duration::ZERO) && !is_over() {
+        while sleep == Some(Duration::ZERO) && !is_done() && (self.linger.has_core || !is_late()) {
             sleep = self.turn();
         }
         if self.end.is_some() || self.halt.is_some() {
@@ -149,6 +173,7 @@ impl Engine {
         self.observer.note(&notice);
         match notice {
             Notice::Roster(roster) => {
+                self.linger.share_host(self.node.ranks_on_host());
                 match check_descriptors(roster.topology().hosts(), self.node.ranks_on_host()) {
                     Ok(()) => self.desk.set_roster(roster),
                     Err(error) => self.end = Some(End::Broken(error)),
