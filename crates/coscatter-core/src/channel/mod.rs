@@ -155,7 +155,12 @@ impl Channels {
 
     /// Sends a message to another rank. Bulk for other hosts should wait for [`has_room`](Self::has_room).
     pub fn send(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes) {
-        self.transmit(now, to, lane, payload, false);
+        self.transmit(now, to, lane, payload, None);
+    }
+
+    /// Sends bulk that more will follow at once. The acknowledgement of the last will do for all.
+    pub fn send_before_more(&mut self, now: Time, to: Rank, payload: Bytes) {
+        self.transmit(now, to, Lane::Bulk, payload, Some(false));
     }
 
     /// Sends bulk to another rank when the link has room, perhaps after later messages.
@@ -163,17 +168,24 @@ impl Channels {
         if self.is_far(to) { self.trickle.push(to, payload) } else { self.send(now, to, Lane::Bulk, payload) }
     }
 
-    /// Gives the frame's number.
-    fn transmit(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes, eager: bool) -> Option<u32> {
+    /// Gives the frame's number. Unless `eager` says, the pacer decides whether its acknowledgement can wait.
+    fn transmit(
+        &mut self,
+        now: Time,
+        to: Rank,
+        lane: Lane,
+        payload: Bytes,
+        eager: Option<bool>,
+    ) -> Option<u32> {
         self.open(to)?;
         let paced = if lane == Lane::Bulk && self.is_far(to) { HEADER_BYTES + payload.len() } else { 0 };
-        let eager = (paced > 0 && self.pacer.sent(paced)) || eager;
+        let is_filling = paced > 0 && self.pacer.sent(paced);
         let sum = checksum(&payload);
         let peer = self.peers.get_mut(&to)?;
         let greets = paced > 0 && peer.came_from.is_none() && self.strangers.insert(to);
         let number = peer.push(now, lane, Unacked { payload: payload.clone(), sum, paced });
         let way = peer.way;
-        self.emit(to, way, (lane.kind(), number, eager || greets), payload, sum);
+        self.emit(to, way, (lane.kind(), number, eager.unwrap_or(is_filling) || greets), payload, sum);
         self.look_by(now + self.patience.probe);
         self.avoid_suspects(now, to);
         Some(number)
@@ -303,7 +315,7 @@ impl Channels {
     pub fn tick(&mut self, now: Time) {
         while let Some((to, payload)) = self.trickle.pop(now) {
             let bytes = HEADER_BYTES + payload.len();
-            if let Some(number) = self.transmit(now, to, Lane::Bulk, payload, true) {
+            if let Some(number) = self.transmit(now, to, Lane::Bulk, payload, Some(true)) {
                 self.trickle.sent(now, to, number, bytes);
             }
         }

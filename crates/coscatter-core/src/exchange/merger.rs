@@ -4,7 +4,7 @@
 //! their senders no credit. That can't deadlock: each host sends its sweeps in order, so what the
 //! oldest sweep of all lacks is never behind anything.
 
-use super::message::{Form, Message};
+use super::message::{Form, Label, Message};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::scan::QUANTUM;
@@ -15,16 +15,14 @@ use crate::plan::Bucket;
 use bytes::Bytes;
 use std::collections::VecDeque;
 
-const OPEN_SWEEPS: usize = 2;
+pub(super) const OPEN_SWEEPS: usize = 2;
 /// About how many values a piece holds.
 const PIECE_ENTRIES: usize = 8 << 10;
 const MAX_PIECE_SLOTS: usize = 1 << 20;
 const CLOSED: Malformed = Malformed("entries for a sweep that is not open");
 
 pub(super) struct Parcel {
-    pub sweep: usize,
-    pub next: usize,
-    pub form: Form,
+    pub label: Label,
     pub run: Bytes,
 }
 
@@ -34,7 +32,6 @@ struct Inflow {
     parcels: VecDeque<Parcel>,
     /// The first sweep for which it has more.
     next: usize,
-    merged_bytes: usize,
 }
 
 #[derive(Default)]
@@ -45,6 +42,8 @@ struct OpenSweep {
 
 pub(super) struct Merger {
     inflows: Vec<Inflow>,
+    /// What has been merged and not yet credited: by the gate's seat if there are gates, or else by host.
+    merged_bytes: Vec<usize>,
     /// The hosts whose first parcel may be ready to merge, and those whose first must wait for its sweep.
     ready: VecDeque<Host>,
     early: Vec<Host>,
@@ -65,6 +64,7 @@ impl Merger {
         awaited[0] = hosts;
         Merger {
             inflows: (0..hosts).map(|_| Inflow::default()).collect(),
+            merged_bytes: vec![0; hosts.max(schedule.neighbours().len())],
             ready: VecDeque::new(),
             early: Vec::new(),
             awaited,
@@ -167,34 +167,52 @@ impl Merger {
     /// Merges the first parcel from `host`, if its sweep is open.
     fn merge(&mut self, schedule: &Schedule, outbox: &mut Outbox, host: Host) -> Result<usize, Trouble> {
         let (inflow, horizon) = (&mut self.inflows[host.index()], self.oldest + OPEN_SWEEPS);
-        let Some(parcel) = inflow.parcels.pop_front_if(|parcel| parcel.sweep < horizon) else {
+        let is_open = |parcel: &mut Parcel| (parcel.label.sweep as usize) < horizon;
+        let Some(Parcel { label, run }) = inflow.parcels.pop_front_if(is_open) else {
             self.early.push(host);
             return Ok(1);
         };
-        if parcel.sweep != inflow.next || self.oldest + 1 == self.awaited.len() {
+        let (sweep, next) = (label.sweep as usize, label.next as usize);
+        if sweep != inflow.next || self.oldest + 1 == self.awaited.len() {
             return Err(Malformed("a parcel for another sweep").into());
         }
         if !inflow.parcels.is_empty() {
             self.ready.push_back(host);
         }
-        let from = schedule.topology().speaker(host, schedule.me());
-        inflow.merged_bytes += parcel.run.len();
-        if inflow.merged_bytes >= schedule.withheld_credit() && parcel.next < schedule.routes.sweeps() {
-            outbox.credit(from, &Message::ParcelCredit(std::mem::take(&mut inflow.merged_bytes) as u32));
-        }
-        let before = outbox.stats.entries_merged;
-        let doubled = schedule.settings.has(Bug::DoubledFrame) && parcel.run.len() % 3 == 0;
-        for _ in 0..=u8::from(doubled) {
-            match parcel.form {
-                Form::Packed if parcel.run.is_empty() => {}
-                Form::Packed => self.add_packed(schedule, outbox, parcel.sweep, &parcel.run)?,
-                Form::Run => self.add_run(schedule, outbox, parcel.sweep, &parcel.run)?,
+        let from = schedule.speaker_on(host, schedule.me());
+        if schedule.has_gates {
+            let seat = schedule.topology().seat(schedule.receiver(host, schedule.me()));
+            self.merged_bytes[seat] += run.len();
+            if self.merged_bytes[seat] >= schedule.gate_credit(schedule.host).withheld() {
+                self.credit_gate(schedule, outbox, seat);
+            }
+        } else {
+            let merged = &mut self.merged_bytes[host.index()];
+            *merged += run.len();
+            if *merged >= schedule.remote_credit(schedule.host).withheld() && next < schedule.routes.sweeps()
+            {
+                outbox.credit(from, &Message::ParcelCredit(std::mem::take(merged) as u32));
             }
         }
-        outbox.count_merged(from, parcel.sweep as u64, parcel.run.len());
-        self.queued_bytes -= parcel.run.len();
-        self.advance(host, parcel.next)?;
+        let before = outbox.stats.entries_merged;
+        let doubled = schedule.settings.has(Bug::DoubledFrame) && run.len() % 3 == 0;
+        for _ in 0..=u8::from(doubled) {
+            match label.form {
+                Form::Packed if run.is_empty() => {}
+                Form::Packed => self.add_packed(schedule, outbox, sweep, &run)?,
+                Form::Run => self.add_run(schedule, outbox, sweep, &run)?,
+            }
+        }
+        outbox.count_merged(from, sweep as u64, run.len());
+        self.queued_bytes -= run.len();
+        self.advance(host, next)?;
         Ok(1 + (outbox.stats.entries_merged - before) as usize)
+    }
+
+    fn credit_gate(&mut self, schedule: &Schedule, outbox: &mut Outbox, seat: usize) {
+        let (bytes, horizon) = (std::mem::take(&mut self.merged_bytes[seat]), self.oldest + OPEN_SWEEPS);
+        let credit = Message::GateCredit { bytes: bytes as u32, horizon: horizon as u32 };
+        outbox.credit(schedule.neighbours()[seat], &credit);
     }
 
     /// Finishes one piece of the oldest sweep, or closes that sweep.
@@ -211,6 +229,9 @@ impl Merger {
             (sweep.entries, self.finishing) = (0, None);
             self.oldest += 1;
             self.ready.extend(self.early.drain(..));
+            if schedule.has_gates && self.oldest + OPEN_SWEEPS <= schedule.routes.sweeps() {
+                (0..schedule.neighbours().len()).for_each(|seat| self.credit_gate(schedule, outbox, seat));
+            }
             if self.is_done() {
                 self.open = Default::default();
             }

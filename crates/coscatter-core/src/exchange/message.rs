@@ -13,13 +13,25 @@ pub(super) enum Message {
     Batch,
     /// Speaker to source: this many bytes of batches have been merged.
     BatchCredit(u32),
-    /// Speaker to merger: entries follow, perhaps none. `next` is the first sweep
-    /// for which more will come from this host, or the number of sweeps if no more will.
-    Parcel { sweep: u32, next: u32, form: Form },
-    /// Merger to speaker: this many bytes of parcels have been merged.
+    /// Speaker to the merger in this seat, or to its gate: entries follow, perhaps none.
+    Parcel { seat: u32, label: Label },
+    /// Merger or gate to speaker: this many bytes of parcels have been merged, or passed on.
     ParcelCredit(u32),
+    /// Gate to merger: a parcel from this host follows.
+    Passed { host: u32, label: Label },
+    /// Merger to gate: this many bytes have been merged, and the sweeps before `horizon` are open or finished.
+    GateCredit { bytes: u32, horizon: u32 },
     /// Merger to this owner, and to its partner: a finished piece of its block follows.
     Piece(Rank),
+}
+
+/// What a merger must know of a parcel.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Label {
+    pub sweep: u32,
+    /// The first sweep for which more will come from its host, or the number of sweeps if no more will.
+    pub next: u32,
+    pub form: Form,
 }
 
 /// How the entries of a parcel are written.

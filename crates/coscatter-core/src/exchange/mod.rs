@@ -7,6 +7,7 @@
 mod allotment;
 mod census;
 mod feed;
+mod gate;
 mod intake;
 mod merger;
 mod message;
@@ -34,9 +35,10 @@ pub(crate) use survey::{Intent, Report};
 
 use crate::channel::Lane;
 use crate::combine::Block;
-use crate::model::{Malformed, Rank, Roster, Settings, Stats};
+use crate::model::{Host, Malformed, Rank, Roster, Settings, Stats};
 use crate::plan::Plan;
 use bytes::Bytes;
+use gate::Gate;
 use merger::{Merger, Parcel};
 use message::Message;
 use outbox::Outbox;
@@ -58,6 +60,7 @@ pub(crate) struct Exchange {
     schedule: Schedule,
     source: Source,
     speaker: Speaker,
+    gate: Gate,
     merger: Merger,
     owner: Owner,
     outbox: Outbox,
@@ -80,6 +83,7 @@ impl Exchange {
         Ok(Exchange {
             source: Source::new(&schedule, input, legacy.memory),
             speaker: Speaker::new(&schedule),
+            gate: Gate::new(&schedule),
             merger: Merger::new(&schedule),
             owner: Owner::new(&schedule, &layout, block),
             outbox,
@@ -98,8 +102,15 @@ impl Exchange {
             }
             (Message::Batch, batch) if near => self.speaker.batch(seat, batch)?,
             (Message::BatchCredit(bytes), _) if near => self.source.credit(seat, bytes as usize),
-            (Message::Parcel { sweep, next, form }, run) if !near => {
-                self.merger.parcel(host, Parcel { sweep: sweep as usize, next: next as usize, form, run });
+            (Message::Parcel { seat, label }, run) if !near && schedule.has_gates => {
+                self.gate.parcel(schedule, outbox, (host, seat as usize), Parcel { label, run })?
+            }
+            (Message::Parcel { label, .. }, run) if !near => self.merger.parcel(host, Parcel { label, run }),
+            (Message::Passed { host, label }, run) if near && schedule.is_other_host(Host(host)) => {
+                self.merger.parcel(Host(host), Parcel { label, run })
+            }
+            (Message::GateCredit { bytes, horizon }, _) if near => {
+                self.gate.credit(schedule, outbox, seat, (bytes, horizon))
             }
             (Message::ParcelCredit(bytes), _) => _ = outbox.release(from, bytes as usize),
             (Message::Piece(owner), piece) => {
@@ -123,7 +134,8 @@ impl Exchange {
                 && self.speaker.work(schedule, outbox, (&mut self.source, &mut self.merger))?)
             | self.merger.work(schedule, outbox, &mut self.owner)?;
         if worked {
-            let stages = self.source.staging.bytes() + self.speaker.bytes() + self.merger.bytes();
+            let stages =
+                self.source.staging.bytes() + self.speaker.bytes() + self.gate.bytes() + self.merger.bytes();
             let held = (stages + outbox.bytes() + schedule.routes.bytes()) as u64;
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
@@ -133,6 +145,11 @@ impl Exchange {
     /// The next message to send, perhaps to this rank itself. Bulk for other hosts waits for `room`.
     pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
         self.outbox.poll(room)
+    }
+
+    /// Whether the last message will be followed at once by another to the same rank.
+    pub fn is_mid_burst(&self) -> bool {
+        self.outbox.is_mid_burst
     }
 
     /// The next thing to store.
@@ -155,9 +172,9 @@ impl Exchange {
         (self.owner.take_block(), self.outbox.balance)
     }
 
-    /// The mergers whose credit is being waited for.
+    /// The ranks whose credit is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
-        self.outbox.debtors()
+        self.outbox.debtors().chain(self.gate.debtors(&self.schedule))
     }
 
     /// The counts, and what the next round can use.

@@ -1,6 +1,6 @@
 //! What an exchange has to send, the credit that holds it back, and the count that proves none was lost.
 
-use super::message::{Form, Message};
+use super::message::{Form, Label, Message};
 use super::schedule::Schedule;
 use crate::channel::Lane;
 use crate::model::codec::encode;
@@ -12,14 +12,17 @@ use std::collections::{BTreeMap, VecDeque};
 const IDLE_BYTES: usize = 2 << 20;
 /// A slow link is kept busy by so much from each speaker, beside what it has in flight.
 const LEAD_BYTES: usize = 64 << 10;
+/// The most that leaves for a gate at once. More would save few packets, and crowd its link.
+const BURST_BYTES: usize = 384 << 10;
 
-/// The parcels for one merger.
-#[derive(Default)]
+/// The parcels for one merger, or for one gate.
 struct Account {
+    credit_bytes: usize,
     /// Bytes sent and not yet credited.
     owed: usize,
     /// Messages that wait for credit, with the credit that each needs.
     waiting: VecDeque<(Bytes, usize)>,
+    waiting_bytes: usize,
 }
 
 pub(super) struct Outbox {
@@ -30,13 +33,16 @@ pub(super) struct Outbox {
     prompt: VecDeque<(Rank, Lane, Bytes)>,
     /// Finished values for other hosts. They go first, or they would pile up on a few links at the end.
     pieces: VecDeque<(Rank, Bytes)>,
-    /// The parcels that wait only for the link, and their part of `parcel_bytes`.
-    ready: VecDeque<(Rank, Bytes)>,
+    /// The parcels that wait only for the link, each with whether its burst goes on, and their part of `parcel_bytes`.
+    ready: VecDeque<(Rank, Bytes, bool)>,
     ready_bytes: usize,
     accounts: BTreeMap<Rank, Account>,
     parcel_bytes: usize,
     limit_bytes: usize,
-    credit_bytes: usize,
+    /// The sweep and receiver of the last parcels, and their bytes, while they wait for more to go with them.
+    held: Option<((usize, Rank), usize)>,
+    burst_bytes: usize,
+    pub is_mid_burst: bool,
     pub link_is_fast: bool,
     /// As of the last poll.
     link_is_full: bool,
@@ -49,9 +55,13 @@ fn token(from: Rank, to: Rank, place: u64, bytes: usize) -> u64 {
     mix(mix(mix(u64::from(from.0) << 32 | u64::from(to.0)) ^ place) ^ bytes as u64) | 1
 }
 
+fn unless_planted(schedule: &Schedule, limit_bytes: usize) -> usize {
+    if schedule.settings.has(Bug::NoCredit) { usize::MAX } else { limit_bytes }
+}
+
 impl Outbox {
     pub fn new(schedule: &Schedule, address: Vec<u8>) -> Outbox {
-        let unless_planted = |bytes| if schedule.settings.has(Bug::NoCredit) { usize::MAX } else { bytes };
+        let limit_bytes = schedule.settings.terms.outbox_bytes();
         Outbox {
             me: schedule.me(),
             address,
@@ -61,8 +71,10 @@ impl Outbox {
             ready_bytes: 0,
             accounts: BTreeMap::new(),
             parcel_bytes: 0,
-            limit_bytes: unless_planted(schedule.settings.terms.outbox_bytes()),
-            credit_bytes: unless_planted(schedule.remote_credit()),
+            limit_bytes: unless_planted(schedule, limit_bytes),
+            held: None,
+            burst_bytes: if schedule.has_gates { BURST_BYTES.min(limit_bytes / 4) } else { 0 },
+            is_mid_burst: false,
             link_is_fast: false,
             link_is_full: false,
             balance: 0,
@@ -124,27 +136,71 @@ impl Outbox {
         bytes.slice(bytes.len() - piece.len()..)
     }
 
-    pub fn parcel(&mut self, (sweep, to): (usize, Rank), next: usize, form: Form, run: &[u8]) {
-        let bytes = self.join(&Message::Parcel { sweep: sweep as u32, next: next as u32, form }, run);
-        self.count_sent(to, sweep as u64, run.len());
+    /// Sends a parcel. One for a gate waits for its burst to fill, or for [`dispatch`](Self::dispatch).
+    pub fn parcel(
+        &mut self,
+        schedule: &Schedule,
+        (sweep, merger): (usize, Rank),
+        next: usize,
+        form: Form,
+        run: &[u8],
+    ) {
+        let (topology, to) = (schedule.topology(), schedule.receiver(schedule.host, merger));
+        let label = Label { sweep: sweep as u32, next: next as u32, form };
+        let bytes = self.join(&Message::Parcel { seat: topology.seat(merger) as u32, label }, run);
+        self.count_sent(merger, sweep as u64, run.len());
         self.parcel_bytes += bytes.len();
-        let account = self.accounts.entry(to).or_default();
+        if !self.gathers((sweep, to)) {
+            self.dispatch();
+        }
+        let held_bytes = self.held_for(to) + bytes.len();
+        self.held = Some(((sweep, to), held_bytes));
+        let account = self.accounts.entry(to).or_insert_with(|| {
+            let credit_bytes = unless_planted(schedule, schedule.remote_credit(topology.host(to)).0);
+            Account { credit_bytes, owed: 0, waiting: VecDeque::new(), waiting_bytes: 0 }
+        });
+        account.waiting_bytes += bytes.len();
         account.waiting.push_back((bytes, run.len()));
-        if !self.release(to, 0) {
-            self.stats.credit_stalls += 1;
+        if held_bytes >= self.burst_bytes || self.is_full() {
+            self.dispatch();
         }
     }
 
-    /// Takes credit from a merger, and lets go the parcels that it covers. True if none waits.
+    /// Whether parcels of this sweep are being held back for this receiver.
+    pub fn gathers(&self, burst: (usize, Rank)) -> bool {
+        self.held.is_some_and(|(held, _)| held == burst)
+    }
+
+    fn held_for(&self, to: Rank) -> usize {
+        self.held.filter(|((_, rank), _)| *rank == to).map_or(0, |(_, bytes)| bytes)
+    }
+
+    /// Stops holding parcels back for more to join them.
+    pub fn dispatch(&mut self) {
+        if let Some(((_, to), _)) = self.held.take() {
+            self.stats.credit_stalls += u64::from(!self.release(to, 0));
+        }
+    }
+
+    /// Takes credit from a receiver, and lets go the parcels that it covers. True if none waits.
     pub fn release(&mut self, to: Rank, credit: usize) -> bool {
+        let held = self.held_for(to);
         let Some(account) = self.accounts.get_mut(&to) else { return true };
         account.owed = account.owed.saturating_sub(credit);
-        while let Some((bytes, cost)) =
-            account.waiting.pop_front_if(|(_, cost)| account.owed + *cost <= self.credit_bytes)
+        let mut burst_bytes = 0;
+        while account.waiting_bytes > held
+            && let Some((bytes, cost)) =
+                account.waiting.pop_front_if(|(_, cost)| account.owed + *cost <= account.credit_bytes)
         {
+            account.waiting_bytes -= bytes.len();
+            match self.ready.back_mut().filter(|_| (1..self.burst_bytes).contains(&burst_bytes)) {
+                Some((.., goes_on)) => *goes_on = true,
+                None => burst_bytes = 0,
+            }
+            burst_bytes += bytes.len();
             account.owed += cost;
             self.ready_bytes += bytes.len();
-            self.ready.push_back((to, bytes));
+            self.ready.push_back((to, bytes, false));
         }
         account.waiting.is_empty()
     }
@@ -167,13 +223,18 @@ impl Outbox {
         self.parcel_bytes
     }
 
-    /// The mergers whose credit is being waited for.
+    /// The receivers whose credit is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
-        self.accounts.iter().filter(|(_, account)| !account.waiting.is_empty()).map(|(rank, _)| *rank)
+        let waited_for =
+            self.accounts.iter().filter(|(rank, account)| account.waiting_bytes > self.held_for(**rank));
+        waited_for.map(|(rank, _)| *rank)
     }
 
     /// The next message. Bulk for other hosts comes only if the links have room.
     pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
+        if self.is_mid_burst {
+            return self.take_parcel().map(|(to, bytes)| (to, Lane::Bulk, bytes));
+        }
         self.link_is_full = !room;
         self.prompt.pop_front().or_else(|| {
             let (to, bytes) = room.then(|| self.pieces.pop_front().or_else(|| self.take_parcel()))??;
@@ -182,7 +243,8 @@ impl Outbox {
     }
 
     fn take_parcel(&mut self) -> Option<(Rank, Bytes)> {
-        let (to, bytes) = self.ready.pop_front()?;
+        let (to, bytes, goes_on) = self.ready.pop_front()?;
+        self.is_mid_burst = goes_on;
         self.parcel_bytes -= bytes.len();
         self.ready_bytes -= bytes.len();
         Some((to, bytes))

@@ -13,6 +13,26 @@ const SOURCE_ACCUMULATORS: u64 = 2;
 const CACHED_SLOTS: u64 = 48 << 10;
 /// Each sweep costs messages, so very large blocks get wider lots instead of more sweeps.
 const MAX_SWEEPS_FOR_CACHE: u64 = 128;
+/// Fewer entries than this do not fill even one large packet.
+const SMALL_ENTRIES: u64 = 8 << 10;
+/// With fewer bursts than this from a host, the last of them would leave links idle for a noticeable time.
+const MANY_BURSTS: u64 = 512;
+
+/// How many bytes of parcels a sender may have out.
+#[derive(Clone, Copy)]
+pub(super) struct Credit(pub usize);
+
+impl Credit {
+    /// It is given back once there is so much. That should be several lots', since each time costs packets.
+    pub fn withheld(self) -> usize {
+        self.0 / 8 * 3
+    }
+
+    /// The part that is sure to come back.
+    fn certain(self) -> usize {
+        self.0 - self.withheld()
+    }
+}
 
 /// Why an exchange stops.
 #[derive(Debug)]
@@ -61,6 +81,8 @@ pub(super) struct Schedule {
     /// The mergers, in the order in which this host visits them in each sweep: the next host's
     /// first and its own last. At any moment, then, each host is sending to a different one.
     pub mergers: Vec<Rank>,
+    /// Whether all that one host has for another passes between one pair of ranks.
+    pub has_gates: bool,
     pub widest_lot: usize,
     pub packing: Packing,
     /// The part of the accumulators' share that the speaker and the merger can never need.
@@ -83,6 +105,11 @@ impl Schedule {
         let ranks = hosts.flat_map(|host| topology.members(host).iter().copied());
         let mergers: Vec<Rank> = ranks.filter(|&rank| routes.lot_slots(rank) > 0).collect();
         let widest_lot = mergers.iter().map(|&rank| routes.lot_slots(rank)).max().unwrap_or(0);
+        let (sweeps, hosts) = (routes.sweeps() as u64, topology.hosts() as u64);
+        let has_gates = plan.suits_gates.is_some_and(|entries| {
+            let (parcels, bursts) = (sweeps * mergers.len() as u64, sweeps * hosts);
+            entries < SMALL_ENTRIES * if bursts < MANY_BURSTS { bursts } else { parcels }
+        });
         let packing = Packing::for_lots_of(widest_lot);
         let widest_bytes = widest_lot as u64 * combine::widest_slot_bytes(spec.op, spec.ty) as u64;
         let share = settings.terms.accumulator_bytes(block_values(layout));
@@ -96,6 +123,7 @@ impl Schedule {
             seat,
             roster,
             mergers,
+            has_gates,
             widest_lot,
             packing,
             source_accumulator_bytes,
@@ -115,9 +143,24 @@ impl Schedule {
         self.topology().members(self.host)
     }
 
-    /// The rank of this host that speaks to `merger`.
+    pub fn is_other_host(&self, host: Host) -> bool {
+        host != self.host && host.index() < self.topology().hosts()
+    }
+
+    /// The rank to which `host` sends what it has for `merger`.
+    pub fn receiver(&self, host: Host, merger: Rank) -> Rank {
+        let home = self.topology().host(merger);
+        if self.has_gates && home != host { self.topology().gate(home, host) } else { merger }
+    }
+
+    /// The rank of `host` that speaks to `merger`.
+    pub fn speaker_on(&self, host: Host, merger: Rank) -> Rank {
+        self.topology().speaker(host, self.receiver(host, merger))
+    }
+
+    /// The rank of this host that does.
     pub fn speaker(&self, merger: Rank) -> Rank {
-        self.topology().speaker(self.host, merger)
+        self.speaker_on(self.host, merger)
     }
 
     /// The number of lots that this host visits. A lot's *turn* is its place among them.
@@ -190,18 +233,21 @@ impl Schedule {
         self.settings.terms.local_credit_bytes(self.topology().members(self.host).len())
     }
 
-    /// A merger gives credit back once it has so much. On hundreds of hosts that should still be several lots',
-    /// so that a host which has fallen behind does not pay a packet for each.
-    pub fn withheld_credit(&self) -> usize {
-        self.remote_credit() / 8 * 3
+    /// The most in a parcel for `merger`. Each parcel can cost several packets.
+    pub fn parcel_bytes(&self, merger: Rank) -> usize {
+        let host = self.topology().host(merger);
+        let at_gate = if self.has_gates { self.gate_credit(host).certain() } else { usize::MAX };
+        self.remote_credit(host).certain().min(at_gate)
     }
 
-    /// The most in a parcel: all the credit that is sure to come back. Each parcel costs several packets.
-    pub fn parcel_bytes(&self) -> usize {
-        self.remote_credit() - self.withheld_credit()
+    /// What a speaker has with a receiver on `host`.
+    pub fn remote_credit(&self, host: Host) -> Credit {
+        let (hosts, seats) = (self.topology().hosts(), self.topology().members(host).len());
+        Credit(self.settings.terms.remote_credit_bytes(hosts, self.has_gates.then_some(seats)))
     }
 
-    pub fn remote_credit(&self) -> usize {
-        self.settings.terms.remote_credit_bytes(self.topology().hosts())
+    /// What a gate of `host` has with a merger there.
+    pub fn gate_credit(&self, host: Host) -> Credit {
+        Credit(self.settings.terms.gate_credit_bytes(self.topology().members(host).len()))
     }
 }

@@ -113,10 +113,11 @@ impl Speaker {
                 if to == schedule.me() {
                     merger.advance(schedule.host, next)?
                 } else {
-                    outbox.parcel((0, to), next, Form::Packed, &[])
+                    outbox.parcel(schedule, (0, to), next, Form::Packed, &[])
                 }
             }
         }
+        outbox.dispatch();
         Ok(())
     }
 
@@ -168,8 +169,21 @@ impl Speaker {
                 effort += self.send(schedule, outbox, turn);
             }
         }
+        if !self.adds_to_burst(schedule, outbox) {
+            outbox.dispatch();
+        }
         self.scratch.take_if(|_| self.turns.is_empty());
         Ok(effort > 0)
+    }
+
+    /// Whether the next lot's parcels will join those that the outbox holds back.
+    ///
+    /// Never across sweeps: a sweep must not wait for a later one, or the hosts could wait for each other.
+    fn adds_to_burst(&self, schedule: &Schedule, outbox: &Outbox) -> bool {
+        self.turns.first_key_value().is_some_and(|(&turn, _)| {
+            let (sweep, merger) = schedule.visit(turn as usize);
+            outbox.gathers((sweep, schedule.receiver(schedule.host, merger)))
+        })
     }
 
     /// The entries of any source's next segment for `turn`. The source gets its credit back.
@@ -214,17 +228,13 @@ impl Speaker {
             self.merging = true;
             return Ok(schedule.scratch(&mut self.scratch)?.add_packed(packing, packed)?);
         }
-        let mut parts = packed.chunks(schedule.parcel_bytes() / entry_bytes * entry_bytes).peekable();
+        let lot = schedule.visit(turn as usize);
+        let mut parts = packed.chunks(schedule.parcel_bytes(lot.1) / entry_bytes * entry_bytes).peekable();
         while let Some(part) = parts.next() {
             if parts.peek().is_none() && self.turns.get(&turn) == Some(&0) {
                 self.turns.remove(&turn);
             }
-            outbox.parcel(
-                schedule.visit(turn as usize),
-                self.next_sweep(schedule, turn as usize),
-                Form::Packed,
-                part,
-            );
+            outbox.parcel(schedule, lot, self.next_sweep(schedule, turn as usize), Form::Packed, part);
         }
         outbox.stats.entries_sent += (packed.len() / entry_bytes) as u64;
         Ok(())
@@ -232,7 +242,9 @@ impl Speaker {
 
     /// Sends one parcel of a lot that is wholly merged.
     fn send(&mut self, schedule: &Schedule, outbox: &mut Outbox, turn: u32) -> usize {
-        let most = ((schedule.parcel_bytes() - ENCODED_BYTES.1) / ENCODED_BYTES.0).min(MAX_PARCEL_ENTRIES);
+        let lot = schedule.visit(turn as usize);
+        let most =
+            ((schedule.parcel_bytes(lot.1) - ENCODED_BYTES.1) / ENCODED_BYTES.0).min(MAX_PARCEL_ENTRIES);
         self.run.clear();
         if self.scratch.as_mut().is_none_or(|scratch| scratch.drain(most, &mut self.run)) {
             self.turns.remove(&turn);
@@ -241,7 +253,7 @@ impl Speaker {
         self.encoded.clear();
         self.run.encode(schedule.spec.ty, &mut self.encoded);
         let next = self.next_sweep(schedule, turn as usize);
-        outbox.parcel(schedule.visit(turn as usize), next, Form::Run, &self.encoded);
+        outbox.parcel(schedule, lot, next, Form::Run, &self.encoded);
         outbox.stats.entries_sent += self.run.entries() as u64;
         outbox.stats.credit_stalls += u64::from(outbox.is_full());
         1 + self.run.entries()

@@ -6,9 +6,10 @@ use crate::model::{
     Card, Cells, Durability, HostName, Incarnation, Input, Layout, Op, Policy, Spec, Terms, Type, Writes, mix,
 };
 use std::cell::Cell;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// Two ranks to a host, with a budget that takes several sweeps and passes.
+/// A job with a budget that takes several sweeps and passes.
 #[derive(Clone, Copy)]
 struct Job {
     ranks: u32,
@@ -16,9 +17,19 @@ struct Job {
     writes: u64,
     /// Makes a cell from a write's position and random bits.
     aim: fn(u64, u64) -> u64,
+    /// Gives a rank's host.
+    host: fn(u32) -> u32,
+    has_gates: bool,
 }
 
-const USUAL: Job = Job { ranks: 6, cells: 90_000, writes: 40_000, aim: |_, random| random };
+const USUAL: Job = Job {
+    ranks: 6,
+    cells: 90_000,
+    writes: 40_000,
+    aim: |_, random| random,
+    host: |rank| rank / 2,
+    has_gates: false,
+};
 
 struct Held(Vec<u64>, Vec<f64>);
 
@@ -48,18 +59,20 @@ fn exchanges_of(job: Job, mut start: impl FnMut(u32) -> (Box<dyn Input>, Legacy)
         rank: Rank(rank),
         incarnation: Incarnation(1),
         address: ([127, 0, 0, 1], 1).into(),
-        host: HostName { name: String::new(), machine: (rank / 2).into() },
+        host: HostName { name: String::new(), machine: (job.host)(rank).into() },
         store: 0,
         terms,
     };
     let roster = Arc::new(Roster::new((0..job.ranks).map(card).collect()).unwrap());
+    let mut plan = Plan::default();
+    plan.suits_gates = job.has_gates.then_some(0);
     let exchange = |rank: u32| {
         let (timeout, layout) = (Duration::MAX, Layout::blocks(job.cells, job.ranks as usize));
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
         let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
         let (spec, (input, legacy)) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), start(rank));
         let deposit = Deposit { spec, layout, input, block };
-        Exchange::new(&settings, roster.clone(), deposit, &Plan::default(), (Vec::new(), legacy)).unwrap()
+        Exchange::new(&settings, roster.clone(), deposit, &plan, (Vec::new(), legacy)).unwrap()
     };
     (0..job.ranks).map(exchange).collect()
 }
@@ -88,6 +101,10 @@ fn finish(
             all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
         }
     }
+    check(job, all)
+}
+
+fn check(job: Job, mut all: Vec<Exchange>) -> Vec<Stats> {
     assert!(all.iter().all(Exchange::is_done));
     let mut exact = vec![0_u128; job.cells as usize];
     for Held(cells, values) in (0..job.ranks).map(written) {
@@ -233,4 +250,61 @@ fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
     assert!(left(USUAL.aim).sum::<u64>() > 239_000);
     // Rank 0 owns these cells, and leaves the work to its merger.
     assert!(left(|_, random| random % 500).skip(1).sum::<u64>() < 10_000);
+}
+
+/// Sixteen hosts of four ranks, with parcels of about a kilobyte.
+const MANY_HOSTS: Job = Job { ranks: 64, cells: 320_000, writes: 15_000, host: |rank| rank / 4, ..USUAL };
+
+#[test]
+fn through_gates_a_rank_has_a_quarter_of_the_peers_and_sends_to_them_far_less_often() {
+    let [rails, gates] = [false, true].map(|has_gates| {
+        let job = Job { has_gates, ..MANY_HOSTS };
+        let (mut all, mut pairs, mut bursts) = (exchanges(job), BTreeSet::new(), 0);
+        for at in (0..all.len()).cycle().take(2000 * all.len()) {
+            all[at].work(false).unwrap();
+            while let Some((to, _, bytes)) = all[at].poll(true) {
+                if to.index() / 4 != at / 4 {
+                    pairs.insert((at, to));
+                    bursts += usize::from(!all[at].is_mid_burst());
+                }
+                all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
+            }
+        }
+        check(job, all);
+        (pairs.len(), bursts)
+    });
+    assert_eq!([rails.0, gates.0], [64 * 15, 16 * 15]);
+    assert!(3 * gates.1 < rails.1, "{} bursts against {}", gates.1, rails.1);
+}
+
+#[test]
+fn gates_keep_to_the_budget_and_never_jam_whichever_ranks_and_links_lag() {
+    let aims: [fn(u64, u64) -> u64; 3] = [
+        USUAL.aim,
+        |_, random| 5000 + random % 5000,
+        |position, random| position / 2000 * 41_000 + random % 3000,
+    ];
+    let hosts: [fn(u32) -> u32; 2] = [MANY_HOSTS.host, u32::isqrt];
+    for seed in 0..24 {
+        let job = Job { aim: aims[seed % 3], host: hosts[seed % 2], has_gates: true, ..MANY_HOSTS };
+        let mut all = exchanges(job);
+        let mut on_the_way = vec![VecDeque::new(); all.len()];
+        for step in (seed as u64) << 32..((seed as u64) << 32) + 400_000 {
+            // An eighth of the ranks are held up for a long while at a time.
+            let at = mix(step) as usize % all.len();
+            if mix((step >> 13) << 8 | at as u64).is_multiple_of(8) {
+                continue;
+            }
+            for (from, bytes) in std::mem::take(&mut on_the_way[at]) {
+                all[at].handle(from, &bytes).unwrap();
+            }
+            all[at].work(seed % 4 == 0).unwrap();
+            while let Some((to, _, bytes)) = all[at].poll(mix(!step) % 3 > 0) {
+                on_the_way[to.index()].push_back((Rank(at as u32), bytes));
+            }
+            let pool = all[at].schedule.settings.terms.budget_bytes as usize / 8;
+            assert!(all[at].gate.bytes() <= pool);
+        }
+        check(job, all);
+    }
 }

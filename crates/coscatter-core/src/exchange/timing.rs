@@ -3,7 +3,7 @@
 //! One thread takes the host's ranks in turn. There is no network, and the other 255 hosts are silent,
 //! so each parcel that leaves is merged here in place of one that would come.
 
-use super::message::Form;
+use super::message::{Form, Label};
 use super::*;
 use crate::combine::{Element, Run};
 use crate::model::codec::encode;
@@ -50,7 +50,9 @@ fn host() -> (Vec<Exchange>, Duration) {
         terms,
     };
     let roster = Arc::new(Roster::new((0..RANKS).map(card).collect()).unwrap());
-    let (plan, shore) = crate::plan::tests::tidewater_plan((RANKS / ON_HOST) as usize);
+    let (mut plan, shore) = crate::plan::tests::tidewater_plan((RANKS / ON_HOST) as usize);
+    // Gates only pass parcels on, and none comes here.
+    plan.suits_gates = None;
     let mut spent = Duration::ZERO;
     let exchange = |rank: u32| {
         let (timeout, layout) = (Duration::MAX, Layout::blocks(CELLS, RANKS as usize));
@@ -64,7 +66,9 @@ fn host() -> (Vec<Exchange>, Duration) {
         let mut exchange =
             Exchange::new(&settings, roster.clone(), intake.finish().0, &plan, Default::default()).unwrap();
         let next = exchange.schedule.routes.sweeps() as u32;
-        let nothing = encode(&Message::Parcel { sweep: 0, next, form: Form::Packed }).into();
+        let nothing =
+            encode(&Message::Parcel { seat: rank, label: Label { sweep: 0, next, form: Form::Packed } })
+                .into();
         for from in (rank..RANKS).step_by(ON_HOST as usize).skip(1) {
             exchange.handle(Rank(from), &nothing).unwrap();
         }
@@ -87,7 +91,8 @@ fn report_cost_of_a_write() {
             while let Some((to, _, bytes)) = all[at].poll(true) {
                 if to.0 < ON_HOST {
                     all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
-                } else if let (Message::Parcel { form: Form::Run, .. }, data) = Message::read(&bytes).unwrap()
+                } else if let (Message::Parcel { label: Label { form: Form::Run, .. }, .. }, data) =
+                    Message::read(&bytes).unwrap()
                 {
                     bytes_sent += bytes.len();
                     run.decode(Type::F64, &data).and_then(|()| lot.add_run(&run)).unwrap();

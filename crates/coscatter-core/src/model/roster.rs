@@ -127,6 +127,12 @@ impl Topology {
         members[self.seat(rank) % members.len()]
     }
 
+    /// The rank of `host` that can take in all that `other` has for it. Two hosts' gates for each other share a rail.
+    pub fn gate(&self, host: Host, other: Host) -> Rank {
+        let members = self.members(host);
+        members[(host.index() + other.index()) % members.len()]
+    }
+
     /// The next rank on the way from `from` to `to`, keeping to one host or one rail at a time.
     pub fn next_hop(&self, from: Rank, to: Rank) -> Rank {
         let speaker = self.speaker(self.host(from), to);

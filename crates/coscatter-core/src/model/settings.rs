@@ -93,7 +93,7 @@ impl Settings {
 /// | accumulators, at their widest; staging borrows what its own cannot need | 6 |
 /// | outbox | 1 |
 /// | frames in flight, and their image in socket buffers | 1 + 1 |
-/// | parcels from other hosts, in socket buffers or waiting for their sweep | 4 |
+/// | parcels from other hosts, in socket buffers, waiting for their sweep, or on their way from a gate | 4 |
 /// | batches from this host, at the sender and at the speaker | 1 + 1 |
 /// | shared-memory rings | 1 |
 /// | frames relayed for others | 1 |
@@ -143,9 +143,15 @@ impl Terms {
         self.share(1)
     }
 
-    /// How much a speaker may have sent to a merger and not seen merged.
-    pub fn remote_credit_bytes(&self, hosts: usize) -> usize {
-        (self.share(4) / hosts).clamp(4 << 10, 8 << 20)
+    /// How much a speaker may have sent to a merger and not seen merged, or to one of so many `gates` and not seen passed on.
+    pub fn remote_credit_bytes(&self, hosts: usize, gates: Option<usize>) -> usize {
+        let pool = self.share(4);
+        gates.map_or(pool / hosts, |gates| pool / 8 * 7 / hosts.div_ceil(gates)).clamp(4 << 10, 8 << 20)
+    }
+
+    /// How much a gate may have passed on to a merger and not seen merged. Both hold it, in the last eighth of that pool.
+    pub fn gate_credit_bytes(&self, ranks_on_host: usize) -> usize {
+        (self.share(4) / 16 / ranks_on_host).clamp(4 << 10, 2 << 20)
     }
 
     /// How much a rank may have sent to a speaker of its host and not seen merged.

@@ -11,6 +11,7 @@ mod adaptive;
 mod dealt;
 mod estimates;
 mod even;
+mod gates;
 mod loads;
 mod moves;
 mod routes;

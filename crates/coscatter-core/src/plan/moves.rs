@@ -7,7 +7,11 @@ use serde::{Deserialize, Serialize};
 
 /// Which ranges of cells are merged away from their owners, and by whom. By default, none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Plan(Form);
+pub struct Plan {
+    form: Form,
+    /// The most entries that a host sends, if gates would share the work of each host evenly.
+    pub(crate) suits_gates: Option<u64>,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Form {
@@ -36,9 +40,13 @@ impl Plan {
         match terms.policy {
             Policy::Direct => Plan::default(),
             Policy::Dealt => {
-                Plan(Form::Dealt { runs_per_block: dealt::runs_per_block(layout, terms.budget_bytes) })
+                let runs_per_block = dealt::runs_per_block(layout, terms.budget_bytes);
+                Plan { form: Form::Dealt { runs_per_block }, suits_gates: None }
             }
-            Policy::Adaptive => Plan::listing(&adaptive::moves(summary, layout, topology, terms.durability)),
+            Policy::Adaptive => Plan {
+                suits_gates: summary.gates.entries_if_suited(topology),
+                ..Plan::listing(&adaptive::moves(summary, layout, topology, terms.durability))
+            },
         }
     }
 
@@ -50,12 +58,13 @@ impl Plan {
             cells: range.end - range.start,
             merger: range.merger,
         });
-        Plan(if ranges.is_empty() { Form::Direct } else { Form::Listed(moves.collect()) })
+        let form = if ranges.is_empty() { Form::Direct } else { Form::Listed(moves.collect()) };
+        Plan { form, suits_gates: None }
     }
 
     /// The moved ranges in order, each within one block and with a merger that is not its owner.
     pub(super) fn ranges(&self, layout: &Layout) -> Result<Vec<HotRange>, Malformed> {
-        match &self.0 {
+        match &self.form {
             Form::Direct => Ok(Vec::new()),
             Form::Listed(moves) => checked(moves, layout),
             Form::Dealt { runs_per_block } => dealt::moves(layout, *runs_per_block),

@@ -1,5 +1,6 @@
 //! Where the entries of some hosts go, as quantiles of bounded size that can be merged.
 
+use super::gates::GateLoads;
 use super::sample::{Sample, Tally};
 use crate::model::{Host, Layout, Rank, Topology, mix};
 use serde::{Deserialize, Serialize};
@@ -194,6 +195,7 @@ pub struct Summary {
     /// The fewest remote entries of any one host.
     least_sent: Option<f32>,
     hosts: u32,
+    pub(super) gates: GateLoads,
 }
 
 impl Summary {
@@ -212,14 +214,17 @@ impl Summary {
             if remainders { Remainders::of_binades(sample.binades.into()) } else { Remainders::default() };
         let (mut points, mut squares) = ([const { Vec::new() }; 3], [0.0; 3]);
         let (mut block_end, mut at_home, weight) = (0, false, sample.weight());
+        let (mut by_seat, mut seat) = (vec![0.0; topology.members(host).len()], 0);
         for (cell, tally) in sample.cells() {
             if cell >= block_end {
                 let Some(owner) = layout.owner(cell).filter(|&owner| owner < topology.size()) else { break };
                 block_end = layout.block(owner).end;
-                at_home = topology.host(Rank(owner as u32)) == host;
+                let home = topology.host(Rank(owner as u32));
+                (at_home, seat) = (home == host, topology.seat(topology.gate(host, home)));
             }
             let Weights { remote, home, surplus } =
                 Weights::new(tally, at_home, topology.hosts(), remainders);
+            by_seat[seat] += remote * weight;
             let kinds = [(remote, remote), (home, home), (surplus, surplus + 2.0 * (remote + home))];
             for (kind, (entries, factor)) in kinds.into_iter().enumerate().filter(|(_, kind)| kind.0 > 0.0) {
                 points[kind].push(Point { cell, entries: entries * weight });
@@ -236,7 +241,14 @@ impl Summary {
             }
             spread
         });
-        Summary { least_sent: Some(totals[0] as f32), remote, home, surplus, hosts: 1 }
+        Summary {
+            least_sent: Some(totals[0] as f32),
+            remote,
+            home,
+            surplus,
+            hosts: 1,
+            gates: GateLoads::of_host(&by_seat),
+        }
     }
 
     /// Adds the summary of other hosts. Nothing is lost until [`Summary::shrink`].
@@ -244,6 +256,7 @@ impl Summary {
         self.remote.merge(other.remote);
         self.home.merge(other.home);
         self.surplus.merge(other.surplus);
+        self.gates.merge(other.gates);
         self.hosts = self.hosts.saturating_add(other.hosts);
         self.least_sent = self.least_sent.into_iter().chain(other.least_sent).reduce(f32::min);
     }

@@ -99,7 +99,11 @@ impl Current {
         let (Stage::Exchanging(exchange, _) | Stage::Voted(exchange)) = &mut self.stage else { return false };
         let mut sent = false;
         while let Some((to, lane, bytes)) = exchange.poll(parts.mail.channels.has_room()) {
-            parts.mail.send_bytes(to, lane, bytes);
+            if exchange.is_mid_burst() {
+                parts.mail.channels.send_before_more(parts.mail.now, to, bytes);
+            } else {
+                parts.mail.send_bytes(to, lane, bytes);
+            }
             sent = true;
         }
         while let Some(next) = exchange.poll_store() {

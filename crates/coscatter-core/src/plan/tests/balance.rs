@@ -3,7 +3,6 @@
 use super::Rng;
 use super::jobs::{Counts, Job, Workload, Writer};
 use crate::model::{Layout, Policy, Topology};
-use crate::plan::Plan;
 
 pub fn calm(w: &mut Writer) -> Vec<u64> {
     let cells = w.cells;
@@ -127,8 +126,8 @@ fn even_or_local_input_moves_nothing() {
         for (name, workload) in EVEN {
             for seed in 0..3 {
                 assert_eq!(
-                    job.write(workload, seed).plan(Policy::Adaptive),
-                    Plan::default(),
+                    job.write(workload, seed).plan(Policy::Adaptive).ranges(&job.layout),
+                    Ok(Vec::new()),
                     "{name}, job {nth}"
                 );
             }
@@ -151,7 +150,8 @@ fn moving_in_vain_costs_the_busiest_link_little() {
 
 #[test]
 fn a_small_round_moves_nothing_however_skewed() {
-    assert_eq!(Job::new(4, 2, 40).write(one_block, 1).plan(Policy::Adaptive), Plan::default());
+    let job = Job::new(4, 2, 40);
+    assert_eq!(job.write(one_block, 1).plan(Policy::Adaptive).ranges(&job.layout), Ok(Vec::new()));
 }
 
 #[test]
@@ -239,4 +239,16 @@ fn report_loads() {
         };
         row(name, five(&round).into());
     }
+}
+
+#[test]
+fn gates_suit_many_hosts_that_all_write_to_each_other_and_not_those_that_write_to_a_few() {
+    let next_host: Workload = |w| {
+        let (cells, first) = (w.cells, (w.rank / 4 + 1) * (w.cells / 64));
+        w.each(|rng| (first + rng.below(cells / 64)) % cells)
+    };
+    let suits = |job: &Job, workload| job.write(workload, 1).plan(Policy::Adaptive).suits_gates.is_some();
+    let [many, few, lone] = [(64, 4), (7, 4), (64, 1)].map(|(hosts, ranks)| Job::new(hosts, ranks, 20_000));
+    assert!(suits(&many, calm) && suits(&many, storm));
+    assert!(!suits(&many, next_host) && !suits(&few, calm) && !suits(&lone, calm));
 }

@@ -218,7 +218,7 @@ fn damaged_messages_give_a_valid_plan_or_an_error() {
         let topology = Topology::new((0..8).map(|rank| rank % hosts));
         let mut sample: Sample = damaged(&sound, &mut rng).unwrap_or_default();
         sample.unite(damaged(&sound, &mut rng).unwrap_or_default());
-        let mut summary = Summary::of_host(&sample, Host(2), &layout, &topology, false);
+        let mut summary = Summary::of_host(&sample, Host(2.min(hosts as u32 - 1)), &layout, &topology, false);
         for _ in 0..3 {
             summary.merge(damaged(&summary, &mut rng).unwrap_or_default());
         }
