@@ -153,7 +153,7 @@ impl Channels {
         }
     }
 
-    /// Sends a message to another rank. Bulk for other hosts should wait for [`has_room`](Self::has_room).
+    /// Sends a message to another rank. Bulk for other hosts should wait for [`room_bytes`](Self::room_bytes).
     pub fn send(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes) {
         self.transmit(now, to, lane, payload, None);
     }
@@ -191,9 +191,9 @@ impl Channels {
         Some(number)
     }
 
-    /// Whether the links to other hosts can take more bulk.
-    pub fn has_room(&self) -> bool {
-        self.pacer.has_room() && self.strangers.len() < MAX_STRANGERS
+    /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
+    pub fn room_bytes(&self) -> usize {
+        if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
     /// Whether the links to other hosts have been seen to take data as fast as a core can encode it.

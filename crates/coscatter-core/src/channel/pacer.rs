@@ -57,8 +57,8 @@ impl Pacer {
         self.fast_bytes_per_s = if ranks_on_host >= many { fast_among_many } else { FAST_BYTES_PER_S };
     }
 
-    pub fn has_room(&self) -> bool {
-        self.in_flight < self.window
+    pub fn room_bytes(&self) -> usize {
+        self.window.saturating_sub(self.in_flight)
     }
 
     pub fn is_fast(&self) -> bool {
@@ -76,7 +76,7 @@ impl Pacer {
     }
 
     pub fn delivered(&mut self, now: Time, bytes: usize) {
-        let was_full = !self.has_room();
+        let was_full = self.room_bytes() == 0;
         self.in_flight -= bytes;
         self.delivered_in_period += bytes;
         let elapsed = now.saturating_sub(self.period_start);

@@ -190,7 +190,7 @@ fn new_links_are_asked_for_a_few_at_a_time_and_dead_peers_give_up_their_places()
     let (mut ranks, mut next) = (Ranks::on(&(0..100).collect::<Vec<_>>()), 1);
     let mut fill = |ranks: &mut Ranks| {
         let first = next;
-        while ranks.channels[0].has_room() && next < 100 {
+        while ranks.channels[0].room_bytes() > 0 && next < 100 {
             ranks.send(0, next, 0..1);
             next += 1;
         }

@@ -142,14 +142,14 @@ impl Exchange {
         Ok(worked)
     }
 
-    /// The next message to send, perhaps to this rank itself. Bulk for other hosts waits for `room`.
-    pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
-        self.outbox.poll(room)
+    /// The next message to send, perhaps to this rank itself. Bulk for other hosts waits for room.
+    pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
+        self.outbox.poll(room_bytes)
     }
 
     /// Whether the last message will be followed at once by another to the same rank.
     pub fn is_mid_burst(&self) -> bool {
-        self.outbox.is_mid_burst
+        self.outbox.is_mid_burst()
     }
 
     /// The next thing to store.

@@ -12,8 +12,10 @@ use std::collections::{BTreeMap, VecDeque};
 const IDLE_BYTES: usize = 2 << 20;
 /// A slow link is kept busy by so much from each speaker, beside what it has in flight.
 const LEAD_BYTES: usize = 64 << 10;
-/// The most that leaves for a gate at once. More would save few packets, and crowd its link.
-const BURST_BYTES: usize = 384 << 10;
+/// The most that is held back for a gate, so as to leave together.
+const HELD_BYTES: usize = 384 << 10;
+/// A link that is nearly full takes only so much at once. Longer bursts would meet at some receivers, and leave others idle.
+const SHORT_BURST_BYTES: usize = 90 << 10;
 
 /// The parcels for one merger, or for one gate.
 struct Account {
@@ -33,16 +35,17 @@ pub(super) struct Outbox {
     prompt: VecDeque<(Rank, Lane, Bytes)>,
     /// Finished values for other hosts. They go first, or they would pile up on a few links at the end.
     pieces: VecDeque<(Rank, Bytes)>,
-    /// The parcels that wait only for the link, each with whether its burst goes on, and their part of `parcel_bytes`.
-    ready: VecDeque<(Rank, Bytes, bool)>,
+    /// The parcels that wait only for the link, and their part of `parcel_bytes`.
+    ready: VecDeque<(Rank, Bytes)>,
     ready_bytes: usize,
     accounts: BTreeMap<Rank, Account>,
     parcel_bytes: usize,
     limit_bytes: usize,
     /// The sweep and receiver of the last parcels, and their bytes, while they wait for more to go with them.
     held: Option<((usize, Rank), usize)>,
+    most_held_bytes: usize,
+    /// What has left of a burst that goes on.
     burst_bytes: usize,
-    pub is_mid_burst: bool,
     pub link_is_fast: bool,
     /// As of the last poll.
     link_is_full: bool,
@@ -73,8 +76,8 @@ impl Outbox {
             parcel_bytes: 0,
             limit_bytes: unless_planted(schedule, limit_bytes),
             held: None,
-            burst_bytes: if schedule.has_gates { BURST_BYTES.min(limit_bytes / 4) } else { 0 },
-            is_mid_burst: false,
+            most_held_bytes: if schedule.has_gates { HELD_BYTES.min(limit_bytes / 4) } else { 0 },
+            burst_bytes: 0,
             link_is_fast: false,
             link_is_full: false,
             balance: 0,
@@ -161,7 +164,7 @@ impl Outbox {
         });
         account.waiting_bytes += bytes.len();
         account.waiting.push_back((bytes, run.len()));
-        if held_bytes >= self.burst_bytes || self.is_full() {
+        if held_bytes >= self.most_held_bytes || self.is_full() {
             self.dispatch();
         }
     }
@@ -187,20 +190,14 @@ impl Outbox {
         let held = self.held_for(to);
         let Some(account) = self.accounts.get_mut(&to) else { return true };
         account.owed = account.owed.saturating_sub(credit);
-        let mut burst_bytes = 0;
         while account.waiting_bytes > held
             && let Some((bytes, cost)) =
                 account.waiting.pop_front_if(|(_, cost)| account.owed + *cost <= account.credit_bytes)
         {
             account.waiting_bytes -= bytes.len();
-            match self.ready.back_mut().filter(|_| (1..self.burst_bytes).contains(&burst_bytes)) {
-                Some((.., goes_on)) => *goes_on = true,
-                None => burst_bytes = 0,
-            }
-            burst_bytes += bytes.len();
             account.owed += cost;
             self.ready_bytes += bytes.len();
-            self.ready.push_back((to, bytes, false));
+            self.ready.push_back((to, bytes));
         }
         account.waiting.is_empty()
     }
@@ -231,22 +228,27 @@ impl Outbox {
     }
 
     /// The next message. Bulk for other hosts comes only if the links have room.
-    pub fn poll(&mut self, room: bool) -> Option<(Rank, Lane, Bytes)> {
-        if self.is_mid_burst {
-            return self.take_parcel().map(|(to, bytes)| (to, Lane::Bulk, bytes));
+    pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
+        if !self.is_mid_burst() {
+            self.link_is_full = room_bytes == 0;
+            if !self.prompt.is_empty() || self.link_is_full {
+                return self.prompt.pop_front();
+            } else if let Some((to, piece)) = self.pieces.pop_front() {
+                return Some((to, Lane::Bulk, piece));
+            }
         }
-        self.link_is_full = !room;
-        self.prompt.pop_front().or_else(|| {
-            let (to, bytes) = room.then(|| self.pieces.pop_front().or_else(|| self.take_parcel()))??;
-            Some((to, Lane::Bulk, bytes))
-        })
-    }
-
-    fn take_parcel(&mut self) -> Option<(Rank, Bytes)> {
-        let (to, bytes, goes_on) = self.ready.pop_front()?;
-        self.is_mid_burst = goes_on;
+        let (to, bytes) = self.ready.pop_front()?;
         self.parcel_bytes -= bytes.len();
         self.ready_bytes -= bytes.len();
-        Some((to, bytes))
+        let burst_bytes = self.burst_bytes + bytes.len();
+        let most = if room_bytes > bytes.len() { HELD_BYTES } else { SHORT_BURST_BYTES };
+        let goes_on = self.ready.front().is_some_and(|(next, _)| *next == to);
+        self.burst_bytes =
+            if goes_on && burst_bytes < most.min(self.most_held_bytes) { burst_bytes } else { 0 };
+        Some((to, Lane::Bulk, bytes))
+    }
+
+    pub fn is_mid_burst(&self) -> bool {
+        self.burst_bytes > 0
     }
 }

@@ -97,14 +97,14 @@ fn finish(
         let at = step as usize % all.len();
         all[at].work(is_fast(step)).unwrap();
         look(&all[at]);
-        while let Some((to, _, bytes)) = all[at].poll(true) {
+        while let Some((to, _, bytes)) = all[at].poll(usize::MAX) {
             all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
         }
     }
-    check(job, all)
+    check(job, all, written)
 }
 
-fn check(job: Job, mut all: Vec<Exchange>) -> Vec<Stats> {
+fn check(job: Job, mut all: Vec<Exchange>, written: impl Fn(u32) -> Held) -> Vec<Stats> {
     assert!(all.iter().all(Exchange::is_done));
     let mut exact = vec![0_u128; job.cells as usize];
     for Held(cells, values) in (0..job.ranks).map(written) {
@@ -262,7 +262,7 @@ fn through_gates_a_rank_has_a_quarter_of_the_peers_and_sends_to_them_far_less_of
         let (mut all, mut pairs, mut bursts) = (exchanges(job), BTreeSet::new(), 0);
         for at in (0..all.len()).cycle().take(2000 * all.len()) {
             all[at].work(false).unwrap();
-            while let Some((to, _, bytes)) = all[at].poll(true) {
+            while let Some((to, _, bytes)) = all[at].poll(usize::MAX) {
                 if to.index() / 4 != at / 4 {
                     pairs.insert((at, to));
                     bursts += usize::from(!all[at].is_mid_burst());
@@ -270,7 +270,7 @@ fn through_gates_a_rank_has_a_quarter_of_the_peers_and_sends_to_them_far_less_of
                 all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
             }
         }
-        check(job, all);
+        check(job, all, |rank| writes(job, rank));
         (pairs.len(), bursts)
     });
     assert_eq!([rails.0, gates.0], [64 * 15, 16 * 15]);
@@ -299,12 +299,12 @@ fn gates_keep_to_the_budget_and_never_jam_whichever_ranks_and_links_lag() {
                 all[at].handle(from, &bytes).unwrap();
             }
             all[at].work(seed % 4 == 0).unwrap();
-            while let Some((to, _, bytes)) = all[at].poll(mix(!step) % 3 > 0) {
+            while let Some((to, _, bytes)) = all[at].poll([0, 1, usize::MAX][mix(!step) as usize % 3]) {
                 on_the_way[to.index()].push_back((Rank(at as u32), bytes));
             }
             let pool = all[at].schedule.settings.terms.budget_bytes as usize / 8;
             assert!(all[at].gate.bytes() <= pool);
         }
-        check(job, all);
+        check(job, all, |rank| writes(job, rank));
     }
 }

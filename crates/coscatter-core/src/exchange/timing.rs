@@ -88,7 +88,7 @@ fn report_cost_of_a_write() {
     while !all.iter().all(|exchange| exchange.source.is_done() && exchange.speaker.is_done()) {
         for at in 0..all.len() {
             all[at].work(false).unwrap();
-            while let Some((to, _, bytes)) = all[at].poll(true) {
+            while let Some((to, _, bytes)) = all[at].poll(usize::MAX) {
                 if to.0 < ON_HOST {
                     all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
                 } else if let (Message::Parcel { label: Label { form: Form::Run, .. }, .. }, data) =

@@ -36,7 +36,7 @@ impl HeadStart {
     /// Does one quantum of work, and sends what it made. What it has for the store waits.
     pub fn work(&mut self, mail: &mut Mail) -> Result<bool, Trouble> {
         let mut worked = self.exchange.work(mail.channels.is_fast())?;
-        while let Some((to, lane, bytes)) = self.exchange.poll(mail.channels.has_room()) {
+        while let Some((to, lane, bytes)) = self.exchange.poll(mail.channels.room_bytes()) {
             mail.send_bytes(to, lane, bytes);
             worked = true;
         }

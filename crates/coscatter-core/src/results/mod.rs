@@ -245,7 +245,7 @@ impl Results {
         while let Some((_, id)) = self.reloads.pop_front_if(|(at, _)| *at <= mail.now) {
             self.shelf.disk.push_back(DiskRequest::Load(id));
         }
-        while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.has_room()) {
+        while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.room_bytes() > 0) {
             mail.send_bytes(to, Lane::Bulk, encode(&(Topic::Results, message)).into());
         }
     }

@@ -98,7 +98,7 @@ impl Current {
         let id = self.block_id(self.settings.rank);
         let (Stage::Exchanging(exchange, _) | Stage::Voted(exchange)) = &mut self.stage else { return false };
         let mut sent = false;
-        while let Some((to, lane, bytes)) = exchange.poll(parts.mail.channels.has_room()) {
+        while let Some((to, lane, bytes)) = exchange.poll(parts.mail.channels.room_bytes()) {
             if exchange.is_mid_burst() {
                 parts.mail.channels.send_before_more(parts.mail.now, to, bytes);
             } else {
