@@ -196,6 +196,11 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
+    /// Says whether bulk will go to one receiver at a time, in bursts.
+    pub fn expect_bursts(&mut self, is_bursty: bool) {
+        self.pacer.is_bursty = is_bursty;
+    }
+
     /// Whether the links to other hosts have been seen to take data as fast as a core can encode it.
     pub fn is_fast(&self) -> bool {
         self.pacer.is_fast()

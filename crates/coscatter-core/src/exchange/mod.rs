@@ -147,6 +147,11 @@ impl Exchange {
         self.outbox.poll(room_bytes)
     }
 
+    /// Whether each host's parcels for another pass between one pair of ranks.
+    pub fn has_gates(&self) -> bool {
+        self.schedule.has_gates
+    }
+
     /// Whether the last message will be followed at once by another to the same rank.
     pub fn is_mid_burst(&self) -> bool {
         self.outbox.is_mid_burst()

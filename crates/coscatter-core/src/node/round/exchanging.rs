@@ -26,7 +26,10 @@ impl Current {
             plan,
             (address, std::mem::take(parts.legacy)),
         ) {
-            Ok(exchange) => self.stage = Stage::Exchanging(Box::new(exchange), spec),
+            Ok(exchange) => {
+                parts.mail.channels.expect_bursts(exchange.has_gates());
+                self.stage = Stage::Exchanging(Box::new(exchange), spec)
+            }
             Err(trouble) => self.trouble(parts, trouble),
         }
         self.read_early(parts);
