@@ -1,6 +1,6 @@
 //! What a source has staged for one speaker, and how it is taken out again, lot by lot.
 
-use super::pages::Pages;
+use super::pages::{Give, Pages};
 use super::rooms::{MOST_BUNDLED_LOTS, Room};
 use super::schedule::{Schedule, Trouble};
 use crate::combine::{Accumulator, NARROW, Packing, Run, WIDE};
@@ -23,12 +23,12 @@ impl Feed {
         self.sorted.front().map(|(turn, _)| *turn).or(self.rooms.front().map(|room| room.turns[0]))
     }
 
-    /// Appends at most `most` (64 or more) entries of the next turn to `out`, and says whether they are its last.
+    /// Gives at most `most` (64 or more) entries of the next turn, and says whether they are its last.
     pub fn take(
         &mut self,
         (schedule, pages, combiner): (&Schedule, &mut Pages, &mut Combiner),
         most: usize,
-        out: &mut Vec<u8>,
+        give: &mut Give,
     ) -> Result<bool, Trouble> {
         if let Some(bundle) = self.rooms.pop_front_if(|room| self.sorted.is_empty() && room.is_bundle()) {
             self.unbundle((schedule, pages, combiner), bundle)?;
@@ -37,13 +37,15 @@ impl Feed {
         if let Some((_, span)) = self.sorted.front_mut() {
             let start = span.start;
             span.start = span.end.min(start + most_bytes);
-            out.extend_from_slice(&self.tray[start..span.start]);
+            give(&self.tray[start..span.start])?;
             return Ok(self.sorted.pop_front_if(|(_, span)| span.start == span.end).is_some());
         }
         let Some(Room { chain, dense, turns, .. }) = self.rooms.front_mut() else { return Ok(true) };
         let is_last = if let Some(dense) = dense {
             let is_last = dense.accumulator.drain(most, &mut combiner.run);
-            combiner.run.pack(schedule.packing, out);
+            combiner.merged.clear();
+            combiner.run.pack(schedule.packing, &mut combiner.merged);
+            give(&combiner.merged)?;
             is_last
         } else {
             if !self.begun
@@ -52,7 +54,7 @@ impl Feed {
             {
                 chain.replace(pages, fewer);
             }
-            chain.take(pages, most_bytes, out);
+            chain.take(pages, most_bytes, give)?;
             chain.pages.is_empty()
         };
         self.begun = !is_last;

@@ -4,6 +4,16 @@ use super::schedule::Trouble;
 use crate::model::cpu;
 use std::collections::VecDeque;
 
+/// Takes packed entries where they lie.
+pub(super) type Give<'a> = dyn FnMut(&[u8]) -> Result<(), Trouble> + 'a;
+
+pub(super) fn append_to(out: &mut Vec<u8>) -> impl FnMut(&[u8]) -> Result<(), Trouble> {
+    |entries| {
+        out.extend_from_slice(entries);
+        Ok(())
+    }
+}
+
 /// Pages are known by the places of their first bytes. The one at 0 is never given out.
 pub(super) struct Pages {
     pub memory: Vec<u8>,
@@ -88,19 +98,20 @@ impl Chain {
         &pages.memory[self.pages[nth] as usize..][..self.full_bytes.min(self.bytes - nth * self.full_bytes)]
     }
 
-    /// Moves up to `most` bytes to `out`, and frees the pages that this empties.
-    pub fn take(&mut self, pages: &mut Pages, most: usize, out: &mut Vec<u8>) {
-        let end = out.len() + most;
-        while !self.pages.is_empty() && out.len() < end {
+    /// Gives up to `most` bytes to `give`, and frees the pages that this empties.
+    pub fn take(&mut self, pages: &mut Pages, mut most: usize, give: &mut Give) -> Result<(), Trouble> {
+        while !self.pages.is_empty() && most > 0 {
             let page = self.part(pages, 0);
             let (length, from) = (page.len(), self.taken_bytes);
-            self.taken_bytes = length.min(from + end - out.len());
-            out.extend_from_slice(&page[from..self.taken_bytes]);
+            self.taken_bytes = length.min(from + most);
+            most -= self.taken_bytes - from;
+            give(&page[from..self.taken_bytes])?;
             if self.taken_bytes == length {
                 (self.bytes, self.taken_bytes) = (self.bytes - length, 0);
                 pages.freed.extend(self.pages.pop_front());
             }
         }
+        Ok(())
     }
 
     /// Replaces the entries with `fewer`, and frees the pages that are left over.

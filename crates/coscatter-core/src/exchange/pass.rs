@@ -89,10 +89,11 @@ impl<const N: usize> OverValues for Fill<'_, N> {
         if values.len() < quantum.end * components {
             return Err(CHANGED);
         }
-        let waiting = std::mem::take(&mut rooms.homeless);
-        rooms.put::<N, false>(pages, waiting.len(), |at| waiting[at])?;
+        let (lots, waiting): (Vec<_>, Vec<_>) = std::mem::take(&mut rooms.homeless).into_iter().unzip();
+        rooms.put::<N, false>(pages, &lots, |at| waiting[at])?;
         let (mut cells, mut positions) = ([0; SIFTED], [0; SIFTED]);
         let (mut lots, mut slots) = ([0; SIFTED], [0; SIFTED]);
+        let (mut buffer, mut words) = ([0; CHUNK], [0; CHUNK]);
         let step = if sieve.is_some() { SIFTED.div_ceil(components) } else { CHUNK };
         for span in scan::chunks(quantum, step) {
             if !rooms.homeless.is_empty() {
@@ -101,25 +102,52 @@ impl<const N: usize> OverValues for Fill<'_, N> {
             let values = &values[span.start * components..span.end * components];
             *position = span.end;
             let Some(sieve) = sieve else {
-                routes.locate(scan::cells(writes, span, &mut [0; CHUNK]), &mut lots, &mut slots);
-                rooms.put::<N, false>(pages, values.len().min(CHUNK), |at| {
-                    prefetch::<LATER, _>(values.as_ptr(), at + SIFTED);
-                    (lots[at], slots[at], values[at].to_word())
-                })?;
+                routes.locate(scan::cells(writes, span, &mut buffer), &mut lots, &mut slots);
+                to_words(values, &mut words);
+                put_all::<N>(rooms, pages, &lots[..values.len()], &slots, &words)?;
                 continue;
             };
             let fetched = (values.as_ptr().cast(), components * size_of::<T>());
             let count = sift(sieve, writes, span, fetched, &mut cells, &mut positions).min(SIFTED);
             routes.locate(&cells[..count], &mut lots, &mut slots);
+            if components == 1 {
+                rooms.put::<N, true>(pages, &lots[..count], |at| {
+                    (slots[at % SIFTED], values[usize::from(positions[at % SIFTED])].to_word())
+                })?;
+                continue;
+            }
             for component in 0..components {
-                rooms.put::<N, true>(pages, count, |at| {
+                rooms.put::<N, true>(pages, &lots[..count], |at| {
                     let value = values[usize::from(positions[at]) * components + component];
-                    (lots[at], slots[at] + component as u32, value.to_word())
+                    (slots[at] + component as u32, value.to_word())
                 })?;
             }
         }
         Ok(())
     }
+}
+
+/// Makes the words of a chunk of values, and starts to fetch a later chunk.
+fn to_words<T: Element>(values: &[T], words: &mut [u64; CHUNK]) {
+    at_full_speed(
+        #[inline(always)]
+        || {
+            scan::fetch_ahead(values, &(0..CHUNK));
+            words.iter_mut().zip(values).for_each(|(word, value)| *word = value.to_word());
+        },
+    )
+}
+
+/// On its own, this loop has registers for all that it needs.
+#[inline(never)]
+fn put_all<const N: usize>(
+    rooms: &mut Rooms,
+    pages: &mut Pages,
+    lots: &[u32],
+    slots: &[u32; SIFTED],
+    words: &[u64; CHUNK],
+) -> Result<(), Malformed> {
+    rooms.put::<N, false>(pages, &lots[..lots.len().min(CHUNK)], |at| (slots[at], words[at]))
 }
 
 /// Lists the cells of `span` that pass, and their positions in it, and gives their number.

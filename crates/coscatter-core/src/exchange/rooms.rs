@@ -54,8 +54,8 @@ impl Cursor {
     const SINK: Cursor = Cursor { at: 0, left: u16::MAX, entry_bytes: 0 };
 }
 
-/// A lot, a slot and a word.
-pub(super) type Entry = (u32, u32, u64);
+/// A slot and a word.
+pub(super) type Entry = (u32, u64);
 
 /// Where the writes of one pass go.
 pub(super) struct Rooms {
@@ -65,8 +65,8 @@ pub(super) struct Rooms {
     cursors: Vec<Cursor>,
     /// By lot: its room, times [`MOST_BUNDLED_LOTS`], and its place there.
     places: Vec<u32>,
-    /// Entries that wait for a free page.
-    pub homeless: Vec<Entry>,
+    /// Entries that wait for a free page, with their lots.
+    pub homeless: Vec<(u32, Entry)>,
     /// How much the accumulators may still grow. None if they have outgrown that, and entries were dropped.
     pub headroom_bytes: Option<usize>,
     /// How many entries the pages have been given.
@@ -94,7 +94,7 @@ impl Rooms {
         Rooms { packing, rooms, cursors, places, homeless, headroom_bytes, entries: 0 }
     }
 
-    /// Puts `count` entries, of `N` bytes when packed, in their rooms.
+    /// Puts an entry, of `N` bytes when packed, in the room of each of `lots`.
     ///
     /// The processor can't foresee a thousand streams, and would stall on each new line. So a room's next lines
     /// are fetched early, unless `IS_SIFTED`: far more input then passes through the cache, and would push them out.
@@ -102,15 +102,16 @@ impl Rooms {
     pub fn put<const N: usize, const IS_SIFTED: bool>(
         &mut self,
         pages: &mut Pages,
-        count: usize,
+        lots: &[u32],
         entry: impl Fn(usize) -> Entry,
     ) -> Result<(), Malformed> {
-        let mut next = 0;
+        let count = lots.len();
+        let (mut next, mut spots) = (0, [(0, 0); BURST]);
         while next < count {
             let (places, cursors, memory) = (&self.places[..], &mut self.cursors[..], &mut pages.memory[..]);
-            let (first, end, mut spots) = (next, count.min(next + BURST), [(0, 0); BURST]);
+            let (first, end) = (next, count.min(next + BURST));
             while next < end
-                && let Some(spot) = claim(places, cursors, entry(next).0)
+                && let Some(spot) = claim(places, cursors, lots[next])
             {
                 if IS_SIFTED {
                     prefetch::<SOON, _>(memory.as_ptr(), spot.0 as usize + N);
@@ -122,10 +123,10 @@ impl Rooms {
                 next += 1;
             }
             if IS_SIFTED {
-                (first..next).zip(spots).for_each(|(nth, spot)| store::<N>(memory, spot, entry(nth)));
+                (first..next).zip(&spots).for_each(|(nth, &spot)| store::<N>(memory, spot, entry(nth)));
             }
-            if next < end && !self.turn_page(pages, entry(next).0)? {
-                self.homeless.push(entry(next));
+            if next < end && !self.turn_page(pages, lots[next])? {
+                self.homeless.push((lots[next], entry(next)));
                 next += 1;
             }
         }
@@ -190,8 +191,8 @@ impl Rooms {
     }
 }
 
-/// Where an entry lies, and its lot's place in the bundle.
-type Spot = (u32, u8);
+/// Where an entry lies, and in the low byte, its lot's place in the bundle.
+type Spot = (u32, u32);
 
 /// A spot for an entry of `lot`, unless its room's page is full.
 #[inline(always)]
@@ -200,13 +201,13 @@ fn claim(places: &[u32], cursors: &mut [Cursor], lot: u32) -> Option<Spot> {
     let cursor = &mut cursors[place / MOST_BUNDLED_LOTS];
     let at = cursor.at;
     (cursor.left, cursor.at) = (cursor.left.checked_sub(1)?, at + u32::from(cursor.entry_bytes));
-    Some((at, place as u8))
+    Some((at, place as u32))
 }
 
 /// Outside a bundle, the next entry overwrites the place.
 #[inline(always)]
-fn store<const N: usize>(memory: &mut [u8], (at, place): Spot, (_, slot, word): Entry) {
+fn store<const N: usize>(memory: &mut [u8], (at, place): Spot, (slot, word): Entry) {
     let (packed, after) = memory[at as usize..at as usize + N + 1].split_at_mut(N);
     pack::<N>(&mut packed.as_chunks_mut().0[0], slot, word);
-    after[0] = place;
+    after[0] = place as u8;
 }

@@ -22,7 +22,7 @@ pub(super) fn chunks(span: Range<usize>, most: usize) -> impl Iterator<Item = Ra
 
 /// Starts to fetch what comes a few chunks after `chunk`. The processor's own guesses stop at each page.
 #[inline(always)]
-fn fetch_ahead<T>(all: &[T], chunk: &Range<usize>) {
+pub(super) fn fetch_ahead<T>(all: &[T], chunk: &Range<usize>) {
     for at in chunk.clone().step_by(64 / size_of::<T>()) {
         cpu::prefetch::<{ cpu::LATER }, _>(all.as_ptr(), at + 8 * CHUNK);
     }

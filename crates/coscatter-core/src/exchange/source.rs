@@ -2,6 +2,7 @@
 
 use super::message::{Message, Segment};
 use super::outbox::Outbox;
+use super::pages::{Give, append_to};
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
 use super::staging::Staging;
@@ -20,14 +21,12 @@ pub(super) struct Source {
     credits: Vec<usize>,
     /// At most half of a whole credit, so that one can be filled while another is merged.
     batch_bytes: usize,
-    /// What this rank's own speaker fetched last.
-    lent: Vec<u8>,
 }
 
 impl Source {
     pub fn new(schedule: &Schedule, input: Box<dyn Input>, memory: Vec<u8>) -> Source {
         let staging = Staging::new(schedule, &input.writes(), memory);
-        Source { input: Some(input), staging, credits: Vec::new(), batch_bytes: 0, lent: Vec::new() }
+        Source { input: Some(input), staging, credits: Vec::new(), batch_bytes: 0 }
     }
 
     /// Does one quantum of work, if there is any.
@@ -91,7 +90,9 @@ impl Source {
             if room < MIN_SEGMENT_ENTRIES {
                 break;
             }
-            let bytes = Segment::write(&mut batch, turn, |out| self.staging.take(schedule, seat, room, out))?;
+            let bytes = Segment::write(&mut batch, turn, |out| {
+                self.staging.take(schedule, seat, room, &mut append_to(out))
+            })?;
             outbox.stats.entries_combined += (bytes / entry_bytes) as u64;
             outbox.count_sent(speaker, turn.into(), bytes);
         }
@@ -105,22 +106,14 @@ impl Source {
         Ok(bytes)
     }
 
-    /// The next entries of `turn` for this rank's own speaker, and whether they are its last.
-    pub fn lend(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        turn: u32,
-    ) -> Result<Option<(&[u8], bool)>, Trouble> {
+    /// Gives the next entries of `turn` to this rank's own speaker, and says whether they are its last.
+    pub fn lend(&mut self, schedule: &Schedule, turn: u32, give: &mut Give) -> Result<Option<bool>, Trouble> {
         if !fetches(schedule, schedule.seat) || self.staging.next_turn(schedule.seat) != Some(turn) {
             return Ok(None);
         }
-        let entry_bytes = schedule.packing.bytes();
-        let most = self.batch_bytes / entry_bytes;
-        self.lent.clear();
-        let is_last = self.staging.take(schedule, schedule.seat, most, &mut self.lent)?;
-        outbox.stats.entries_combined += (self.lent.len() / entry_bytes) as u64;
-        Ok(Some((&self.lent, is_last)))
+        self.staging
+            .take(schedule, schedule.seat, self.batch_bytes / schedule.packing.bytes(), give)
+            .map(Some)
     }
 
     pub fn credit(&mut self, seat: usize, bytes: usize) {

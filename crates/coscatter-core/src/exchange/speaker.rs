@@ -7,6 +7,7 @@
 use super::merger::Merger;
 use super::message::{Form, Message, Segment};
 use super::outbox::Outbox;
+use super::pages::append_to;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
 use super::source::Source;
@@ -43,6 +44,7 @@ pub(super) struct Speaker {
     scratch: Option<Box<dyn Accumulator>>,
     run: Run,
     encoded: Vec<u8>,
+    fetched: Vec<u8>,
     queued_bytes: usize,
 }
 
@@ -57,6 +59,7 @@ impl Speaker {
             scratch: None,
             run: Run::default(),
             encoded: Vec::new(),
+            fetched: Vec::new(),
             queued_bytes: 0,
         }
     }
@@ -143,22 +146,17 @@ impl Speaker {
                 if own && merger.accumulator(schedule, sweep)?.is_none() {
                     break;
                 }
-                let queued;
-                let packed: &[u8] = if let Some(segment) = self.take_segment(schedule, outbox, turn)? {
-                    queued = segment;
-                    &queued
-                } else if let Some((lent, last)) = source.lend(schedule, outbox, turn)? {
-                    self.turns.insert(turn, sources - u32::from(last));
-                    lent
-                } else {
-                    break;
-                };
-                effort += 1 + packed.len() / schedule.packing.bytes();
-                if own {
-                    merger.add_packed(schedule, outbox, sweep, packed)?;
-                } else {
-                    self.gather(schedule, outbox, turn, packed)?;
-                }
+                let entries = match self.take_segment(schedule, outbox, turn)? {
+                    Some(packed) if own => {
+                        merger.add_packed(schedule, outbox, sweep, &packed).map(|()| packed.len())?
+                    }
+                    Some(packed) => self.gather(schedule, outbox, turn, &packed).map(|()| packed.len())?,
+                    None => match self.fetch(schedule, outbox, turn, (source, merger))? {
+                        Some(bytes) => bytes,
+                        None => break,
+                    },
+                } / schedule.packing.bytes();
+                effort += 1 + entries;
             } else if own {
                 self.turns.pop_first();
                 merger.advance(schedule.host, self.next_sweep(schedule, turn as usize))?;
@@ -210,6 +208,37 @@ impl Speaker {
             return Ok(Some(segment.packed));
         }
         Ok(None)
+    }
+
+    /// Merges or passes on the next entries of this rank's own, if they are for `turn`, and gives their bytes.
+    fn fetch(
+        &mut self,
+        schedule: &Schedule,
+        outbox: &mut Outbox,
+        turn: u32,
+        (source, merger): (&mut Source, &mut Merger),
+    ) -> Result<Option<usize>, Trouble> {
+        let ((sweep, to), mut copy, mut bytes) =
+            (schedule.visit(turn as usize), std::mem::take(&mut self.fetched), 0);
+        copy.clear();
+        let mut give = |packed: &[u8]| {
+            bytes += packed.len();
+            if to == schedule.me() {
+                merger.add_packed(schedule, outbox, sweep, packed)
+            } else {
+                append_to(&mut copy)(packed)
+            }
+        };
+        let lent = source.lend(schedule, turn, &mut give)?;
+        if let Some(is_last) = lent {
+            self.turns.entry(turn).and_modify(|sources| *sources -= u32::from(is_last));
+            outbox.stats.entries_combined += (bytes / schedule.packing.bytes()) as u64;
+            if to != schedule.me() {
+                self.gather(schedule, outbox, turn, &copy)?;
+            }
+        }
+        self.fetched = copy;
+        Ok(lent.map(|_| bytes))
     }
 
     /// Merges entries for another host's merger, or passes them on.

@@ -7,7 +7,7 @@
 use super::allotment::{Allotment, Draft, USUAL_SLOT_BYTES};
 use super::census::Census;
 use super::feed::{Combiner, Feed};
-use super::pages::Pages;
+use super::pages::{Give, Pages};
 use super::pass::{CHANGED, Pass};
 use super::rooms::Room;
 use super::schedule::{Schedule, Trouble};
@@ -158,9 +158,9 @@ impl Staging {
         schedule: &Schedule,
         seat: usize,
         most: usize,
-        out: &mut Vec<u8>,
+        give: &mut Give,
     ) -> Result<bool, Trouble> {
-        self.feeds[seat].take((schedule, &mut self.pages, &mut self.combiner), most, out)
+        self.feeds[seat].take((schedule, &mut self.pages, &mut self.combiner), most, give)
     }
 
     pub fn bytes(&self) -> usize {

@@ -182,16 +182,16 @@ impl Routes {
     }
 
     /// Calculates all places, and looks up those in irregular blocks again. Most of the tables then stay cold.
-    /// But if most cells would need both, they are only looked up.
+    /// But if nearly all cells are in such blocks, picking them out would cost more than it saves.
     #[inline(always)]
     fn calculate_most(&self, even: Even, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
-        let is_irregular = |cell: &&u64| self.irregular[even.locate(**cell).0 as usize];
-        if cells.iter().take(GLANCE).filter(is_irregular).count() > GLANCE / 2 {
-            return self.look_up(cells, lots, slots);
-        }
         let mut owners = [0; BATCH];
         for (((&cell, owner), lot), slot) in cells.iter().zip(&mut owners).zip(&mut *lots).zip(&mut *slots) {
             (*owner, *lot, *slot) = even.locate(cell);
+        }
+        let glanced = owners[..cells.len().min(GLANCE)].iter();
+        if glanced.filter(|&&owner| self.irregular[owner as usize]).count() > GLANCE * 3 / 4 {
+            return self.look_up(cells, lots, slots);
         }
         let (irregular, mut again, mut places, mut count) =
             (&self.irregular[..], [0; BATCH], [0u8; BATCH], 0);
