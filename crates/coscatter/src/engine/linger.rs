@@ -11,6 +11,8 @@ use std::time::Duration;
 const MEMORY: Duration = Duration::from_millis(50);
 /// The work that it takes to linger again, for each time that another thread wanted the core.
 const IN_THE_WAY: Duration = Duration::from_millis(10);
+/// Between two looks. They take 5 to 20 microseconds.
+const PAUSES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Linger {
@@ -44,6 +46,8 @@ impl Linger {
 
     /// Offers the core to other threads, and lingers less if one takes it.
     pub fn give_way(&mut self) {
+        // A thread that shares this core's pipeline gets nearly all of it meanwhile.
+        (0..PAUSES).for_each(|_| std::hint::spin_loop());
         let before = times_displaced();
         std::thread::yield_now();
         if times_displaced() != before {
