@@ -35,10 +35,10 @@ impl Plot {
         TOP + (1.0 - share(&self.y, y)) * (self.height - TOP - BOTTOM)
     }
 
-    fn outline(&self, x: Range<f64>, y: Range<f64>) -> String {
+    fn outline(&self, x: Range<f64>, y: Range<f64>, decimals: usize) -> String {
         let (left, right, from, to) =
             (self.across(x.start), self.across(x.end), self.down(y.start), self.down(y.end));
-        format!("M{left:.1} {from:.1}H{right:.1}V{to:.1}H{left:.1}z")
+        format!("M{left:.0$} {from:.0$}H{right:.0$}V{to:.0$}H{left:.0$}z", decimals)
     }
 
     /// Labels the vertical axis, with a faint line at each label.
@@ -59,7 +59,7 @@ impl Plot {
 
     /// Classes are painted in the order of their names. What lies outside the plot is cut off.
     pub fn fill(&mut self, class: &str, x: Range<f64>, y: Range<f64>) {
-        let outline = self.outline(x, y);
+        let outline = self.outline(x, y, 1);
         *self.boxes.entry(class.to_owned()).or_default() += &outline;
     }
 
@@ -78,8 +78,11 @@ impl Plot {
 
     /// Shows `words` while the pointer is over a box.
     pub fn hint(&mut self, x: Range<f64>, y: Range<f64>, words: &str) {
-        self.above +=
-            &format!("<path class='hint' d='{}'><title>{}</title></path>", self.outline(x, y), escape(words));
+        self.above += &format!(
+            "<path class='hint' d='{}'><title>{}</title></path>",
+            self.outline(x, y, 0),
+            escape(words)
+        );
     }
 
     pub fn hint_column(&mut self, column: f64, words: &str) {
