@@ -1,6 +1,7 @@
 //! Shares out the staging memory: which lots make up the next pass, and in which rooms.
 
 use super::census::Census;
+use super::marks::{MOST_PLANES, Marks};
 use super::pages::{self, Pages};
 use super::rooms::{Dense, MOST_BUNDLED_LOTS, Room};
 use super::schedule::{Schedule, Trouble};
@@ -24,6 +25,9 @@ const OVERLAP: usize = 8;
 /// Sampled counts may be a little low, so one part in so many is kept free.
 const MARGIN: usize = 32;
 
+/// The marks may take one part in so many.
+const MARKS: usize = 4;
+
 /// What the census says of the memory.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Allotment {
@@ -37,6 +41,8 @@ pub(super) struct Allotment {
     bundled_entries: usize,
     /// The longest lot that there is memory to combine.
     pub combined_entries: usize,
+    /// For how many later passes one that sifts marks the writes.
+    pub planes: usize,
 }
 
 /// What a lot takes in a pass.
@@ -94,7 +100,23 @@ impl Allotment {
         let loan = if has_dense { 0 } else { schedule.source_accumulator_bytes.saturating_sub(scratch) };
         let beside = (it.combined_entries + feeds * it.tray_entries()) * entry_bytes;
         it.limit_bytes = (own_bytes - beside).saturating_add(loan).min(Pages::MOST_BYTES);
+        // Where a write has several values, sifting is a small part of staging it.
+        if bytes > it.limit_bytes && schedule.spec.components == 1 {
+            it.set_planes_aside(bytes, Marks::plane_bytes(census.all));
+        }
         it
+    }
+
+    /// Gives a plane to each pass after the first, as far as the memory allows. `bytes` are those of all entries.
+    fn set_planes_aside(&mut self, bytes: usize, plane_bytes: usize) {
+        let most = (self.limit_bytes / MARKS / plane_bytes).min(MOST_PLANES);
+        let is_enough = |planes: &usize| {
+            let left = self.limit_bytes - planes * plane_bytes;
+            // A first pass can be of half the memory, and the others of about four fifths.
+            left / 2 + planes * (left / 5 * 4) >= bytes
+        };
+        self.planes = (1..most).find(is_enough).unwrap_or(most);
+        self.limit_bytes -= self.planes * plane_bytes;
     }
 
     /// Makes do with the memory that is there, if that is nearly as much. The limit moves a little with each

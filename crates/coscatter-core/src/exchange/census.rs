@@ -10,6 +10,8 @@ const SAMPLED_FOR_A_LOT: usize = 16;
 const EMPTY_LOT_WRITES: usize = 8 << 10;
 
 pub(super) struct Census {
+    /// The number of writes.
+    pub all: usize,
     /// By lot.
     counts: Vec<u64>,
     /// One chunk is counted of so many.
@@ -23,7 +25,7 @@ pub(super) struct Census {
 impl Census {
     pub fn new(lots: usize, writes: usize) -> Census {
         let stride = (writes / (SAMPLED_FOR_A_LOT * lots).max(QUANTUM)).clamp(1, WIDEST_STRIDE);
-        Census { counts: vec![0; lots], stride, position: 0, is_unsure: false }
+        Census { all: writes, counts: vec![0; lots], stride, position: 0, is_unsure: false }
     }
 
     /// Counts one quantum. True when it is complete.

@@ -9,6 +9,7 @@ mod census;
 mod feed;
 mod gate;
 mod intake;
+mod marks;
 mod merger;
 mod message;
 mod outbox;
@@ -31,6 +32,7 @@ mod timing;
 pub(crate) use intake::{Deposit, Intake};
 pub(crate) use owner::ToStore;
 pub(crate) use schedule::Trouble;
+pub(crate) use staging::Legacy;
 pub(crate) use survey::{Intent, Report};
 
 use crate::channel::Lane;
@@ -47,13 +49,6 @@ use schedule::Schedule;
 use source::Source;
 use speaker::Speaker;
 use std::sync::Arc;
-
-/// What one round leaves to the next. It changes only how long that takes.
-#[derive(Default)]
-pub(crate) struct Legacy {
-    /// For staging: fresh pages cost more than filling them does.
-    memory: Vec<u8>,
-}
 
 /// One rank's part in moving a round's data.
 pub(crate) struct Exchange {
@@ -81,7 +76,7 @@ impl Exchange {
         outbox.stats.sweeps = schedule.routes.sweeps() as u64;
         outbox.stats.hot_ranges = schedule.routes.moved_from(settings.rank);
         Ok(Exchange {
-            source: Source::new(&schedule, input, legacy.memory),
+            source: Source::new(&schedule, input, legacy),
             speaker: Speaker::new(&schedule),
             gate: Gate::new(&schedule),
             merger: Merger::new(&schedule),
@@ -184,6 +179,6 @@ impl Exchange {
 
     /// The counts, and what the next round can use.
     pub fn end(self) -> (Stats, Legacy) {
-        (self.outbox.stats, Legacy { memory: self.source.staging.into_memory() })
+        (self.outbox.stats, self.source.staging.into_legacy())
     }
 }

@@ -1,5 +1,6 @@
 //! One reading of the input, for the writes of a run of turns. This is where most of a source's time goes.
 
+use super::marks::{Marks, Picker, SPAN};
 use super::pages::Pages;
 use super::rooms::{Room, Rooms};
 use super::scan::{self, CHUNK, OverValues, QUANTUM};
@@ -7,30 +8,31 @@ use super::schedule::Schedule;
 use crate::combine::{Element, NARROW, Packing, WIDE};
 use crate::model::cpu::{LATER, at_full_speed, prefetch};
 use crate::model::{Malformed, Writes};
-use crate::plan::Sieve;
 use std::ops::Range;
 
 pub(super) const CHANGED: Malformed = Malformed("the input changed while the round was open");
-/// How many writes are sifted before those that passed are located.
-const SIFTED: usize = 8 * CHUNK;
 
 pub(super) struct Pass {
     pub turns: Range<usize>,
     pub rooms: Rooms,
     /// Picks out the writes of this pass, unless they are simply all the values.
-    sieve: Option<Sieve>,
+    picker: Option<Picker>,
     /// The next write to read, and after the last of them, the next room to close.
     position: usize,
     closed: usize,
 }
 
 impl Pass {
-    pub fn new(schedule: &Schedule, pages: &Pages, turns: Range<usize>, rooms: Vec<Room>) -> Pass {
-        let is_for_all = turns == (0..schedule.turns()) && schedule.spec.components == 1;
-        let sieve = (!is_for_all).then(|| schedule.sieve(turns.clone()));
+    pub fn new(
+        schedule: &Schedule,
+        pages: &Pages,
+        turns: Range<usize>,
+        rooms: Vec<Room>,
+        picker: Option<Picker>,
+    ) -> Pass {
         let lots = (schedule.lots(), |turn| schedule.lot(turn));
         let rooms = Rooms::new((schedule.packing, pages.page_bytes()), rooms, lots);
-        Pass { turns, rooms, sieve, position: 0, closed: 0 }
+        Pass { turns, rooms, picker, position: 0, closed: 0 }
     }
 
     /// Whether it has run out of pages.
@@ -43,14 +45,15 @@ impl Pass {
         &mut self,
         schedule: &Schedule,
         writes: &Writes,
-        pages: &mut Pages,
+        (pages, marks): (&mut Pages, &mut Marks),
     ) -> Result<bool, Malformed> {
         match schedule.packing {
-            Packing::Narrow => {
-                scan::over_values(writes.values, Fill::<NARROW> { pass: self, pages, schedule, writes })?
-            }
+            Packing::Narrow => scan::over_values(
+                writes.values,
+                Fill::<NARROW> { pass: self, pages, marks, schedule, writes },
+            )?,
             Packing::Wide => {
-                scan::over_values(writes.values, Fill::<WIDE> { pass: self, pages, schedule, writes })?
+                scan::over_values(writes.values, Fill::<WIDE> { pass: self, pages, marks, schedule, writes })?
             }
         }
         if self.position < writes.cells.count() || self.is_held_up() {
@@ -67,7 +70,8 @@ impl Pass {
 
     /// What it holds beside pages.
     pub fn bytes(&self) -> usize {
-        self.rooms.table_bytes() + self.rooms.dense_bytes() + self.sieve.as_ref().map_or(0, Sieve::bytes)
+        let sieve = if let Some(Picker::Sieve(sieve, _)) = &self.picker { sieve.bytes() } else { 0 };
+        self.rooms.table_bytes() + self.rooms.dense_bytes() + sieve
     }
 }
 
@@ -75,6 +79,7 @@ impl Pass {
 struct Fill<'a, const N: usize> {
     pass: &'a mut Pass,
     pages: &'a mut Pages,
+    marks: &'a mut Marks,
     schedule: &'a Schedule,
     writes: &'a Writes<'a>,
 }
@@ -83,7 +88,7 @@ impl<const N: usize> OverValues for Fill<'_, N> {
     type Output = Result<(), Malformed>;
 
     fn run<T: Element>(self, values: &[T]) -> Result<(), Malformed> {
-        let Fill { pass: Pass { rooms, sieve, position, .. }, pages, schedule, writes } = self;
+        let Fill { pass: Pass { rooms, picker, position, .. }, pages, marks, schedule, writes } = self;
         let (routes, components) = (&schedule.routes, schedule.spec.components as usize);
         let quantum = scan::quantum(writes, *position, components);
         if values.len() < quantum.end * components {
@@ -91,28 +96,30 @@ impl<const N: usize> OverValues for Fill<'_, N> {
         }
         let (lots, waiting): (Vec<_>, Vec<_>) = std::mem::take(&mut rooms.homeless).into_iter().unzip();
         rooms.put::<N, false>(pages, &lots, |at| waiting[at])?;
-        let (mut cells, mut positions) = ([0; SIFTED], [0; SIFTED]);
-        let (mut lots, mut slots) = ([0; SIFTED], [0; SIFTED]);
+        let (mut cells, mut positions) = ([0; SPAN], [0; SPAN + 8]);
+        let (mut lots, mut slots) = ([0; SPAN], [0; SPAN]);
         let (mut buffer, mut words) = ([0; CHUNK], [0; CHUNK]);
-        let step = if sieve.is_some() { SIFTED.div_ceil(components) } else { CHUNK };
+        let step = if picker.is_some() { SPAN.div_ceil(components) } else { CHUNK };
         for span in scan::chunks(quantum, step) {
             if !rooms.homeless.is_empty() {
                 break;
             }
             let values = &values[span.start * components..span.end * components];
             *position = span.end;
-            let Some(sieve) = sieve else {
+            let Some(picker) = picker else {
                 routes.locate(scan::cells(writes, span, &mut buffer), &mut lots, &mut slots);
                 to_words(values, &mut words);
                 put_all::<N>(rooms, pages, &lots[..values.len()], &slots, &words)?;
                 continue;
             };
-            let fetched = (values.as_ptr().cast(), components * size_of::<T>());
-            let count = sift(sieve, writes, span, fetched, &mut cells, &mut positions).min(SIFTED);
+            let count = marks.pick(picker, writes, span.clone(), &mut positions).ok_or(CHANGED)?.min(SPAN);
+            scan::cells_at(writes, (span.start, SPAN), &positions[..count], &mut cells);
             routes.locate(&cells[..count], &mut lots, &mut slots);
             if components == 1 {
                 rooms.put::<N, true>(pages, &lots[..count], |at| {
-                    (slots[at % SIFTED], values[usize::from(positions[at % SIFTED])].to_word())
+                    let position = usize::from(positions[at % SPAN]);
+                    prefetch::<LATER, _>(values.as_ptr(), position + SPAN);
+                    (slots[at % SPAN], values[position].to_word())
                 })?;
                 continue;
             }
@@ -144,48 +151,8 @@ fn put_all<const N: usize>(
     rooms: &mut Rooms,
     pages: &mut Pages,
     lots: &[u32],
-    slots: &[u32; SIFTED],
+    slots: &[u32; SPAN],
     words: &[u64; CHUNK],
 ) -> Result<(), Malformed> {
     rooms.put::<N, false>(pages, &lots[..lots.len().min(CHUNK)], |at| (slots[at], words[at]))
-}
-
-/// Lists the cells of `span` that pass, and their positions in it, and gives their number.
-///
-/// Meanwhile it fetches their values, which begin at `values` and lie `stride` bytes apart.
-fn sift(
-    sieve: &Sieve,
-    writes: &Writes,
-    span: Range<usize>,
-    (values, stride): (*const u8, usize),
-    passed: &mut [u64; SIFTED],
-    positions: &mut [u16; SIFTED],
-) -> usize {
-    at_full_speed(
-        #[inline(always)]
-        || {
-            let (passes, mut buffer, mut count) = (sieve.passes(), [0; CHUNK], 0);
-            for chunk in scan::chunks(span.clone(), CHUNK) {
-                let (first, cells) = (chunk.start - span.start, scan::cells(writes, chunk, &mut buffer));
-                // A byte can't run out of this list, so the loop needs no checks.
-                let (mut chosen, mut found) = ([0u8; 256], 0u8);
-                let mut sift = |at: usize, cell| {
-                    chosen[usize::from(found)] = at as u8;
-                    found += u8::from(passes(cell));
-                };
-                let (eights, rest) = cells.as_chunks::<8>();
-                for (at, eight) in (0..).step_by(8).zip(eights) {
-                    prefetch::<LATER, _>(values, (first + at) * stride);
-                    (0..8).for_each(|nth| sift(at + nth, eight[nth]));
-                }
-                (cells.len() - rest.len()..).zip(rest).for_each(|(at, &cell)| sift(at, cell));
-                let lists = passed[count..].iter_mut().zip(&mut positions[count..]);
-                for ((cell, position), &at) in lists.zip(&chosen[..found.into()]) {
-                    (*cell, *position) = (cells[usize::from(at)], first as u16 + u16::from(at));
-                }
-                count += usize::from(found);
-            }
-            count
-        },
-    )
 }

@@ -50,6 +50,43 @@ pub(super) fn cells<'a>(writes: &Writes<'a>, chunk: Range<usize>, buffer: &'a mu
     cells
 }
 
+/// The cells at some `positions` after `first`, counted from 0. The same places `ahead` further on are fetched meanwhile.
+pub(super) fn cells_at(
+    writes: &Writes,
+    (first, ahead): (usize, usize),
+    positions: &[u16],
+    cells: &mut [u64],
+) {
+    macro_rules! gather {
+        ($all:expr) => {{
+            let all = &$all[first..];
+            for (cell, &at) in cells.iter_mut().zip(positions) {
+                cpu::prefetch::<{ cpu::LATER }, _>(all.as_ptr(), usize::from(at) + ahead);
+                *cell = (all[usize::from(at)] as u64).wrapping_sub(writes.first_index);
+            }
+        }};
+    }
+    match writes.cells {
+        Cells::U64(all) => gather!(all),
+        Cells::U32(all) => gather!(all),
+        Cells::I32(all) => gather!(all),
+        Cells::I64(all) => gather!(all),
+    }
+}
+
+/// Where the values begin, and the bytes of one write's.
+pub(super) fn value_bytes(writes: &Writes) -> (*const u8, usize) {
+    struct Span;
+    impl OverValues for Span {
+        type Output = (*const u8, usize);
+        fn run<T: Element>(self, values: &[T]) -> Self::Output {
+            (values.as_ptr().cast(), size_of_val(values))
+        }
+    }
+    let (start, bytes) = over_values(writes.values, Span);
+    (start, bytes / writes.cells.count().max(1))
+}
+
 /// Work that is compiled once for each type of value.
 pub(super) trait OverValues {
     type Output;

@@ -199,14 +199,16 @@ impl Schedule {
         self.topology().seat(self.speaker(self.visit(turn).1))
     }
 
-    /// A sieve for the cells of these turns.
-    pub fn sieve(&self, turns: Range<usize>) -> Sieve {
-        let mut sweeps = vec![0..0; self.topology().size()];
-        for (sweep, merger) in turns.map(|turn| self.visit(turn)) {
-            let its = &mut sweeps[merger.index()];
-            *its = if its.end == 0 { sweep } else { its.start }..sweep + 1;
-        }
-        self.routes.sieve(|merger| sweeps[merger.index()].clone())
+    /// A sieve with a layer for the cells of each run of turns.
+    pub fn sieve(&self, passes: &[Range<usize>]) -> Sieve {
+        self.routes.sieve(passes.iter().map(|turns| {
+            let mut sweeps = vec![0..0; self.topology().size()];
+            for (sweep, merger) in turns.clone().map(|turn| self.visit(turn)) {
+                let its = &mut sweeps[merger.index()];
+                *its = if its.end == 0 { sweep } else { its.start }..sweep + 1;
+            }
+            move |merger: Rank| sweeps[merger.index()].clone()
+        }))
     }
 
     pub fn accumulator(&self, slots: usize) -> Result<Box<dyn Accumulator>, Trouble> {

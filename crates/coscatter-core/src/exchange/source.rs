@@ -5,7 +5,7 @@ use super::outbox::Outbox;
 use super::pages::{Give, append_to};
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
-use super::staging::Staging;
+use super::staging::{Legacy, Staging};
 use crate::model::{Bug, Input};
 
 const MAX_BATCH_BYTES: usize = 128 << 10;
@@ -24,8 +24,8 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn new(schedule: &Schedule, input: Box<dyn Input>, memory: Vec<u8>) -> Source {
-        let staging = Staging::new(schedule, &input.writes(), memory);
+    pub fn new(schedule: &Schedule, input: Box<dyn Input>, legacy: Legacy) -> Source {
+        let staging = Staging::new(schedule, &input.writes(), legacy);
         Source { input: Some(input), staging, credits: Vec::new(), batch_bytes: 0 }
     }
 

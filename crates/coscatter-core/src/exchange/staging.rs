@@ -7,14 +7,23 @@
 use super::allotment::{Allotment, Draft, USUAL_SLOT_BYTES};
 use super::census::Census;
 use super::feed::{Combiner, Feed};
+use super::marks::{Marks, Picker};
 use super::pages::{Give, Pages};
 use super::pass::{CHANGED, Pass};
 use super::rooms::Room;
 use super::schedule::{Schedule, Trouble};
 use crate::model::Writes;
+use std::ops::Range;
 
 /// A pass that ran out of pages goes on when one part in so many is free. Each start finds the cache cold.
 const RESUMES_AT: usize = 32;
+
+/// What one round leaves to the next. It changes only how long that takes: fresh pages cost more than filling them does.
+#[derive(Default)]
+pub(crate) struct Legacy {
+    pub(super) memory: Vec<u8>,
+    marks: Marks,
+}
 
 enum Next {
     /// The census must be completed, for a pass from this turn on.
@@ -30,6 +39,9 @@ pub(super) struct Staging {
     /// What a dense lot's slot is expected to take.
     slot_bytes: usize,
     pages: Pages,
+    marks: Marks,
+    /// The planes of the coming passes, as far as their writes are marked.
+    marked: Range<usize>,
     next: Next,
     /// The last pass had no dense lot, and all the pages that there can be.
     may_overlap: bool,
@@ -42,14 +54,18 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    pub fn new(schedule: &Schedule, writes: &Writes, memory: Vec<u8>) -> Staging {
+    pub fn new(schedule: &Schedule, writes: &Writes, legacy: Legacy) -> Staging {
         // The last round may have borrowed what this one's merger needs.
         let most = schedule.settings.terms.staging_bytes().saturating_add(schedule.source_accumulator_bytes);
+        let Legacy { memory, marks } =
+            if legacy.memory.len() + legacy.marks.bytes() <= most { legacy } else { Legacy::default() };
         Staging {
             census: Census::new(schedule.lots(), writes.cells.count()),
             allotment: Allotment::default(),
             slot_bytes: USUAL_SLOT_BYTES,
-            pages: Pages::new(if memory.len() <= most { memory } else { Vec::new() }),
+            pages: Pages::new(memory),
+            marks,
+            marked: 0..0,
             next: Next::Count(0),
             may_overlap: false,
             feeds: schedule.neighbours().iter().map(|_| Feed::default()).collect(),
@@ -86,18 +102,22 @@ impl Staging {
     fn allot(&mut self, schedule: &Schedule, first: usize) -> Next {
         self.allotment = Allotment::new(schedule, &self.census, self.slot_bytes);
         self.allotment.settle_for(self.pages.memory.len());
-        self.may_overlap = false;
+        (self.may_overlap, self.marked) = (false, 0..0);
         self.combiner = Combiner::new(self.allotment.combined_entries);
         Next::Begin(self.allotment.draft(schedule, &self.census, first))
     }
 
     fn begin(&mut self, schedule: &Schedule, draft: Draft) -> Result<Box<Pass>, Trouble> {
         if self.is_empty() {
+            // Whichever shrinks must do so before the other grows.
+            self.marks.trim(self.allotment.planes, self.census.all);
             self.pages.reset(self.allotment.page_bytes, draft.least_bytes, draft.most_bytes)?;
+            self.marks.extend(self.allotment.planes)?;
         }
         (self.may_overlap, self.passes) = (draft.dense_bytes == 0, self.passes + 1);
         let turns = draft.turns.clone();
-        let mut pass = Pass::new(schedule, &self.pages, turns, self.allotment.rooms(schedule, draft)?);
+        let (picker, rooms) = (self.picker(schedule, &turns), self.allotment.rooms(schedule, draft)?);
+        let mut pass = Pass::new(schedule, &self.pages, turns, rooms, picker);
         if self.slot_bytes < schedule.widest_slot_bytes() {
             // Its accumulators were given room as if few sums were wide, so they must not grow much.
             let widest = schedule.widest_lot * schedule.widest_slot_bytes();
@@ -106,8 +126,28 @@ impl Staging {
         Ok(Box::new(pass))
     }
 
+    /// How the pass for `turns` finds its writes. The same census and allotment give the same later passes.
+    fn picker(&mut self, schedule: &Schedule, turns: &Range<usize>) -> Option<Picker> {
+        if *turns == (0..schedule.turns()) && schedule.spec.components == 1 {
+            return None;
+        } else if let Some(plane) = self.marked.next() {
+            return Some(Picker::Plane(plane));
+        }
+        let next = |last: &Range<usize>| {
+            (last.end < schedule.turns())
+                .then(|| self.allotment.draft(schedule, &self.census, last.end).turns)
+        };
+        let mut passes = vec![turns.clone()];
+        while let Some(turns) = passes.last().filter(|_| passes.len() <= self.allotment.planes).and_then(next)
+        {
+            passes.push(turns);
+        }
+        self.marked = 0..passes.len() - 1;
+        Some(Picker::Sieve(schedule.sieve(&passes), self.marked.end))
+    }
+
     fn fill(&mut self, schedule: &Schedule, writes: &Writes, mut pass: Box<Pass>) -> Result<Next, Trouble> {
-        let is_complete = pass.fill(schedule, writes, &mut self.pages)?;
+        let is_complete = pass.fill(schedule, writes, (&mut self.pages, &mut self.marks))?;
         let tray_bytes = self.allotment.tray_entries() * (schedule.packing.bytes() + 1);
         let is_too_long = |room: &Room| room.is_bundle() && room.chain.bytes > tray_bytes;
         if pass.rooms.headroom_bytes.is_none() {
@@ -167,7 +207,12 @@ impl Staging {
         let pass = if let Next::Fill(pass) = &self.next { pass.bytes() } else { 0 };
         let rooms = self.feeds.iter().filter(|_| !self.may_overlap).flat_map(|feed| &feed.rooms);
         let fed = rooms.map(Room::dense_bytes).chain(self.feeds.iter().map(Feed::tray_bytes)).sum::<usize>();
-        self.pages.memory.len() + self.census.bytes() + self.combiner.bytes() + pass + fed
+        self.pages.memory.len()
+            + self.marks.bytes()
+            + self.census.bytes()
+            + self.combiner.bytes()
+            + pass
+            + fed
     }
 
     #[cfg(test)]
@@ -180,7 +225,7 @@ impl Staging {
         self.allotment.tray_entries() > 0
     }
 
-    pub fn into_memory(self) -> Vec<u8> {
-        self.pages.memory
+    pub fn into_legacy(self) -> Legacy {
+        Legacy { memory: self.pages.memory, marks: self.marks }
     }
 }

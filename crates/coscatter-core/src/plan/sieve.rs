@@ -1,7 +1,7 @@
 //! Tells cheaply which cells may lie in some ranges, so that only those need be located.
 //!
 //! An input that does not fit the budget is read several times, and most of its writes are passed over
-//! each time. The cells are cut into *grains*, with a bit for each that meets a range. The bits must stay
+//! each time. The cells are cut into *grains*, each with a byte that says which *layers* of ranges it meets. The bytes must stay
 //! in cache, so grains are fine only in those parts of the array where ranges are crowded.
 
 use std::ops::Range;
@@ -16,55 +16,53 @@ struct Part {
     offset: u32,
 }
 
-/// Passes every cell of some ranges, and a few beside them.
+/// Tells the layers of every cell in their ranges, and wrongly of a few beside them.
 #[derive(Clone, Debug)]
 pub struct Sieve {
     part_shift: u32,
     parts: Box<[Part; PARTS]>,
     /// A power of two of them.
-    words: Vec<u64>,
+    grains: Vec<u8>,
 }
 
 impl Sieve {
-    /// For ranges of an array of `cells` cells.
-    pub(super) fn new(cells: u64, ranges: impl Iterator<Item = Range<u64>> + Clone) -> Sieve {
+    /// For up to eight layers of ranges, none empty, in an array of `cells` cells. They should all be spread alike.
+    pub(super) fn new(cells: u64, layers: &[Vec<Range<u64>>]) -> Sieve {
         let part_shift = (u64::BITS - cells.saturating_sub(1).leading_zeros()).saturating_sub(PARTS.ilog2());
-        let ranges = ranges.filter(|range| !range.is_empty()).map(|range| (range.start, range.end - 1));
-        let mut crowds = [1; PARTS];
-        ranges.clone().for_each(|(first, _)| crowds[(first >> part_shift) as usize] += 1);
-        let mut grains = 0u32;
+        let mut crowds = [0; PARTS];
+        for ranges in layers {
+            let mut counts = [1; PARTS];
+            ranges.iter().for_each(|range| counts[(range.start >> part_shift) as usize] += 1);
+            crowds = std::array::from_fn(|part| crowds[part].max(counts[part]));
+        }
+        let mut count = 0u32;
         let parts = Box::new(std::array::from_fn(|part| {
             let shift = part_shift.saturating_sub((GRAINS_A_RANGE * crowds[part]).ilog2());
-            let offset = grains.wrapping_sub(((part as u64) << part_shift >> shift) as u32);
-            grains += 1 << (part_shift - shift);
+            let offset = count.wrapping_sub(((part as u64) << part_shift >> shift) as u32);
+            count += 1 << (part_shift - shift);
             Part { shift, offset }
         }));
-        let mut sieve =
-            Sieve { part_shift, parts, words: vec![0; (grains as usize).div_ceil(64).next_power_of_two()] };
-        for (first, last) in ranges {
-            let [first, last] = [first, last].map(|cell| grain(&sieve.parts, part_shift, cell));
-            for (at, word) in (first / 64..).zip(&mut sieve.words[first / 64..=last / 64]) {
-                let (low, high) = (first.saturating_sub(64 * at), (last - 64 * at).min(63));
-                *word |= u64::MAX << low & u64::MAX >> (63 - high);
+        let mut grains = vec![0; (count as usize).next_power_of_two()];
+        for (layer, ranges) in layers.iter().enumerate() {
+            for range in ranges {
+                let [first, last] = [range.start, range.end - 1].map(|cell| grain(&parts, part_shift, cell));
+                grains[first..=last].iter_mut().for_each(|layers| *layers |= 1 << layer);
             }
         }
-        sieve
+        Sieve { part_shift, parts, grains }
     }
 
-    /// A function that says whether a cell passes. It has no branch, since that would be a coin toss.
+    /// A function that gives a bit for each layer that a cell may be in. It has no branch.
     #[inline(always)]
-    pub fn passes(&self) -> impl Fn(u64) -> bool {
-        let (parts, part_shift, mask) = (&*self.parts, self.part_shift, self.words.len() - 1);
-        let words = &self.words[..=mask];
-        move |cell| {
-            let grain = grain(parts, part_shift, cell);
-            words[(grain / 64) & mask] >> (grain % 64) & 1 == 1
-        }
+    pub fn layers(&self) -> impl Fn(u64) -> u8 {
+        let (parts, part_shift, mask) = (&*self.parts, self.part_shift, self.grains.len() - 1);
+        let grains = &self.grains[..=mask];
+        move |cell| grains[grain(parts, part_shift, cell) & mask]
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.parts) + size_of_val(&self.words[..])
+        size_of_val(&*self.parts) + self.grains.len()
     }
 }
 

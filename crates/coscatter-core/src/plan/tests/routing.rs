@@ -52,7 +52,7 @@ fn check(plan: &Plan, layout: &Layout, widest_lot: u64, rng: &mut Rng) -> Routes
     assert_eq!(moved, plan.ranges(layout).unwrap());
     let skipped = rng.below(routes.sweeps() as u64) as usize;
     let sifted = |merger: Rank| skipped + merger.index() % 2..skipped + 2;
-    let sieve = routes.sieve(sifted);
+    let sieve = routes.sieve([sifted].into_iter());
     let (mut covered, mut probes) = (Vec::new(), Vec::new());
     for merger in (0..ranks).map(Rank) {
         let mut of_others = 0;
@@ -68,7 +68,7 @@ fn check(plan: &Plan, layout: &Layout, widest_lot: u64, rng: &mut Rng) -> Routes
                 for nth in [0, rng.below(cells), cells - 1] {
                     let slot = bucket.slots.start + nth as u32 * components;
                     probes.push((start + nth, sweep as u32 * ranks + merger.0, slot));
-                    assert!(sieve.passes()(start + nth) || !sifted(merger).contains(&sweep));
+                    assert!(sieve.layers()(start + nth) == 1 || !sifted(merger).contains(&sweep));
                 }
                 let range = moved.get(moved.partition_point(|range| range.end <= start));
                 let planned = range.filter(|range| range.start <= start).map(|range| range.merger);
@@ -130,10 +130,14 @@ fn a_few_blocks_with_moves_leave_the_others_their_slots() {
 #[test]
 fn a_sieve_passes_few_cells_of_other_sweeps() {
     let layout = Layout::blocks(2_000_000_000, 2048);
-    let sieve = Routes::new(&Plan::default(), &layout, 48_829).unwrap().sieve(|_| 5..10);
+    let layers = [5, 10, 0].into_iter().map(|first| move |_| first..first + 5);
+    let sieve = Routes::new(&Plan::default(), &layout, 48_829).unwrap().sieve(layers);
     let mut rng = Rng(3);
-    let passed = (0..100_000).filter(|_| sieve.passes()(rng.below(layout.cells()))).count();
-    assert!((24_500..28_000).contains(&passed), "{passed} passed, of which 25,000 should");
+    for layer in 0..3 {
+        let passed =
+            (0..100_000).filter(|_| sieve.layers()(rng.below(layout.cells())) >> layer & 1 == 1).count();
+        assert!((24_500..28_000).contains(&passed), "{passed} passed, of which 25,000 should");
+    }
 }
 
 #[test]
