@@ -238,6 +238,29 @@ def unavailable_once_owner_and_partner_have_closed(history):
     a_read_beside_a_close(history, [history.size - 1])
 
 
+def a_read_during_a_cut(history, deadline):
+    """It is unavailable after 1 s."""
+    a_read_beside_a_close(history, range(history.size))
+    reader = history.by_rank[-1][-1]
+    reader.settings["deadline"] = deadline
+    invent_fault(history, "cut", reader.all[-1]["t"] - 2, reader.all[-1]["t"], [0])
+
+
+@keeps(14)
+def unavailable_at_the_deadline_during_a_cut(history):
+    a_read_during_a_cut(history, 0.9)
+
+
+@breaks(14)
+def unavailable_before_the_deadline_during_a_cut(history):
+    a_read_during_a_cut(history, 1.1)
+
+
+@breaks(14)
+def unavailable_without_a_deadline_during_a_cut(history):
+    a_read_during_a_cut(history, None)
+
+
 def a_read_by_a_paused_rank(history, timeouts):
     a_read_beside_a_close(history, range(history.size))
     read = history.by_rank[-1][-1].all[-1]

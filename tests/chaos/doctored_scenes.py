@@ -330,3 +330,21 @@ def a_launcher_leaves_a_rank(history):
 @breaks(16)
 def a_launcher_shows_the_key(history):
     a_launcher(history, **{"key shown": True})
+
+
+@breaks(15)
+def memory_is_over_its_bound(history):
+    history.processes[0].all.append({"is": "memory", "bytes": 1 << 30, "bound": 1 << 29, "t": history.ended})
+
+
+@breaks(15)
+def memory_at_rest_is_over_its_bound(history):
+    weight = {"is": "memory at rest", "bytes": 1 << 30, "bound": 1 << 29, "t": history.ended}
+    history.processes[0].all.append(weight)
+
+
+@breaks(15)
+def buffers_are_over_the_budget(history):
+    process = history.processes[0]
+    usage = {"is": "usage", "buffers": process.settings["budget"] + 1, "sweeps": 1, "t": history.ended}
+    process.all.append(usage)

@@ -1,9 +1,9 @@
 """Holds a job's records against the promises of PROMISES.md. It shares no code with the library."""
 
-from . import answers, faults, losses, outcomes, scenes, waiting
+from . import answers, faults, losses, memory, outcomes, scenes, waiting
 from .history import History
 
-CHECKS = [*outcomes.CHECKS, *answers.CHECKS, *faults.CHECKS, *losses.CHECKS, *scenes.CHECKS, *waiting.CHECKS]
+CHECKS = [it for part in (outcomes, answers, faults, losses, scenes, waiting, memory) for it in part.CHECKS]
 
 
 def violations(history: History):

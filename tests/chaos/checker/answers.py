@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .faults import CAUSES, is_short_pause
 
 HANGING_UP = 0.1
+DELAYS = ("pause", "cut", "damage", "slow-link")
 
 
 class Oracle:
@@ -153,9 +154,9 @@ def read_errors_are_justified(history):
 
 
 def met_its_deadline(reader, began, got, fault):
-    """Whether a job's deadline passed during a pause, which may delay any read."""
+    """Whether a job's deadline passed during a fault that may delay any read."""
     deadline = reader.settings.get("deadline")
-    return bool(deadline) and fault["kind"] == "pause" and got["t"] >= began + deadline
+    return bool(deadline) and fault["kind"] in DELAYS and got["t"] >= began + deadline
 
 
 def have_closed(history, owner, time):

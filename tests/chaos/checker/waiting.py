@@ -87,6 +87,9 @@ def status_names_the_culprit(history):
             yield from (
                 ("S", f"status gave round {it} another outcome") for it in untrue_outcomes(history, ask)
             )
+        if not fault["reasons"]:
+            history.times["status of a busy job"] += [it["t"] - it["began"] for it in asks]
+            continue
         first, last = asks[0]["began"], asks[-1]
         overdue = last["began"] > first + NEWS_SECONDS + history.stalled(first, last["t"])
         if not last["code"] and named(last["said"], fault["reasons"]) & set(fault["ranks"]):

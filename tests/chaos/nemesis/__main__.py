@@ -32,12 +32,15 @@ KINDS = {
     "partition": (2.5, ["host"]),
     "strangers": (1.5, ["host"]),
 }
+# These come only where a topology asks for them.
+MORE_KINDS = {"slow_link": (4, ["host"]), "pause_in_turn": (4, ["host"]), "asked_while_busy": (2, ["host"])}
+ALL_KINDS = KINDS | MORE_KINDS
 # These leave processes and disks alone, so they can share a victim with another fault.
-NETWORK = {"reset", "damage", "cut", "partition", "strangers"}
+NETWORK = {"reset", "damage", "cut", "partition", "strangers", "slow_link", "asked_while_busy"}
 
 
 def possible_kinds(job):
-    kinds = set(KINDS)
+    kinds = set(job.topology.kinds or KINDS)
     if len(job.machines) < 3:
         kinds -= {"cut"}
     if len(job.machines) < 2:
@@ -67,8 +70,8 @@ def plan_episode(job, dice, kinds):
     """One fault, or several that overlap. Disks are lost only as far as the documents allow."""
     count = dice.choice([1, 1, 1, 1, 3, 5, 7])
     strikes, taken, losable = [], set(), set()
-    for kind in dice.choices(kinds, [KINDS[kind][0] for kind in kinds], k=count):
-        ranks = choose_victims(job, dice, dice.choice(KINDS[kind][1]))
+    for kind in dice.choices(kinds, [ALL_KINDS[kind][0] for kind in kinds], k=count):
+        ranks = choose_victims(job, dice, dice.choice(ALL_KINDS[kind][1]))
         if kind not in NETWORK:
             # A bare job that loses every rank is a new job.
             all_gone = job.topology.durability == "bare" and len(taken | set(ranks)) == len(job.ranks)
@@ -130,7 +133,7 @@ def direct(job, seconds, kinds):
     if job.topology.scenes:
         scenes.play(job, seconds, kinds)
     else:
-        run(job, seconds, sorted(possible_kinds(job) & set(kinds or KINDS)) or ["slow_caller"])
+        run(job, seconds, sorted(possible_kinds(job) & set(kinds or ALL_KINDS)) or ["slow_caller"])
     if any(job.settings["KEY"] in log.read_text() for log in RECORDS.glob("*.log")):
         raise Broken("the key is in a log")
 

@@ -9,6 +9,7 @@ from signal import SIGCONT, SIGSTOP
 
 from .job import RECORDS
 from .machines import FREEZE, SCRATCH, THAW, Disk, numbers
+from .scenes.stage import Stage
 
 SILENCE = {"arriving": 'iifname "link0" drop', "leaving": 'oifname "link0" drop'}
 
@@ -198,6 +199,29 @@ class Strike:
             self._hold(self.timeout * self.dice.uniform(0.95, 1.2))
             self._hold_outage(2)
             self.job.signal(self.ranks, SIGCONT)
+
+    def pause_in_turn(self):
+        """One rank of a host at a time, while parcels keep coming for the others."""
+        for rank in self.dice.sample(self.ranks, min(2, len(self.ranks))):
+            Strike(self.job, self.dice, [rank], self.alone, self.losable).short_pause()
+            if self.alone:
+                self.job.settle()
+
+    def slow_link(self):
+        machine, mbit = self.job.machines[self.host], self.job.topology.mbit
+        slow = mbit / self.dice.choice([3, 6])
+        rates = self.dice.choice([(slow, mbit), (mbit, slow), (slow, slow)])
+        with self._logged("slow-link", mbit=rates):
+            machine.throttle(*rates)
+            self._hold(self.dice.choice([0.5, 1, 1.5 * self.timeout]))
+            machine.throttle(mbit, mbit)
+
+    def asked_while_busy(self):
+        """No fault at all: `coscatter status` asks while callers wait in their rounds."""
+        if self.alone:
+            with self._logged("asked", ranks=[], reasons=[]):
+                stage = Stage(self.job, self.dice, 0)
+                self.fault["asks"] = [stage.ask([]) for _ in range(10)]
 
     def slow_caller(self):
         order, seconds = RECORDS / f"slow-{self.ranks[0]}", self.timeout * self.dice.uniform(0.2, 1.6)

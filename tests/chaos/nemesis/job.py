@@ -61,6 +61,7 @@ class Process(Follower):
         settings = job.settings | {"RANK": rank, "HOST": name, "STORE": store} | dict(settings)
         options = {"records": RECORDS, "name": self.name, "until": time.time() + 1e5, "seed": job.seed}
         options |= {"cells": topology.cells, "writes": topology.writes}
+        options |= {"spread": "true", "weigh": "true"} if topology.spread else {}
         options |= {"curious": "true"} if topology.scenes else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 

@@ -54,9 +54,13 @@ class Machine:
             f"neigh add 198.18.0.{n + 1} lladdr {mac(n)} dev link0 nud permanent" for n in range(machines)
         ]
         sh(*self.enter, "ip", "-batch", "-", text="\n".join(lines))
-        throttle = f"root tbf rate {mbit}mbit burst 16k latency 100ms".split()
-        sh("tc", "qdisc", "add", "dev", port, *throttle)
-        sh(*self.enter, "tc", "qdisc", "add", "dev", "link0", *throttle)
+        self.port = port
+        self.throttle(mbit, mbit)
+
+    def throttle(self, arriving_mbit, leaving_mbit):
+        rule = "qdisc replace dev {} root tbf rate {:.0f}kbit burst 16k latency 100ms".format
+        sh("tc", *rule(self.port, 1000 * arriving_mbit).split())
+        sh(*self.enter, "tc", *rule("link0", 1000 * leaving_mbit).split())
 
     def filter(self, arriving="", leaving=""):
         """Applies nftables rules. Returns the way to lift them, which gives the packets that they counted."""

@@ -18,6 +18,8 @@ class Topology:
     clocks: tuple = ()  # the seconds by which a process's wall clock may be ahead
     scenes: tuple = ()  # of scenes.py, played in turn in place of random faults
     deadline: float = None  # of every call, read and close
+    spread: bool = False  # most steps have no hot range, and memory is weighed
+    kinds: tuple = ()  # of random faults, if not the usual ones
 
     def fetch_seconds(self):
         """What the fullest host's link needs for the kept blocks and copies, and for the largest round."""
@@ -130,6 +132,31 @@ HICCUPS = [
     Topology("3x2-hiccups", (2,) * 3, **LIGHT, scenes=("a_copy_cannot_be_read", OPENING)),
     Topology("alone-hiccups", (1,), **LIGHT, scenes=(OPENING,)),
 ]
+# Many hosts and even writes, so that parcels pass through gates. Every rank is the gate for some host.
+FIRST_GATE_SEED = 10_000_000
+AT_GATES = (
+    *("kill", "power_loss", "short_pause", "long_pause", "reset", "damage", "cut", "partition"),
+    *("slow_link", "pause_in_turn", "asked_while_busy"),
+)
+GATED = {"spread": True, "kinds": AT_GATES}
+SWEPT = {"cells": 120_000, "writes": 120_000, "budget": "9MiB", "keep": 3}
+GATES = [
+    Topology("8x2-gates", (2,) * 8, **GATED),
+    Topology("8x4-gates", (4,) * 8, cells=5000, writes=5000, **GATED),
+    Topology("12x3-gates", (3,) * 12, mbit=15, cells=4000, writes=4000, keep=3, **GATED),
+    Topology("uneven-gates", (4, 1, 3, 2, 2, 1, 3, 2, 1), cells=5000, writes=5000, **GATED),
+    Topology("6x3-bare-gates", (3,) * 6, cells=5000, writes=5000, durability="bare", deadline=1, **GATED),
+    Topology("8x2-tight-gates", (2,) * 8, mbit=100, timeout=4, **SWEPT, **GATED),
+    Topology("6x3-heavy-gates", (3,) * 6, mbit=300, timeout=4, **SWEPT | {"writes": 400_000}, **GATED),
+]
+# A rank comes back on an empty disk, and a fault meets it while it fetches from several holders.
+FIRST_FETCH_SEED = 11_000_000
+FETCHING = {"cells": 12_000, "writes": 12_000, "keep": 6, "scenes": ("strike_during_a_fetch",)}
+FETCHES = [
+    Topology("7+1-fetches", (7, 1), mbit=30, **FETCHING),
+    Topology("6+1+1-fetches", (6, 1, 1), mbit=20, **FETCHING),
+    Topology("6x2-fetches", (2,) * 6, mbit=10, **FETCHING),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -143,6 +170,8 @@ RANGES = {
     FIRST_CUT_STORM_SEED: CUT_STORMS,
     FIRST_UNHEARD_SEED: UNHEARD,
     FIRST_HICCUP_SEED: HICCUPS,
+    FIRST_GATE_SEED: GATES,
+    FIRST_FETCH_SEED: FETCHES,
 }
 
 

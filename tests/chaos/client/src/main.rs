@@ -38,6 +38,12 @@ struct Args {
     /// Mean writes of a rank in a round
     #[arg(long, default_value_t = 20_000)]
     writes: u64,
+    /// Spread the writes of most steps evenly; the same on all ranks
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    spread: bool,
+    /// Also record this process's memory, and what each commit took
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    weigh: bool,
     /// Sync every line, so that the record survives a power loss
     #[arg(long)]
     sync: bool,
@@ -61,11 +67,14 @@ struct Client {
     /// The rounds and steps of the latest calls, as far as can be guessed before their outcomes.
     attempts: Mutex<Vec<(u64, u64)>>,
     closing: AtomicBool,
+    /// What was resident before it joined.
+    bytes_before: u64,
 }
 
 fn main() -> Result<()> {
     let (args, config) = (Args::parse(), Config::from_env()?);
-    let job = Job { seed: args.seed, ranks: config.size as u64, cells: args.cells, writes: args.writes };
+    let Args { seed, cells, writes, spread, .. } = args;
+    let job = Job { seed, ranks: config.size as u64, cells, writes, spread };
     let name = args.name.clone().unwrap_or(format!("rank-{}-{:.6}", config.rank, now()));
     let record = Arc::new(Record::create(&args.records, &name, args.sync)?);
     let (keep, bare) = (config.keep.into(), config.durability == coscatter::Durability::Bare);
@@ -80,6 +89,7 @@ fn main() -> Result<()> {
     let (clock, give_up) = (record.clone(), args.until + args.patience);
     std::thread::spawn(move || watch::stalls(&clock, give_up));
 
+    let bytes_before = watch::resident_bytes();
     let world = World::join(config).inspect_err(|error| record.put("stop", describe(error)))?;
     let hosts: Vec<_> = (0..world.size()).map(|rank| world.host_of(rank)).collect();
     let kept: Vec<_> = world.kept().iter().map(|commit| (commit.round.0, commit.tag)).collect();
@@ -87,12 +97,17 @@ fn main() -> Result<()> {
     record.put("joined", json!({"hosts": hosts, "kept": kept, "last": last, "restarted": world.restarted()}));
 
     let (attempts, closing) = Default::default();
-    let client = Arc::new(Client { args, job, keep, world, deadline, record, attempts, closing });
+    let client =
+        Arc::new(Client { args, job, keep, world, deadline, record, attempts, closing, bytes_before });
     reader::open_all_kept(&client);
     if client.args.curious {
         reader::recall_outcomes(&client)?;
         let client = client.clone();
         std::thread::spawn(move || watch::stages(&client));
+    }
+    if client.args.weigh {
+        let client = client.clone();
+        std::thread::spawn(move || watch::memory(&client));
     }
     for task in [reader::read_committed, reader::probe_uncommitted, watch::leader] {
         let client = client.clone();
@@ -104,6 +119,7 @@ fn main() -> Result<()> {
 fn settings(config: &Config) -> serde_json::Value {
     json!({
         "deadline": config.deadline.map(|it| it.as_secs_f64()),
+        "budget": config.budget_bytes,
         "join timeout": config.join_timeout.as_secs_f64(),
         "restarts": std::env::var("COSCATTER_RESTARTS").ok(),
         "pid": std::process::id(),

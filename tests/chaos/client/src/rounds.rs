@@ -2,7 +2,7 @@
 
 use crate::record::{both, describe, now};
 use crate::typed::{self, Call, Outcome, Waiter};
-use crate::{Client, reader};
+use crate::{Client, reader, watch};
 use chaos_workload::{Dice, Step};
 use coscatter::{Error, Fault, Field, Op, Result, Round};
 use serde_json::json;
@@ -39,6 +39,9 @@ pub fn run(client: &Client) -> Result<()> {
         let over = now() > client.args.until || client.args.records.join("close").exists();
         if over && rounds.open.is_empty() {
             break;
+        }
+        if client.args.weigh && rounds.open.is_empty() {
+            client.record.put("memory at rest", watch::weigh(client));
         }
         if rounds.open.is_empty() && rounds.dice.one_in(2) {
             rounds.scatter()?;
@@ -89,7 +92,8 @@ impl Rounds<'_> {
         let step = Step::new(job, number);
         // Few ranks vary a retry, so that the checker can try all choices of one whose record is lost.
         let variant = if self.retrying && (rank + number).is_multiple_of(4) { self.dice.below(2) } else { 0 };
-        let mut call = Call::new(&step, number, step.input(rank, variant));
+        let apart = self.client.args.weigh;
+        let mut call = Call::new(&step, number, step.input(rank, variant, apart), apart);
         let mistakes = ["index", "lengths", "tag", "op", "fill"];
         // A rank that is alone has nobody to differ from.
         let mistakes = if job.ranks == 1 { &mistakes[..2] } else { &mistakes };
@@ -110,8 +114,12 @@ impl Rounds<'_> {
         attempts.truncate(6);
         self.calls += 1;
         let owns = !step.blocks[rank as usize].is_empty();
+        // The cells and values as they were made, and once more in the types of the call.
+        let bytes = 12 * call.cells.len() + 16 * call.values.len();
         let input = json!({"step": number, "variant": variant, "bad": bad, "hot": step.hot_owner});
-        self.client.record.put("call", both(json!({"call": self.calls, "owns": owns}), input));
+        self.client
+            .record
+            .put("call", both(json!({"call": self.calls, "owns": owns, "bytes": bytes}), input));
         call
     }
 
@@ -141,6 +149,9 @@ impl Rounds<'_> {
 
     fn hear(&mut self, call: u64, outcome: Outcome) -> Result<()> {
         let (client, id) = (self.client, json!({"call": call}));
+        if let (Ok(view), true) = (&outcome, client.args.weigh) {
+            client.record.put("usage", view.usage());
+        }
         let (round, fields) = match outcome {
             Ok(view) => (view.describe()["round"].as_u64().unwrap_or(0), view.describe()),
             Err(doubt @ Error::InDoubt { round, .. }) => match self.settle(call, round, doubt) {

@@ -1,6 +1,6 @@
 //! Hides a round's type of values from the rest of the client.
 
-use chaos_workload::{self as workload, Step, Type, digest};
+use chaos_workload::{self as workload, Step, Type, digest, gather};
 use coscatter::{Element, Layout, Op, Options, Result, Round, Scattered, World};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -42,6 +42,8 @@ pub trait View {
     /// Its round, its tag and the digest of this rank's block.
     fn describe(&self) -> Value;
     fn digest_of(&self, cells: &[u64]) -> Result<u64>;
+    /// What the round took on this rank.
+    fn usage(&self) -> Value;
 }
 
 impl<T: Bits> View for Scattered<T> {
@@ -51,6 +53,17 @@ impl<T: Bits> View for Scattered<T> {
 
     fn digest_of(&self, cells: &[u64]) -> Result<u64> {
         Ok(digest(self.read(cells)?.iter().map(T::bits)))
+    }
+
+    fn usage(&self) -> Value {
+        let stats = self.stats();
+        json!({
+            "round": self.round().0,
+            "buffers": stats.peak_buffer_bytes,
+            "sweeps": stats.sweeps,
+            "sent": stats.bytes_sent,
+            "shared": stats.bytes_shared,
+        })
     }
 }
 
@@ -67,17 +80,18 @@ pub struct Call {
     pub fill: Option<u64>,
     pub cells: Vec<u64>,
     pub values: Vec<u64>,
+    apart: bool,
 }
 
 impl Call {
-    pub fn new(step: &Step, tag: u64, (cells, values): (Vec<u64>, Vec<u64>)) -> Call {
+    pub fn new(step: &Step, tag: u64, (cells, values): (Vec<u64>, Vec<u64>), apart: bool) -> Call {
         let op = match step.op {
             workload::Op::Sum => Op::Sum,
             workload::Op::Max => Op::Max,
             workload::Op::Min => Op::Min,
             workload::Op::Or => Op::Or,
         };
-        Call { ty: step.ty, op, layout: layout(step), tag, fill: step.fill, cells, values }
+        Call { ty: step.ty, op, layout: layout(step), tag, fill: step.fill, cells, values, apart }
     }
 
     pub fn scatter(self, world: &World, deadline: Option<Duration>) -> Outcome {
@@ -91,7 +105,7 @@ impl Call {
     fn typed<T: Bits>(&self) -> (Vec<T>, Options<T>) {
         let options = Options::new().tag(self.tag);
         let options = if let Some(fill) = self.fill { options.fill(T::from(fill)) } else { options };
-        (self.values.iter().copied().map(T::from).collect(), options)
+        (gather(self.apart, self.values.iter().copied().map(T::from)), options)
     }
 }
 
@@ -107,7 +121,7 @@ fn layout(step: &Step) -> Layout {
 fn scatter_as<T: Bits>(call: Call, world: &World, deadline: Option<Duration>) -> Outcome {
     let (values, options) = call.typed::<T>();
     let options = if let Some(deadline) = deadline { options.deadline(deadline) } else { options };
-    let narrow: Vec<u32> = call.cells.iter().map(|&cell| cell as u32).collect();
+    let narrow = gather(call.apart, call.cells.iter().map(|&cell| cell as u32));
     Ok(Box::new(world.scatter_with(&call.layout, call.op, &narrow, &values, options)?))
 }
 

@@ -1,8 +1,9 @@
-//! What the checker needs in order to judge times.
+//! What the checker needs in order to judge times and memory.
 
 use crate::Client;
 use crate::record::{Record, now};
-use serde_json::json;
+use coscatter::Layout;
+use serde_json::{Value, json};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -43,5 +44,32 @@ pub fn stages(client: &Client) {
             client.record.put("stage", json!({"stage": known}));
         }
         sleep(Duration::from_millis(5));
+    }
+}
+
+/// The private and the shared memory that the kernel has given this process.
+pub fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let lines = status.lines().filter(|line| line.starts_with("RssAnon") || line.starts_with("RssShmem"));
+    lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum::<u64>() * 1024
+}
+
+/// The memory that this process has gained since it began to join, and the library's bound.
+pub fn weigh(client: &Client) -> Value {
+    let largest = Layout::blocks(client.job.cells * client.job.ranks, client.world.size());
+    let gained = resident_bytes().saturating_sub(client.bytes_before);
+    json!({"bytes": gained, "bound": client.world.memory_bound_bytes(&largest)})
+}
+
+/// Records each new high of memory.
+pub fn memory(client: &Client) {
+    let mut high = None;
+    loop {
+        let weight = weigh(client);
+        if weight["bytes"].as_u64() > high {
+            high = weight["bytes"].as_u64();
+            client.record.put("memory", weight);
+        }
+        sleep(Duration::from_millis(20));
     }
 }

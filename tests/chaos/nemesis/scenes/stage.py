@@ -100,7 +100,8 @@ class Stage:
     def ask(self, avoid, key=None):
         """Runs `coscatter status` from outside the job's machines, at a seed where no rank is to be avoided."""
         job = self.job
-        hosts = [it for it, ranks in enumerate(job.hosts.ranks[:3]) if not set(ranks) & set(avoid)]
+        seeds = [it for it, machine in enumerate(job.machines) if machine in job.seeds]
+        hosts = [it for it in seeds if not set(job.hosts.ranks[it]) & set(avoid)]
         address = f"{job.machines[self.dice.choice(hosts)].address}:7000"
         command = [Path(job.client).with_name("coscatter"), "status", "--json", address]
         began, environment = time.time(), os.environ | {"COSCATTER_KEY": key or job.settings["KEY"]}

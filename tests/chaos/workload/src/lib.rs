@@ -47,6 +47,14 @@ pub fn digest(values: impl IntoIterator<Item = u64>) -> u64 {
     values.into_iter().fold(1, |hash, value| mix(hash ^ value).wrapping_add(1))
 }
 
+/// Collects an input. One that is `apart` gets so much room that malloc maps it, and keeps none of it once
+/// it is freed. Otherwise old inputs would count as the library's memory.
+pub fn gather<T>(apart: bool, items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut all = Vec::with_capacity(if apart { (33 << 20) / size_of::<T>() } else { items.size_hint().0 });
+    all.extend(items);
+    all
+}
+
 /// An operation.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[allow(missing_docs)]
@@ -96,6 +104,9 @@ pub struct Job {
     pub cells: u64,
     /// The mean writes of a rank in an ordinary step.
     pub writes: u64,
+    /// Whether three steps in four have no hot range.
+    #[serde(default)]
+    pub spread: bool,
 }
 
 /// What all ranks' calls for one step have in common. A step is tried until it commits.
@@ -145,10 +156,11 @@ impl Step {
         let home = &blocks[hot_owner];
         let width = ((home.end - home.start) / dice.pick(&[1, 2, 50, 1000])).max(1);
         let first = home.start + dice.below(home.end - home.start - width + 1);
+        let cold = job.spread && !Dice::new(&[job.seed, number, 2]).one_in(4);
         Step {
             fill: dice.one_in(4).then(|| dice.below(1 << 30)),
             hot: first..first + width,
-            hot_percent: dice.pick(&[0, 30, 30, 60, 95]),
+            hot_percent: dice.pick(&[0, 30, 30, 60, 95]) * u64::from(!cold),
             binades: dice.pick(&[8, 60, 60, 4000]),
             writes: job.writes * if dice.one_in(20) { 5 } else { 1 } / u64::from(components),
             job,
@@ -167,11 +179,11 @@ impl Step {
     }
 
     /// A rank's cells and values. Another `variant` gives others, so that a failed try that leaks shows.
-    pub fn input(&self, rank: u64, variant: u64) -> (Vec<u64>, Vec<u64>) {
+    pub fn input(&self, rank: u64, variant: u64, apart: bool) -> (Vec<u64>, Vec<u64>) {
         let mut dice = Dice::new(&[self.job.seed, self.number, rank, variant]);
         let count = if dice.one_in(12) { 0 } else { dice.below(2 * self.writes) };
-        let cells = (0..count).map(|_| self.cell(&mut dice)).collect();
-        let values = (0..count * u64::from(self.components)).map(|_| self.value(&mut dice)).collect();
+        let cells = gather(apart, (0..count).map(|_| self.cell(&mut dice)));
+        let values = gather(apart, (0..count * u64::from(self.components)).map(|_| self.value(&mut dice)));
         (cells, values)
     }
 

@@ -35,7 +35,7 @@ fn combine(step: &Step, variants: &[u64]) -> Vec<u64> {
     let width = u64::from(step.components);
     let mut writes = Vec::new();
     for (rank, &variant) in (0..).zip(variants) {
-        let (cells, values) = step.input(rank, variant);
+        let (cells, values) = step.input(rank, variant, false);
         writes.extend(cells.iter().flat_map(|cell| cell * width..(cell + 1) * width).zip(values));
     }
     writes.sort_unstable_by_key(|write| write.0);
