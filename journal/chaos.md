@@ -434,3 +434,38 @@ Then these two ran together, once each:
 
 All but the last have a new falsified record. The 132 records were read again with these checks, the fetch filled in where the nemesis had not yet logged it:
 **no violation**, and no stall was allowed for. `short.py` passed with them, 108 of 108, at its first try and beside the simulation.
+
+## Gates, lingering and fetches from several holders
+
+**The promises, listed a seventh time,** had one change: a *restarted* may name nobody if rank 0 is cut off for 10 s as a founding ends.
+The checker does not allow that, and no scene aims at it.
+
+**Do jobs reach the gates?** The API does not say. But a gate hands parcels on through shared memory, so the same steps were run at `d7cb086`,
+which has no gates, and at `ef11db0`. A commit counts as gated if its `bytes_shared` over `bytes_sent` grew by over 15%.
+Seeds 0, 6, 8, 9 and 1000000 had 65 of 79, and the one-host seed 7, which cannot have gates, 4 of 274. So they did, but mostly with two ranks a host, and in one sweep.
+The new seeds from 10000000 had 783 of 857, in up to 102 sweeps. Fourteen such jobs, with 900 faults and 1,929 commits, broke no promise but 15.
+
+**Lingering** changed nothing that callers see. In those runs the median read took 4 to 14 ms at both commits, the median doubt came 0.2 to 0.4 ms after its deadline,
+and `coscatter status` answered a busy job in 10 ms (at most 0.17 s, and 0.14 before). Jobs that had 20 cores to themselves agreed.
+
+**Fetches.** Twelve jobs from seed 11000000 had 356 faults before an emptied rank had joined, and no violation.
+
+**Memory is now weighed, and promise 15 failed.** `cargo xtask chaos --seconds 25 --seed 10000006 --only pause_in_turn` has a bound of 20.0 MB,
+and its caller holds at most 5.8 MB between calls.
+
+| MB gained since the join, at rest, over 18 ranks | least | most |
+|---|---|---|
+| `d7cb086` | 19 | 30 |
+| `ef11db0` | 21 | 37 |
+| `ef11db0` with `MALLOC_ARENA_MAX=1` | 16 | 24 |
+
+`peak_buffer_bytes` never passed 7.5 MB, so it is freed memory that malloc keeps. With a budget of 64 MiB, one rank reached 137 MB, of 111 and 24.
+The first guess was that malloc kept the client's own inputs, and a fixed `MALLOC_MMAP_THRESHOLD_` did make the job pass. But that also hid what the library
+left behind. So malloc has its defaults, and only the inputs are mapped apart. The planted `no-credit` takes three times the bound in this job.
+
+**Two mistakes of the new test**, both in the first run of seed 10000004. `coscatter status` was aimed at a machine that was no seed. And two reads were
+*unavailable* after exactly their deadline of 1 s, during a cut. The documents allow that, but the checker did so only during a pause, since no job had
+had both cuts and a deadline. It now does during a cut, damage or a slow link too, and still only after the whole deadline.
+
+**Left as it is.** In `short.py`, seed 4000000 can miss its aim, and then fails with no violation. It times one founding and aims by that, and its first can take
+1 s where later ones take 0.2. With 16 such jobs at once, 2 of 8 missed at `ce07c71`, and 3 of 8 at `d7cb086`.
