@@ -57,6 +57,8 @@ struct Slot {
     open: bool,
     /// Nobody will take the answer.
     abandoned: bool,
+    /// A caller has slept for it before.
+    slept_for: bool,
 }
 
 #[derive(Default)]
@@ -78,8 +80,11 @@ struct State {
 
 /// An engine that a waiting caller can drive.
 pub(crate) trait Drive: Send + Sync {
-    /// Drives it on this thread, until it would sleep, and no longer than until `is_done`.
+    /// Drives it on this thread, for at most a few milliseconds, and no longer than until `is_done`.
     fn drive(&self, is_done: &dyn Fn() -> bool);
+
+    /// Has the engine's thread go on with this thread's core, which is about to be idle.
+    fn lend_core(&self);
 }
 
 pub(crate) struct Desk {

@@ -50,6 +50,10 @@ impl Desk {
         let began = Instant::now();
         if let Some(engine) = self.engine.get().filter(|_| !self.is_forked()).and_then(Weak::upgrade) {
             engine.drive(&|| began.elapsed() >= patience || self.lock().is_settled(ticket));
+            // A caller that wakes now and then, as Python's does, is on no core of its own.
+            if began.elapsed() < patience && self.lock().is_first_sleep(ticket) {
+                engine.lend_core();
+            }
         }
         if !self.enter()?.inbox.is_empty() {
             self.wake_engine();
@@ -91,6 +95,11 @@ impl State {
     fn open_rounds(&self) -> usize {
         let is_over = |ticket: &Ticket, slot: &Slot| slot.abandoned && ticket.0 <= self.given_before_failure;
         self.slots.iter().filter(|(ticket, slot)| slot.open && !is_over(ticket, slot)).count()
+    }
+
+    fn is_first_sleep(&mut self, ticket: Ticket) -> bool {
+        !self.is_settled(ticket)
+            && self.slots.get_mut(&ticket).is_some_and(|slot| !std::mem::replace(&mut slot.slept_for, true))
     }
 
     fn is_settled(&self, ticket: Ticket) -> bool {

@@ -1,8 +1,9 @@
-//! The two who turn the engine: its own thread, and a caller who waits for it.
+//! The two who turn the engine: its own thread, and a caller who waits for a brief round.
 
 use super::alarm::Alarm;
 use super::floats::PlainFloats;
 use super::helm::Helm;
+use super::loan::Loan;
 use super::spin::BRIEF_ROUND;
 use super::turns::Engine;
 use crate::desk::{Drive, End};
@@ -21,15 +22,26 @@ pub(super) struct Shared {
     pub helm: Helm<Option<Engine>>,
     /// Set only by whoever has the helm.
     alarm: Alarm,
-    /// See [`Engine::wants_caller`].
-    wants_caller: AtomicBool,
+    /// See [`Spin::is_brisk`](super::spin::Spin::is_brisk).
+    is_brisk: AtomicBool,
+    /// See [`Linger::has_core`](super::linger::Linger::has_core).
+    has_core: AtomicBool,
+    loan: Loan,
     logs: Dispatch,
 }
 
 impl Shared {
-    /// It has no engine yet.
+    /// Made on the engine's thread. It has no engine yet.
     pub fn new(alarm: Alarm, logs: &Logs) -> Shared {
-        Shared { helm: Helm::new(None), alarm, wants_caller: false.into(), logs: logs.subscriber() }
+        let (is_brisk, has_core) = Default::default();
+        Shared {
+            helm: Helm::new(None),
+            alarm,
+            is_brisk,
+            has_core,
+            loan: Loan::new(),
+            logs: logs.subscriber(),
+        }
     }
 
     /// The loop of the engine's own thread.
@@ -40,13 +52,15 @@ impl Shared {
                 logs.give_way();
                 logs_checked = Instant::now();
             }
+            self.loan.untie();
             let mut helm = self.helm.lock();
             let Some(engine) = helm.as_mut() else { return End::Dropped };
             let sleep = engine.turn().unwrap_or_default();
             if let Some(end) = engine.finish() {
                 return end;
             }
-            self.wants_caller.store(engine.wants_caller(), Relaxed);
+            self.is_brisk.store(engine.spin.is_brisk(), Relaxed);
+            self.has_core.store(engine.linger.has_core, Relaxed);
             let nap = engine.nap(sleep);
             if nap.is_zero() {
                 continue;
@@ -62,23 +76,28 @@ impl Shared {
 impl Drive for Shared {
     fn drive(&self, is_done: &dyn Fn() -> bool) {
         let began = Instant::now();
-        let is_late = || began.elapsed() > BRIEF_ROUND;
-        if !self.wants_caller.load(Relaxed) {
+        let is_over = || is_done() || began.elapsed() > BRIEF_ROUND;
+        if !self.is_brisk.load(Relaxed) {
             return;
         }
-        let gives_up = || is_done() || is_late();
-        self.helm.take_over(gives_up, |engine| {
+        self.helm.take_over(is_over, |engine| {
             let Some(engine) = engine else { return };
             let (_logs, _floats) = (Logs::share(self.logs.clone()), PlainFloats::enter());
             // If this fails, the thread only wakes for nothing.
             let _ = self.alarm.turn_off();
-            let drove = threads::contain(|| engine.drive(is_done, is_late));
+            let drove = threads::contain(|| engine.drive(is_over));
             let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
             match drove.and(sleep.map_err(alarm_failed)) {
-                Ok(()) => self.wants_caller.store(engine.wants_caller(), Relaxed),
+                Ok(()) => self.is_brisk.store(engine.spin.is_brisk(), Relaxed),
                 Err(error) => engine.halt = Some(End::Broken(error)),
             }
         });
+    }
+
+    fn lend_core(&self) {
+        if self.has_core.load(Relaxed) {
+            self.loan.lend();
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Who drives the engine: its own thread, or for as long as it does not sleep, a caller who is waiting for it.
+//! Who drives the engine: its own thread, or for a brief round the caller who is waiting for it.
 //!
 //! That caller is running already, on a core of its own. The engine's thread has to be woken, often on
 //! a core that other ranks' engines were woken on too, and must wake the caller in turn.

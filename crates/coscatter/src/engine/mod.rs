@@ -5,6 +5,7 @@ mod drivers;
 mod floats;
 mod helm;
 mod linger;
+mod loan;
 mod spin;
 mod turns;
 

@@ -37,8 +37,8 @@ pub(super) struct Engine {
     desk: Arc<Desk>,
     clock: Clock,
     observer: Observer,
-    spin: Spin,
-    linger: Linger,
+    pub spin: Spin,
+    pub linger: Linger,
     events: Vec<Event>,
     messages: Vec<Message>,
     /// Why it must stop, once its last frames are sent.
@@ -109,17 +109,10 @@ impl Engine {
         Some(if busy || spins || lingers { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
     }
 
-    /// Whether a waiting caller should drive it: its core is then not lost in two wake-ups.
-    pub fn wants_caller(&self) -> bool {
-        self.spin.is_brisk() || self.linger.has_core
-    }
-
-    /// Turns on a caller's thread until that would sleep, and gives how long the engine's own then may.
-    ///
-    /// On a crowded host a caller has no core of its own to offer, so it drives only a brief round.
-    pub fn drive(&mut self, is_done: &dyn Fn() -> bool, is_late: impl Fn() -> bool) -> Duration {
+    /// Turns on a caller's thread, and gives how long the engine's own may then sleep.
+    pub fn drive(&mut self, is_over: impl Fn() -> bool) -> Duration {
         let mut sleep = self.turn();
-        while sleep == Some(Duration::ZERO) && !is_done() && (self.linger.has_core || !is_late()) {
+        while sleep == Some(Duration::ZERO) && !is_over() {
             sleep = self.turn();
         }
         if self.end.is_some() || self.halt.is_some() {
