@@ -110,6 +110,13 @@ fn memory_stays_within_its_bound_when_values_span_two_thousand_binades() {
     assert!(is_within_bound(&bench("-n 8 --hosts 4", BUDGET, "binades --writes 2e6 --cells 1e6 --steps 2")));
 }
 
+#[test]
+fn memory_stays_within_its_bound_over_many_rounds_with_nearly_the_least_budget() {
+    let _alone = alone();
+    let options = "binades --writes 5e5 --cells 1e5 --steps 25";
+    assert!(is_within_bound(&bench("-n 4 --hosts 2", "BUDGET=10MiB", options)));
+}
+
 /// Keeps rank 5 stopped but for moments. Stopping it once could miss the exchange, or come before the plan.
 fn with_a_stalling_receiver(settings: &str) -> Outcome {
     const STALLS: u32 = 30;

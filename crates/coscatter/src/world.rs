@@ -143,6 +143,7 @@ impl World {
         values: &[T],
         options: Options<T>,
     ) -> Result<Scattered<T>> {
+        self.expect_scatter(layout, values.len());
         let answer = input::lend(cells, values, options.first_index, |input| {
             let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
             self.call(call, options.deadline)
@@ -179,6 +180,7 @@ impl World {
         values: impl AsRef<[T]> + Send + 'static,
         options: Options<T>,
     ) -> Result<Pending<T>> {
+        self.expect_scatter(layout, values.as_ref().len());
         let input = input::own(cells, values, options.first_index);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
@@ -207,6 +209,13 @@ impl World {
             Err(_) if self.engine.desk.is_closed() => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    fn expect_scatter(&self, layout: &Layout, values: usize) {
+        let block_values = layout.largest_block().saturating_mul(layout.components().into());
+        self.engine
+            .desk
+            .expect_scatter(block_values.saturating_add(values as u64) > self.terms.light_values());
     }
 
     fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {

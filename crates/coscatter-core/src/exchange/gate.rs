@@ -44,7 +44,7 @@ impl Gate {
     ) -> Result<(), Malformed> {
         let queue = self.queues.get_mut(seat).ok_or(Malformed("a parcel for an empty seat"))?;
         self.queued_bytes += parcel.run.len();
-        queue.by_sweep.entry(parcel.label.sweep as usize).or_default().push_back((host, parcel));
+        queue.by_sweep.entry(parcel.slip.sweep as usize).or_default().push_back((host, parcel));
         self.pass_on(schedule, outbox, seat);
         Ok(())
     }
@@ -66,7 +66,7 @@ impl Gate {
         let (queue, Credit(credit)) = (&mut self.queues[seat], schedule.gate_credit(schedule.host));
         while let Some(mut oldest) = queue.by_sweep.first_entry().filter(|it| *it.key() < queue.horizon) {
             let is_covered = |(_, parcel): &mut (Host, Parcel)| queue.owed + parcel.run.len() <= credit;
-            let Some((host, Parcel { label, run })) = oldest.get_mut().pop_front_if(is_covered) else {
+            let Some((host, Parcel { slip, run })) = oldest.get_mut().pop_front_if(is_covered) else {
                 break;
             };
             if oldest.get().is_empty() {
@@ -74,7 +74,7 @@ impl Gate {
             }
             (queue.owed, self.queued_bytes) = (queue.owed + run.len(), self.queued_bytes - run.len());
             let merger = schedule.neighbours()[seat];
-            let mut message = outbox.begin(&Message::Passed { host: host.0, label }, run.len());
+            let mut message = outbox.begin(&Message::Passed { host: host.0, slip }, run.len());
             message.extend_from_slice(&run);
             outbox.share(merger, message);
             let passed = self.passed.entry(host).or_default();

@@ -1,10 +1,10 @@
 //! The third stage: the writes of all hosts for a lot meet here, and are rounded once.
 //!
-//! Only the two oldest unfinished sweeps have accumulators. Parcels for later ones wait, and earn
+//! Only the two oldest unfinished sweeps have accumulators. Parcels for later ones wait, here or at their gate, and earn
 //! their senders no credit. That can't deadlock: each host sends its sweeps in order, so what the
 //! oldest sweep of all lacks is never behind anything.
 
-use super::message::{Form, Label, Message};
+use super::message::{Form, Message, Slip};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::scan::QUANTUM;
@@ -22,7 +22,7 @@ const MAX_PIECE_SLOTS: usize = 1 << 20;
 const CLOSED: Malformed = Malformed("entries for a sweep that is not open");
 
 pub(super) struct Parcel {
-    pub label: Label,
+    pub slip: Slip,
     pub run: Bytes,
 }
 
@@ -167,12 +167,12 @@ impl Merger {
     /// Merges the first parcel from `host`, if its sweep is open.
     fn merge(&mut self, schedule: &Schedule, outbox: &mut Outbox, host: Host) -> Result<usize, Trouble> {
         let (inflow, horizon) = (&mut self.inflows[host.index()], self.oldest + OPEN_SWEEPS);
-        let is_open = |parcel: &mut Parcel| (parcel.label.sweep as usize) < horizon;
-        let Some(Parcel { label, run }) = inflow.parcels.pop_front_if(is_open) else {
+        let is_open = |parcel: &mut Parcel| (parcel.slip.sweep as usize) < horizon;
+        let Some(Parcel { slip, run }) = inflow.parcels.pop_front_if(is_open) else {
             self.early.push(host);
             return Ok(1);
         };
-        let (sweep, next) = (label.sweep as usize, label.next as usize);
+        let (sweep, next) = (slip.sweep as usize, slip.next as usize);
         if sweep != inflow.next || self.oldest + 1 == self.awaited.len() {
             return Err(Malformed("a parcel for another sweep").into());
         }
@@ -197,7 +197,7 @@ impl Merger {
         let before = outbox.stats.entries_merged;
         let doubled = schedule.settings.has(Bug::DoubledFrame) && run.len() % 3 == 0;
         for _ in 0..=u8::from(doubled) {
-            match label.form {
+            match slip.form {
                 Form::Packed if run.is_empty() => {}
                 Form::Packed => self.add_packed(schedule, outbox, sweep, &run)?,
                 Form::Run => self.add_run(schedule, outbox, sweep, &run)?,

@@ -14,11 +14,11 @@ pub(super) enum Message {
     /// Speaker to source: this many bytes of batches have been merged.
     BatchCredit(u32),
     /// Speaker to the merger in this seat, or to its gate: entries follow, perhaps none.
-    Parcel { seat: u32, label: Label },
+    Parcel { seat: u32, slip: Slip },
     /// Merger or gate to speaker: this many bytes of parcels have been merged, or passed on.
     ParcelCredit(u32),
     /// Gate to merger: a parcel from this host follows.
-    Passed { host: u32, label: Label },
+    Passed { host: u32, slip: Slip },
     /// Merger to gate: this many bytes have been merged, and the sweeps before `horizon` are open or finished.
     GateCredit { bytes: u32, horizon: u32 },
     /// Merger to this owner, and to its partner: a finished piece of its block follows.
@@ -27,7 +27,7 @@ pub(super) enum Message {
 
 /// What a merger must know of a parcel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Label {
+pub(super) struct Slip {
     pub sweep: u32,
     /// The first sweep for which more will come from its host, or the number of sweeps if no more will.
     pub next: u32,

@@ -97,12 +97,12 @@ impl Exchange {
             }
             (Message::Batch, batch) if near => self.speaker.batch(seat, batch)?,
             (Message::BatchCredit(bytes), _) if near => self.source.credit(seat, bytes as usize),
-            (Message::Parcel { seat, label }, run) if !near && schedule.has_gates => {
-                self.gate.parcel(schedule, outbox, (host, seat as usize), Parcel { label, run })?
+            (Message::Parcel { seat, slip }, run) if !near && schedule.has_gates => {
+                self.gate.parcel(schedule, outbox, (host, seat as usize), Parcel { slip, run })?
             }
-            (Message::Parcel { label, .. }, run) if !near => self.merger.parcel(host, Parcel { label, run }),
-            (Message::Passed { host, label }, run) if near && schedule.is_other_host(Host(host)) => {
-                self.merger.parcel(Host(host), Parcel { label, run })
+            (Message::Parcel { slip, .. }, run) if !near => self.merger.parcel(host, Parcel { slip, run }),
+            (Message::Passed { host, slip }, run) if near && schedule.is_other_host(Host(host)) => {
+                self.merger.parcel(Host(host), Parcel { slip, run })
             }
             (Message::GateCredit { bytes, horizon }, _) if near => {
                 self.gate.credit(schedule, outbox, seat, (bytes, horizon))

@@ -1,6 +1,6 @@
 //! What an exchange has to send, the credit that holds it back, and the count that proves none was lost.
 
-use super::message::{Form, Label, Message};
+use super::message::{Form, Message, Slip};
 use super::schedule::Schedule;
 use crate::channel::Lane;
 use crate::model::codec::encode;
@@ -149,8 +149,8 @@ impl Outbox {
         run: &[u8],
     ) {
         let (topology, to) = (schedule.topology(), schedule.receiver(schedule.host, merger));
-        let label = Label { sweep: sweep as u32, next: next as u32, form };
-        let bytes = self.join(&Message::Parcel { seat: topology.seat(merger) as u32, label }, run);
+        let slip = Slip { sweep: sweep as u32, next: next as u32, form };
+        let bytes = self.join(&Message::Parcel { seat: topology.seat(merger) as u32, slip }, run);
         self.count_sent(merger, sweep as u64, run.len());
         self.parcel_bytes += bytes.len();
         if !self.gathers((sweep, to)) {

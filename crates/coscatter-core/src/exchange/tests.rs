@@ -295,9 +295,15 @@ fn gates_keep_to_the_budget_and_never_jam_whichever_ranks_and_links_lag() {
             if mix((step >> 13) << 8 | at as u64).is_multiple_of(8) {
                 continue;
             }
+            let mut passed = [0; 64];
             for (from, bytes) in std::mem::take(&mut on_the_way[at]) {
+                if let Ok((Message::Passed { .. }, run)) = Message::read(&bytes) {
+                    passed[Rank::index(from)] += run.len();
+                }
                 all[at].handle(from, &bytes).unwrap();
             }
+            let schedule = &all[at].schedule;
+            assert!(passed.iter().all(|&bytes| bytes <= schedule.gate_credit(schedule.host).0));
             all[at].work(seed % 4 == 0).unwrap();
             while let Some((to, _, bytes)) = all[at].poll([0, 1, usize::MAX][mix(!step) as usize % 3]) {
                 on_the_way[to.index()].push_back((Rank(at as u32), bytes));
@@ -307,4 +313,17 @@ fn gates_keep_to_the_budget_and_never_jam_whichever_ranks_and_links_lag() {
         }
         check(job, all, |rank| writes(job, rank));
     }
+}
+
+#[test]
+fn a_parcel_waits_for_others_of_its_own_sweep_but_never_for_a_later_one() {
+    let Exchange { schedule, mut outbox, .. } = exchanges(Job { has_gates: true, ..MANY_HOSTS }).remove(1);
+    let mut leaving_after = |sweep: usize, merger| {
+        outbox.parcel(&schedule, (sweep, Rank(merger)), sweep + 1, message::Form::Packed, &[0; 10]);
+        std::iter::from_fn(|| outbox.poll(usize::MAX)).count()
+    };
+    assert_eq!(
+        [(0, 4), (0, 5), (1, 4), (1, 8)].map(|(sweep, merger)| leaving_after(sweep, merger)),
+        [0, 0, 2, 1]
+    );
 }

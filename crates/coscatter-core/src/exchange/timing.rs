@@ -3,7 +3,7 @@
 //! One thread takes the host's ranks in turn. There is no network, and the other 255 hosts are silent,
 //! so each parcel that leaves is merged here in place of one that would come.
 
-use super::message::{Form, Label};
+use super::message::{Form, Slip};
 use super::*;
 use crate::combine::{Element, Run};
 use crate::model::codec::encode;
@@ -67,8 +67,7 @@ fn host() -> (Vec<Exchange>, Duration) {
             Exchange::new(&settings, roster.clone(), intake.finish().0, &plan, Default::default()).unwrap();
         let next = exchange.schedule.routes.sweeps() as u32;
         let nothing =
-            encode(&Message::Parcel { seat: rank, label: Label { sweep: 0, next, form: Form::Packed } })
-                .into();
+            encode(&Message::Parcel { seat: rank, slip: Slip { sweep: 0, next, form: Form::Packed } }).into();
         for from in (rank..RANKS).step_by(ON_HOST as usize).skip(1) {
             exchange.handle(Rank(from), &nothing).unwrap();
         }
@@ -91,7 +90,7 @@ fn report_cost_of_a_write() {
             while let Some((to, _, bytes)) = all[at].poll(usize::MAX) {
                 if to.0 < ON_HOST {
                     all[to.index()].handle(Rank(at as u32), &bytes).unwrap();
-                } else if let (Message::Parcel { label: Label { form: Form::Run, .. }, .. }, data) =
+                } else if let (Message::Parcel { slip: Slip { form: Form::Run, .. }, .. }, data) =
                     Message::read(&bytes).unwrap()
                 {
                     bytes_sent += bytes.len();

@@ -127,7 +127,7 @@ impl Topology {
         members[self.seat(rank) % members.len()]
     }
 
-    /// The rank of `host` that can take in all that `other` has for it. Two hosts' gates for each other share a rail.
+    /// The rank of `host` that can take in all that `other` has for it. Equal hosts' gates for each other share a rail.
     pub fn gate(&self, host: Host, other: Host) -> Rank {
         let members = self.members(host);
         members[(host.index() + other.index()) % members.len()]

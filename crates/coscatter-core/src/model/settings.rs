@@ -176,6 +176,11 @@ impl Terms {
         (self.budget_bytes >> 12).min(32 << 10)
     }
 
+    /// The most values, of a rank's input and of a block together, for which a round's buffers are a small part of the slack.
+    pub fn light_values(&self) -> u64 {
+        self.share(1) as u64 / 64
+    }
+
     /// The most values in one request of a read, so that all ranks can ask one owner twice at once.
     pub fn read_values(&self) -> usize {
         (self.share(1) / self.size.max(1) as usize / 32).clamp(8, 16 << 10)

@@ -220,7 +220,8 @@ impl Summary {
                 let Some(owner) = layout.owner(cell).filter(|&owner| owner < topology.size()) else { break };
                 block_end = layout.block(owner).end;
                 let home = topology.host(Rank(owner as u32));
-                (at_home, seat) = (home == host, topology.seat(topology.gate(host, home)));
+                (at_home, seat) =
+                    (home == host, topology.seat(topology.speaker(host, topology.gate(home, host))));
             }
             let Weights { remote, home, surplus } =
                 Weights::new(tally, at_home, topology.hosts(), remainders);

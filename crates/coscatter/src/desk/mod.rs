@@ -68,6 +68,8 @@ struct State {
     /// How many of them had been given when the caller last heard of a failure.
     given_before_failure: u64,
     slots: HashMap<Ticket, Slot>,
+    /// The last scatter was large, or was begun behind one that was.
+    is_heavy: bool,
     roster: Option<Arc<Roster>>,
     ledger: Arc<Ledger>,
     /// The last failure that a collective call has been given, and the last call since that was in doubt.

@@ -7,6 +7,14 @@ use std::sync::{MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 impl Desk {
+    /// Says whether the next scatter is large. Callers don't drive those: the allocator would keep
+    /// a second set of the round's buffers, for their thread.
+    pub fn expect_scatter(&self, is_large: bool) {
+        let Ok(mut state) = self.enter() else { return };
+        state.is_heavy =
+            is_large || (state.is_heavy && state.slots.values().any(|slot| slot.answer.is_none()));
+    }
+
     /// Makes a request that counts as an open round, and is refused beyond `most_open` of them.
     pub fn begin(&self, most_open: usize, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
         self.submit(Some(most_open), Wake::Now, request)
@@ -49,7 +57,9 @@ impl Desk {
     fn wait_for(&self, ticket: Ticket, patience: Duration) -> Result<MutexGuard<'_, State>> {
         let began = Instant::now();
         if let Some(engine) = self.engine.get().filter(|_| !self.is_forked()).and_then(Weak::upgrade) {
-            engine.drive(&|| began.elapsed() >= patience || self.lock().is_settled(ticket));
+            if !self.lock().is_heavy {
+                engine.drive(&|| began.elapsed() >= patience || self.lock().is_settled(ticket));
+            }
             // A caller that wakes now and then, as Python's does, is on no core of its own.
             if began.elapsed() < patience && self.lock().is_first_sleep(ticket) {
                 engine.lend_core();

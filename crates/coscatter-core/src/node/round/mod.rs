@@ -212,9 +212,11 @@ impl Current {
         }
     }
 
-    /// Some mergers whose credit this rank is waiting for.
+    /// Some ranks whose credit this rank is waiting for.
     pub fn debtors(&self) -> Vec<Rank> {
-        let Stage::Exchanging(exchange, _) = &self.stage else { return Vec::new() };
+        let (Stage::Exchanging(exchange, _) | Stage::Voted(exchange)) = &self.stage else {
+            return Vec::new();
+        };
         exchange.debtors().take(Fault::MAX_LISTED).collect()
     }
 

@@ -219,10 +219,11 @@ fn damaged_messages_give_a_valid_plan_or_an_error() {
     let sound = sampler.finish();
     for _ in 0..5000 {
         let hosts = 1 + rng.below(8);
-        let topology = Topology::new((0..8).map(|rank| rank % hosts));
+        let [topology, senders] =
+            [hosts, hosts.max(3)].map(|hosts| Topology::new((0..8).map(|rank| rank % hosts)));
         let mut sample: Sample = damaged(&sound, &mut rng).unwrap_or_default();
         sample.unite(damaged(&sound, &mut rng).unwrap_or_default());
-        let mut summary = Summary::of_host(&sample, Host(2.min(hosts as u32 - 1)), &layout, &topology, false);
+        let mut summary = Summary::of_host(&sample, Host(2), &layout, &senders, false);
         for _ in 0..3 {
             summary.merge(damaged(&summary, &mut rng).unwrap_or_default());
         }
