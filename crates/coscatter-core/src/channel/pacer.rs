@@ -14,7 +14,7 @@ const TARGET: Duration = Duration::from_millis(30);
 /// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
 const LEAST_FLIGHT: Duration = Duration::from_millis(75);
 /// But bursts put a whole window on two or three receivers, whose queues would overflow when several meet.
-const LEAST_FLIGHT_IN_BURSTS: Duration = Duration::from_millis(40);
+const LEAST_FLIGHT_IN_BURSTS: Duration = Duration::from_millis(50);
 /// The fixed amount, for all the ranks of a host together.
 const HOST_FLOOR_BYTES: usize = 640 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;

@@ -201,14 +201,15 @@ impl Schedule {
 
     /// A sieve with a layer for the cells of each run of turns.
     pub fn sieve(&self, passes: &[Range<usize>]) -> Sieve {
-        self.routes.sieve(passes.iter().map(|turns| {
+        let layers = passes.iter().map(|turns| {
             let mut sweeps = vec![0..0; self.topology().size()];
             for (sweep, merger) in turns.clone().map(|turn| self.visit(turn)) {
                 let its = &mut sweeps[merger.index()];
                 *its = if its.end == 0 { sweep } else { its.start }..sweep + 1;
             }
             move |merger: Rank| sweeps[merger.index()].clone()
-        }))
+        });
+        self.routes.sieve(&layers.collect::<Vec<_>>())
     }
 
     pub fn accumulator(&self, slots: usize) -> Result<Box<dyn Accumulator>, Trouble> {

@@ -146,17 +146,19 @@ impl Speaker {
                 if own && merger.accumulator(schedule, sweep)?.is_none() {
                     break;
                 }
-                let entries = match self.take_segment(schedule, outbox, turn)? {
-                    Some(packed) if own => {
-                        merger.add_packed(schedule, outbox, sweep, &packed).map(|()| packed.len())?
+                let bytes = if let Some(packed) = self.take_segment(schedule, outbox, turn)? {
+                    if own {
+                        merger.add_packed(schedule, outbox, sweep, &packed)?;
+                    } else {
+                        self.gather(schedule, outbox, turn, &packed)?;
                     }
-                    Some(packed) => self.gather(schedule, outbox, turn, &packed).map(|()| packed.len())?,
-                    None => match self.fetch(schedule, outbox, turn, (source, merger))? {
-                        Some(bytes) => bytes,
-                        None => break,
-                    },
-                } / schedule.packing.bytes();
-                effort += 1 + entries;
+                    packed.len()
+                } else if let Some(bytes) = self.fetch(schedule, outbox, turn, (source, merger))? {
+                    bytes
+                } else {
+                    break;
+                };
+                effort += 1 + bytes / schedule.packing.bytes();
             } else if own {
                 self.turns.pop_first();
                 merger.advance(schedule.host, self.next_sweep(schedule, turn as usize))?;

@@ -221,6 +221,11 @@ impl Staging {
     }
 
     #[cfg(test)]
+    pub fn has_sifted(&self) -> bool {
+        self.marked.start == 0
+    }
+
+    #[cfg(test)]
     pub fn bundles(&self) -> bool {
         self.allotment.tray_entries() > 0
     }

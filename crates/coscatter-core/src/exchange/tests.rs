@@ -168,6 +168,21 @@ fn each_pass_is_read_while_the_last_is_handed_over() {
 }
 
 #[test]
+fn one_sifting_serves_several_passes_and_an_input_far_beyond_the_budget_needs_a_few() {
+    for (writes, siftings) in [(600_000, 1..=1), (2_000_000, 2..=7)] {
+        let (mut sifted, mut before) = (0, 0);
+        let count = |exchange: &Exchange| {
+            let staging = &exchange.source.staging;
+            if exchange.schedule.me() == Rank(0) && std::mem::replace(&mut before, staging.passes) < before {
+                sifted += u64::from(staging.has_sifted());
+            }
+        };
+        let passes = watch(Job { cells: 3_000_000, writes, ..USUAL }, |_| false, count)[0].passes;
+        assert!(passes >= 3 * sifted && siftings.contains(&sifted), "{sifted} of {passes}");
+    }
+}
+
+#[test]
 fn a_sample_that_misses_most_writes_to_some_lots_costs_only_a_count() {
     /// The chunks that a census with a stride of 16 reads are spread evenly, and the rest crowd.
     fn crowd<const CELLS: u64>(position: u64, random: u64) -> u64 {

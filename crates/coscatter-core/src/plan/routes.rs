@@ -207,17 +207,17 @@ impl Routes {
     }
 
     /// A sieve with up to eight layers. Each has the cells of some lots: those of each merger in its sweeps.
-    pub fn sieve(&self, layers: impl Iterator<Item = impl Fn(Rank) -> Range<usize>>) -> Sieve {
-        let ranges = |sweeps: &dyn Fn(Rank) -> Range<usize>| {
-            let all = self.routes.iter().zip(&self.ends).map(|(route, &end)| {
+    pub fn sieve(&self, layers: &[impl Fn(Rank) -> Range<usize>]) -> Sieve {
+        let layers = layers.iter().map(|sweeps| {
+            let ranges = self.routes.iter().zip(&self.ends).map(move |(route, &end)| {
                 let cell =
                     |sweep| route.start.saturating_add(route.width.by.saturating_mul(sweep as u64)).min(end);
                 let sweeps = sweeps(Rank(route.merger));
                 cell(sweeps.start)..cell(sweeps.end)
             });
-            all.filter(|range| !range.is_empty()).collect()
-        };
-        Sieve::new(self.layout.cells(), &layers.map(|sweeps| ranges(&sweeps)).collect::<Vec<_>>())
+            ranges.filter(|range| !range.is_empty())
+        });
+        Sieve::new(self.layout.cells(), layers)
     }
 
     /// In two loops, because each is short enough for the processor to run many cells at once.

@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 const PARTS: usize = 256;
-const GRAINS_A_RANGE: usize = 64;
+const GRAINS_A_RANGE: Range<usize> = 8..64;
+/// Where there are very many ranges, each gets fewer grains, to keep to about so many.
+const ALL_GRAINS: usize = 512 << 10;
 
 /// One of the equal parts of the array. A cell's grain is `(cell >> shift) + offset`, wrapping.
 #[derive(Clone, Copy, Debug)]
@@ -27,23 +29,28 @@ pub struct Sieve {
 
 impl Sieve {
     /// For up to eight layers of ranges, none empty, in an array of `cells` cells. They should all be spread alike.
-    pub(super) fn new(cells: u64, layers: &[Vec<Range<u64>>]) -> Sieve {
+    pub(super) fn new(
+        cells: u64,
+        layers: impl Iterator<Item = impl Iterator<Item = Range<u64>>> + Clone,
+    ) -> Sieve {
         let part_shift = (u64::BITS - cells.saturating_sub(1).leading_zeros()).saturating_sub(PARTS.ilog2());
-        let mut crowds = [0; PARTS];
-        for ranges in layers {
+        let mut crowds = [1; PARTS];
+        for ranges in layers.clone() {
             let mut counts = [1; PARTS];
-            ranges.iter().for_each(|range| counts[(range.start >> part_shift) as usize] += 1);
+            ranges.for_each(|range| counts[(range.start >> part_shift) as usize] += 1);
             crowds = std::array::from_fn(|part| crowds[part].max(counts[part]));
         }
+        let grains_each =
+            (ALL_GRAINS / crowds.iter().sum::<usize>()).clamp(GRAINS_A_RANGE.start, GRAINS_A_RANGE.end);
         let mut count = 0u32;
         let parts = Box::new(std::array::from_fn(|part| {
-            let shift = part_shift.saturating_sub((GRAINS_A_RANGE * crowds[part]).ilog2());
+            let shift = part_shift.saturating_sub((grains_each * crowds[part]).ilog2());
             let offset = count.wrapping_sub(((part as u64) << part_shift >> shift) as u32);
             count += 1 << (part_shift - shift);
             Part { shift, offset }
         }));
         let mut grains = vec![0; (count as usize).next_power_of_two()];
-        for (layer, ranges) in layers.iter().enumerate() {
+        for (layer, ranges) in layers.enumerate() {
             for range in ranges {
                 let [first, last] = [range.start, range.end - 1].map(|cell| grain(&parts, part_shift, cell));
                 grains[first..=last].iter_mut().for_each(|layers| *layers |= 1 << layer);

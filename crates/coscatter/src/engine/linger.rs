@@ -11,7 +11,7 @@ use std::time::Duration;
 const MEMORY: Duration = Duration::from_millis(50);
 /// The work that it takes to linger again, for each time that another thread wanted the core.
 const IN_THE_WAY: Duration = Duration::from_millis(10);
-/// Between two looks. They take 5 to 20 microseconds.
+/// Between two looks: some microseconds.
 const PAUSES: usize = 256;
 
 #[derive(Default)]

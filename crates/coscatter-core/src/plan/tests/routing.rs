@@ -52,7 +52,7 @@ fn check(plan: &Plan, layout: &Layout, widest_lot: u64, rng: &mut Rng) -> Routes
     assert_eq!(moved, plan.ranges(layout).unwrap());
     let skipped = rng.below(routes.sweeps() as u64) as usize;
     let sifted = |merger: Rank| skipped + merger.index() % 2..skipped + 2;
-    let sieve = routes.sieve([sifted].into_iter());
+    let sieve = routes.sieve(&[sifted]);
     let (mut covered, mut probes) = (Vec::new(), Vec::new());
     for merger in (0..ranks).map(Rank) {
         let mut of_others = 0;
@@ -130,8 +130,8 @@ fn a_few_blocks_with_moves_leave_the_others_their_slots() {
 #[test]
 fn a_sieve_passes_few_cells_of_other_sweeps() {
     let layout = Layout::blocks(2_000_000_000, 2048);
-    let layers = [5, 10, 0].into_iter().map(|first| move |_| first..first + 5);
-    let sieve = Routes::new(&Plan::default(), &layout, 48_829).unwrap().sieve(layers);
+    let layers = [5, 10, 0].map(|first| move |_| first..first + 5);
+    let sieve = Routes::new(&Plan::default(), &layout, 48_829).unwrap().sieve(&layers);
     let mut rng = Rng(3);
     for layer in 0..3 {
         let passed =
