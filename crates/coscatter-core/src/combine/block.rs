@@ -1,7 +1,7 @@
 //! One rank's part of a result.
 
 use super::element::Element;
-use crate::model::{Malformed, Type, cpu};
+use crate::model::{Malformed, Type, memory};
 use std::ops::Range;
 
 /// The values of one rank's cells, in their own type.
@@ -19,7 +19,7 @@ impl Block {
     /// A block of `len` zeros, unless there is no memory for it. Pages are touched only when written.
     pub fn zeroed(ty: Type, len: u64) -> Option<Block> {
         let len = usize::try_from(len).ok()?;
-        let memory = cpu::zeroed(len.checked_mul(ty.bytes())?.div_ceil(8))?;
+        let memory = memory::zeroed(len.checked_mul(ty.bytes())?.div_ceil(8))?;
         Some(Block { ty, len, memory })
     }
 

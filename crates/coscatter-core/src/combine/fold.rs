@@ -5,7 +5,7 @@ use super::element::{Element, NAN_WORD, SIGN};
 use super::packing::{Entry, NARROW, Packing, WIDE, unpack};
 use super::run::Run;
 use super::touched::Touched;
-use crate::model::{Malformed, Op, Type, cpu};
+use crate::model::{Malformed, Op, Type, cpu, memory};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -149,6 +149,10 @@ impl<F: Fold> Accumulator for Folded<F> {
 
     fn warm(&self) {
         cpu::warm(&self.states);
+    }
+
+    fn give_back(&mut self) {
+        memory::give_back(&mut self.states);
     }
 
     fn bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use super::run::Run;
 use super::touched::Touched;
 use super::wide::{MOST_WORDS, Wide};
 use crate::model::cpu::{self, Vectors, at_full_speed};
-use crate::model::{Malformed, Type};
+use crate::model::{Malformed, Type, memory};
 use bytemuck::Zeroable;
 use bytemuck::allocation::{try_zeroed_box, try_zeroed_vec};
 use std::ops::Range;
@@ -235,6 +235,10 @@ impl Accumulator for ExactSum {
 
     fn warm(&self) {
         cpu::warm(&self.pairs);
+    }
+
+    fn give_back(&mut self) {
+        memory::give_back(&mut self.pairs);
     }
 
     fn bytes(&self) -> usize {

@@ -3,7 +3,8 @@
 use super::scan::{self, CHUNK};
 use super::schedule::Trouble;
 use crate::model::Writes;
-use crate::model::cpu::{self, LATER, at_full_speed, prefetch};
+use crate::model::cpu::{LATER, at_full_speed, prefetch};
+use crate::model::memory::Buffer;
 use crate::plan::Sieve;
 use std::ops::Range;
 
@@ -36,7 +37,7 @@ pub(super) enum Picker {
 /// A *plane* has a bit for each write that may belong to one pass.
 #[derive(Default)]
 pub(super) struct Marks {
-    planes: Vec<Bits>,
+    planes: Buffer<Bits>,
     spans: usize,
 }
 
@@ -49,15 +50,13 @@ impl Marks {
     pub fn trim(&mut self, planes: usize, writes: usize) {
         self.spans = writes.div_ceil(SPAN);
         self.planes.truncate(planes * self.spans);
-        self.planes.shrink_to_fit();
     }
 
     /// Makes room for so many planes. If that takes more memory, all marks are lost.
     pub fn extend(&mut self, planes: usize) -> Result<(), Trouble> {
         let len = planes * self.spans;
         if self.planes.len() < len {
-            self.planes = Vec::new();
-            self.planes = cpu::zeroed(len).ok_or(Trouble::NoMemory(len * size_of::<Bits>()))?;
+            self.planes.renew(len).ok_or(Trouble::NoMemory(len * size_of::<Bits>()))?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use super::schedule::Trouble;
 use crate::model::cpu;
+use crate::model::memory::Buffer;
 use std::collections::VecDeque;
 
 /// Takes packed entries where they lie.
@@ -16,7 +17,7 @@ pub(super) fn append_to(out: &mut Vec<u8>) -> impl FnMut(&[u8]) -> Result<(), Tr
 
 /// Pages are known by the places of their first bytes. The one at 0 is never given out.
 pub(super) struct Pages {
-    pub memory: Vec<u8>,
+    pub memory: Buffer<u8>,
     page_bytes: usize,
     /// The last is the likeliest to be in the cache.
     freed: Vec<u32>,
@@ -28,7 +29,7 @@ impl Pages {
     /// Places have 32 bits.
     pub const MOST_BYTES: usize = u32::MAX as usize;
 
-    pub fn new(memory: Vec<u8>) -> Pages {
+    pub fn new(memory: Buffer<u8>) -> Pages {
         Pages { memory, page_bytes: 1, freed: Vec::new(), fresh: 0 }
     }
 
@@ -36,12 +37,10 @@ impl Pages {
     pub fn reset(&mut self, page_bytes: usize, least: usize, most: usize) -> Result<(), Trouble> {
         if self.memory.len() > most.max(least) {
             self.memory.truncate(most.max(least));
-            self.memory.shrink_to_fit();
         } else if self.memory.len() < least {
             // Untouched pages cost nothing, so leave slack for the next round.
             let bytes = (least + least / 4).min(most).max(least);
-            self.memory = Vec::new();
-            self.memory = cpu::zeroed(bytes).ok_or(Trouble::NoMemory(bytes))?;
+            self.memory.renew(bytes).ok_or(Trouble::NoMemory(bytes))?;
         }
         self.freed.clear();
         (self.page_bytes, self.fresh) = (page_bytes, page_bytes);

@@ -13,6 +13,7 @@ use super::pass::{CHANGED, Pass};
 use super::rooms::Room;
 use super::schedule::{Schedule, Trouble};
 use crate::model::Writes;
+use crate::model::memory::Buffer;
 use std::ops::Range;
 
 /// A pass that ran out of pages goes on when one part in so many is free. Each start finds the cache cold.
@@ -21,7 +22,7 @@ const RESUMES_AT: usize = 32;
 /// What one round leaves to the next. It changes only how long that takes: fresh pages cost more than filling them does.
 #[derive(Default)]
 pub(crate) struct Legacy {
-    pub(super) memory: Vec<u8>,
+    pub(super) memory: Buffer<u8>,
     marks: Marks,
 }
 

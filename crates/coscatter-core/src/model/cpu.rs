@@ -64,18 +64,3 @@ pub fn prefetch<const WHEN: i32, T>(start: *const T, at: usize) {
 pub fn warm<T: Copy>(table: &[T]) {
     table.iter().step_by(64 / size_of::<T>()).for_each(|&item| _ = std::hint::black_box(item));
 }
-
-/// Zeroed memory, unless there is none. A large stretch asks for huge pages: it is about to be written
-/// all over, and small pages would cost a fault each and then keep missing the TLB.
-pub fn zeroed<T: bytemuck::Zeroable>(len: usize) -> Option<Vec<T>> {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    let mut memory = bytemuck::allocation::try_zeroed_vec::<T>(len).ok()?;
-    let start = memory.as_mut_ptr().cast::<u8>();
-    let skip = start.align_offset(HUGE_PAGE_BYTES);
-    let bytes = size_of_val(&memory[..]).saturating_sub(skip) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    if bytes > 0 {
-        // SAFETY: the range lies inside the vector, and this advice leaves its contents as they are.
-        _ = unsafe { rustix::mm::madvise(start.add(skip).cast(), bytes, rustix::mm::Advice::LinuxHugepage) };
-    }
-    Some(memory)
-}

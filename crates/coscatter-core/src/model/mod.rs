@@ -7,6 +7,7 @@ mod fault;
 mod ids;
 mod layout;
 mod ledger;
+pub(crate) mod memory;
 mod roster;
 mod settings;
 mod spec;
