@@ -469,3 +469,43 @@ had both cuts and a deadline. It now does during a cut, damage or a slow link to
 
 **Left as it is.** In `short.py`, seed 4000000 can miss its aim, and then fails with no violation. It times one founding and aims by that, and its first can take
 1 s where later ones take 0.2. With 16 such jobs at once, 2 of 8 missed at `ce07c71`, and 3 of 8 at `d7cb086`.
+
+## The full run at `002d564`
+
+Large rounds were back on the engine's thread, and staging gave its memory back to the kernel. Someone who had not read the library's source
+ran each of the fourteen commands once, with the checker unchanged since `99ee086`. **All 148 jobs passed.**
+
+| `cargo xtask chaos --seconds` | jobs passed | faults | rounds committed | failed | blocks checked | reads checked |
+|---|---|---|---|---|---|---|
+| `120 --testbeds 20 --seed 100` | 40 of 40 | 2,421 | 16,591 | 3,279 | 331,380 | 170,290 |
+| `120 --testbeds 6 --seed 3000100` | 12 of 12 | 823 | 4,240 | 970 | 73,091 | 36,818 |
+| `30 --testbeds 2 --seed 1000005` | 2 of 2 | 50 | 152 | 94 | 46,771 | 33,513 |
+| `60 --testbeds 2 --seed 2000000` | 2 of 2 | 116 | 632 | 130 | 10,664 | 5,038 |
+| `50 --testbeds 12 --seed 4000100` | 12 of 12 | 574 | 500 | 1,493 | 70,423 | 61,850 |
+| `30 --testbeds 12 --seed 5000100` | 12 of 12 | 379 | 1,400 | 636 | 33,708 | 26,442 |
+| `40 --testbeds 16 --seed 6000100` | 16 of 16 | 448 | 1,388 | 647 | 66,548 | 46,666 |
+| `10 --testbeds 2 --seed 7000100` | 2 of 2 | 54 | 565 | 82 | 5,119 | 1,556 |
+| `50 --testbeds 12 --seed 8000100` | 12 of 12 | 1,000 | 1,440 | 723 | 37,267 | 22,944 |
+| `20 --testbeds 8 --seed 8500100` | 8 of 8 | 311 | 753 | 214 | 10,665 | 6,268 |
+| `15 --testbeds 8 --seed 8600100` | 8 of 8 | 67 | 88 | 30 | 1,401 | 757 |
+| `10 --testbeds 6 --seed 9000100` | 6 of 6 | 176 | 158 | 43 | 1,404 | 275 |
+| `50 --testbeds 7 --seed 10000100` | 7 of 7 | 386 | 838 | 466 | 97,752 | 69,799 |
+| `30 --testbeds 9 --seed 11000100` | 9 of 9 | 307 | 836 | 514 | 35,528 | 24,730 |
+| all | 148 of 148 | 7,112 | 29,581 | 9,321 | 821,721 | 506,946 |
+
+The scenes hit their aims: 125 kills and 63 pauses in a founding, most disks dead 120 times and all 143, 32 commits unheard by a minority,
+1,723 calls with several sweeps, and 138 faults during a fetch. A kill on its own was heard in at most 1.08 s (1 s, or 3 with an election, are allowed),
+and a restart took at most 2.95 s to the next commit.
+
+**Promise 15 now holds** in the jobs that broke it, each run once more. Seed 10000006 with pauses gained 16 to 19 MB at rest, where it had gained 21 to 37.
+The job with a budget of 64 MiB gained 65 to 83 MB, where it had gained 92 to 137. Seeds 10000006 and 10000013, with random faults, used at most 0.72 of the bound.
+These jobs have at most 63 commits, so they say little of slow growth with large inputs. The default budget has not been filled and weighed.
+
+Then, once each, and the first two together:
+
+| command | result |
+|---|---|
+| `RUST_BACKTRACE=0 cargo xtask sim --seeds 100000` | All passed: 395,349 faults, 4,108,435 commits and 855,890 refusals. |
+| `cargo test --release -p coscatter --test end_to_end -- --ignored --nocapture disk_and_memory_stay_flat_over_100_000_rounds` | Passed in 276 s. The ranks grew by 156, 128 and 92 KiB. |
+| `cargo xtask sim --seeds 200 --many-lots` | All passed: 372 faults, and 181 jobs with thousands of lots. |
+| `cargo xtask sim --seeds 32 --ranks 256` | All passed: 48 faults and 742 commits, none with several sweeps. |
