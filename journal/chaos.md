@@ -467,8 +467,11 @@ left behind. So malloc has its defaults, and only the inputs are mapped apart. T
 *unavailable* after exactly their deadline of 1 s, during a cut. The documents allow that, but the checker did so only during a pause, since no job had
 had both cuts and a deadline. It now does during a cut, damage or a slow link too, and still only after the whole deadline.
 
-**Left as it is.** In `short.py`, seed 4000000 can miss its aim, and then fails with no violation. It times one founding and aims by that, and its first can take
+**A missed aim.** In `short.py`, seed 4000000 could miss its aim, and then failed with no violation. It times one founding and aims by that, and its first can take
 1 s where later ones take 0.2. With 16 such jobs at once, 2 of 8 missed at `ce07c71`, and 3 of 8 at `d7cb086`.
+Now a job plays its scenes as before, and if all its kills came late, it halves that time and kills again, up to eight times. Holding back a late kill
+would have been simpler, but those just after a join test something too. With 12 jobs at once on 12 cores, 24 of 24 hit, two of them by an added kill.
+With the first timing made 20 times too long, 4 of 4 hit, and 0 of 4 without the added kills.
 
 ## The full run at `002d564`
 

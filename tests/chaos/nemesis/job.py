@@ -98,6 +98,7 @@ class Job:
         self.limit = recovery_limit(topology.timeout) + 5
         self.lock, self.down, self.ending = threading.RLock(), set(), False
         self.founding_seconds = None  # on slow disks, once a scene has measured it
+        self.founding_hits = []  # for each kill that aimed at a founding, whether it came in time
         self.clocks = Clocks(topology.clocks, seed)
         self.processes = [Process(self, rank) for rank in self.ranks]
 

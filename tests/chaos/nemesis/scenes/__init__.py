@@ -24,6 +24,7 @@ def play(job, seconds, only):
         if job.ending:
             break
         job.settle()
+    foundings.kill_sooner_if_all_missed(job)
     if job.topology.deadline:
         waiting.close_late(Stage(job, random.Random(job.seed), 0))
     job.close()

@@ -1,11 +1,14 @@
 """A second fault while a restart founds an epoch."""
 
 import contextlib
+import random
 import time
 
 from .links import isolated
+from .stage import Stage
 
 SLOW_SYNC, OPENING = 0.04, 0.02
+MORE_KILLS = 8
 
 
 def restart_slowly(stage, restarted):
@@ -53,15 +56,29 @@ def choose(stage):
 
 
 def strike_in_a_founding(stage, strike):
+    """Says whether the strike came before the restarted rank had joined."""
     restarted, victims = choose(stage)
     restart_and_await_the_founding(stage, restarted)
+    process = stage.job.processes[restarted[0]]
     speed_up(stage.job)
     with strike(victims, founding=restarted) as fault:
         stage.hold_until_named(restarted + victims, stage.others(restarted + victims), fault["begin"], 3)
+    process.catch_up()
+    return "joined" not in process.latest or fault["struck"] < process.latest["joined"]["t"]
 
 
 def kill_in_a_founding(stage):
-    strike_in_a_founding(stage, stage.killed)
+    stage.job.founding_hits.append(strike_in_a_founding(stage, stage.killed))
+
+
+def kill_sooner_if_all_missed(job):
+    """The founding that was timed may have been far slower than the rest, so that all kills came late."""
+    for turn in range(MORE_KILLS):
+        if not job.founding_hits or any(job.founding_hits):
+            return
+        job.founding_seconds /= 2
+        kill_in_a_founding(Stage(job, random.Random(f"{job.seed} sooner {turn}"), turn))
+        job.settle()
 
 
 def silence_in_a_founding(stage):
