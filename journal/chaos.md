@@ -467,6 +467,10 @@ left behind. So malloc has its defaults, and only the inputs are mapped apart. T
 *unavailable* after exactly their deadline of 1 s, during a cut. The documents allow that, but the checker did so only during a pause, since no job had
 had both cuts and a deadline. It now does during a cut, damage or a slow link too, and still only after the whole deadline.
 
+**A second reader** found those two corrections and the mapping of inputs true to the documents, and no older seed judged more loosely. But the check of memory
+was looser than promise 15 in two ways, both mended. It judged only a process's last high, so a large input could excuse an earlier excess. And it allowed
+every open call a second copy of its input, which the client drops once the call has begun.
+
 **A missed aim.** In `short.py`, seed 4000000 could miss its aim, and then failed with no violation. It times one founding and aims by that, and its first can take
 1 s where later ones take 0.2. With 16 such jobs at once, 2 of 8 missed at `ce07c71`, and 3 of 8 at `d7cb086`.
 Now a job plays its scenes as before, and if all its kills came late, it halves that time and kills again, up to eight times. Holding back a late kill

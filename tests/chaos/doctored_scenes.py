@@ -338,6 +338,22 @@ def memory_is_over_its_bound(history):
 
 
 @breaks(15)
+def memory_is_over_its_bound_before_a_large_input(history):
+    process = max(history.processes, key=lambda it: len(it.calls))
+    process.calls[-1].made["bytes"] = 1 << 30
+    for more, time in enumerate([history.began, history.ended]):
+        process.all.append({"is": "memory", "bytes": (1 << 30) + more, "bound": 1 << 29, "t": time})
+
+
+@breaks(15)
+def memory_is_over_its_bound_by_copies_of_begun_inputs(history):
+    process = max(history.processes, key=lambda it: len(it.calls))
+    for call in process.calls[:2]:
+        call.made["bytes"], call.outcome["t"] = 3 << 30, history.ended
+    process.all.append({"is": "memory", "bytes": 6 << 30, "bound": 1 << 29, "t": history.ended})
+
+
+@breaks(15)
 def memory_at_rest_is_over_its_bound(history):
     weight = {"is": "memory at rest", "bytes": 1 << 30, "bound": 1 << 29, "t": history.ended}
     history.processes[0].all.append(weight)

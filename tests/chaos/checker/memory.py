@@ -2,6 +2,8 @@
 
 # The client's reader holds four results and opens a fifth, and its caller holds one.
 HELD_BLOCKS = 6
+# An input takes 12 bytes a cell and 16 a value as its call is made, and at most 8 and 8 once it has begun.
+BEGUN_SHARE = 2 / 3
 
 
 def most_input_bytes(process, until):
@@ -12,17 +14,22 @@ def most_input_bytes(process, until):
         changes += [(call.made["t"], size)] + ([(call.outcome["t"], -size)] if call.outcome else [])
     held = most = 0
     for _, change in sorted(changes):
+        most = max(most, round(BEGUN_SHARE * held) + change)
         held += change
-        most = max(most, held)
     return most
 
 
+def own_bytes(history, process, time):
+    # A call is recorded once its input has been made.
+    upcoming = min((it.made["t"] for it in process.calls if it.made["t"] > time), default=time)
+    return most_input_bytes(process, upcoming + 1e-6) + HELD_BLOCKS * 8 * history.job["cells"]
+
+
 def memory_stays_within_its_bound(history):
+    """Every high counts, or a large input that comes later would excuse an earlier excess."""
     for process in (it for it in history.processes if it.events["memory"]):
-        high = process.events["memory"][-1]
-        # A call is recorded once its input has been made.
-        upcoming = min((it.made["t"] for it in process.calls if it.made["t"] > high["t"]), default=high["t"])
-        own = most_input_bytes(process, upcoming + 1e-6) + HELD_BLOCKS * 8 * history.job["cells"]
+        highs = [(it, own_bytes(history, process, it["t"])) for it in process.events["memory"]]
+        high, own = max(highs, key=lambda it: it[0]["bytes"] - it[1])
         history.times["(share of the memory bound)"].append(max(0, high["bytes"] - own) / high["bound"])
         if high["bytes"] > high["bound"] + own:
             yield 15, f"{process} had {high} at {history.at(high['t'])}, of which at most {own} were its own"
