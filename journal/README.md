@@ -37,6 +37,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [small-rounds](small-rounds.md) | What does a tiny round cost? |
 | [slow-links](slow-links.md) | Where is a slow link idle, what made the odd step slow, and how do other inputs fare against MPI? |
 | [fast-links](fast-links.md) | What happens when the cores are the limit, and not the links? |
+| [keeping-the-core](keeping-the-core.md) | Why was a step slower than MPI's, at less processor time? |
 
 ## The way of a write
 
@@ -49,6 +50,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
 | [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
 | [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
+| [marks](marks.md) | How can one sifting of the input serve all its passes? |
+| [gates](gates.md) | How do hundreds of hosts exchange small parcels in full packets? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
 | [encodings](encodings.md) | How does an entry with its index fit in less than a double? |

@@ -156,3 +156,7 @@ against 27.4 and 15.1. An earlier pair, as loaded, gave **1.27 and 1.14** for 38
 With less load, calm took 0.384 and 0.379 s against 0.368 and 0.389 before, which was **1.16** and 0.91 of MPI's time against 0.89 and 0.92.
 
 Calm's profile on Zen 3 is flat: adding 5.5 ns, staging 5.4, the kernel 9.5, checksums 2, locating 1.9, and copies.
+
+## The fourth attempt
+
+The first wrong guess above was itself half wrong: the slowest ranks were sharing cores, because the kernel had woken them there. See [keeping-the-core](keeping-the-core.md).

@@ -103,11 +103,29 @@ There were no resends and no detours.
 **Why the stand-ins misled.** Twelve machines with full-size lots took 1.2 to 1.7 times their link's time, and 16 hosts 1.4 times their floor. They had the real job's work for each write,
 but a twentieth of its peers. And the slowest of 256 machines is slower than the slowest of 12.
 
+## The fifth run: the bar is met
+
+We first measured what a message costs these machines, and then built [gates](gates.md) and [marks](marks.md). Our estimate from the parts was 1.6 to 1.9 times the floor. At `002d564`
+storm took **1.48, 1.47 and 1.48**, and calm 1.36, with the same bits as before.
+
+| seconds of a host's two cores in step 1, of 41.6 s | programs | kernel | stolen | idle |
+|---|--:|--:|--:|--:|
+| the idlest host | 16 | 17 | 1 | 49 |
+| a usual one | 21 | 21 | 3 | 38 |
+| the busiest | 34 | 30 | 10 | 9 |
+
+**Not all of that gain is ours.** These were other machines. Programs took half the time that they had in the fourth run, where our own measurements promise a fifth less; fewer packets
+and switches may explain some more. The older build was not run beside it, for want of machine time. On machines as slow as the fourth run's we would expect to miss the bar, which is met by 1 to 2%.
+
+**Plain TCP is not the limit.** Among the same 256 hosts, `bench/plain_tcp.c` moved 490 MB a host at about 458 Mbit/s in messages of 240 KB, and at 353 on the slowest host. With 34 KB and a reply, 295 MB took
+about 480. A storm step's bytes would need 28 to 30 s. So we were wrong to suspect that the bar was beyond these hosts.
+
+**A slip.** The power loss was aimed by a count of bytes sent, which was misread, and came when the storm job had ended. It struck the first calm job, whose host our script then restarted with the storm job's store.
+The ranks stopped, and said that rank 816 had the store of another job. That used two minutes, so the power loss was repeated in a calm step, whose retry was not waited for, and direct got a quarter of the input.
+
 ## What is left
 
-- Storm misses 1.5 by half, and calm by 15%. A cheaper write cannot close that alone.
-- **We do not know what plain TCP reaches among 256 of these hosts.** The design notes' 87% was among 32. Measure that first: it may be below what the bar needs.
-- Fewer and larger packets are the lever that is left on the tunnel. A rank has 255 peers, and sends each a parcel at a time. The ranks of a host could share their connections,
-  or send several sweeps' parcels together.
-- All wait for the slowest host. It could merge less than its share, at the price of moving cold ranges. The median host had only a fifth of its cores to spare, so that gains at most a fifth.
+- The cores no longer explain the time: a usual host is idle for 45% of a step. Host 0's link ran at 430 to 500 Mbit/s for seconds at a time, and between those fell below 200, twice to nothing.
+  We suspect the busiest hosts, for which all wait at the end of each sweep, and the [shorter window](gates.md#it-first-made-things-worse). The first 3 s are the first pass.
+- A slow host could merge less than its share. Moving a cold range costs only 4% of its traffic at this size (calculated), and in the fourth run a host's idle time in one step foretold the next's well (r = 0.9).
 - Each job ran once, so the spread between runs is unknown.

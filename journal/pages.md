@@ -79,6 +79,6 @@ as in the runs on 128 hosts. Each could cost seven packets: two parcels, our ack
 
 - A host like the slow ones is still bound by its cores, and half of that is the kernel and the tunnel.
 - The first step of a job pays about 7 core-seconds a host for staging's pages.
-- Each pass still sifts the whole input, so the time grows with the square of an input far beyond the budget. With bounded memory and no disk, unordered input must be read again.
+- Each pass still sifted the whole input (until [marks](marks.md)), so the time grows with the square of an input far beyond the budget. With bounded memory and no disk, unordered input must be read again.
   Sweeps that interleave by bits of the cell would make each reading a quarter as dear, and change the format of pieces.
 - Passes with dense lots do not overlap.

@@ -135,7 +135,7 @@ processor time was 166 s with that and 163 s without (1,024 ranks on 128 hosts),
 ## 16,384 ranks (calculated)
 
 Nothing here was run. The job is Tidewater grown eightfold: 8 ranks a host, 40M writes and a block of 976,563
-cells a rank, the default budget, links of 500 Mbit/s. Counts come from the constants at 7f63e90, before [grouping](grouping.md) changed passes and tables. Two figures are
+cells a rank, the default budget, links of 500 Mbit/s. Counts come from the constants at 7f63e90, before [grouping](grouping.md) changed passes and tables, and before [gates](gates.md), which give a pair of hosts seven times the credit shown. Two figures are
 taken from smaller runs: 8 bytes an entry, and 4.5 bytes a moved range. A parcel is taken to cost 200 bytes more,
 with its header, its credit and their acknowledgements.
 

@@ -142,6 +142,7 @@ for each written cell of its own. Bytes are of frames in the busier direction, w
 | 200 | 500 | 20,000 | direct | 300 | 64 | 1,445 | 384 | 427 / 321 |
 | 1,000 | 2,500 | 20,000 | adaptive | 1,500 | 52 | 864 | 348 | 625 / 290 |
 | the same, at 84b620b | | | adaptive | 1,500 | 53 | 765 | 348 | 595 / 290 |
+| the same, at 002d564, with [gates](gates.md) | | | adaptive | 1,500 | 60 | 732 | 348 | 597 / 290 |
 | the same, at 84b620b | | | direct | 1,500 | 54 | 6,379 | 348 | 628 / 290 |
 
 Control messages are those that one rank sent and received in the round for sampling, planning, liveness and the commit.
