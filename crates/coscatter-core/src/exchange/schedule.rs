@@ -17,6 +17,8 @@ const MAX_SWEEPS_FOR_CACHE: u64 = 128;
 const SMALL_ENTRIES: u64 = 8 << 10;
 /// With fewer bursts than this from a host, the last of them would leave links idle for a noticeable time.
 const MANY_BURSTS: u64 = 512;
+/// Unless each has fewer entries than this.
+const TINY_ENTRIES: u64 = SMALL_ENTRIES / 2;
 
 /// How many bytes of parcels a sender may have out.
 #[derive(Clone, Copy)]
@@ -108,7 +110,7 @@ impl Schedule {
         let (sweeps, hosts) = (routes.sweeps() as u64, topology.hosts() as u64);
         let has_gates = plan.suits_gates.is_some_and(|entries| {
             let (parcels, bursts) = (sweeps * mergers.len() as u64, sweeps * hosts);
-            entries < SMALL_ENTRIES * if bursts < MANY_BURSTS { bursts } else { parcels }
+            entries < if bursts < MANY_BURSTS { TINY_ENTRIES * bursts } else { SMALL_ENTRIES * parcels }
         });
         let packing = Packing::for_lots_of(widest_lot);
         let widest_bytes = widest_lot as u64 * combine::widest_slot_bytes(spec.op, spec.ty) as u64;
