@@ -63,6 +63,9 @@ We took 50 without measuring it, as a hedge for ranks that acknowledge late.
 they cost 5%, since a rank has only 32 bursts and the last ones leave links idle. So a round of under 512 bursts a host uses gates only if whole bursts are small. There they gain:
 `64x4 100 storm --writes 2e4` took 0.092 and 0.088 s, against 0.101 and 0.109.
 
+We first drew that line at 8,192 entries a burst, believing that the standard race lay above it. It did not: calm then took 1.045 times as long as under the direct policy, which has no gates. Medians of 18 steps, in turn:
+1.320 s with that line, 1.283 with half of it (3c17b70), 1.295 before gates, and 1.266 for direct.
+
 ## At full size
 
 A host sent 85,000 packets in a storm step, of 20 KB on average, and the median host spent 21 core-seconds in the kernel, against 44. [The fifth run](full-size.md#the-fifth-run-the-bar-is-met) has the rest.
