@@ -516,3 +516,17 @@ Then, once each, and the first two together:
 | `cargo test --release -p coscatter --test end_to_end -- --ignored --nocapture disk_and_memory_stay_flat_over_100_000_rounds` | Passed in 276 s. The ranks grew by 156, 128 and 92 KiB. |
 | `cargo xtask sim --seeds 200 --many-lots` | All passed: 372 faults, and 181 jobs with thousands of lots. |
 | `cargo xtask sim --seeds 32 --ranks 256` | All passed: 48 faults and 742 commits, none with several sweeps. |
+
+## Once more, at dd2b327
+
+One threshold of the gates changed after that run (3c17b70), so the check was repeated, under the tighter judgement of memory. The machine was not quiet: the simulator and
+the tests of CI ran beside it, at a low priority. The promises were compared again. None about faults is new, and what porting.md now says of lending a core and of polling is not checked.
+
+| each run once | result |
+|---|---|
+| the 14 commands of the full run | 148 of 148 jobs: 7,119 faults, 26,009 commits and 9,475 refusals. Every scene hit its aim. |
+| `cargo xtask sim --seeds 100000` | All passed. The totals are those of 002d564, so these seeds may never come near the threshold. |
+| the test of 100,000 rounds | Passed. The ranks grew by 208, 160 and 144 KiB. |
+
+A kill on its own was heard in at most 1.07 s, and one in a founding in 1.80. Ranks used at most 0.64 of their bound. The slowest restart took **4.60 s** to the next commit,
+in seed 1000005, where it had taken 2.95. That is within the promise. The load may explain it, which was not tested.
