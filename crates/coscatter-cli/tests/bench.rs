@@ -7,8 +7,19 @@ use common::{COSCATTER, Job, run};
 use rustix::process::{Signal, kill_process};
 use std::process::Command;
 
-const WORKLOADS: [&str; 10] =
-    ["calm", "storm", "zipf", "halo", "one-block", "ordered", "unequal", "wide-shore", "graph", "binades"];
+const WORKLOADS: [&str; 11] = [
+    "calm",
+    "storm",
+    "zipf",
+    "halo",
+    "one-block",
+    "ordered",
+    "unequal",
+    "wide-shore",
+    "graph",
+    "binades",
+    "stencil",
+];
 
 #[test]
 fn every_workload_passes_the_full_and_the_sampled_check_with_the_same_bits() {

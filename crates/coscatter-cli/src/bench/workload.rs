@@ -27,6 +27,8 @@ pub enum Workload {
     Graph,
     /// Like calm, with values of both signs spread over 2,000 binades
     Binades,
+    /// On the four cells nearest to each particle of a 2-D grid, in no order, weighted by area
+    Stencil,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -63,12 +65,20 @@ impl Values {
     /// The bits of a value. Every kind takes two draws, so the cells don't depend on the kind.
     #[inline]
     fn draw(self, random: &mut Random) -> u64 {
-        let mut mass = || MAX_MASS * random.unit() * random.unit();
         match self {
-            Values::Masses => mass().to_bits(),
-            Values::WholeMasses => f64::from(mass() as u32 + 1).to_bits(),
-            Values::Flags => 1 << (mass() as u32 % 64),
             Values::Binades => (23 + random.below(2000)) << 52 | random.bits() & !(0x7ff << 52),
+            _ => self.of_fractions(random.unit(), random.unit()),
+        }
+    }
+
+    /// The bits of the value that stands for the product of two fractions, each a multiple of 2^-53.
+    #[inline]
+    fn of_fractions(self, first: f64, second: f64) -> u64 {
+        let mass = MAX_MASS * first * second;
+        match self {
+            Values::Masses | Values::Binades => mass.to_bits(),
+            Values::WholeMasses => f64::from(mass as u32 + 1).min(MAX_MASS).to_bits(),
+            Values::Flags => 1 << (mass as u32 % 64),
         }
     }
 }
@@ -112,8 +122,8 @@ impl Writes {
 
     /// The cell, and the bits of the value, of each write of `rank`.
     pub fn of_rank(&self, rank: usize) -> impl Iterator<Item = (u64, u64)> + use<> {
-        let (aim, values, mut random) = (Aim::new(self, rank), self.values, self.random_of(rank as u32));
-        (0..self.count(rank)).map(move |position| (aim.cell(position, &mut random), values.draw(&mut random)))
+        let (mut aim, values, mut random) = (Aim::new(self, rank), self.values, self.random_of(rank as u32));
+        (0..self.count(rank)).map(move |position| aim.write(position, values, &mut random))
     }
 }
 
@@ -134,6 +144,16 @@ enum Aim {
     Halo { cells: u64, block: u64, before_own_after: [u64; 3] },
     Ordered { cells: u64, cells_per_write: f64 },
     Graph { cells: u64, mask: u64 },
+    Stencil { width: u64, height: u64, particle: Particle },
+}
+
+/// A place on a periodic 2-D grid: a cell, and the fractions of the way to the next column and row.
+#[derive(Clone, Copy, Default)]
+struct Particle {
+    x: u64,
+    y: u64,
+    across: f64,
+    up: f64,
 }
 
 impl Aim {
@@ -159,12 +179,17 @@ impl Aim {
                 Aim::Ordered { cells, cells_per_write: cells as f64 / writes.mean_count as f64 }
             }
             Workload::Graph => Aim::Graph { cells, mask: cells.next_power_of_two() - 1 },
+            Workload::Stencil => {
+                let width = cells.isqrt();
+                Aim::Stencil { width, height: cells / width, particle: Particle::default() }
+            }
         }
     }
 
+    /// The cell and the bits of the value of the next write. Positions count up from 0.
     #[inline]
-    fn cell(self, position: u64, random: &mut Random) -> u64 {
-        match self {
+    fn write(&mut self, position: u64, values: Values, random: &mut Random) -> (u64, u64) {
+        let cell = match *self {
             Aim::Even { first, cells } => first + random.below(cells),
             Aim::Shore { cells, share, first, hot, gap } => {
                 if random.unit() < share {
@@ -187,7 +212,18 @@ impl Aim {
             }
             // Each bit of the cell is set one time in four.
             Aim::Graph { cells, mask } => (random.bits() & random.bits() & mask) % cells,
-        }
+            Aim::Stencil { width, height, ref mut particle } => {
+                if position.is_multiple_of(4) {
+                    let (x, y) = (random.below(width), random.below(height));
+                    *particle = Particle { x, y, across: random.unit(), up: random.unit() };
+                }
+                let (right, above) = (position % 2, position / 2 % 2);
+                let cell = (particle.y + above) % height * width + (particle.x + right) % width;
+                let share = |next, fraction: f64| if next == 1 { fraction } else { 1.0 - fraction };
+                return (cell, values.of_fractions(share(right, particle.across), share(above, particle.up)));
+            }
+        };
+        (cell, values.draw(random))
     }
 }
 
@@ -219,6 +255,7 @@ pub mod tests {
             (Workload::Storm, 0x4aac51db7378eb48),
             (Workload::Zipf, 0x7c4882d1ed307bdf),
             (Workload::Halo, 0x12c5698f7166bdc),
+            (Workload::Stencil, 0x1c43710863539bd5),
         ] {
             let writes = writes(workload, Values::Masses).of_rank(3);
             assert_eq!(
