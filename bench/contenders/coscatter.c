@@ -1,16 +1,21 @@
 /* coscatter through its public C API, with its default settings. Both promise correctly rounded sums.
- * The test hosts share one disk, so the store goes under each host's own /dev/shm. */
+ * The stores go where the testbed says. `run` compiles this again, with a BUILD, for each other build. */
 #include "../contender.h"
 #include <coscatter_mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+
+#ifndef BUILD
+#define BUILD "coscatter"
+#endif
 
 typedef struct { coscatter_world *world; coscatter_layout *grid; } Side;
 static Side stored, bare;
 
 static void check(coscatter_status status) {
     if (status == COSCATTER_OK) return;
-    fprintf(stderr, "coscatter: %s\n", coscatter_last_error());
+    fprintf(stderr, BUILD ": %s\n", coscatter_last_error());
     MPI_Abort(MPI_COMM_WORLD, 2);
 }
 
@@ -38,7 +43,11 @@ static void leave(Side *side) {
     coscatter_layout_free(side->grid), coscatter_world_free(side->world);
 }
 
-static void start_stored(const Job *job) { join(&stored, job, "COSCATTER_STORE", "/dev/shm/coscatter"); }
+static void start_stored(const Job *job) {
+    char store[4096];
+    snprintf(store, sizeof store, "%s/" BUILD, getenv("TESTBED_STORES"));
+    join(&stored, job, "COSCATTER_STORE", store);
+}
 static void start_bare(const Job *job) { join(&bare, job, "COSCATTER_DURABILITY", "bare"); }
 static void scatter_stored(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
     scatter(&stored, n, index, value, block);
@@ -49,5 +58,5 @@ static void scatter_bare(const Job *job, size_t n, const uint64_t *index, const 
 static void stop_stored(void) { leave(&stored); }
 static void stop_bare(void) { leave(&bare); }
 
-CONTENDER("coscatter", 1, start_stored, scatter_stored, stop_stored)
-CONTENDER("coscatter-bare", 1, start_bare, scatter_bare, stop_bare)
+CONTENDER(BUILD, 1, start_stored, scatter_stored, stop_stored)
+CONTENDER(BUILD "-bare", 1, start_bare, scatter_bare, stop_bare)
