@@ -15,6 +15,7 @@ from statistics import median
 
 ROOT = Path(__file__).resolve().parent.parent
 HEADING = re.compile(r"# (?P<workload>\S+): (?P<setup>.*), seed \d+; floor \S+ MB, (?P<floor>\S+) s$")
+STORES = re.compile(r"# stores (?P<medium>.*)$")
 ROW = re.compile(r"(?P<name>[\w-]+) +(?P<seconds>[\d.]+)(?: +\S+){7} +(?P<wrong>\d+)$")
 
 WORKLOADS = {"storm": "a hot shoreline", "zipf": "a power law", "calm": "no hot spot", "halo": "mostly local"}
@@ -36,6 +37,7 @@ class Run:
     setup: str
     floor_seconds: float
     seconds: dict
+    medium: str = "in memory"  # Outputs that don't say are from before there was a choice.
 
 
 @dataclass
@@ -55,6 +57,8 @@ def read_runs(path):
             runs.append(Run(heading["workload"], heading["setup"], float(heading["floor"]), {}))
             if not runs[-1].floor_seconds > 0:
                 sys.exit(f"{path}: this run has no floor; its links must be throttled")
+        elif runs and (stores := STORES.match(line)):
+            runs[-1].medium = stores["medium"]
         elif runs and (row := ROW.match(line)):
             if int(row["wrong"]):
                 sys.exit(f"{path}: {row['name']} gave wrong answers, so its time means nothing")
@@ -155,7 +159,7 @@ def main():
     args = parser.parse_args()
 
     runs = [run for path in args.files for run in read_runs(path)]
-    setups = sorted({run.setup for run in runs})
+    setups = sorted({f"{run.setup}; stores {run.medium}" for run in runs})
     if len(setups) != 1:
         sys.exit(
             "one plot needs runs of exactly one set-up, but these have:\n  " + "\n  ".join(setups or ["none"])

@@ -2,6 +2,7 @@
 
 Why coscatter is built as it is. Each page gives a problem, the options that were tried, their figures, and the
 command that gives them. Figures are measured unless marked as calculated, and most times come from a busy machine.
+Times from `bench/run`, `bench/throttled` and `cargo xtask scale` had their stores in memory unless a page says otherwise, and those from real machines on disk.
 *The design notes* are measurements and sums made before the first line of code; they are quoted, and can't be run
 again from here. A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they stand.
 
