@@ -32,9 +32,6 @@ pub trait Accumulator: Send {
     /// Brings all slots into the cache, in order. That is quicker than missing each of them at random.
     fn warm(&self);
 
-    /// Lets the kernel have its table, before it is dropped.
-    fn give_back(&mut self);
-
     /// The memory held now.
     fn bytes(&self) -> usize;
 }

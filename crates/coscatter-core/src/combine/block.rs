@@ -1,7 +1,8 @@
 //! One rank's part of a result.
 
 use super::element::Element;
-use crate::model::{Malformed, Type, memory};
+use crate::model::memory::{Buffer, Freed};
+use crate::model::{Malformed, Type};
 use std::ops::Range;
 
 /// The values of one rank's cells, in their own type.
@@ -9,17 +10,17 @@ use std::ops::Range;
 pub struct Block {
     ty: Type,
     len: usize,
-    memory: Vec<u64>,
+    memory: Buffer<u64>,
 }
 
 impl Block {
     /// A block of no values.
-    pub const EMPTY: Block = Block { ty: Type::U64, len: 0, memory: Vec::new() };
+    pub const EMPTY: Block = Block { ty: Type::U64, len: 0, memory: Buffer::Heap(Vec::new()) };
 
     /// A block of `len` zeros, unless there is no memory for it. Pages are touched only when written.
     pub fn zeroed(ty: Type, len: u64) -> Option<Block> {
         let len = usize::try_from(len).ok()?;
-        let memory = memory::zeroed(len.checked_mul(ty.bytes())?.div_ceil(8))?;
+        let memory = Buffer::zeroed(len.checked_mul(ty.bytes())?.div_ceil(8), Freed::MayBeCached)?;
         Some(Block { ty, len, memory })
     }
 

@@ -5,7 +5,8 @@ use super::element::{Element, NAN_WORD, SIGN};
 use super::packing::{Entry, NARROW, Packing, WIDE, unpack};
 use super::run::Run;
 use super::touched::Touched;
-use crate::model::{Malformed, Op, Type, cpu, memory};
+use crate::model::memory::{Buffer, Freed};
+use crate::model::{Malformed, Op, Type, cpu};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -92,14 +93,14 @@ impl<const FLOAT: bool> Fold for Extreme<FLOAT> {
 /// The accumulator of a [`Fold`].
 pub(super) struct Folded<F> {
     fold: F,
-    states: Vec<u64>,
+    states: Buffer<u64>,
     touched: Touched,
 }
 
 impl<F: Fold> Folded<F> {
-    pub fn boxed(fold: F, slots: usize) -> Option<Box<dyn Accumulator>> {
+    pub fn boxed(fold: F, slots: usize, freed: Freed) -> Option<Box<dyn Accumulator>> {
         let touched = Touched::new(slots)?;
-        Some(Box::new(Folded { fold, states: bytemuck::allocation::try_zeroed_vec(slots).ok()?, touched }))
+        Some(Box::new(Folded { fold, states: Buffer::zeroed(slots, freed)?, touched }))
     }
 
     fn add(
@@ -149,10 +150,6 @@ impl<F: Fold> Accumulator for Folded<F> {
 
     fn warm(&self) {
         cpu::warm(&self.states);
-    }
-
-    fn give_back(&mut self) {
-        memory::give_back(&mut self.states);
     }
 
     fn bytes(&self) -> usize {

@@ -25,6 +25,7 @@ pub(crate) use packing::{NARROW, WIDE, pack};
 pub use piece::Piece;
 pub use run::Run;
 
+use crate::model::memory::Freed;
 use crate::model::{Op, Type};
 use fold::{Add, Extreme, Folded, Or};
 use sum::ExactSum;
@@ -34,18 +35,31 @@ use sum::ExactSum;
 /// `inexact` plants a bug for the checkers to find: float sums that depend on their order. Only
 /// builds with debug assertions honour it.
 pub fn accumulator(op: Op, ty: Type, slots: usize, inexact: bool) -> Option<Box<dyn Accumulator>> {
+    accumulator_with(op, ty, slots, inexact, Freed::MayBeCached)
+}
+
+/// Like [`accumulator`], and says what becomes of its table's memory.
+pub(crate) fn accumulator_with(
+    op: Op,
+    ty: Type,
+    slots: usize,
+    inexact: bool,
+    freed: Freed,
+) -> Option<Box<dyn Accumulator>> {
     let inexact = inexact && cfg!(debug_assertions);
     match (op, ty) {
-        (Op::Sum, Type::F32) if inexact => Folded::boxed(Add::<f32>::new(), slots),
-        (Op::Sum, Type::F64) if inexact => Folded::boxed(Add::<f64>::new(), slots),
-        (Op::Sum, Type::F32 | Type::F64) => ExactSum::boxed(ty, slots),
-        (Op::Sum, Type::I32) => Folded::boxed(Add::<i32>::new(), slots),
-        (Op::Sum, Type::U32) => Folded::boxed(Add::<u32>::new(), slots),
-        (Op::Sum, Type::I64 | Type::U64) => Folded::boxed(Add::<u64>::new(), slots),
-        (Op::Max | Op::Min, Type::F32 | Type::F64) => Folded::boxed(Extreme::<true>::new(op, ty), slots),
-        (Op::Max | Op::Min, _) => Folded::boxed(Extreme::<false>::new(op, ty), slots),
+        (Op::Sum, Type::F32) if inexact => Folded::boxed(Add::<f32>::new(), slots, freed),
+        (Op::Sum, Type::F64) if inexact => Folded::boxed(Add::<f64>::new(), slots, freed),
+        (Op::Sum, Type::F32 | Type::F64) => ExactSum::boxed(ty, slots, freed),
+        (Op::Sum, Type::I32) => Folded::boxed(Add::<i32>::new(), slots, freed),
+        (Op::Sum, Type::U32) => Folded::boxed(Add::<u32>::new(), slots, freed),
+        (Op::Sum, Type::I64 | Type::U64) => Folded::boxed(Add::<u64>::new(), slots, freed),
+        (Op::Max | Op::Min, Type::F32 | Type::F64) => {
+            Folded::boxed(Extreme::<true>::new(op, ty), slots, freed)
+        }
+        (Op::Max | Op::Min, _) => Folded::boxed(Extreme::<false>::new(op, ty), slots, freed),
         (Op::Or, Type::F32 | Type::F64) => None,
-        (Op::Or, _) => Folded::boxed(Or, slots),
+        (Op::Or, _) => Folded::boxed(Or, slots, freed),
     }
 }
 

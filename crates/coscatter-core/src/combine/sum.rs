@@ -10,7 +10,8 @@ use super::run::Run;
 use super::touched::Touched;
 use super::wide::{MOST_WORDS, Wide};
 use crate::model::cpu::{self, Vectors, at_full_speed};
-use crate::model::{Malformed, Type, memory};
+use crate::model::memory::{Buffer, Freed};
+use crate::model::{Malformed, Type};
 use bytemuck::Zeroable;
 use bytemuck::allocation::{try_zeroed_box, try_zeroed_vec};
 use std::ops::Range;
@@ -72,16 +73,16 @@ impl Wides {
 /// The main words of `f32` sums drain as short as an `f32`, or one long sum would lengthen its whole column.
 pub(super) struct ExactSum {
     ty: Type,
-    pairs: Vec<Pair>,
+    pairs: Buffer<Pair>,
     wides: Wides,
     touched: Touched,
 }
 
 impl ExactSum {
-    pub fn boxed(ty: Type, slots: usize) -> Option<Box<dyn Accumulator>> {
+    pub fn boxed(ty: Type, slots: usize, freed: Freed) -> Option<Box<dyn Accumulator>> {
         let touched = Touched::new(slots)?;
         let wides = Wides { slots, table: Vec::new(), count: 0 };
-        Some(Box::new(ExactSum { ty, pairs: try_zeroed_vec(slots).ok()?, wides, touched }))
+        Some(Box::new(ExactSum { ty, pairs: Buffer::zeroed(slots, freed)?, wides, touched }))
     }
 
     #[inline(always)]
@@ -235,10 +236,6 @@ impl Accumulator for ExactSum {
 
     fn warm(&self) {
         cpu::warm(&self.pairs);
-    }
-
-    fn give_back(&mut self) {
-        memory::give_back(&mut self.pairs);
     }
 
     fn bytes(&self) -> usize {

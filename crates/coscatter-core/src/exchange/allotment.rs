@@ -5,6 +5,7 @@ use super::marks::{MOST_PLANES, Marks};
 use super::pages::{self, Pages};
 use super::rooms::{Dense, MOST_BUNDLED_LOTS, Room};
 use super::schedule::{Schedule, Trouble};
+use crate::model::memory::Freed;
 use std::ops::Range;
 
 /// A dense lot collects at least this many entries before it adds them to its accumulators.
@@ -236,7 +237,9 @@ impl Allotment {
         let furnish = |(mut room, need): (Room, Need)| {
             if need.dense_slots > 0 {
                 let most_pages = (need.entries + draft.spare_entries).div_ceil(in_page);
-                room.dense = Some(Dense { accumulator: schedule.accumulator(need.dense_slots)?, most_pages });
+                // Its share of the budget is the pages' too, and those could not use what the allocator would keep.
+                let accumulator = schedule.accumulator_with(need.dense_slots, Freed::GoesToKernel)?;
+                room.dense = Some(Dense { accumulator, most_pages });
             }
             Ok(room)
         };

@@ -30,13 +30,6 @@ pub(super) struct Dense {
     pub most_pages: usize,
 }
 
-impl Drop for Dense {
-    /// Their share of the budget is the pages' too, and those could not use what the allocator would keep.
-    fn drop(&mut self) {
-        self.accumulator.give_back();
-    }
-}
-
 impl Room {
     pub fn is_bundle(&self) -> bool {
         self.turns.len() > 1

@@ -1,6 +1,7 @@
 //! What all the stages of one rank's exchange know: the routes, and the order in which lots are visited.
 
 use crate::combine::{self, Accumulator, Packing};
+use crate::model::memory::Freed;
 use crate::model::{Bug, Fault, Host, Layout, Malformed, Op, Rank, Roster, Settings, Spec, Topology, Type};
 use crate::plan::{Plan, Routes, Sieve};
 use std::ops::Range;
@@ -215,8 +216,13 @@ impl Schedule {
     }
 
     pub fn accumulator(&self, slots: usize) -> Result<Box<dyn Accumulator>, Trouble> {
+        self.accumulator_with(slots, Freed::MayBeCached)
+    }
+
+    pub fn accumulator_with(&self, slots: usize, freed: Freed) -> Result<Box<dyn Accumulator>, Trouble> {
         let inexact = self.settings.has(Bug::InexactSum);
-        combine::accumulator(self.spec.op, self.spec.ty, slots, inexact).ok_or(Trouble::NoMemory(16 * slots))
+        combine::accumulator_with(self.spec.op, self.spec.ty, slots, inexact, freed)
+            .ok_or(Trouble::NoMemory(16 * slots))
     }
 
     /// The accumulator in `kept`, for any lot. It is made when it is first needed.

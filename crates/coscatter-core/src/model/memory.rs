@@ -1,82 +1,178 @@
-//! Large stretches of memory. An allocator may keep what is freed, and the budget has no share for that.
+//! Large arrays, in anonymous mappings of the library's own.
+//!
+//! This is the only place that calls `madvise`, and it advises only what it has mapped itself. The heap is the
+//! program's: advice there outlives the allocation, and an MPI library may have registered its pages.
 
-use bytemuck::{Pod, Zeroable};
-use rustix::mm::{Advice, madvise};
+use bytemuck::Pod;
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::param::page_size;
 use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Advises the kernel about the whole pages, of `page_bytes`, within `memory`.
+/// An array in a private anonymous mapping. Pages are resident from their first write until they are given up.
 ///
-/// # Safety
-/// Whatever the advice does to the contents must leave valid values of `T`.
-unsafe fn advise<T>(memory: &mut [T], page_bytes: usize, advice: Advice) {
-    let start = memory.as_mut_ptr().cast::<u8>();
-    let skip = start.align_offset(page_bytes);
-    let bytes = size_of_val(memory).saturating_sub(skip) / page_bytes * page_bytes;
-    if bytes > 0 {
-        // SAFETY: the range lies inside the slice, which nobody else can see meanwhile.
-        _ = unsafe { madvise(start.add(skip).cast(), bytes, advice) };
+/// Invariant: exactly the pages that hold `start[..len]` are mapped.
+#[derive(Debug)]
+pub struct Mapping<T: Pod> {
+    start: NonNull<T>,
+    len: usize,
+}
+
+// SAFETY: it owns its values as a `Box<[T]>` does.
+unsafe impl<T: Pod + Send> Send for Mapping<T> {}
+// SAFETY: likewise.
+unsafe impl<T: Pod + Sync> Sync for Mapping<T> {}
+
+impl<T: Pod> Mapping<T> {
+    /// `len` zeros, aligned to a page, unless there is no memory for them.
+    pub fn zeroed(len: usize) -> Option<Mapping<T>> {
+        const { assert!(size_of::<T>() > 0 && align_of::<T>() <= 4096) };
+        if len == 0 {
+            return Some(Mapping::default());
+        }
+        let (bytes, access) = (len.checked_mul(size_of::<T>())?, ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel chooses the address, so nothing is replaced.
+        let start = unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, access, MapFlags::PRIVATE) }.ok()?;
+        Some(Mapping { start: NonNull::new(start.cast())?, len })
+    }
+
+    /// For an array that will be written all over: small pages would cost a fault each, and keep missing the TLB.
+    pub fn prefer_huge_pages(&mut self) {
+        let bytes = Self::page_bytes(self.len);
+        if bytes >= HUGE_PAGE_BYTES {
+            // SAFETY: the pages are ours, and this advice leaves their contents as they are.
+            _ = unsafe { madvise(self.start.as_ptr().cast(), bytes, Advice::LinuxHugepage) };
+        }
+    }
+
+    /// Unmaps what lies beyond `len`.
+    pub fn truncate(&mut self, len: usize) {
+        let (kept, all) = (Self::page_bytes(len.min(self.len)), Self::page_bytes(self.len));
+        self.len = len.min(self.len);
+        if kept < all {
+            // SAFETY: the pages are ours, and no slice reaches them any more.
+            _ = unsafe { munmap(self.start.as_ptr().byte_add(kept).cast(), all - kept) };
+        }
+    }
+
+    /// The size of the whole pages that hold `len` values.
+    fn page_bytes(len: usize) -> usize {
+        (len * size_of::<T>()).next_multiple_of(page_size())
     }
 }
 
-/// Zeroed memory, unless there is none. A large stretch asks for huge pages: it is about to be written
-/// all over, and small pages would cost a fault each and then keep missing the TLB.
-pub fn zeroed<T: Zeroable>(len: usize) -> Option<Vec<T>> {
-    let mut memory = bytemuck::allocation::try_zeroed_vec::<T>(len).ok()?;
-    // SAFETY: this advice leaves the contents as they are.
-    unsafe { advise(&mut memory, HUGE_PAGE_BYTES, Advice::LinuxHugepage) };
-    Some(memory)
+impl<T: Pod> Default for Mapping<T> {
+    fn default() -> Mapping<T> {
+        Mapping { start: NonNull::dangling(), len: 0 }
+    }
 }
 
-/// Lets the kernel have the pages of memory that is about to be freed. Its contents are lost.
-pub fn give_back<T: Pod>(memory: &mut [T]) {
-    // SAFETY: any bytes are a valid `Pod`.
-    unsafe { advise(memory, page_size(), Advice::LinuxDontNeed) };
+impl<T: Pod> Drop for Mapping<T> {
+    fn drop(&mut self) {
+        self.truncate(0);
+    }
 }
 
-/// A large buffer whose size changes between rounds. What it gives up is no longer resident.
-pub struct Buffer<T: Pod>(Vec<T>);
+impl<T: Pod> Deref for Mapping<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        // SAFETY: by the invariant the values are mapped, and any bytes are a valid `Pod`.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl<T: Pod> DerefMut for Mapping<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, and the borrow is unique.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+/// Whether the allocator may keep an array's memory once it is freed.
+#[derive(Clone, Copy, Debug)]
+pub enum Freed {
+    /// It may, below the size of a huge page. The next round then gets it without page faults.
+    MayBeCached,
+    /// It may not, beyond a few pages: the same share of the budget is about to be used for something else.
+    GoesToKernel,
+}
+
+/// An array of any size. A small one is on the heap, since a mapping costs two system calls and a whole page.
+#[derive(Debug)]
+pub enum Buffer<T: Pod> {
+    /// It is never advised.
+    Heap(Vec<T>),
+    /// It prefers huge pages.
+    Mapped(Mapping<T>),
+}
 
 impl<T: Pod> Buffer<T> {
+    /// `len` zeros, unless there is no memory for them.
+    pub fn zeroed(len: usize, freed: Freed) -> Option<Buffer<T>> {
+        let mapped_from_bytes = match freed {
+            Freed::MayBeCached => HUGE_PAGE_BYTES,
+            Freed::GoesToKernel => 32 << 10,
+        };
+        if len.saturating_mul(size_of::<T>()) < mapped_from_bytes {
+            return bytemuck::allocation::try_zeroed_vec(len).ok().map(Buffer::Heap);
+        }
+        let mut mapping = Mapping::zeroed(len)?;
+        mapping.prefer_huge_pages();
+        Some(Buffer::Mapped(mapping))
+    }
+
     /// Replaces it with `len` zeros, unless there is no memory for them. The old memory goes first.
     pub fn renew(&mut self, len: usize) -> Option<()> {
         self.truncate(0);
-        zeroed(len).map(|memory| self.0 = memory)
+        Buffer::zeroed(len, Freed::GoesToKernel).map(|buffer| *self = buffer)
     }
 
     /// Gives up what lies beyond `len`.
     pub fn truncate(&mut self, len: usize) {
-        give_back(self.0.get_mut(len..).unwrap_or_default());
-        self.0.truncate(len);
-        self.0.shrink_to_fit();
+        match self {
+            Buffer::Heap(values) => {
+                values.truncate(len);
+                values.shrink_to_fit();
+            }
+            Buffer::Mapped(mapping) => mapping.truncate(len),
+        }
     }
 }
 
 impl<T: Pod> Default for Buffer<T> {
     fn default() -> Buffer<T> {
-        Buffer(Vec::new())
+        Buffer::Heap(Vec::new())
     }
 }
 
-impl<T: Pod> Drop for Buffer<T> {
-    fn drop(&mut self) {
-        give_back(&mut self.0);
+impl<T: Pod + PartialEq> PartialEq for Buffer<T> {
+    fn eq(&self, other: &Buffer<T>) -> bool {
+        self[..] == other[..]
     }
 }
+
+impl<T: Pod + Eq> Eq for Buffer<T> {}
 
 impl<T: Pod> Deref for Buffer<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
-        &self.0
+        match self {
+            Buffer::Heap(values) => values,
+            Buffer::Mapped(mapping) => mapping,
+        }
     }
 }
 
 impl<T: Pod> DerefMut for Buffer<T> {
     fn deref_mut(&mut self) -> &mut [T] {
-        &mut self.0
+        match self {
+            Buffer::Heap(values) => values,
+            Buffer::Mapped(mapping) => mapping,
+        }
     }
 }
 
@@ -85,11 +181,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_pages_that_are_given_back_lose_their_contents() {
-        let mut memory = vec![1u8; 10 * page_size()];
-        give_back(&mut memory[1000..5 * page_size() + 1000]);
-        let zeros = memory.iter().filter(|&&byte| byte == 0).count();
-        assert!(zeros >= 4 * page_size());
-        assert!(memory[..1000].iter().chain(&memory[5 * page_size() + 1000..]).all(|&byte| byte == 1));
+    fn a_mapping_starts_as_zeros_and_keeps_what_lies_before_a_cut() {
+        let mut mapping = Mapping::<u32>::zeroed(10 * page_size()).unwrap();
+        assert!(mapping.iter().all(|&value| value == 0));
+        mapping.fill(7);
+        for (cut, left) in [(usize::MAX, 10 * page_size()), (page_size() + 1, page_size() + 1), (0, 0)] {
+            mapping.truncate(cut);
+            assert_eq!(mapping[..], vec![7; left]);
+        }
+    }
+
+    #[test]
+    fn a_mapping_too_large_for_the_machine_is_refused() {
+        assert!(
+            [usize::MAX, usize::MAX / 8, 1 << 57].iter().all(|&len| Mapping::<u64>::zeroed(len).is_none())
+        );
     }
 }
