@@ -8,6 +8,7 @@ mod model;
 mod packages;
 mod scale;
 mod sim;
+mod store_fixture;
 mod test;
 mod workspace;
 
@@ -33,6 +34,8 @@ enum Task {
     /// Runs the protocol under a seeded clock, network and disk, with faults
     #[command(disable_help_flag = true)]
     Sim(sim::Args),
+    /// Adds stores of the present format to the tests, after a file's version has been raised
+    StoreFixture,
     /// Checks format, lints and documentation, and runs every test
     Test,
 }
@@ -48,6 +51,7 @@ fn main() -> anyhow::Result<()> {
         Task::Model(args) => model::run(&sh, args),
         Task::Scale(args) => scale::run(&sh, args),
         Task::Sim(args) => sim::run(&sh, args),
+        Task::StoreFixture => store_fixture::run(&sh),
         Task::Test => test::run(&sh),
     }
 }

@@ -1,9 +1,10 @@
-//! A block on disk: a title, checksummed records, and a trailer. Bytes after that are leftovers.
+//! A block on disk: the format's header, a title, checksummed records, and a trailer. Bytes after that are leftovers.
 //!
 //! Each record has a header of its length, its checksum and the header's own checksum. That one also
 //! covers the title and the record's number, so no record passes in another place or block. The
 //! trailer is a header with no record: it binds the id and the count, and without it there is no block.
 
+use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
 use coscatter_core::model::{BlockId, EpochId, Rank, Round};
@@ -68,6 +69,7 @@ impl<W: Write> Encoder<W> {
         let (title, number) = (self.title, self.records);
         self.records += 1;
         if number == 0 {
+            self.put(&BLOCK_FORMAT.header())?;
             self.put(&title.0)?;
         }
         self.put(&title.header(number, length, record_sum))
@@ -79,6 +81,11 @@ impl<W: Write> Encoder<W> {
     }
 }
 
+/// What is written over the start of a file that no longer holds a block.
+pub(super) fn erased() -> Vec<u8> {
+    [&BLOCK_FORMAT.header()[..], &[0; TITLE_BYTES + HEADER_BYTES]].concat()
+}
+
 pub(super) fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "the block's file is damaged")
 }
@@ -87,7 +94,9 @@ pub(super) fn damaged() -> io::Error {
 pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::Result<BlockId> {
     let cut_short =
         |error: io::Error| if error.kind() == ErrorKind::UnexpectedEof { damaged() } else { error };
-    let mut title = Title([0; TITLE_BYTES]);
+    let (mut format, mut title) = ([0; FORMAT_BYTES], Title([0; TITLE_BYTES]));
+    input.read_exact(&mut format).map_err(cut_short)?;
+    BLOCK_FORMAT.body(&format).ok_or_else(damaged)?;
     input.read_exact(&mut title.0).map_err(cut_short)?;
     for number in 0.. {
         let mut header = [0; HEADER_BYTES];

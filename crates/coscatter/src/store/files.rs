@@ -3,7 +3,7 @@
 //! Overwriting a file and syncing it is several times cheaper than making one, which is most of what
 //! a small round costs. So files have numbers for names, and the small ones are used again.
 
-use super::block::{self, Encoder, HEADER_BYTES, TITLE_BYTES};
+use super::block::{self, Encoder};
 use super::folder::{Folder, unreadable};
 use bytes::Bytes;
 use coscatter_core::model::BlockId;
@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
 
-const PREFIX: &str = "block-";
+pub(super) const PREFIX: &str = "block-";
 /// A block up to this size takes one write, and its file is used again.
 const SMALL_BYTES: usize = 64 << 10;
 const MAX_SPARES: usize = 4;
@@ -138,7 +138,7 @@ impl Files {
     }
 
     fn release(&mut self, folder: &Folder, Sealed { name, small }: Sealed) {
-        let erase = || folder.open(&name, OFlags::WRONLY)?.write_all(&[0; TITLE_BYTES + HEADER_BYTES]);
+        let erase = || folder.open(&name, OFlags::WRONLY)?.write_all(&block::erased());
         if small && self.spares.len() < MAX_SPARES && erase().is_ok() {
             self.spares.push(name);
         } else {

@@ -36,6 +36,8 @@ pub(super) struct Folder {
     place: Place,
     directory: File,
     lock: File,
+    /// There was no state file until the lock was taken.
+    made_state: bool,
     remove_at_drop: bool,
 }
 
@@ -44,11 +46,13 @@ impl Folder {
         let start = Instant::now();
         loop {
             let directory = open_directory(&place)?;
+            let made_state =
+                rustix::fs::statat(&directory, STATE, AtFlags::empty()).err() == Some(Errno::NOENT);
             // A predecessor that is closing removes the folder, at any point of this attempt.
             match open_in(&directory, STATE, OFlags::RDWR | OFlags::CREATE) {
                 Ok(lock) if try_lock(&lock)? && lock.metadata()?.nlink() > 0 => {
                     let remove_at_drop = matches!(place, Place::Temporary { .. });
-                    return Ok(Folder { place, directory, lock, remove_at_drop });
+                    return Ok(Folder { place, directory, lock, made_state, remove_at_drop });
                 }
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ if start.elapsed() > LOCK_PATIENCE => {
@@ -73,6 +77,14 @@ impl Folder {
     /// Says that the store now holds something that a restarted rank would want.
     pub fn keep_for_restart(&mut self) {
         self.remove_at_drop = matches!(self.place, Place::Temporary { awaits_restart: false, .. });
+    }
+
+    /// Leaves the folder as it was found, even a temporary one. Taking the lock may have added an empty file.
+    pub fn leave_untouched(&mut self) {
+        self.remove_at_drop = false;
+        if self.made_state && self.lock.metadata().is_ok_and(|state| state.len() == 0) {
+            self.remove(STATE);
+        }
     }
 
     pub fn discard_if_temporary(&mut self) {

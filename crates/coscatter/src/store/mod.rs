@@ -1,12 +1,14 @@
 //! A rank's disk: its saved state and its blocks, in one locked folder, served by one thread.
 //!
 //! A fault of the disk is an error in a reply. What is read at the start and is wrong is not there.
+//! A store of another format is refused untouched.
 //! What cannot be read is never given up, since the error may pass.
 
 mod backlog;
 mod block;
 mod files;
 mod folder;
+mod format;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -48,6 +50,8 @@ impl Store {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
             let mut folder = Folder::lock(place)?;
+            let is_ours = |name: &str| name == folder::STATE || name.starts_with(files::PREFIX);
+            format::check(&folder, is_ours).inspect_err(|_| folder.leave_untouched())?;
             let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?));
             if !matches!(opened, Ok((_, None))) {
                 folder.keep_for_restart();

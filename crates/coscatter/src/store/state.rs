@@ -4,16 +4,16 @@
 //! leaves the other slot whole. Then it is repeated in the other slot, without a sync, so that
 //! damage to one slot does not bring back an older state. The next save overwrites that repeat.
 //!
-//! A slot is a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
+//! A slot is the format's header, a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
 
 use super::folder::{STATE, unreadable};
+use super::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
-pub(super) const SLOT_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 24;
 
 #[derive(Debug, PartialEq)]
@@ -33,10 +33,11 @@ impl Slot<'_> {
         bytes.put_slice(self.state);
         let sum = checksum(&bytes[4..]);
         bytes[..4].copy_from_slice(&sum.to_le_bytes());
-        bytes
+        [&STATE_FORMAT.header()[..], &bytes].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Slot<'_>> {
+        let bytes = STATE_FORMAT.body(bytes)?;
         let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
         let (sum, state) = (header.get_u32_le(), rest.get(..header.get_u32_le() as usize)?);
         let slot = Slot { id: header.get_u64_le(), saves: header.get_u64_le(), state };
@@ -85,7 +86,7 @@ impl StateFile {
     }
 
     pub fn save(&mut self, state: &[u8]) -> io::Result<()> {
-        if state.len() > SLOT_BYTES - HEADER_BYTES {
+        if state.len() > SLOT_BYTES - FORMAT_BYTES - HEADER_BYTES {
             return Err(io::Error::other(format!("a state of {} bytes is too large to save", state.len())));
         }
         self.saves = self.saves.saturating_add(1);

@@ -1,5 +1,6 @@
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
-use super::state::{SLOT_BYTES, Slot};
+use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
+use super::state::Slot;
 use super::*;
 use coscatter_core::model::DiskRequest::{Append, Load, Remove, Save, Seal};
 use coscatter_core::model::{EpochId, Rank, Round};
@@ -150,12 +151,42 @@ fn a_block_damaged_later_fails_to_load_and_is_gone_after_a_restart() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
     ask(&mut store, block(1, &["first", "second"]));
-    flip(&names(folder.path())[0], TITLE_BYTES + HEADER_BYTES);
+    flip(&names(folder.path())[0], FORMAT_BYTES + TITLE_BYTES + HEADER_BYTES);
     fs::write(folder.path().join("notes.txt"), "not ours").unwrap();
     assert_eq!(ask(&mut store, [Load(id(1))]), ["error"]);
     drop(store);
     assert_eq!(open(folder.path()).1.blocks, []);
     assert_eq!(files(folder.path()), 2);
+}
+
+fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {
+    names(folder).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect()
+}
+
+#[test]
+fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouched() {
+    let next = |format: Format| Format { version: format.version + 1, ..format };
+    let cases = [
+        (folder::STATE, 0, next(STATE_FORMAT)),
+        (folder::STATE, SLOT_BYTES, next(STATE_FORMAT)),
+        ("block-z", 0, next(BLOCK_FORMAT)),
+        ("index", 0, Format { magic: *b"COSCindx", version: 1 }),
+    ];
+    for (name, at, format) in cases {
+        let root = tempdir().unwrap();
+        let (folder, file) = (root.path().join("store"), root.path().join("store").join(name));
+        let place = |awaits_restart| Place::Temporary { folder: folder.clone(), awaits_restart };
+        let requests = [block(1, &["a"]), block(2, &["b"]), vec![Save("s".into()), Remove(id(2))]];
+        ask(&mut Store::open(place(true)).unwrap().0, requests.concat());
+        let file = fs::File::options().write(true).create(true).truncate(false).open(file).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &format.header(), at as u64).unwrap();
+        let before = contents(&folder);
+        for place in [Place::Given(folder.clone()), place(false)] {
+            let error = Store::open(place).err().unwrap().to_string();
+            assert!(error.contains("another version") && error.contains(&format!("`{name}`")), "{error}");
+            assert!(contents(&folder) == before);
+        }
+    }
 }
 
 /// Puts a file in the place of `file` whose reads fail with EIO, until the result is called.
@@ -300,8 +331,8 @@ proptest! {
         bits in 1_u8..,
     ) {
         let mut bytes = encoded(1, &records);
-        let (at, second) = (at.index(bytes.len()), TITLE_BYTES + HEADER_BYTES + records[0].len());
-        let without_first = [&bytes[..TITLE_BYTES], &bytes[second..]].concat();
+        let (at, second) = (at.index(bytes.len()), FORMAT_BYTES + TITLE_BYTES + HEADER_BYTES + records[0].len());
+        let without_first = [&bytes[..FORMAT_BYTES + TITLE_BYTES], &bytes[second..]].concat();
         let torn_over_an_earlier_writing = [&bytes[..second], &encoded(2, &records)[second..]].concat();
         for changed in [&bytes[..at], &without_first, &torn_over_an_earlier_writing] {
             prop_assert_eq!(decoded(changed), None);

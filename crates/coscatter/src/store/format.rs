@@ -1,0 +1,100 @@
+//! The header that begins every file of a store, and the check that refuses a store of another format.
+//!
+//! A header is a magic (8 bytes, the first four `COSC`), a version (4) and the CRC-32C of both (4). That layout
+//! never changes. Its checksum tells another version, which is refused, from a damaged header, which must not keep
+//! a rank from restarting.
+//!
+//! After raising a version, run `cargo xtask store-fixture`.
+
+use super::folder::{Folder, STATE, unreadable};
+use coscatter_core::model::codec::checksum;
+use rustix::fs::OFlags;
+use std::io::{self, Read};
+
+/// The slots of the saved state, and the core's encoding of what they hold.
+pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 1 };
+/// A block's file, and the core's encoding of its label and its pieces. The label holds a copy of the saved state.
+pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 1 };
+
+/// Every kind of file. A store with any other header is refused.
+const KNOWN: &[Format] = &[STATE_FORMAT, BLOCK_FORMAT];
+
+pub(super) const FORMAT_BYTES: usize = 16;
+/// The state file has a header at each multiple of this, and so it had a slot in 0.1.0.
+pub(super) const SLOT_BYTES: usize = 64 << 10;
+
+/// A kind of file, in one version.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Format {
+    pub magic: [u8; 8],
+    pub version: u32,
+}
+
+impl Format {
+    pub fn header(self) -> [u8; FORMAT_BYTES] {
+        let mut header = [0; FORMAT_BYTES];
+        header[..8].copy_from_slice(&self.magic);
+        header[8..12].copy_from_slice(&self.version.to_le_bytes());
+        let sum = checksum(&header[..12]);
+        header[12..].copy_from_slice(&sum.to_le_bytes());
+        header
+    }
+
+    /// What follows this format's header. Once [`check`] has passed, a file without that header is damaged.
+    pub fn body(self, bytes: &[u8]) -> Option<&[u8]> {
+        bytes.strip_prefix(&self.header())
+    }
+
+    /// The format of an intact header, known or not.
+    fn of(bytes: &[u8]) -> Option<Format> {
+        let format = Format { magic: *bytes.first_chunk()?, version: word(bytes, 8)? };
+        (bytes.starts_with(b"COSC") && format.body(bytes).is_some()).then_some(format)
+    }
+}
+
+/// Fails if any file is of another format. It writes nothing, and must come before anything that does.
+///
+/// Files of all names are looked at, since another version may have other names.
+pub(super) fn check(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
+    for name in folder.names()? {
+        let (mut bytes, most) = (Vec::new(), if name == STATE { 2 * SLOT_BYTES } else { 64 });
+        match folder.open(&name, OFlags::RDONLY).and_then(|it| it.take(most as u64).read_to_end(&mut bytes)) {
+            Err(error) if is_ours(&name) && error.kind() != io::ErrorKind::NotFound => {
+                return Err(unreadable(&name, &error));
+            }
+            _ => {}
+        }
+        if let Some(what) = bytes.chunks(SLOT_BYTES).find_map(foreign) {
+            return Err(io::Error::other(format!(
+                "it was written by another version of coscatter: `{name}` {what}. Nothing has been changed; \
+                 resume the job with the version that wrote it, or start afresh with another COSCATTER_STORE"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// How these bytes differ from what this version reads, if they are intact and do.
+fn foreign(bytes: &[u8]) -> Option<String> {
+    let Some(found) = Format::of(bytes) else {
+        return is_unversioned(bytes).then(|| "has the format of 0.1.0".into());
+    };
+    match KNOWN.iter().find(|known| known.magic == found.magic) {
+        Some(known) if *known == found => None,
+        Some(known) => Some(format!("has format {}, and this one reads {}", found.version, known.version)),
+        None => Some(format!("is of the unknown kind `{}`", found.magic.escape_ascii())),
+    }
+}
+
+/// Version 0.1.0 wrote no header, so its files are known by their first checksums.
+fn is_unversioned(bytes: &[u8]) -> bool {
+    // A checksum, a length, 16 bytes and the state.
+    let slot = || Some(word(bytes, 0)? == checksum(bytes.get(4..24 + word(bytes, 4)? as usize)?));
+    // A title of 28 bytes, 8 about the first record, and a checksum of both with that record's number between them.
+    let block = || Some(word(bytes, 36)? == checksum(&[&bytes[..28], &[0; 8], &bytes[28..36]].concat()));
+    slot() == Some(true) || block() == Some(true)
+}
+
+fn word(bytes: &[u8], at: usize) -> Option<u32> {
+    Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?))
+}
