@@ -24,13 +24,20 @@ static void a_stored_and_a_bare_world_share_a_process(void) {
     coscatter_config *config;
     coscatter_world *bare;
     OK(coscatter_config_new(&config));
+    if (rank == 1) OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "stored")); /* It speaks for all. */
+    OK(coscatter_join_mpi(MPI_COMM_WORLD, config, &world));
     OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "bare"));
-    OK(coscatter_join_mpi(MPI_COMM_WORLD, NULL, &world));
     OK(coscatter_join_mpi(MPI_COMM_WORLD, config, &bare));
     coscatter_config_free(config);
     EXPECT(sum_over(world, 1) == size && sum_over(bare, 2) == 2 * size && sum_over(world, 3) == 3 * size);
     OK(coscatter_close(world));
     OK(coscatter_close(bare));
+}
+
+static void a_world_ends_without_closing(void) {
+    OK(coscatter_join_mpi(MPI_COMM_WORLD, NULL, &world));
+    EXPECT(sum_over(world, 1) == size);
+    MPI_Barrier(MPI_COMM_WORLD);
 }
 
 static void messages_and_rounds_pass_each_other(void) {
@@ -83,6 +90,7 @@ int main(int argc, char **argv) {
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     CASE(two_halves_are_worlds_of_their_own)
     CASE(a_stored_and_a_bare_world_share_a_process)
+    CASE(a_world_ends_without_closing)
     CASE(messages_and_rounds_pass_each_other)
     CASE(status_finds_a_world_whose_key_nobody_was_given)
     CASE(a_mistake_on_one_rank_fails_the_join_on_all)

@@ -4,11 +4,12 @@ use crate::config::Config;
 use crate::engine::{self, Running};
 use crate::error::{Error, Result};
 use crate::input::{self, Index};
+use crate::logs::Logs;
 use crate::options::Options;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};
 use coscatter_core::combine::Element;
-use coscatter_core::model::{BadInput, Fault, Layout, Op, Rank, Roster, Round, Terms};
+use coscatter_core::model::{BadInput, Durability, Fault, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
 use std::marker::PhantomData;
@@ -41,7 +42,18 @@ impl World {
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
-        let config = config.completed()?;
+        let mut config = config.completed()?;
+        let _logs = Logs::enter(config.rank, config.log);
+        // A Rust program can still choose between `introduce` and here.
+        if config.is_bare_by_default && !config.has_chosen_storage() {
+            config.durability = Durability::Bare;
+            if config.rank == 0 {
+                tracing::warn!(
+                    "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
+                     them, or COSCATTER_DURABILITY=bare to do without this warning"
+                );
+            }
+        }
         let settings = config.settings()?;
         let engine = engine::start(&config, settings)?;
         let Some((first_roster, restarted)) = engine.desk.joined_within(config.join_timeout)? else {

@@ -55,7 +55,7 @@ pub struct Config {
     pub ports: Option<RangeInclusive<u16>>,
     /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
     pub store: Option<PathBuf>,
-    /// `COSCATTER_DURABILITY`: what a commit waits for.
+    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but see [`Config::introduce`].
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
     pub policy: Policy,
@@ -76,6 +76,10 @@ pub struct Config {
     /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank. Nothing depends on it.
     pub restarts: u32,
     pub(crate) planted: Option<Bug>,
+    /// `COSCATTER_DURABILITY` was set, perhaps to the default.
+    durability_is_set: bool,
+    /// The key is one that never recurs, and no rank chose a store or a durability when it was made.
+    pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<OwnedFd>>,
     /// What `mpirun` or `srun` says about the job.
@@ -104,6 +108,8 @@ impl Default for Config {
             record: None,
             restarts: 0,
             planted: None,
+            durability_is_set: false,
+            is_bare_by_default: false,
             held_port: None,
             launch: None,
         }
@@ -177,6 +183,11 @@ impl Config {
             None => {}
         }
         Ok(config)
+    }
+
+    /// Whether the user has chosen a store or a durability.
+    pub(crate) fn has_chosen_storage(&self) -> bool {
+        self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
     }
 
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.

@@ -18,7 +18,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_INTERFACE", |config, text| text::name(text).map(|name| config.interface = Some(name))),
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),
-    ("COSCATTER_DURABILITY", |config, text| choice(text, DURABILITIES).map(|it| config.durability = it)),
+    ("COSCATTER_DURABILITY", |config, text| {
+        choice(text, DURABILITIES).map(|it| (config.durability, config.durability_is_set) = (it, true))
+    }),
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),
     ("COSCATTER_KEEP", |config, text| number(text).map(|keep| config.keep = keep)),

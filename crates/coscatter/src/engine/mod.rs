@@ -51,7 +51,6 @@ impl Drop for Running {
 /// Opens the store and the sockets, and sets the node going.
 pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     let (rank, level) = (config.rank, config.log);
-    let _logs = Logs::enter(rank, level);
     // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
     let (clock, wall_clock) = (Clock::start(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     let key = config.key.clone().unwrap_or_else(Key::random);

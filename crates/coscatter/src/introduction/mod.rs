@@ -19,7 +19,7 @@ use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-/// What each rank adds to an allgather: room for a [`Machine`], or for a complaint.
+/// What each rank adds to an allgather: room for a [`Machine`] and a flag, or for a complaint.
 const SLOT_BYTES: usize = 512;
 /// Keeps a nonsense size from becoming a huge allocation.
 const MAX_SIZE: usize = 1 << 20;
@@ -33,6 +33,10 @@ impl Config {
     ///
     /// `config` gives all settings but the rank, size, seeds and key. It is a `Result`, as from
     /// [`Config::partly_from_env`], so that an error on one rank fails the call on all and leaves none waiting.
+    ///
+    /// The key is new each time, so no later job could find a temporary store. Unless some rank has a
+    /// [`store`](Config::store), or has [`set`](Config::set) `COSCATTER_DURABILITY`, the world is therefore
+    /// [bare](crate::Durability::Bare), and rank 0 warns of that when it joins.
     pub fn introduce(
         config: Result<Config>,
         rank: usize,
@@ -43,12 +47,12 @@ impl Config {
             return Err(Error::Usage(format!("cannot join as rank {rank} of {size}")));
         }
         let mut group = Group { size, allgather };
-        let here = config
-            .as_ref()
-            .map_err(Error::clone)
-            .and_then(|config| Machine::here(config.interface.as_deref()));
-        let machines = group.share(here)?;
+        let here = config.as_ref().map_err(Error::clone).and_then(|config| {
+            Ok((Machine::here(config.interface.as_deref())?, config.has_chosen_storage()))
+        });
+        let (machines, chosen): (Vec<Machine>, Vec<bool>) = group.share(here)?.into_iter().unzip();
         let mut config = config?;
+        config.is_bare_by_default = !chosen.contains(&true);
 
         let reserved =
             (rank == 0).then(|| reserve(addresses::seed(&machines)?, config.ports.clone())).transpose();
