@@ -70,6 +70,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
 | [store](store.md) | What does a round pay for its disk? |
+| [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |
 | [runtime](runtime.md) | Which thread drives the protocol? |
 
 ## Around the library

@@ -21,6 +21,7 @@ def prefix(request, tmp_path_factory):
     os.environ["OMPI_ALLOW_RUN_AS_ROOT"] = os.environ["OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"] = "1"
     os.environ["OMPI_MCA_rmaps_base_oversubscribe"] = "1"
     os.environ["HOME"] = str(tmp_path_factory.mktemp("home"))
+    os.environ["TMPDIR"] = str(tmp_path_factory.mktemp("tmp"))  # Jobs that don't close leave their stores.
     os.environ.pop("LD_LIBRARY_PATH", None)  # Cargo's, which holds the uninstalled library.
     os.chdir(tmp_path_factory.mktemp("built"))
     return prefix

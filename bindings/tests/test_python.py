@@ -65,6 +65,19 @@ def test_a_setting_of_none_is_not_taken_for_a_name(tmp_path, monkeypatch):
     assert not list(tmp_path.iterdir())
 
 
+def test_a_store_belongs_to_the_script_and_not_to_the_interpreter(tmp_path):
+    first, second = tmp_path / "first.py", tmp_path / "second.py"
+    for script in first, second:
+        script.write_text(f"""if True:
+            import coscatter
+            with coscatter.join(store={str(tmp_path)!r}) as world:
+                world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1])
+        """)
+    assert "resuming" not in run(sys.executable, first)
+    assert "COSCATTER_JOB=first.py" in run(sys.executable, second, succeeds=False)
+    assert "from round 1" in run("env", "COSCATTER_JOB=first.py", sys.executable, second)
+
+
 def test_the_stubs_match_the_module_and_the_example():
     run(sys.executable, "-m", "mypy.stubtest", "coscatter")
     run(sys.executable, "-m", "mypy", "--strict", DEPOSIT / "deposit.py")

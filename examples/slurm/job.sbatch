@@ -4,7 +4,7 @@
 #     sbatch --nodes=64 job.sbatch RANKS_ON_A_NODE PROGRAM [ARGUMENT...]
 #
 # The program must know how to resume, as examples/tidewater does. Results are kept in a temporary folder
-# on each node, unless COSCATTER_STORE names one.
+# on each node, unless COSCATTER_STORE names one. If the job ends without closing, those folders stay.
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 set -euo pipefail

@@ -59,7 +59,11 @@ impl World {
         let Some((first_roster, restarted)) = engine.desk.joined_within(config.join_timeout)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });
         };
-        Ok(World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster })
+        let world = World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster };
+        if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
+            tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);
+        }
+        Ok(world)
     }
 
     /// Which rank this is, from 0.

@@ -16,7 +16,7 @@ pub struct Args {
     /// Pretend that they are spread over this many hosts: TCP between those, shared memory within
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub hosts: Option<u32>,
-    /// Where ranks keep results and the log [default: a temporary folder, removed at the end]
+    /// Where ranks keep results and the log [default: a temporary folder, kept if the job can resume from it]
     #[arg(long, value_name = "FOLDER")]
     pub store: Option<PathBuf>,
     /// Let the ranks write straight to this command's output, without labels or line buffering
@@ -78,7 +78,7 @@ pub struct SuperviseArgs {
     /// The launcher's process id.
     #[arg(long)]
     pub launcher: i32,
-    /// A folder to remove at the end.
+    /// The default store. It comes last, so what follows it is what followed `coscatter run`.
     #[arg(long)]
     pub temporary: Option<PathBuf>,
     #[command(flatten)]

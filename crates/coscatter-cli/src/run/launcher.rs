@@ -3,16 +3,15 @@
 use super::args::{Args, Place};
 use super::port::SeedPort;
 use super::process::{self, Descendants};
+use super::store::TemporaryStore;
 use anyhow::{Context, Result, ensure};
 use coscatter::Key;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use signal_hook::consts::{SIGCHLD, SIGTSTP};
 use signal_hook::iterator::Signals;
 use std::env;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, ExitCode};
-use tempfile::TempDir;
+use std::fs;
+use std::process::{Command, ExitCode, ExitStatus};
 
 /// Descriptors beside the ranks' pipes: our own, and those of restarts whose pipes are still draining.
 const SPARE_DESCRIPTORS: u64 = 64;
@@ -30,13 +29,22 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     supervisor.envs(args.interface.as_ref().map(|interface| ("COSCATTER_INTERFACE", interface)));
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
-    let _store = settle_store(args, &mut supervisor)?;
+    let store = settle_store(args, &mut supervisor)?;
     supervisor.args(env::args_os().skip(2));
 
     // Declared last, so that all processes are gone before their store and port are.
-    let _descendants = Descendants::adopt()?;
+    let descendants = Descendants::adopt()?;
     let supervisor = supervisor.spawn().context("cannot start the supervisor")?;
-    Ok(stand_by(Pid::from_child(&supervisor), signals))
+    let status = stand_by(Pid::from_child(&supervisor), signals).context("cannot wait for signals")?;
+    drop(descendants);
+    // A supervisor that ends by itself has said all that there is to say.
+    if status.code().is_none() {
+        eprintln!("coscatter: the supervisor ended with {status}, so the ranks were killed");
+        if let Some(advice) = store.and_then(|store| store.advice(env::args_os().skip(2))) {
+            eprintln!("coscatter: {advice}");
+        }
+    }
+    Ok(process::exit_code(status).into())
 }
 
 /// The ranks inherit the raised limit, and need it for their sockets.
@@ -91,30 +99,23 @@ fn settle_key(args: &Args, place: Place, supervisor: &mut Command) -> Result<()>
 }
 
 /// The launcher owns the default store, because it must outlive a rank that is restarted.
-fn settle_store(args: &Args, supervisor: &mut Command) -> Result<Option<TempDir>> {
+fn settle_store(args: &Args, supervisor: &mut Command) -> Result<Option<TemporaryStore>> {
     if let Some(store) = &args.store {
         supervisor.env("COSCATTER_STORE", std::path::absolute(store)?);
     } else if !is_set("COSCATTER_STORE") {
-        let store = tempfile::Builder::new()
-            .prefix("coscatter-")
-            .permissions(Permissions::from_mode(0o700))
-            .tempdir()
-            .context("cannot make a temporary store; give a folder with --store")?;
-        supervisor.env("COSCATTER_STORE", store.path()).arg("--temporary").arg(store.path());
+        let store = TemporaryStore::create()?;
+        supervisor.env("COSCATTER_STORE", &store.0).arg("--temporary").arg(&store.0);
         return Ok(Some(store));
     }
     Ok(None)
 }
 
-/// Passes signals to the supervisor until it ends, and takes over its exit code.
-fn stand_by(supervisor: Pid, mut signals: Signals) -> ExitCode {
+/// Passes signals to the supervisor until it ends, and says how it ended.
+fn stand_by(supervisor: Pid, mut signals: Signals) -> Option<ExitStatus> {
     for caught in &mut signals {
         if caught == SIGCHLD {
             if let Some((_, status)) = std::iter::from_fn(process::reap).find(|(pid, _)| *pid == supervisor) {
-                if status.code().is_none() {
-                    eprintln!("coscatter: the supervisor ended with {status}; killing the ranks");
-                }
-                return process::exit_code(status).into();
+                return Some(status);
             }
         } else if let Some(signal) = Signal::from_named_raw(caught) {
             let _ = kill_process(supervisor, signal);
@@ -124,5 +125,5 @@ fn stand_by(supervisor: Pid, mut signals: Signals) -> ExitCode {
             }
         }
     }
-    ExitCode::FAILURE
+    None
 }

@@ -13,6 +13,7 @@ mod launcher;
 mod output;
 mod port;
 mod process;
+mod store;
 mod supervisor;
 
 pub use args::{Args, SuperviseArgs};

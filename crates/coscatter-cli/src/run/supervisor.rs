@@ -3,6 +3,7 @@
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::output::{Output, Stream};
 use super::process::{self, Descendants, ENDING};
+use super::store::TemporaryStore;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal};
 use signal_hook::consts::{SIGCHLD, SIGTSTP};
@@ -11,7 +12,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
-use std::{env, fs, io, thread};
+use std::{env, io, thread};
 
 /// How long a rank has between our SIGTERM and our SIGKILL.
 const LAST_WORDS: Duration = Duration::from_secs(2);
@@ -31,8 +32,9 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     let descendants = Descendants::adopt()?;
     let code = Job::new(&args.run, &output)?.run(&signals, launcher_lives);
     drop(descendants);
-    if let Some(store) = &args.temporary {
-        let _ = fs::remove_dir_all(store);
+    if let Some(store) = args.temporary.clone().map(TemporaryStore) {
+        let arguments = env::args_os().skip_while(|word| *word != store.0).skip(1);
+        store.advice(arguments).into_iter().for_each(|advice| output.note(advice));
     }
     output.finish(|| {
         let signal = signals.recv_timeout(Duration::from_millis(2));

@@ -26,6 +26,8 @@ pub struct Job {
     child: Child,
     stdout: BufReader<ChildStdout>,
     stderr: tempfile::NamedTempFile,
+    /// Takes the store of a job that is killed, unless the test has a `TMPDIR` of its own.
+    _temporary: tempfile::TempDir,
 }
 
 /// How a job ended.
@@ -40,8 +42,12 @@ pub struct Ended {
 impl Job {
     pub fn start(command: &mut Command) -> Job {
         let stderr = tempfile::NamedTempFile::new().unwrap();
+        let temporary = tempfile::tempdir().unwrap();
+        if command.get_envs().all(|(name, _)| name != "TMPDIR") {
+            command.env("TMPDIR", temporary.path());
+        }
         let mut child = command.stdout(Stdio::piped()).stderr(stderr.reopen().unwrap()).spawn().unwrap();
-        Job { stdout: BufReader::new(child.stdout.take().unwrap()), child, stderr }
+        Job { stdout: BufReader::new(child.stdout.take().unwrap()), child, stderr, _temporary: temporary }
     }
 
     pub fn pid(&self) -> Pid {

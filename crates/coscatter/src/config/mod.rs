@@ -8,6 +8,7 @@ mod text;
 
 use crate::error::{Error, Result};
 use crate::key::Key;
+use crate::store::MAX_NAME_BYTES;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
 use std::collections::BTreeMap;
@@ -55,6 +56,8 @@ pub struct Config {
     pub ports: Option<RangeInclusive<u16>>,
     /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
     pub store: Option<PathBuf>,
+    /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the program's file name.
+    pub job: String,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but see [`Config::introduce`].
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
@@ -97,6 +100,7 @@ impl Default for Config {
             interface: None,
             ports: None,
             store: None,
+            job: program_name(),
             durability: Durability::default(),
             policy: Policy::default(),
             budget_bytes: 256 << 20,
@@ -114,6 +118,13 @@ impl Default for Config {
             launch: None,
         }
     }
+}
+
+/// The name by which this program was started. Unlike `current_exe`, it outlasts a rebuild of a running program.
+fn program_name() -> String {
+    let path = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let name = path.file_name().map_or("unnamed".into(), |name| name.to_string_lossy());
+    name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
 }
 
 impl Config {
@@ -222,6 +233,8 @@ impl Config {
             refuse("COSCATTER_BUDGET", &problem)
         } else if !(2..=Terms::MAX_KEEP).contains(&keep) {
             refuse("COSCATTER_KEEP", &format!("is {keep}, but must be from 2 to {}", Terms::MAX_KEEP))
+        } else if self.job.len() > MAX_NAME_BYTES {
+            refuse("COSCATTER_JOB", &format!("is too long; give a name of up to {MAX_NAME_BYTES} bytes"))
         } else if !TIMEOUTS.contains(&timeout) {
             refuse("COSCATTER_TIMEOUT", &format!("is {timeout:?}, but must be from 10ms to 720h"))
         } else if self.ports.as_ref().is_some_and(RangeInclusive::is_empty) {
@@ -257,6 +270,7 @@ impl fmt::Debug for Config {
             .field("interface", &self.interface)
             .field("ports", &self.ports)
             .field("store", &self.store)
+            .field("job", &self.job)
             .field("durability", &self.durability)
             .field("policy", &self.policy)
             .field("budget_bytes", &self.budget_bytes)

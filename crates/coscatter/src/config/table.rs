@@ -18,6 +18,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_INTERFACE", |config, text| text::name(text).map(|name| config.interface = Some(name))),
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),
+    ("COSCATTER_JOB", |config, text| text::name(text).map(|name| config.job = name)),
     ("COSCATTER_DURABILITY", |config, text| {
         choice(text, DURABILITIES).map(|it| (config.durability, config.durability_is_set) = (it, true))
     }),

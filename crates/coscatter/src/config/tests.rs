@@ -68,6 +68,7 @@ fn each_mistake_names_its_setting_and_the_cure() {
         ("COSCATTER_TIMEOUT=10", "COSCATTER_TIMEOUT: \"10\" is not a time with its unit"),
         ("COSCATTER_TIMEOUT=0s", "must be from 10ms"),
         ("COSCATTER_POLICY=fast", "not one of adaptive, direct, dealt"),
+        (&format!("COSCATTER_JOB={}", "x".repeat(256)), "COSCATTER_JOB: is too long"),
         ("COSCATTER_KEEP=1", "must be from 2 to 64"),
         ("COSCATTER_PORTS=9-8", "such as 7000-7100"),
         ("COSCATTER_SEEDS=127.0.0.1:1,127.0.0.1", "seed 2 is not a host:port"),

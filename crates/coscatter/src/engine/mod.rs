@@ -56,7 +56,9 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     let key = config.key.clone().unwrap_or_else(Key::random);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (opened, found) = match settings.terms.durability {
-        Durability::Stored => Store::open(place(config, &key)).map(|(store, found)| (Some(store), found))?,
+        Durability::Stored => {
+            Store::open(place(config, &key), &config.job).map(|(store, found)| (Some(store), found))?
+        }
         Durability::Bare => (None, Found { id: random()?, saved: None, blocks: Vec::new() }),
     };
     let observer = Observer::new(config, &key)?;

@@ -15,9 +15,11 @@ use std::io::{self, Read};
 pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 1 };
 /// A block's file, and the core's encoding of its label and its pieces. The label holds a copy of the saved state.
 pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 1 };
+/// The job's name, and whether it has closed.
+pub(super) const JOB_FORMAT: Format = Format { magic: *b"COSCjob ", version: 1 };
 
 /// Every kind of file. A store with any other header is refused.
-const KNOWN: &[Format] = &[STATE_FORMAT, BLOCK_FORMAT];
+const KNOWN: &[Format] = &[STATE_FORMAT, BLOCK_FORMAT, JOB_FORMAT];
 
 pub(super) const FORMAT_BYTES: usize = 16;
 /// The state file has a header at each multiple of this, and so it had a slot in 0.1.0.

@@ -1,7 +1,7 @@
 //! A rank's disk: its saved state and its blocks, in one locked folder, served by one thread.
 //!
 //! A fault of the disk is an error in a reply. What is read at the start and is wrong is not there.
-//! A store of another format is refused untouched.
+//! A store of another format or of another job is refused untouched.
 //! What cannot be read is never given up, since the error may pass.
 
 mod backlog;
@@ -9,11 +9,14 @@ mod block;
 mod files;
 mod folder;
 mod format;
+mod job;
 mod state;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use folder::Place;
+pub(crate) use job::MAX_NAME_BYTES;
+pub use job::holds_unclosed_job;
 
 use crate::error::{Error, Result};
 use crate::threads;
@@ -22,6 +25,7 @@ use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use files::{Files, is_beyond_repair};
 use folder::Folder;
+use job::JobRecord;
 use state::StateFile;
 use std::io;
 use std::sync::Arc;
@@ -38,6 +42,7 @@ pub(crate) struct Found {
 }
 
 pub(crate) struct Store {
+    job: JobRecord,
     files: Files,
     state: StateFile,
     folder: Folder,
@@ -45,13 +50,15 @@ pub(crate) struct Store {
 
 impl Store {
     /// Locks the folder, making it if need be, and checks all that it holds.
-    pub fn open(place: Place) -> Result<(Store, Found)> {
+    pub fn open(place: Place, job_name: &str) -> Result<(Store, Found)> {
         let doing = format!("opening the store {}", place.path().display());
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
             let mut folder = Folder::lock(place)?;
-            let is_ours = |name: &str| name == folder::STATE || name.starts_with(files::PREFIX);
-            format::check(&folder, is_ours).inspect_err(|_| folder.leave_untouched())?;
+            let is_ours =
+                |name: &str| [folder::STATE, job::FILE].contains(&name) || name.starts_with(files::PREFIX);
+            let claimed = format::check(&folder, is_ours).and_then(|()| job::claim(&folder, job_name));
+            let job = claimed.inspect_err(|_| folder.leave_untouched())?;
             let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?));
             if !matches!(opened, Ok((_, None))) {
                 folder.keep_for_restart();
@@ -59,7 +66,7 @@ impl Store {
             let (state, saved) = opened?;
             let (files, blocks) = Files::open(&folder, random()?)?;
             let found = Found { id: state.id(), saved, blocks };
-            io::Result::Ok((Store { files, state, folder }, found))
+            io::Result::Ok((Store { job, files, state, folder }, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
     }
@@ -82,10 +89,17 @@ impl Store {
         for order in inbox {
             match order {
                 Order::Work => self.carry_out(backlog.take(), reply),
-                Order::Close => self.folder.discard_if_temporary(),
+                Order::Close => self.close(),
                 Order::Stop => return,
             }
         }
+    }
+
+    fn close(&mut self) {
+        self.job.is_closed = true;
+        // If this fails, a launcher keeps a store that it could have removed.
+        let _ = self.job.write(&self.folder);
+        self.folder.discard_if_temporary();
     }
 
     /// Carries out requests in order. Seals with no other reply between them share one sync of the folder.

@@ -6,10 +6,11 @@
 //!
 //! A slot is the format's header, a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
 
-use super::folder::{STATE, unreadable};
+use super::folder::{Folder, STATE, unreadable};
 use super::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
+use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -43,6 +44,15 @@ impl Slot<'_> {
         let slot = Slot { id: header.get_u64_le(), saves: header.get_u64_le(), state };
         (checksum(&bytes[4..HEADER_BYTES + state.len()]) == sum).then_some(slot)
     }
+}
+
+/// Whether a state has been saved here, and is intact. Unlike [`StateFile::open`], this writes nothing.
+pub(super) fn has_saves(folder: &Folder) -> io::Result<bool> {
+    let mut bytes = Vec::new();
+    let file = folder.open(STATE, OFlags::RDONLY);
+    file.and_then(|file| file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes))
+        .map_err(|error| unreadable(STATE, &error))?;
+    Ok(bytes.chunks(SLOT_BYTES).filter_map(Slot::decode).any(|slot| slot.saves > 0))
 }
 
 pub(super) struct StateFile {

@@ -17,7 +17,7 @@ fn id(round: u64) -> BlockId {
 }
 
 fn open(folder: &Path) -> (Store, Found) {
-    Store::open(Place::Given(folder.to_owned())).unwrap()
+    Store::open(Place::Given(folder.to_owned()), "job").unwrap()
 }
 
 /// Each reply in a few words.
@@ -45,8 +45,10 @@ fn flip(file: &Path, at: usize) {
     fs::write(file, bytes).unwrap();
 }
 
+/// The blocks' files, and then the state's.
 fn names(folder: &Path) -> Vec<PathBuf> {
     let mut names: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    names.retain(|path| !path.ends_with(job::FILE));
     names.sort();
     names
 }
@@ -177,12 +179,12 @@ fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouche
         let (folder, file) = (root.path().join("store"), root.path().join("store").join(name));
         let place = |awaits_restart| Place::Temporary { folder: folder.clone(), awaits_restart };
         let requests = [block(1, &["a"]), block(2, &["b"]), vec![Save("s".into()), Remove(id(2))]];
-        ask(&mut Store::open(place(true)).unwrap().0, requests.concat());
+        ask(&mut Store::open(place(true), "job").unwrap().0, requests.concat());
         let file = fs::File::options().write(true).create(true).truncate(false).open(file).unwrap();
         std::os::unix::fs::FileExt::write_all_at(&file, &format.header(), at as u64).unwrap();
         let before = contents(&folder);
         for place in [Place::Given(folder.clone()), place(false)] {
-            let error = Store::open(place).err().unwrap().to_string();
+            let error = Store::open(place, "job").err().unwrap().to_string();
             assert!(error.contains("another version") && error.contains(&format!("`{name}`")), "{error}");
             assert!(contents(&folder) == before);
         }
@@ -215,7 +217,7 @@ fn a_file_that_cannot_be_read_is_neither_removed_nor_taken_for_damaged() {
     let intact = open(folder.path()).1;
     for file in names(folder.path()) {
         let mend = fail_reads(&file);
-        let error = Store::open(Place::Given(folder.path().to_owned())).err().unwrap().to_string();
+        let error = Store::open(Place::Given(folder.path().to_owned()), "job").err().unwrap().to_string();
         let name = file.file_name().unwrap().to_str().unwrap();
         assert!(error.contains(&format!("`{name}`")) && error.contains("os error 5"), "{error}");
         mend();
@@ -240,7 +242,7 @@ fn nothing_is_called_durable_once_the_folder_has_vanished() {
 fn a_dying_predecessor_is_waited_for_and_a_living_one_is_named() {
     let folder = tempdir().unwrap();
     let (predecessor, before) = open(folder.path());
-    let refusal = Store::open(Place::Given(folder.path().to_owned())).err().unwrap().to_string();
+    let refusal = Store::open(Place::Given(folder.path().to_owned()), "job").err().unwrap().to_string();
     assert!(refusal.contains("another process holds its lock"), "{refusal}");
     std::thread::spawn(move || {
         std::thread::sleep(Duration::from_millis(100));
@@ -254,7 +256,7 @@ fn a_temporary_store_is_private_and_stays_only_for_a_restart() {
     let root = tempdir().unwrap();
     let folder = root.path().join("store");
     let serve = |awaits_restart, requests| {
-        let (store, _) = Store::open(Place::Temporary { folder: folder.clone(), awaits_restart })?;
+        let (store, _) = Store::open(Place::Temporary { folder: folder.clone(), awaits_restart }, "job")?;
         assert_eq!(fs::metadata(&folder).unwrap().permissions().mode() & 0o777, 0o700);
         store.serve(drop).inspect(|serving| serving.request(requests))
     };

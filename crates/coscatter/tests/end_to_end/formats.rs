@@ -20,7 +20,7 @@ fn fixtures() -> PathBuf {
 }
 
 fn on(root: &Path) -> impl Fn(&mut Config) {
-    move |config| (config.store, config.keep) = (Some(root.to_owned()), 4)
+    move |config| (config.store, config.keep, config.job) = (Some(root.to_owned()), 4, "fixture".into())
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
@@ -79,7 +79,7 @@ fn present(stores: &Contents) -> String {
         let bytes = &stores[stores.keys().find(is_one).unwrap()];
         u32::from_le_bytes(bytes[8..12].try_into().unwrap())
     };
-    format!("state-{}-block-{}", version("state"), version("block-"))
+    format!("state-{}-block-{}-job-{}", version("state"), version("block-"), version("job"))
 }
 
 fn new_stores() -> Contents {

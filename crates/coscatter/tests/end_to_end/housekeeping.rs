@@ -43,10 +43,10 @@ fn stays_flat_over(rounds: u64) {
     for rank in job.all() {
         let after = private_kib(&job, rank);
         assert!(after <= before[rank] + 256, "rank {rank} grew from {} to {after} KiB", before[rank]);
-        // The state, four spares, and for itself and up to two wards four kept blocks and one about to go.
+        // The name, the state, four spares, and for itself and up to two wards four kept blocks and one about to go.
         let files = job.files(rank);
         println!("rank {rank}: from {} to {after} KiB, {} files", before[rank], files.len());
-        assert!(files.len() <= 1 + 4 + 3 * 5);
+        assert!(files.len() <= 2 + 4 + 3 * 5);
         assert!(files.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < 160 << 10);
     }
     job.close();

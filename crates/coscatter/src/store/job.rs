@@ -1,0 +1,184 @@
+//! Which job a store belongs to, and whether that job has closed.
+//!
+//! A store with a history opens only under the name that it records. The file is smaller than a sector and is
+//! overwritten in place, so it needs no free space. It is durable before anything else is written to the store.
+//!
+//! It holds the format's header, a checksum (4 bytes), a flag for closed (1), the name's length (1) and the name.
+
+use super::files::{self, is_beyond_repair};
+use super::folder::{Folder, unreadable};
+use super::format::JOB_FORMAT;
+use super::{block, state};
+use coscatter_core::model::codec::checksum;
+use rustix::fs::OFlags;
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+pub(super) const FILE: &str = "job";
+/// As long as a file's name can be.
+pub(crate) const MAX_NAME_BYTES: usize = u8::MAX as usize;
+const SECTOR_BYTES: u64 = 512;
+
+#[derive(Debug, PartialEq)]
+pub(super) struct JobRecord {
+    pub name: String,
+    pub is_closed: bool,
+}
+
+impl JobRecord {
+    fn encode(&self) -> Vec<u8> {
+        let length = u8::try_from(self.name.len()).expect("the settings were checked");
+        let body = [&[self.is_closed.into(), length], self.name.as_bytes()].concat();
+        [&JOB_FORMAT.header()[..], &checksum(&body).to_le_bytes(), &body].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<JobRecord> {
+        let (sum, rest) = JOB_FORMAT.body(bytes)?.split_first_chunk()?;
+        let body = rest.get(..2 + usize::from(*rest.get(1)?))?;
+        let name = String::from_utf8(body[2..].to_vec()).ok()?;
+        (checksum(body) == u32::from_le_bytes(*sum)).then_some(JobRecord { name, is_closed: body[0] == 1 })
+    }
+
+    /// Gives nothing for a file that is missing or damaged.
+    fn read(file: io::Result<File>) -> io::Result<Option<JobRecord>> {
+        let mut bytes = Vec::new();
+        match file.and_then(|file| file.take(SECTOR_BYTES).read_to_end(&mut bytes)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(unreadable(FILE, &error)),
+            _ => Ok(JobRecord::decode(&bytes)),
+        }
+    }
+
+    /// A new file is durable once the folder has been synced too.
+    pub fn write(&self, folder: &Folder) -> io::Result<()> {
+        let file = folder.open(FILE, OFlags::WRONLY | OFlags::CREATE)?;
+        file.write_all_at(&self.encode(), 0).and_then(|()| file.sync_data())
+    }
+}
+
+/// Records that the store serves the running job `name`. If it has another job's history, nothing is written.
+pub(super) fn claim(folder: &Folder, name: &str) -> io::Result<JobRecord> {
+    let found = JobRecord::read(folder.open(FILE, OFlags::RDONLY))?;
+    let ours = JobRecord { name: name.to_owned(), is_closed: false };
+    match &found {
+        Some(found) if found.name == name => {}
+        // A start that never joined a job leaves no history, and so no claim.
+        _ if !has_history(folder)? => {}
+        Some(JobRecord { name: owner, .. }) => {
+            return Err(io::Error::other(format!(
+                "it belongs to the job `{owner}`, and this is `{name}`. To resume that job, set \
+                 COSCATTER_JOB={owner}. To start afresh, give another COSCATTER_STORE (or --store), or \
+                 remove the folders of all its ranks"
+            )));
+        }
+        // Damage to one disk must not keep a rank from restarting. The other ranks' stores still have the name.
+        None => tracing::warn!("the store's record of its job's name is lost, so it is taken for `{name}`"),
+    }
+    if found.as_ref() != Some(&ours) {
+        ours.write(folder)?;
+    }
+    Ok(ours)
+}
+
+fn has_history(folder: &Folder) -> io::Result<bool> {
+    Ok(folder.names()?.iter().any(|name| name.starts_with(files::PREFIX)) || state::has_saves(folder)?)
+}
+
+/// Whether the stores in `folder`, a job's [`Config::store`](crate::Config::store), are worth resuming from: they
+/// may hold a committed round, and their job did not close. Ask once its ranks have ended.
+///
+/// One machine cannot always know whether the last round committed, so any whole block counts. So does an error.
+pub fn holds_unclosed_job(folder: &Path) -> bool {
+    let paths = |folder: &Path, prefix: &str| {
+        let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        let is_wanted = |name: &std::ffi::OsStr| name.to_string_lossy().starts_with(prefix);
+        io::Result::Ok(Vec::from_iter(paths.into_iter().filter(|it| it.file_name().is_some_and(is_wanted))))
+    };
+    let is_closed = |store: &Path| {
+        JobRecord::read(File::open(store.join(FILE))).is_ok_and(|job| job.is_some_and(|job| job.is_closed))
+    };
+    let may_be_whole = |file: &Path| {
+        let read = File::open(file).and_then(|file| block::decode(BufReader::new(file), drop));
+        !read.is_err_and(|error| is_beyond_repair(&error))
+    };
+    let may_have_block =
+        |store: &Path| paths(store, files::PREFIX).map_or(true, |all| all.iter().any(|it| may_be_whole(it)));
+    match paths(folder, "rank-") {
+        // A close is a round, so one rank's word stands for all.
+        Ok(stores) => !stores.iter().any(|it| is_closed(it)) && stores.iter().any(|it| may_have_block(it)),
+        Err(error) => error.kind() != ErrorKind::NotFound,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{Place, Store};
+    use coscatter_core::model::{BlockId, DiskRequest, EpochId, Rank, Round};
+    use tempfile::tempdir;
+
+    const ID: BlockId = BlockId { round: Round(1), epoch: EpochId(1), owner: Rank(0) };
+
+    fn block() -> Vec<DiskRequest> {
+        vec![DiskRequest::Append(ID, "record".into()), DiskRequest::Seal(ID)]
+    }
+
+    fn serve(root: &Path, name: &str, requests: Vec<DiskRequest>) -> crate::Result<crate::store::Serving> {
+        let (store, _) = Store::open(Place::Given(root.join("rank-0")), name)?;
+        store.serve(drop).inspect(|serving| serving.request(requests))
+    }
+
+    fn contents(root: &Path) -> Vec<Vec<u8>> {
+        let files = fs::read_dir(root.join("rank-0")).unwrap();
+        files.map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
+    }
+
+    #[test]
+    fn a_store_with_a_state_or_a_block_refuses_another_name_untouched() {
+        for history in [vec![DiskRequest::Save("state".into())], block()] {
+            let root = tempdir().unwrap();
+            drop(serve(root.path(), "a start that never joined", vec![]).unwrap());
+            serve(root.path(), "tide", history).unwrap().close();
+            let before = contents(root.path());
+            let refusal = serve(root.path(), "tid", vec![]).err().unwrap().to_string();
+            assert!(refusal.contains("COSCATTER_JOB=tide") && refusal.contains("afresh"), "{refusal}");
+            assert!(contents(root.path()) == before);
+            serve(root.path(), "tide", vec![]).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_damaged_name_keeps_no_rank_out_and_is_written_again() {
+        let root = tempdir().unwrap();
+        drop(serve(root.path(), "tide", block()).unwrap());
+        let file = root.path().join("rank-0").join(FILE);
+        let intact = fs::read(&file).unwrap();
+        for at in 0..intact.len() {
+            let mut bytes = intact.clone();
+            bytes[at] ^= 1;
+            fs::write(&file, bytes).unwrap();
+            drop(serve(root.path(), "tide", vec![]).unwrap());
+            assert_eq!(fs::read(&file).unwrap(), intact);
+        }
+    }
+
+    #[test]
+    fn a_store_is_worth_resuming_while_it_has_a_whole_block_and_its_last_start_did_not_close() {
+        let root = tempdir().unwrap();
+        let after = |requests, closes| {
+            let serving = serve(root.path(), "tide", requests).unwrap();
+            if closes {
+                serving.close()
+            } else {
+                drop(serving)
+            }
+            holds_unclosed_job(root.path())
+        };
+        assert!(!after(vec![DiskRequest::Append(ID, "unsealed".into())], false));
+        assert!(after(block(), false));
+        assert!(!after(vec![], true));
+        assert!(after(vec![], false));
+        assert!(!after(vec![DiskRequest::Remove(ID)], false));
+    }
+}

@@ -1,0 +1,65 @@
+# Whose store it is, and when it is worth keeping
+
+**Decision.** A store records its job's name, and refuses any other. `coscatter run` keeps its default store whenever
+a job could resume from it. A world that joins from a communicator is bare unless a store or a durability is named.
+Every published time says where its stores were.
+
+All four came from a review that used the library as a newcomer would. Our own checks missed them for one reason: they
+test the promises under faults, with one program, on stores that the test names. These bugs were in the defaults.
+
+| bug | why no check had caught it | now held by |
+|---|---|---|
+| Another program resumed a job that it found in its folder, and was handed that job's results. | Every test ran one program on each store, and resuming was the result that it wanted. The settings page even described it. | `another_program_is_refused_a_jobs_store_and_is_told_how_to_resume_or_start_afresh` |
+| `coscatter run` removed its default store after a crash. | The launcher's tests asserted just that, as "nothing is left behind". Their ranks are shell scripts, which commit nothing. The chaos test passes `--store`. | `a_job_that_committed_and_did_not_close_keeps_its_store_and_the_printed_command_resumes_it` |
+| A communicator's world paid for a temporary store that no later job could find, and that stayed after a crash. | No promise was broken, and no test looked into `TMPDIR` after `mpirun`. | `a_communicators_world_that_names_no_store_is_bare_and_says_so_once` |
+| The README compared our default with MPI, and did not say that the stores were in memory. | The race had `/dev/shm` built in, and its output was silent about it. The caveat was two links away. | Each run prints the medium, and the plot copies it. |
+
+Each of those three tests failed before its fix. In the first, the second program printed the first one's count, plus one.
+
+## The name
+
+| what names a job | verdict |
+|---|---|
+| its key | New at each `coscatter run`, so nothing could ever resume. |
+| a hash of the program | A rebuild after a crash is the usual reason to resume. |
+| its whole command line | A restart often changes an option, such as the number of steps. |
+| **the file name of the program or script, or `COSCATTER_JOB`** | Survives rebuilds and moves. One program on two inputs still shares a name, so rank 0 says when it resumes. |
+
+Python programs share an interpreter, so the binding uses `sys.argv[0]`. Programs given by `python -c`, notebooks, and other
+interpreters that call the C API all share one name each, and should set their own.
+
+The name is each store's own affair, and no term of the protocol. A job starts only when all ranks have joined, so one refusal stops
+it, and ranks of one job may still be different programs. Two rules keep the check from costing a restart:
+
+- **A store with no history has no owner.** Otherwise a wrong start would claim each empty disk, and lock the right job out of it.
+- **A damaged name is written again, with a warning.** A rank may restart with any disk (promise 9). The other stores still refuse a stranger.
+
+## What the launcher keeps
+
+The launcher must learn "committed something, and did not close" after any end, its own SIGKILL included.
+
+| way | verdict |
+|---|---|
+| the exit code | A program can fail after `close`, or exit with 0 without it. |
+| decode the saved log | A machine with no voter may not have the last outcome. |
+| a mark written at the first commit | A rank can die between the commit and the mark, and then the results are deleted. |
+| **a whole block, and no mark of a close** | Blocks are synced before a commit, so every error keeps too much and never too little. It costs one sync at `close`, and none in a round. |
+
+So a job that dies in its first round, after a block was sealed and before the commit, keeps a store with nothing to resume.
+
+The line about resuming comes from rank 0 and not from the launcher, since only recovery knows the round. So `mpirun` shows it too.
+The price is that on several machines only rank 0's launcher prints it.
+
+## The communicator
+
+Giving such a world a key that recurs would make its store findable, but two halves of one program would then share it. So it is bare.
+The ranks settle that in their first allgather: if any one names a store or a durability, the default stays *stored* for all.
+
+**Others of this kind, left open.** A plain join under `mpirun` or `srun`, and a world of one, also get a new key at each start, and leave a
+temporary store when they are killed. They stay stored: in the first a rank that a script restarts within the same step does find its
+store, and in the second a warning would greet every first example. [settings.md](../docs/settings.md) says what to remove.
+
+## The figures
+
+With stores in memory, a stored step took 1.03 to 1.36 times a bare one (16 ranks, 1e7 writes each). On a disk the review measured 1.6 to 2.
+The README's "1.2 times" was also less than the table beneath it, whose largest ratio is 1.31. `STORES=FOLDER bench/run ...` now measures either.
