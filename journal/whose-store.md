@@ -33,6 +33,7 @@ it, and ranks of one job may still be different programs. Two rules keep the che
 
 - **A store with no history has no owner.** Otherwise a wrong start would claim each empty disk, and lock the right job out of it.
 - **A damaged name is written again, with a warning.** A rank may restart with any disk (promise 9). The other stores still refuse a stranger.
+  If a stranger is the first to come, it claims that one store. The right job is then refused there, until that store's file `job` is removed.
 
 ## What the launcher keeps
 
