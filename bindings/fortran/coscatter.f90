@@ -8,7 +8,8 @@
 !>
 !> The calls mean what coscatter.h says, with these differences:
 !>
-!> - Cells count from 1. Ranks count from 0, as in MPI.
+!> - Cells count from 1, unless a round is given another `first_index`. Its result then counts from that,
+!>   in reads and in the bounds of coscatter_local, also after coscatter_open. Ranks count from 0, as in MPI.
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
 !>   A table of (n, k) fails the round, and has no room for a read.

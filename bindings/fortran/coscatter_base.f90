@@ -29,7 +29,7 @@ module coscatter_base
   !> The result of a committed round.
   type :: coscatter_result
     type(c_ptr) :: handle = c_null_ptr
-    integer(c_int64_t) :: round = 0, tag = 0
+    integer(c_int64_t) :: round = 0, tag = 0, first_index = 1
   end type
 
   !> (world, cells, layout [, components, stat]): blocks of ceil(cells / ranks) cells.
@@ -211,7 +211,7 @@ contains
     integer, intent(out), optional :: stat
     type(c_block) :: block
     if (status == COSCATTER_OK) status = c_local(result%handle, type, block)
-    result = coscatter_result(result%handle, block%round, block%tag)
+    result = coscatter_result(result%handle, block%round, block%tag, block%first_index)
     call finish(status, stat)
   end subroutine
 

@@ -22,6 +22,7 @@ module coscatter_c
     integer(c_size_t) :: count = 0
     integer(c_int64_t) :: start = 0, end = 0, round = 0, tag = 0
     integer(c_int32_t) :: components = 0
+    integer(c_int64_t) :: first_index = 0
   end type
 
   type, bind(C) :: c_world_info

@@ -20,7 +20,7 @@ contains
     nullify (values)
     if (.not. c_associated(block%values)) return
     call c_f_pointer(block%values, from_one, [block%count])
-    values(block%start*block%components + 1:) => from_one
+    values((block%start - block%first_index)*block%components + block%first_index:) => from_one
   end subroutine
 
   subroutine local_cells(result, values, stat)
@@ -33,5 +33,5 @@ contains
     nullify (values)
     if (.not. c_associated(block%values)) return
     call c_f_pointer(block%values, from_one, [int(block%components, c_int64_t), block%end - block%start])
-    values(1:, block%start + 1:) => from_one
+    values(1:, block%start:) => from_one
   end subroutine

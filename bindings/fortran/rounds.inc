@@ -90,6 +90,6 @@ contains
     type(c_array) :: room
     room = array_of(values, VALUE_CODE)
     if (is_transposed(values, size(cells, kind=c_size_t))) room%count = 0 ! The library makes an error of that.
-    call finish(c_read(result%handle, cells - 1_c_int64_t, size(cells, kind=c_size_t), VALUE_CODE, &
+    call finish(c_read(result%handle, int(cells, c_int64_t), size(cells, kind=c_size_t), VALUE_CODE, &
                        room%data, room%count), stat)
   end subroutine

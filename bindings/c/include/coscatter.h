@@ -92,7 +92,7 @@ typedef struct coscatter_block {
     const void *values;
     // The number of values: (end - start) * components.
     size_t count;
-    // The first cell.
+    // The first cell, counted from `first_index`.
     uint64_t start;
     // The cell after the last.
     uint64_t end;
@@ -102,6 +102,8 @@ typedef struct coscatter_block {
     uint64_t tag;
     // The number of values in a cell.
     uint32_t components;
+    // The index that means cell 0, as this rank gave it to that round. coscatter_read counts from it too.
+    uint64_t first_index;
 } coscatter_block;
 
 // Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
@@ -118,7 +120,7 @@ typedef struct coscatter_array {
 typedef struct coscatter_options {
     // A name of the caller's for the round, such as its step and field. The same on all ranks.
     uint64_t tag;
-    // The index that means cell 0: 1 for indices that count from 1.
+    // The index that means cell 0: 1 for indices that count from 1. The result counts in the same way.
     uint64_t first_index;
     // One value, of the values' type, for untouched cells. NULL: the operation's identity.
     const void *fill;
@@ -338,6 +340,7 @@ coscatter_status coscatter_local(const struct coscatter_result *result,
 
 // Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
 // result's, and gets all components of each of the `count` cells. Not collective.
+// Cells count from the `first_index` that this rank gave to the round, also after coscatter_open.
 coscatter_status coscatter_read(const struct coscatter_result *result,
                                 const uint64_t *cells,
                                 size_t count,

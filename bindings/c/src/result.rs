@@ -18,7 +18,7 @@ pub struct Block {
     pub values: *const c_void,
     /// The number of values: (end - start) * components.
     pub count: usize,
-    /// The first cell.
+    /// The first cell, counted from `first_index`.
     pub start: u64,
     /// The cell after the last.
     pub end: u64,
@@ -28,6 +28,8 @@ pub struct Block {
     pub tag: u64,
     /// The number of values in a cell.
     pub components: u32,
+    /// The index that means cell 0, as this rank gave it to that round. coscatter_read counts from it too.
+    pub first_index: u64,
 }
 
 impl ResultHandle {
@@ -67,6 +69,7 @@ impl<T: Element> AnyResult for Scattered<T> {
             round: self.round().0,
             tag: self.tag(),
             components: self.layout().components(),
+            first_index: self.first_index(),
         }
     }
 
@@ -101,6 +104,7 @@ pub extern "C" fn coscatter_local(
 
 /// Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
 /// result's, and gets all components of each of the `count` cells. Not collective.
+/// Cells count from the `first_index` that this rank gave to the round, also after coscatter_open.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_read(
     result: Option<&ResultHandle>,

@@ -30,7 +30,7 @@ pub struct Array {
 pub struct Options {
     /// A name of the caller's for the round, such as its step and field. The same on all ranks.
     pub tag: u64,
-    /// The index that means cell 0: 1 for indices that count from 1.
+    /// The index that means cell 0: 1 for indices that count from 1. The result counts in the same way.
     pub first_index: u64,
     /// One value, of the values' type, for untouched cells. NULL: the operation's identity.
     pub fill: *const c_void,

@@ -24,6 +24,9 @@ pub(crate) struct Scattered {
     /// That round's tag.
     #[pyo3(get)]
     tag: u64,
+    /// The index of cell 0, as this rank gave it to that round. `read` and `local_cells` count from it.
+    #[pyo3(get)]
+    first_index: u64,
 }
 
 /// A result of any type.
@@ -62,6 +65,7 @@ impl Scattered {
             local_cells,
             round: result.round().0,
             tag: result.tag(),
+            first_index: result.first_index(),
             values: Box::new(result),
         }
     }
@@ -100,7 +104,7 @@ impl Scattered {
         convert::dict(py, self.values.stats())
     }
 
-    /// Any rank's cells, as a new array. Not collective.
+    /// Any rank's cells, counted as in the scatter, as a new array. Not collective.
     fn read<'py>(&self, cells: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         self.with_a_row_a_cell(self.values.read(cells.py(), unsigned(&Array::of_cells(cells)?)?)?)
     }

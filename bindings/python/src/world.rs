@@ -70,7 +70,8 @@ impl World {
     /// A negative index is out of range: it does not count from the end.
     ///
     /// `tag` names the round, `fill` is what untouched cells hold, and `first_index` is the index of
-    /// cell 0. After `deadline` seconds it raises InDoubt. Ctrl-C gives the round up in the same way.
+    /// cell 0, here and in the result. After `deadline` seconds it raises InDoubt. Ctrl-C gives the round
+    /// up in the same way.
     #[pyo3(signature = (layout, op, cells, values, *, tag = None, fill = None, deadline = None, first_index = None))]
     fn scatter<'py>(
         &self,

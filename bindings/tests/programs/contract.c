@@ -63,9 +63,17 @@ static void ranges_components_fill_tag_and_first_index_hold(void) {
     const float values[] = {1, 2, 3, 4}, fill = -7, n = (float)me.size;
     coscatter_options options = {.tag = 42, .first_index = 1, .fill = &fill};
     OK(coscatter_scatter(world, pairs, COSCATTER_SUM, ALL(cells), ALL(values), &options, &result));
-    coscatter_layout_free(pairs);
     coscatter_block block;
     OK(coscatter_local(result, COSCATTER_F32, &block));
+    EXPECT(block.first_index == 1 && block.start == 1 && block.end == (me.rank == owner ? 4 : 1));
+    coscatter_result *both[] = {result, NULL};
+    OK(coscatter_open(world, block.round, pairs, COSCATTER_F32, &both[1]));
+    coscatter_layout_free(pairs);
+    for (int i = 0; i < 2; i++) {
+        float got[4];
+        OK(coscatter_read(both[i], (uint64_t[]){1, 3}, 2, COSCATTER_F32, got, 4));
+        EXPECT(!memcmp(got, (float[]){n, 2 * n, 3 * n, 4 * n}, sizeof got));
+    }
     EXPECT(block.tag == 42 && block.components == 2 && block.count == (me.rank == owner ? 6 : 0));
     EXPECT(!memcmp(block.values, (float[]){n, 2 * n, -7, -7, 3 * n, 4 * n}, block.count * sizeof(float)));
 }

@@ -33,10 +33,11 @@ def all_writes(world, dtype):
     return (np.concatenate(part) for part in zip(*(writes(rank, dtype) for rank in range(world.size))))
 
 
-def expect_cells(result, expected):
-    np.testing.assert_array_equal(result.read(np.arange(len(expected))), expected, strict=True)
+def expect_cells(result, expected, first=0):
+    np.testing.assert_array_equal(result.read(first + np.arange(len(expected))), expected, strict=True)
     mine = result.local_cells
-    np.testing.assert_array_equal(result.local, expected[mine.start : mine.stop], strict=True)
+    np.testing.assert_array_equal(result.local, expected[mine.start - first : mine.stop - first], strict=True)
+    assert result.first_index == first
 
 
 def operations_agree_with_numpy(world, grid):
@@ -68,7 +69,10 @@ def ranges_components_fill_tag_and_first_index_hold(world, _):
     pairs = Layout.ranges([range(0)] * (world.size - 1) + [range(3)], components=2)
     values = np.asfortranarray([[1.0, 2.0], [3.0, 4.0]], "f4")
     result = world.scatter(pairs, "max", [1, 3], values, tag=42, fill=-7, first_index=1)
-    expect_cells(result, np.array([[1, 2], [-7, -7], [3, 4]], "f4"))
+    for same in [result, world.open(world.last_committed(), pairs)]:
+        expect_cells(same, np.array([[1, 2], [-7, -7], [3, 4]], "f4"), first=1)
+        with pytest.raises(coscatter.UsageError, match="counted from 1"):
+            same.read([0])
     assert (result.tag, result.layout, pairs.owner(0)) == (42, pairs, world.size - 1)
     with pytest.raises(RoundFailed, match="shape"):
         world.scatter(pairs, "sum", [0, 1, 2], np.ones((2, 3)))
@@ -198,7 +202,7 @@ def a_killed_rank_resumes(world, grid):
     if world.restarted:
         assert world.open(world.last_committed(), grid).read([50]) == 7 * world.size
     else:
-        world.scatter(grid, "sum", [50], [7])
+        world.scatter(grid, "sum", [50], [7], first_index=1)
         if world.rank == 1:
             os.kill(os.getpid(), signal.SIGKILL)
     heard_of_restart = world.restarted

@@ -3,7 +3,7 @@
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::cast_slice;
-use coscatter_core::model::{Cells, Input, Layout, Op, Round, Spec, Type, Values, Writes, mix};
+use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
 use std::ops::Range;
 use std::sync::Arc;
@@ -113,8 +113,9 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub fn new(rng: &mut Rng, batch: &Batch, ty: Type, receipt: Arc<()>) -> Loan {
-        let first_index = rng.u64(..2);
+    pub fn new(rng: &mut Rng, rank: Rank, batch: &Batch, ty: Type, receipt: Arc<()>) -> Loan {
+        // A record holds 8 runs of first indices.
+        let first_index = rng.u64(..2) * u64::from(rank.0 < 7);
         let cells = Column::of(batch.cells.iter().map(|cell| cell + first_index));
         let values = Column::of(batch.bits.iter().copied());
         Loan { cells, values, index_type: rng.u32(..4), ty, first_index, _receipt: receipt }

@@ -49,7 +49,10 @@ impl<T: Element> Options<T> {
         Options { deadline: Some(deadline), ..self }
     }
 
-    /// The index that means cell 0 in this rank's input: 1 for Fortran. Reads always count from 0.
+    /// The index that means cell 0 in this rank's input: 1 for Fortran.
+    ///
+    /// The result counts cells in the same way, also when it is [opened](crate::World::open) again. A [`Layout`]
+    /// always counts from 0. Ranks may differ, in up to 8 groups of consecutive ranks.
     pub fn first_index(self, first: u64) -> Self {
         Options { first_index: first, ..self }
     }

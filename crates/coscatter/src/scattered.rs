@@ -63,9 +63,14 @@ pub struct Scattered<T> {
 impl<T: Element> Scattered<T> {
     /// The result in an answer about a round, or the error to hand to the caller.
     pub(crate) fn new(desk: &Arc<Desk>, rank: Rank, layout: &Layout, answer: Answer) -> Result<Self> {
-        let Answer::Committed { record, block, stats } = answer else { return Err(desk.hand_over(answer)) };
+        let Answer::Committed { record, block, mut stats } = answer else {
+            return Err(desk.hand_over(answer));
+        };
         let block = block.ok_or(Error::Lost { round: record.round, owner: rank })?;
-        let (desk, layout) = (desk.clone(), layout.clone());
+        let (desk, layout, first) = (desk.clone(), layout.clone(), record.first_indices.of(rank));
+        for range in &mut stats.hot_ranges {
+            (range.start, range.end) = (range.start.wrapping_add(first), range.end.wrapping_add(first));
+        }
         Ok(Scattered { desk, rank, record, layout, block, stats: stats.into(), element: PhantomData })
     }
 
@@ -76,22 +81,30 @@ impl<T: Element> Scattered<T> {
 
     /// The cells that [`local`](Self::local) holds.
     pub fn local_cells(&self) -> Range<u64> {
-        self.layout.block(self.rank.index())
+        let (block, first) = (self.layout.block(self.rank.index()), self.first_index());
+        block.start.wrapping_add(first)..block.end.wrapping_add(first)
+    }
+
+    /// The index of the array's first cell, as this rank gave it in [`Options`](crate::Options::first_index).
+    ///
+    /// [`read`](Self::read), [`local_cells`](Self::local_cells) and the hot ranges count from it.
+    pub fn first_index(&self) -> u64 {
+        self.record.first_indices.of(self.rank)
     }
 
     /// The values that this round gave to any cells, in the order asked. Not collective.
     ///
-    /// Cells count from 0. While an owner is down, its cells come from the copy.
+    /// Cells count as in the scatter. While an owner is down, its cells come from the copy.
     ///
     /// # Errors
     /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
     /// passes), or [`Error::Usage`] for a cell that the array does not have.
     pub fn read(&self, cells: &[u64]) -> Result<Vec<T>> {
-        let (round, count) = (self.round(), self.layout.cells());
-        if let Some(position) = cells.iter().position(|&cell| cell >= count) {
+        let (round, count, first) = (self.round(), self.layout.cells(), self.first_index());
+        if let Some(position) = cells.iter().position(|&cell| cell.wrapping_sub(first) >= count) {
             let cell = cells[position];
             return Err(Error::Usage(format!(
-                "cannot read cell {cell}, at position {position}: round {round} has {count} cells"
+                "cannot read cell {cell}, at position {position}: round {round} has {count} cells, counted from {first}"
             )));
         }
         let (began, width) = (Instant::now(), self.layout.components() as usize);
@@ -99,7 +112,11 @@ impl<T: Element> Scattered<T> {
         let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values()) / width;
         let mut values = vec![T::from_raw(0); cells.len() * width];
         for spans in batches(cells.len(), most) {
-            let asked = spans.iter().flat_map(|span| &cells[span.clone()]).copied().collect();
+            let asked = spans
+                .iter()
+                .flat_map(|span| &cells[span.clone()])
+                .map(|cell| cell.wrapping_sub(first))
+                .collect();
             let deadline = self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
             let request = |ticket| Request::Read(ticket, self.record, self.layout.clone(), asked);
             let bits = match self.desk.ask(deadline, request)? {
@@ -122,7 +139,7 @@ impl<T: Element> Scattered<T> {
         self.record.spec.tag
     }
 
-    /// Which rank owns which cells.
+    /// Which rank owns which cells, counted from 0.
     pub fn layout(&self) -> &Layout {
         &self.layout
     }

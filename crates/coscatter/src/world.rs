@@ -271,6 +271,8 @@ impl World {
 
     /// The result of a kept round, as after a restart. `T` and `layout` must be the round's own.
     ///
+    /// It counts cells from the first index that this rank gave to that round.
+    ///
     /// # Errors
     /// [`Error::Lost`] if this rank's block is. [`Error::Failed`] or [`Error::Expired`] for a round
     /// that is not kept. [`Error::Usage`] for one with no outcome yet, or another type or layout.

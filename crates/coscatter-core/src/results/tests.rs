@@ -47,7 +47,10 @@ impl Asker {
         channels.set_roster(Time::ZERO, roster.clone());
         let mut mail = Mail { me, now: Time::ZERO, channels, own: VecDeque::new(), council_messages: 0 };
         let spec = Spec::new(&layout(), Op::Sum, Type::F64, 0, 0);
-        let (record, mut ledger) = (Record { round: Round(1), epoch: EpochId(1), spec }, Ledger::default());
+        let (record, mut ledger) = (
+            Record { round: Round(1), epoch: EpochId(1), spec, first_indices: Default::default() },
+            Ledger::default(),
+        );
         for round in (1..=rounds).map(Round) {
             ledger.push(Outcome::Committed(Record { round, ..record }), terms.keep);
         }

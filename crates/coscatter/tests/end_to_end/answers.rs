@@ -2,7 +2,10 @@
 
 use crate::harness::reference::{Value, assert_same, bits, combine, masses, noise, skewed_cells};
 use crate::harness::threads::{job, job_with};
-use coscatter::{Config, Durability, Index, Layout, Max, Min, Op, Options, Or, Policy, Sum, World};
+use coscatter::{
+    BadInput, Config, Durability, Error, Fault, Index, Layout, Max, Min, Op, Options, Or, Policy, Rank,
+    Round, Scattered, Sum, World,
+};
 
 /// This rank's share of the writes, when all ranks share them out.
 fn share<'a, T>(world: &World, all: &'a [T], components: usize) -> &'a [T] {
@@ -118,6 +121,41 @@ fn each_rank_says_which_index_means_the_first_cell() {
         result.unwrap().local().to_vec()
     });
     assert_eq!(blocks.concat(), [2, 0, 0, 20]);
+}
+
+#[test]
+fn a_result_counts_cells_as_its_scatter_did_also_after_a_restart_with_an_empty_disk() {
+    let (store, layout) = (tempfile::tempdir().unwrap(), Layout::blocks(8, 4));
+    let adjust = |config: &mut Config| config.store = Some(store.path().into());
+    let first_of = |world: &World| [1, 0, 1, 1000][world.rank()];
+    let check = |world: &World, result: Scattered<i32>| {
+        let (first, start) = (first_of(world), first_of(world) + 2 * world.rank() as u64);
+        assert_eq!(result.read(&[first + 1, first + 7]).unwrap(), [4, 40]);
+        assert_eq!((result.first_index(), result.local_cells()), (first, start..start + 2));
+        for outside in [first.wrapping_sub(1), first + 8] {
+            assert!(matches!(result.read(&[outside]), Err(Error::Usage(_))));
+        }
+    };
+    job_with(&[2, 2], adjust, |world| {
+        let (first, options) = (first_of(world), Options::new().first_index(first_of(world)));
+        check(world, world.scatter_with(&layout, Sum, &[first + 1, first + 7], &[1, 10], options).unwrap());
+        world.scatter(&layout, Sum, &[0], &[0]).unwrap();
+        check(world, world.open(Round(1), &layout).unwrap());
+    });
+    std::fs::remove_dir_all(store.path().join("rank-3")).unwrap();
+    job_with(&[2, 2], adjust, |world| check(world, world.open(Round(1), &layout).unwrap()));
+}
+
+#[test]
+fn first_indices_that_the_log_cannot_record_fail_the_round() {
+    job(&[5, 4], |world| {
+        let (layout, first) = (Layout::blocks(9, 9), world.rank() as u64);
+        let scatter =
+            |first| world.scatter_with(&layout, Sum, &[first], &[1], Options::new().first_index(first));
+        let fault = Fault::BadInput { rank: Rank(8), what: BadInput::TooManyFirstIndices };
+        assert_eq!(scatter(first).unwrap_err().fault(), Some(&fault));
+        assert_eq!(scatter(first.min(7)).unwrap().read(&[first.min(7)]).unwrap(), [9]);
+    });
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl Current {
             Stage::Exchanging(mut exchange, spec) => {
                 let (block, balance) = exchange.take_result();
                 parts.shelf.hold(self.block_id(self.settings.rank), block);
-                parts.commit.vote_yes(spec, balance);
+                parts.commit.vote_yes(spec, balance, self.first_index);
                 self.meter.voted = Some(parts.mail.now);
                 Stage::Voted(exchange)
             }

@@ -46,6 +46,8 @@ pub(super) struct Current {
     pub epoch: EpochId,
     pub round: Round,
     stage: Stage,
+    /// The caller's, which outlasts its input.
+    first_index: u64,
     report: Report,
     /// The children that have not reported.
     awaited: BTreeSet<Rank>,
@@ -78,6 +80,7 @@ impl Current {
             epoch,
             round,
             stage: Stage::Uncalled,
+            first_index: 0,
             report: Report::default(),
             goes_ahead: false,
             head_start: None,
@@ -114,6 +117,7 @@ impl Current {
             Some(Call::Close) => self.survey(Report::called(rank, Intent::Close, None), None),
             Some(Call::Refuse(what)) => self.survey(Report::faulty(Fault::BadInput { rank, what }), None),
             Some(Call::Scatter { spec, layout, input }) => {
+                self.first_index = input.writes().first_index;
                 let (topology, host) = (self.roster.topology(), self.roster.topology().host(rank));
                 match Intake::new(&self.settings, (host, self.round), spec, layout, input) {
                     Ok(mut intake) => {
