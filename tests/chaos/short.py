@@ -26,6 +26,7 @@ SCENES = {
     6_000_003: (6, "kill during a cut until named"),
     7_000_000: (4, "launchers ended by out of restarts"),
     9_000_001: (5, "restarts on empty disks"),
+    14_000_000: (3, "kills that a child outlived"),
 }
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)

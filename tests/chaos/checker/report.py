@@ -24,6 +24,7 @@ class Report:
         )
         for fault in history.faults or []:
             self.counts.update(["commits unheard by a minority"] * fault.get("unheard", False))
+            self.counts.update(["kills that a child outlived"] * fault.get("outlived", False))
             self.counts.update(["faults during a fetch"] * fault.get("fetching", False))
             self.counts.update(f"restarts on {disk} disks" for disk in [fault.get("disks")] if disk)
             self.counts.update(

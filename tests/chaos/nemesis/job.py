@@ -63,6 +63,7 @@ class Process(Follower):
         options |= {"cells": topology.cells, "writes": topology.writes}
         options |= {"spread": "true", "weigh": "true"} if topology.spread else {}
         options |= {"curious": "true"} if topology.scenes else {}
+        options |= {"forks": "true"} if topology.forks else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 
     def kill(self):

@@ -19,6 +19,7 @@ class Topology:
     scenes: tuple = ()  # of scenes.py, played in turn in place of random faults
     deadline: float = None  # of every call, read and close
     spread: bool = False  # most steps have no hot range, and memory is weighed
+    forks: bool = False  # ranks have children that outlive them
     kinds: tuple = ()  # of random faults, if not the usual ones
 
     def fetch_seconds(self):
@@ -157,6 +158,14 @@ FETCHES = [
     Topology("6+1+1-fetches", (6, 1, 1), mbit=20, **FETCHING),
     Topology("6x2-fetches", (2,) * 6, mbit=10, **FETCHING),
 ]
+# Ranks fork children, which live on when their parents are killed.
+FIRST_FORK_SEED = 14_000_000
+FORKING = {**LIGHT, "timeout": 10, "forks": True, "scenes": ("kill_a_parent",)}
+FORKS = [
+    Topology("4x2-forks", (2,) * 4, **FORKING),
+    Topology("one-host-forks", (6,), **FORKING),
+    Topology("5x1-bare-forks", (1,) * 5, durability="bare", **FORKING),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -172,6 +181,7 @@ RANGES = {
     FIRST_HICCUP_SEED: HICCUPS,
     FIRST_GATE_SEED: GATES,
     FIRST_FETCH_SEED: FETCHES,
+    FIRST_FORK_SEED: FORKS,
 }
 
 

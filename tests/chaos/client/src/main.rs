@@ -1,5 +1,6 @@
 //! One rank of the chaos test. It judges nothing: it records what it gave and got, for the checker.
 
+mod children;
 mod reader;
 mod record;
 mod rounds;
@@ -50,6 +51,9 @@ struct Args {
     /// Also record this rank's stages, and on joining the outcomes of the latest rounds
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     curious: bool,
+    /// Keep forking children that do nothing, and outlive this process
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    forks: bool,
     /// The record's name [default: the rank and the time]
     #[arg(long)]
     name: Option<String>,
@@ -104,6 +108,10 @@ fn main() -> Result<()> {
         reader::recall_outcomes(&client)?;
         let client = client.clone();
         std::thread::spawn(move || watch::stages(&client));
+    }
+    if client.args.forks {
+        let client = client.clone();
+        std::thread::spawn(move || children::keep_forking(&client));
     }
     if client.args.weigh {
         let client = client.clone();
