@@ -28,8 +28,9 @@
 //! - **Bounded memory.** See [`World::memory_bound_bytes`]. Skew and stalled peers don't raise it.
 //!
 //! A [`World`] runs two threads, and a third if it records. They block all signals, and it installs no
-//! signal handlers.
+//! signal handlers. A forked child has none of its sockets and locks.
 
+mod close_on_fork;
 mod config;
 mod desk;
 mod element;

@@ -6,6 +6,7 @@ mod table;
 mod tests;
 mod text;
 
+use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::store::MAX_NAME_BYTES;
@@ -16,7 +17,6 @@ use std::ffi::OsString;
 use std::fmt;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,7 +84,7 @@ pub struct Config {
     /// The key is one that never recurs, and no rank chose a store or a durability when it was made.
     pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
-    pub(crate) held_port: Option<Arc<OwnedFd>>,
+    pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// What `mpirun` or `srun` says about the job.
     launch: Option<Launch>,
 }

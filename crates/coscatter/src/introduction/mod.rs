@@ -5,6 +5,7 @@
 
 mod addresses;
 
+use crate::close_on_fork::CloseOnFork;
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::key::Key;
@@ -16,7 +17,6 @@ use serde::de::DeserializeOwned;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 /// What each rank adds to an allgather: room for a [`Machine`] and a flag, or for a complaint.
@@ -95,10 +95,11 @@ impl<F: FnMut(&[u8], &mut [u8]) -> io::Result<()>> Group<F> {
 }
 
 /// Holds a free port for the seed, so that no other program or world takes it before a rank listens there.
-fn reserve(ip: IpAddr, ports: Option<RangeInclusive<u16>>) -> Result<(OwnedFd, SocketAddr)> {
+fn reserve(ip: IpAddr, ports: Option<RangeInclusive<u16>>) -> Result<(CloseOnFork, SocketAddr)> {
     let hold = |port| {
         let family = if ip.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-        let socket = net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        let socket =
+            CloseOnFork::open(|| net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None))?;
         net::bind(&socket, &SocketAddr::new(ip, port))?;
         // Set only now: the bind above then shares with nobody, yet a listener may follow it.
         sockopt::set_socket_reuseaddr(&socket, true)?;

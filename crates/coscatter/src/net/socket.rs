@@ -1,5 +1,6 @@
-//! The system calls on sockets. None blocks or raises SIGPIPE, and no descriptor survives an `exec`.
+//! The system calls on sockets. None blocks or raises SIGPIPE, and no descriptor survives a `fork` or an `exec`.
 
+use crate::close_on_fork::CloseOnFork;
 use crate::key::Key;
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -26,11 +27,11 @@ const KEEPALIVE_SECONDS: libc::c_int = 1;
 const DEFER_SECONDS: libc::c_int = 3;
 
 /// A stream socket, TCP or local.
-pub(super) struct Socket(OwnedFd);
+pub(super) struct Socket(CloseOnFork);
 
 impl Socket {
     fn new(family: AddressFamily) -> io::Result<Socket> {
-        Ok(Socket(net::socket_with(family, SocketType::STREAM, FLAGS, None)?))
+        Ok(Socket(CloseOnFork::open(|| net::socket_with(family, SocketType::STREAM, FLAGS, None))?))
     }
 
     /// Accepted sockets inherit these options from their listener.
@@ -114,11 +115,11 @@ impl Socket {
     #[cfg(test)]
     pub fn pair() -> (Socket, Socket) {
         let (one, other) = net::socketpair(AddressFamily::UNIX, SocketType::STREAM, FLAGS, None).unwrap();
-        (Socket(one), Socket(other))
+        [one, other].map(|end| Socket(CloseOnFork::open(|| io::Result::Ok(end)).unwrap())).into()
     }
 
     pub fn accept(&self) -> io::Result<Socket> {
-        Ok(Socket(net::accept_with(self, FLAGS)?))
+        Ok(Socket(CloseOnFork::open(|| net::accept_with(self, FLAGS))?))
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {

@@ -3,6 +3,7 @@
 //! Each rank holds open a file in memory, its *badge*, with the key and the seeds. The file has no path.
 //! Only those who may read the rank's environment can open it, through `/proc`, and it ends with the rank.
 
+use crate::close_on_fork::CloseOnFork;
 use crate::config::Config;
 use crate::key::Key;
 use coscatter_core::model::codec::{decode, encode};
@@ -41,11 +42,11 @@ struct Badge {
 }
 
 /// The rank can be found while the file is open. It runs all the same if there can be none.
-pub(super) fn wear(config: &Config) -> Option<File> {
+pub(super) fn wear(config: &Config) -> Option<CloseOnFork<File>> {
     let badge =
         Badge { key: config.key.as_ref()?.to_bytes(), seeds: config.seeds.clone(), size: config.size };
-    let mut file = File::from(memfd_create(NAME, MemfdFlags::CLOEXEC).ok()?);
-    file.write_all(&encode(&badge)).ok().map(|()| file)
+    let file = CloseOnFork::open(|| memfd_create(NAME, MemfdFlags::CLOEXEC).map(File::from)).ok()?;
+    (&*file).write_all(&encode(&badge)).ok().map(|()| file)
 }
 
 /// The jobs of this user that have a rank on this machine, by their lowest process id. Paused ranks count.

@@ -3,6 +3,7 @@
 use super::badge;
 use super::line::{Committed, Line, Place};
 use super::recorder::Recorder;
+use crate::close_on_fork::CloseOnFork;
 use crate::config::Config;
 use crate::error::Result;
 use crate::key::Key;
@@ -19,7 +20,7 @@ pub(crate) struct Observer {
     recorder: Option<Recorder>,
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
-    _badge: Option<std::fs::File>,
+    _badge: Option<CloseOnFork<std::fs::File>>,
 }
 
 impl Observer {

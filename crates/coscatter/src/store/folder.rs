@@ -3,6 +3,7 @@
 //! Files are reached through the open folder and not by path. If another folder takes this one's
 //! name, we don't write into it without its lock.
 
+use crate::close_on_fork::CloseOnFork;
 use rustix::fs::{AtFlags, Dir, FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::{DirBuilder, File};
@@ -35,7 +36,7 @@ impl Place {
 pub(super) struct Folder {
     place: Place,
     directory: File,
-    lock: File,
+    lock: CloseOnFork<File>,
     /// There was no state file until the lock was taken.
     made_state: bool,
     remove_at_drop: bool,
@@ -49,7 +50,7 @@ impl Folder {
             let made_state =
                 rustix::fs::statat(&directory, STATE, AtFlags::empty()).err() == Some(Errno::NOENT);
             // A predecessor that is closing removes the folder, at any point of this attempt.
-            match open_in(&directory, STATE, OFlags::RDWR | OFlags::CREATE) {
+            match CloseOnFork::open(|| open_in(&directory, STATE, OFlags::RDWR | OFlags::CREATE)) {
                 Ok(lock) if try_lock(&lock)? && lock.metadata()?.nlink() > 0 => {
                     let remove_at_drop = matches!(place, Place::Temporary { .. });
                     return Ok(Folder { place, directory, lock, made_state, remove_at_drop });
@@ -57,8 +58,8 @@ impl Folder {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ if start.elapsed() > LOCK_PATIENCE => {
                     return Err(io::Error::other(
-                        "another process holds its lock; end the older start of this rank and any child \
-                         that it forked, or give this one another COSCATTER_STORE",
+                        "another process holds its lock; end the older start of this rank, \
+                         or give this one another COSCATTER_STORE",
                     ));
                 }
                 _ => std::thread::sleep(Duration::from_millis(10)),
@@ -70,8 +71,9 @@ impl Folder {
         self.place.path()
     }
 
+    /// It is opened anew: a duplicate of the lock's descriptor would carry the lock into a forked child.
     pub fn state_file(&self) -> io::Result<File> {
-        self.lock.try_clone()
+        self.open(STATE, OFlags::RDWR)
     }
 
     /// Says that the store now holds something that a restarted rank would want.
@@ -126,7 +128,7 @@ impl Drop for Folder {
         if self.remove_at_drop && self.check_present().is_ok() {
             let _ = std::fs::remove_dir_all(self.path());
         }
-        // Closing the file would not be enough while a forked child has it open too.
+        // Closing the file would not be enough while a child that is about to `exec` has it open too.
         let _ = rustix::fs::flock(&self.lock, FlockOperation::Unlock);
     }
 }

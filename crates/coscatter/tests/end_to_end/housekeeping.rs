@@ -2,6 +2,7 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
+use coscatter::{Fault, Rank};
 use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
@@ -70,6 +71,27 @@ fn a_forked_child_is_refused_and_does_no_harm() {
     job.commit(1);
     assert_eq!(job.ask(&job.all(), Order::Fork), Got::Done);
     job.commit(2);
+    job.close();
+}
+
+#[test]
+fn a_forked_child_that_outlives_its_rank_hides_no_death_and_holds_up_no_restart() {
+    // Silence would not be noticed within the test's patience. Only the end of the sockets can tell.
+    let mut job = Job::start_from(1, &[2, 2], &[("COSCATTER_TIMEOUT", "1000s")]);
+    let round = job.commit(1);
+    let Got::Child { pid } = job.ask(&[1], Order::ForkIdler) else { panic!("no child") };
+    job.commit(2);
+    job.kill(&[1]);
+    assert_eq!(job.fail(&job.all_but(&[1]), 3), Fault::Unreachable { rank: Rank(1) });
+    job.restart(&[1]);
+    job.hear_of_restart(&[1], round.next().next());
+    job.check_kept(round, 1);
+
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    let files: Vec<_> = descriptors.map(|it| fs::read_link(it.unwrap().path()).unwrap()).collect();
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    assert!(!files.is_empty(), "the child has ended");
+    assert!(!format!("{files:?}{maps}").contains("memfd:coscatter"), "it has the key, or the rings");
     job.close();
 }
 

@@ -65,6 +65,8 @@ impl Rings {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let map = MmapOptions::new().len(COUNTERS_BYTES + 2 * size).map_raw(file)?;
+        // A forked child has no engine, and would only keep the memory from being freed.
+        let _ = map.advise(memmap2::Advice::DontFork);
         Ok(Rings { bell, map, size, side: usize::from(dialled), written: 0, read: 0, peer_gone: false })
     }
 

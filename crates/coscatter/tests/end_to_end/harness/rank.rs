@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Set for a process that is to be a rank.
 pub const MARK: &str = "END_TO_END_RANK";
@@ -40,6 +40,8 @@ pub enum Order {
     LastCommitted,
     /// Tries the world in a forked child.
     Fork,
+    /// Forks a child that does nothing, and lives as long as the job's folder.
+    ForkIdler,
     /// Installs a subscriber for logs that takes nothing.
     Subscribe,
     Close,
@@ -52,6 +54,7 @@ pub enum Got {
     Values(Bits),
     Commit { round: Round, tag: u64 },
     Done,
+    Child { pid: i32 },
     Failed { round: Round, fault: Fault, host: String },
     InDoubt(Round, Vec<Rank>),
     Lost(Rank),
@@ -140,6 +143,7 @@ impl Caller {
             Order::Outcome(round) => Ok(self.world.outcome(round, None)?.map_or(Got::Done, commit)),
             Order::LastCommitted => Ok(self.world.last_committed().map_or(Got::Done, commit)),
             Order::Fork => Ok(self.fork()),
+            Order::ForkIdler => Ok(fork_idler()),
             Order::Subscribe => {
                 let installed = tracing::subscriber::set_global_default(Deaf);
                 Ok(installed.map_or_else(|error| Got::Other(error.to_string()), |()| Got::Done))
@@ -183,6 +187,18 @@ impl Caller {
             errors.iter().all(|error| matches!(error, Some(Error::Usage(why)) if why.contains("fork")));
         std::process::exit(i32::from(!refused))
     }
+}
+
+fn fork_idler() -> Got {
+    let (folder, began) = (std::env::temp_dir(), Instant::now());
+    // SAFETY: the child only looks at a folder and sleeps.
+    if let ForkResult::Parent { child } = unsafe { fork() }.unwrap() {
+        return Got::Child { pid: child.as_raw() };
+    }
+    while folder.exists() && began.elapsed() < 3 * super::PATIENCE {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    std::process::exit(0)
 }
 
 struct Deaf;
