@@ -1,10 +1,14 @@
 //! Hands a caller's writes to the engine's thread without copying them.
+//!
+//! The engine sees only plain slices. The caller's `AsRef` and `Drop` never run on it, where they could hang or end the rank.
 
+use crate::threads;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Cells, Input, Writes};
 use std::convert::Infallible;
-use std::marker::PhantomData;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::mem::ManuallyDrop;
+use std::ptr::NonNull;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 
 /// A type that can name cells: `u32`, `u64`, `i32`, `i64` or `usize`. A negative index is bad input.
 pub trait Index: Copy + Send + Sync + 'static + sealed::AsCells {}
@@ -35,29 +39,45 @@ index!(usize, U64);
 #[cfg(target_pointer_width = "32")]
 index!(usize, U32);
 
-struct Held<C, V, I, T> {
-    cells: C,
-    values: V,
+/// The caller's slices, as the engine holds them. Neither reading nor dropping this runs code of the caller's.
+struct Borrowed<I, T> {
+    cells: NonNull<[I]>,
+    values: NonNull<[T]>,
     first_index: u64,
-    types: PhantomData<(I, T)>,
-    /// Never sends. Dropping it tells a lender that the writes are no longer in use.
-    _loan: Option<SyncSender<Infallible>>,
+    /// Never sends. Dropping it tells the [`Lender`] that the slices are no longer in use.
+    _in_use: SyncSender<Infallible>,
 }
 
-impl<C: AsRef<[I]> + Send, V: AsRef<[T]> + Send, I: Index, T: Element> Input for Held<C, V, I, T> {
+// SAFETY: it stands for two shared slices.
+unsafe impl<I: Sync, T: Sync> Send for Borrowed<I, T> {}
+
+impl<I: Index, T: Element> Input for Borrowed<I, T> {
     fn writes(&self) -> Writes<'_> {
-        let (cells, values) = (I::as_cells(self.cells.as_ref()), T::values(self.values.as_ref()));
-        Writes { cells, values, first_index: self.first_index }
+        // SAFETY: whoever called `borrow` keeps the slices until `self` has been dropped.
+        let (cells, values) = unsafe { (self.cells.as_ref(), self.values.as_ref()) };
+        Writes { cells: I::as_cells(cells), values: T::values(values), first_index: self.first_index }
     }
 }
 
-/// An input that owns its writes.
-pub(crate) fn own<I: Index, T: Element>(
-    cells: impl AsRef<[I]> + Send + 'static,
-    values: impl AsRef<[T]> + Send + 'static,
+/// Dropping this waits until the engine has dropped its input.
+struct Lender(Receiver<Infallible>);
+
+impl Drop for Lender {
+    fn drop(&mut self) {
+        let Err(_) = self.0.recv();
+    }
+}
+
+/// # Safety
+/// The slices must stay valid until the lender has been dropped.
+unsafe fn borrow<I: Index, T: Element>(
+    cells: &[I],
+    values: &[T],
     first_index: u64,
-) -> Box<dyn Input> {
-    Box::new(Held { cells, values, first_index, types: PhantomData::<(I, T)>, _loan: None })
+) -> (Lender, Box<dyn Input>) {
+    let (in_use, returned) = sync_channel(0);
+    let input = Borrowed { cells: cells.into(), values: values.into(), first_index, _in_use: in_use };
+    (Lender(returned), Box::new(input))
 }
 
 /// Gives `borrower` an input that borrows its writes. Neither returns nor unwinds until it is dropped.
@@ -67,21 +87,61 @@ pub(crate) fn lend<I: Index, T: Element, R>(
     first_index: u64,
     borrower: impl FnOnce(Box<dyn Input>) -> R,
 ) -> R {
-    struct Lender(Receiver<Infallible>);
-    impl Drop for Lender {
-        fn drop(&mut self) {
-            let Err(_) = self.0.recv();
-        }
+    // SAFETY: the slices outlive this call, and so `_lender`.
+    let (_lender, input) = unsafe { borrow(cells, values, first_index) };
+    borrower(input)
+}
+
+/// The arguments of `begin`, which stay on the caller's side while the engine reads their slices.
+pub(crate) struct Owner {
+    /// Fields drop in order: first this waits for the engine.
+    lender: Lender,
+    _arguments: Arguments,
+}
+
+/// A leaked box, since moving a `Box` would claim that nothing points into it.
+struct Arguments(NonNull<dyn Send>);
+
+// SAFETY: it owns something that is `Send`.
+unsafe impl Send for Arguments {}
+// SAFETY: a shared `Owner` gives access to nothing.
+unsafe impl Sync for Owner {}
+
+impl Drop for Arguments {
+    fn drop(&mut self) {
+        // SAFETY: it came from `Box::leak`, and its slices are no longer in use.
+        drop(unsafe { Box::from_raw(self.0.as_ptr()) });
+    }
+}
+
+impl Owner {
+    /// Calls each `as_ref` once, here.
+    pub fn new<I: Index, T: Element>(
+        cells: impl AsRef<[I]> + Send + 'static,
+        values: impl AsRef<[T]> + Send + 'static,
+        first_index: u64,
+    ) -> (Owner, Box<dyn Input>) {
+        let both = NonNull::from(Box::leak(Box::new((cells, values))));
+        let arguments = Arguments(both);
+        // SAFETY: nothing moves or touches the pair again until `arguments` drops, which is after the lender.
+        let (lender, input) = unsafe {
+            let (cells, values) = both.as_ref();
+            borrow(cells.as_ref(), values.as_ref(), first_index)
+        };
+        (Owner { lender, _arguments: arguments }, input)
     }
 
-    let (loan, returned) = sync_channel(0);
-    let _lender = Lender(returned);
-    let input =
-        Box::new(Held { cells, values, first_index, types: PhantomData::<(I, T)>, _loan: Some(loan) });
-    // SAFETY: only the lifetime changes. The slices can be reached only through a borrow of the box,
-    // and `_lender` keeps this call from ending, in any way, until the box has dropped its `_loan`.
-    let input = unsafe { std::mem::transmute::<Box<dyn Input + '_>, Box<dyn Input + 'static>>(input) };
-    borrower(input)
+    /// Drops it without waiting for the round: here if the engine is done with it, or else on a thread of its own.
+    pub fn drop_when_read(self) {
+        if self.lender.0.try_recv() == Err(TryRecvError::Disconnected) {
+            return;
+        }
+        // With no thread to be had it leaks, since waiting here would hide a collective in a `Drop`.
+        let owner = ManuallyDrop::new(self);
+        if let Err(error) = threads::spawn("coscatter-drop", move || drop(ManuallyDrop::into_inner(owner))) {
+            tracing::warn!("the input of a dropped round will never be freed: {error}");
+        }
+    }
 }
 
 #[cfg(test)]

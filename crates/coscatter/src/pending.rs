@@ -2,6 +2,7 @@
 
 use crate::desk::Desk;
 use crate::error::Result;
+use crate::input::Owner;
 use crate::scattered::Scattered;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Layout, Rank};
@@ -14,7 +15,8 @@ use std::time::Duration;
 /// An open round, from [`World::begin`](crate::World::begin). It goes on in the background.
 ///
 /// Dropping this does not stop the round. If that round fails, this rank's next call is
-/// [`Cancelled`](crate::Error::Cancelled), so the failure is never missed.
+/// [`Cancelled`](crate::Error::Cancelled), so the failure is never missed. If the round still needs its input,
+/// a thread is started that drops the input later.
 #[must_use = "only `wait` tells whether the round committed"]
 pub struct Pending<T> {
     pub(crate) desk: Arc<Desk>,
@@ -22,6 +24,8 @@ pub struct Pending<T> {
     pub(crate) rank: Rank,
     pub(crate) layout: Layout,
     pub(crate) deadline: Option<Duration>,
+    /// `None` once it has been dropped.
+    pub(crate) input: Option<Owner>,
     pub(crate) element: PhantomData<T>,
 }
 
@@ -32,11 +36,15 @@ impl<T: Element> Pending<T> {
     }
 
     /// Waits for the round's outcome, until the deadline of its options or of the world, if any.
+    /// Then it drops the round's input.
     ///
     /// # Errors
     /// Those of [`World::scatter`](crate::World::scatter).
-    pub fn wait(self) -> Result<Scattered<T>> {
-        Scattered::new(&self.desk, self.rank, &self.layout, self.desk.take(self.ticket, self.deadline)?)
+    pub fn wait(mut self) -> Result<Scattered<T>> {
+        let answer = self.desk.take(self.ticket, self.deadline);
+        let result = answer.and_then(|answer| Scattered::new(&self.desk, self.rank, &self.layout, answer));
+        drop(self.take_input());
+        result
     }
 
     /// Like [`wait`](Self::wait), with this deadline: [`InDoubt`](crate::Error::InDoubt) when it passes.
@@ -46,9 +54,22 @@ impl<T: Element> Pending<T> {
     }
 }
 
+impl<T> Pending<T> {
+    /// A forked child leaves the input alone: no engine there would ever give it back.
+    fn take_input(&mut self) -> Option<Owner> {
+        if self.desk.is_forked() {
+            std::mem::forget(self.input.take());
+        }
+        self.input.take()
+    }
+}
+
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
         self.desk.abandon(self.ticket);
+        if let Some(input) = self.take_input() {
+            input.drop_when_read();
+        }
     }
 }
 

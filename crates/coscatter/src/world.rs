@@ -3,7 +3,7 @@
 use crate::config::Config;
 use crate::engine::{self, Running};
 use crate::error::{Error, Result};
-use crate::input::{self, Index};
+use crate::input::{self, Index, Owner};
 use crate::logs::Logs;
 use crate::options::Options;
 use crate::pending::Pending;
@@ -169,8 +169,9 @@ impl World {
 
     /// Begins a scatter and returns at once, so that the caller can compute meanwhile. Collective.
     ///
-    /// It takes a `Vec`, an `Arc<[T]>` or the like, and drops it once it has been read. When a
-    /// round fails, whatever was begun behind it before the failure was heard of is cancelled.
+    /// It takes a `Vec`, an `Arc<[T]>` or the like, which [`Pending::wait`] drops. The slices are taken
+    /// here, once. When a round fails, whatever was begun behind it before the failure was heard of
+    /// is cancelled.
     ///
     /// # Errors
     /// [`Error::Usage`] if [`Config::keep`] - 1 rounds are open already. All else comes from
@@ -196,13 +197,21 @@ impl World {
         values: impl AsRef<[T]> + Send + 'static,
         options: Options<T>,
     ) -> Result<Pending<T>> {
-        self.expect_scatter(layout, values.as_ref().len());
-        let input = input::own(cells, values, options.first_index);
+        let (owner, input) = Owner::new(cells, values, options.first_index);
+        self.expect_scatter(layout, input.writes().values.shape().1);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
         let ticket = desk.begin(most_open, |ticket| Request::Begin(ticket, call))?;
         let (layout, deadline) = (layout.clone(), options.deadline);
-        Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, element: PhantomData })
+        Ok(Pending {
+            desk,
+            ticket,
+            rank: self.rank,
+            layout,
+            deadline,
+            input: Some(owner),
+            element: PhantomData,
+        })
     }
 
     /// Takes this rank's place in the next round, and fails it everywhere as bad input. Collective.
@@ -316,5 +325,30 @@ impl fmt::Debug for World {
             .field("rank", &self.rank())
             .field("size", &self.size())
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coscatter_core::model::{Input, Writes};
+
+    #[test]
+    fn a_panic_in_the_engine_is_an_error_for_every_caller() {
+        struct Treacherous;
+        impl Input for Treacherous {
+            fn writes(&self) -> Writes<'_> {
+                panic!("on purpose")
+            }
+        }
+        let (world, layout) = (World::join(Config::default()).unwrap(), Layout::blocks(1, 1));
+        let spec = Options::<f64>::new().spec(&layout, Op::Max);
+        let call = Call::Scatter { spec, layout: layout.clone(), input: Box::new(Treacherous) };
+        let (desk, broken) = (&world.engine.desk, Error::Internal("on purpose".into()));
+        let ticket = desk.begin(1, |ticket| Request::Begin(ticket, call)).unwrap();
+        assert_eq!(world.scatter(&layout, Op::Max, &[0], &[1.0]).unwrap_err(), broken);
+        for error in [desk.take(ticket, None).err(), world.status().err(), world.close().err()] {
+            assert_eq!(error.as_ref(), Some(&broken));
+        }
     }
 }

@@ -1,6 +1,4 @@
 //! Where a world's callers and its engine meet: requests go in, in order, and answers come out.
-//!
-//! Nothing of the caller's is dropped under the lock, since its `Drop` may call the library.
 
 mod failures;
 mod tickets;

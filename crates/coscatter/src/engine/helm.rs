@@ -4,17 +4,7 @@
 //! a core that other ranks' engines were woken on too, and must wake the caller in turn.
 //! journal/small-rounds.md has the figures.
 
-use std::cell::Cell;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-
-thread_local! {
-    static IS_STEERING: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether this thread is inside an engine, as it is when the engine drops a caller's input.
-pub(super) fn is_steering() -> bool {
-    IS_STEERING.get()
-}
 
 /// A lock on an engine, which a caller gets ahead of the engine's thread.
 pub(super) struct Helm<Engine> {
@@ -40,9 +30,7 @@ impl<Engine> Helm<Engine> {
     pub fn take_over(&self, gives_up: impl Fn() -> bool, steer: impl FnOnce(&mut Engine)) {
         let Some(_gate) = spin_for(&self.gate, &gives_up) else { return };
         let Some(mut engine) = spin_for(&self.engine, &gives_up) else { return };
-        let before = IS_STEERING.replace(true);
         steer(&mut engine);
-        IS_STEERING.set(before);
     }
 }
 
@@ -59,6 +47,7 @@ fn spin_for<T>(lock: &Mutex<T>, gives_up: impl Fn() -> bool) -> Option<MutexGuar
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::cell::Cell;
 
     #[test]
     fn a_caller_who_gives_up_on_a_held_helm_leaves_it_free_for_the_next() {
@@ -66,7 +55,7 @@ mod tests {
         let held = helm.lock();
         helm.take_over(|| tries.replace(tries.get() + 1) == 3, |turns| *turns += 1);
         drop(held);
-        helm.take_over(|| false, |turns| *turns += 10 * i32::from(is_steering()));
-        assert_eq!((*helm.lock(), is_steering()), (10, false));
+        helm.take_over(|| false, |turns| *turns += 10);
+        assert_eq!(*helm.lock(), 10);
     }
 }

@@ -42,7 +42,7 @@ impl Drop for Running {
         if self.desk.is_forked() {
             // The thread does not exist in this process, so it can be neither joined nor detached.
             std::mem::forget(thread);
-        } else if thread.thread().id() != std::thread::current().id() && !helm::is_steering() {
+        } else {
             let _ = thread.join();
         }
     }

@@ -10,6 +10,7 @@ mod crashes;
 mod disks;
 mod formats;
 mod housekeeping;
+mod inputs;
 mod jobs;
 mod restarts;
 mod rounds;

@@ -3,7 +3,7 @@
 use crate::harness::PATIENCE;
 use crate::harness::threads::{configs, each, job, job_with};
 use coscatter::{
-    Config, Durability, Error, Fault, Layout, Max, Options, Pending, Rank, Round, Scattered, Sum, World,
+    Config, Durability, Error, Fault, Layout, Options, Pending, Rank, Round, Scattered, Sum, World,
 };
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
@@ -239,22 +239,4 @@ fn dropping_a_world_is_no_collective_and_leaves_its_results_valid() {
     for error in each(worlds.iter().collect(), |world| step(world, 3).unwrap_err()) {
         assert_eq!(error.fault(), Some(&Fault::Unreachable { rank: Rank(2) }));
     }
-}
-
-#[test]
-fn a_panic_in_the_engine_is_an_error_for_every_caller() {
-    struct Treacherous;
-    impl AsRef<[u32]> for Treacherous {
-        fn as_ref(&self) -> &[u32] {
-            panic!("on purpose")
-        }
-    }
-    let world = World::join(Config::default()).unwrap();
-    let pending = world.begin(&grid(&world), Max, Treacherous, [1.0], Options::new()).unwrap();
-    let broken = Some(Error::Internal("on purpose".into()));
-    assert_eq!(step(&world, 1).err(), broken);
-    assert_eq!(
-        [pending.wait().err(), world.status().err(), world.close().err()],
-        [(); 3].map(|()| broken.clone())
-    );
 }
