@@ -17,7 +17,8 @@
 !> coscatter_scatter(world, layout, op, cells, values, result [, tag, fill, deadline, first_index, stat])
 !> coscatter_begin(world, layout, op, cells, values, pending [, tag, fill, deadline, first_index, stat])
 !>     Collective. Contiguous arrays are not copied. For coscatter_begin they must be contiguous targets,
-!>     and stay as they are until coscatter_wait.
+!>     and stay as they are until coscatter_wait. They are read in place, and nothing can guard them:
+!>     after a change the round may fail, or commit wrong values.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released.

@@ -57,6 +57,7 @@ contains
   end subroutine
 
   ! The arrays are pointers so that the compiler refuses an expression, which would be gone after this call.
+  ! They are read until coscatter_wait. After a change the round may fail, or commit wrong values.
   subroutine begin(world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat)
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout

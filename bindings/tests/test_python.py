@@ -20,6 +20,8 @@ CONTRACT = [sys.executable, PROGRAMS / "contract.py"]
         "awkward_arrays_are_read_rightly",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "arrays_go_in_and_out_without_a_copy",
+        "arrays_are_read_only_while_a_round_has_them",
+        "writing_by_another_view_crashes_no_rank",
         "open_rounds_cancel_expire_and_reopen",
     ],
 )
@@ -35,6 +37,11 @@ def test_giving_up(case):
 
 def test_a_killed_rank_is_named_and_resumes_from_what_committed_last():
     assert launch(3, *CONTRACT, "a_killed_rank_resumes", options=["--max-restarts", 1]).count("passed") == 3
+
+
+def test_a_killed_rank_is_restarted_though_its_worker_lives_on():
+    output = launch(3, *CONTRACT, "a_killed_rank_with_a_worker_resumes", options=["--max-restarts", 1])
+    assert output.count("passed") == 3
 
 
 def test_ctrl_c_ends_a_join_that_waits_for_a_missing_rank():

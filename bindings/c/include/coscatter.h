@@ -364,6 +364,7 @@ void coscatter_result_free(struct coscatter_result *result);
 
 // Collective: merges every rank's `values` into the `cells` that they name, in a new result.
 // The round commits on all ranks or fails on all. `values` holds all components of each index in turn.
+// No other thread may change the arrays meanwhile: see coscatter_begin.
 coscatter_status coscatter_scatter(const struct coscatter_world *world,
                                    const struct coscatter_layout *layout,
                                    coscatter_op op,
@@ -373,7 +374,8 @@ coscatter_status coscatter_scatter(const struct coscatter_world *world,
                                    struct coscatter_result **result);
 
 // Collective: like coscatter_scatter, but returns at once, so that the caller can compute meanwhile.
-// The arrays must stay valid and unchanged until coscatter_wait returns.
+// The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
+// than once, and nothing can guard them: after a change the round may fail, or commit wrong values.
 // One round fewer than the setting COSCATTER_KEEP may be open.
 coscatter_status coscatter_begin(const struct coscatter_world *world,
                                  const struct coscatter_layout *layout,

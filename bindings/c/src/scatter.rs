@@ -43,6 +43,7 @@ pub struct PendingHandle(Box<dyn AnyPending>);
 
 /// Collective: merges every rank's `values` into the `cells` that they name, in a new result.
 /// The round commits on all ranks or fails on all. `values` holds all components of each index in turn.
+/// No other thread may change the arrays meanwhile: see coscatter_begin.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_scatter(
     world: Option<&WorldHandle>,
@@ -65,7 +66,8 @@ pub unsafe extern "C" fn coscatter_scatter(
 }
 
 /// Collective: like coscatter_scatter, but returns at once, so that the caller can compute meanwhile.
-/// The arrays must stay valid and unchanged until coscatter_wait returns.
+/// The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
+/// than once, and nothing can guard them: after a change the round may fail, or commit wrong values.
 /// One round fewer than the setting COSCATTER_KEEP may be open.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_begin(

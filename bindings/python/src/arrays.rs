@@ -1,6 +1,7 @@
 //! NumPy arrays on their way in: lent as they are if possible, and never misread.
 
 use crate::errors::usage;
+use crate::read_only::ReadOnly;
 use coscatter::{Type, with_element};
 use numpy::prelude::*;
 use numpy::{PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
@@ -10,6 +11,7 @@ use std::ptr::NonNull;
 /// An aligned array in C order, of one of the library's types.
 pub(crate) struct Array<'py> {
     array: Bound<'py, PyUntypedArray>,
+    given: Bound<'py, PyAny>,
     pub ty: Type,
 }
 
@@ -29,7 +31,7 @@ impl<'py> Array<'py> {
                 "{name} has dtype {found}, not a native one of 32 or 64 bits; use astype"
             )));
         };
-        Ok(Array { array, ty })
+        Ok(Array { array, given: given.clone(), ty })
     }
 
     /// Like `new`, for a row of integers.
@@ -57,7 +59,8 @@ impl<'py> Array<'py> {
         // NumPy calls any empty array aligned, whatever its address.
         let start = NonNull::new(typed.data()).filter(|_| !typed.is_empty()).unwrap_or(NonNull::dangling());
         let items = NonNull::slice_from_raw_parts(start, typed.len());
-        Ok(Lent { _owner: self.array.clone().into_any().unbind(), items })
+        let _read_only = ReadOnly::new(&self.array, &self.given);
+        Ok(Lent { _owner: self.array.clone().into_any().unbind(), _read_only, items })
     }
 }
 
@@ -65,9 +68,10 @@ pub(crate) fn dtype_of(py: Python<'_>, ty: Type) -> Bound<'_, PyArrayDescr> {
     with_element!(ty, dtype(py))
 }
 
-/// An array's items, which the library's thread can read and drop without the GIL.
+/// An array's items, which the library's thread can read without the GIL. The array is read-only meanwhile.
 pub(crate) struct Lent<T> {
     _owner: Py<PyAny>,
+    _read_only: ReadOnly,
     items: NonNull<[T]>,
 }
 
@@ -77,7 +81,7 @@ unsafe impl<T: Sync> Send for Lent<T> {}
 impl<T> AsRef<[T]> for Lent<T> {
     fn as_ref(&self) -> &[T] {
         // SAFETY: the owner keeps the items alive, NumPy won't resize an array to which we hold a reference,
-        // and `Array` checked their order, type and alignment. The docstrings forbid writing to them meanwhile.
+        // and `Array` checked their order, type and alignment. The docstrings forbid writing by other views.
         unsafe { self.items.as_ref() }
     }
 }

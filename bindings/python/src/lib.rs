@@ -8,6 +8,7 @@ mod errors;
 mod join;
 mod layout;
 mod pending;
+mod read_only;
 mod results;
 mod round;
 mod waiting;

@@ -66,7 +66,7 @@ impl World {
     /// "min" or "or". The round commits on all ranks, or raises RoundFailed on all.
     ///
     /// Values are floats or integers, and cells integers, of 32 or 64 bits. With k components, values
-    /// has the shape (n, k). Contiguous arrays are not copied, and no thread may change them meanwhile.
+    /// has the shape (n, k). Contiguous arrays are not copied, and are read-only meanwhile: see `begin`.
     /// A negative index is out of range: it does not count from the end.
     ///
     /// `tag` names the round, `fill` is what untouched cells hold, and `first_index` is the index of
@@ -91,7 +91,10 @@ impl World {
 
     /// Collective: like `scatter`, but returns at once, so that the caller can compute meanwhile.
     ///
-    /// The arrays must not be changed until the round has been waited for.
+    /// The arrays are read in place, so they are read-only until the round has been waited for, and a view
+    /// that is made of them meanwhile stays so. NumPy cannot guard their memory against other views that
+    /// exist already, against the larger array of which one is a slice, or against compiled code.
+    /// Don't write through those: the round may then fail, or commit wrong values.
     #[pyo3(signature = (layout, op, cells, values, *, tag = None, fill = None, deadline = None, first_index = None))]
     fn begin<'py>(
         &self,

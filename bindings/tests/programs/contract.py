@@ -1,8 +1,10 @@
 """The contract, as a Python program sees it. Each rank runs the one case that the argument names."""
 
+import contextlib
 import gc
 import json
 import math
+import multiprocessing
 import os
 import signal
 import sys
@@ -133,6 +135,44 @@ def arrays_go_in_and_out_without_a_copy(world, _):
     assert (block == world.size).all()
 
 
+def arrays_are_read_only_while_a_round_has_them(world, grid):
+    cells, table, halves = np.zeros(6, "i4"), np.ones((2, 3)), np.ones(12)
+    flat, front, constant = table.ravel(), halves[:6], np.ones(6)
+    constant.flags.writeable = False
+    first, second, third = (world.begin(grid, "sum", cells, it) for it in (flat, front, constant))
+    for array in (cells, table, flat, front):
+        with pytest.raises(ValueError, match="read-only"):
+            array[:] = 2
+    halves[6:] = 2  # The other half of a double buffer.
+    assert first.wait().read([0]) == 6 * world.size
+    assert [it.flags.writeable for it in (cells, table, flat, front)] == [False, True, True, False]
+    assert second.wait().read([0]) == third.wait().read([0]) == 6 * world.size
+    assert [it.flags.writeable for it in (cells, front, constant)] == [True, True, False]
+
+    subclass = np.ones(6).view(np.recarray)
+    with world.begin(grid, "sum", cells, subclass):
+        assert not subclass.flags.writeable
+    for mistake in [dict(values=flat[:1]), dict(values=flat, tag=-1)]:
+        with pytest.raises(RoundFailed):
+            world.scatter(grid, "sum", cells, **mistake)
+    assert subclass.flags.writeable and cells.flags.writeable and flat.flags.writeable
+    world.begin(grid, "sum", cells, flat)  # Nobody waits for it.
+    while not (cells.flags.writeable and flat.flags.writeable):
+        time.sleep(0.01)
+
+
+def writing_by_another_view_crashes_no_rank(world, _):
+    grid = Layout.blocks(1_000_000, world.size)
+    for wrong in [grid.cells - 1, grid.cells, -1, 2**62]:
+        cells, values = np.zeros(grid.cells + 1, "i8"), np.ones(grid.cells + 1)
+        pending = world.begin(grid, "sum", cells[1:], values[1:])
+        while world.rank == 0 and not pending.ready(0.001):
+            cells[:], values[:] = wrong, np.nan
+        with contextlib.suppress(RoundFailed):
+            pending.wait()
+    assert world.scatter(grid, "sum", [0], [1]).read([0]) == world.size
+
+
 def open_rounds_cancel_expire_and_reopen(world, grid):
     bad, behind = world.begin(grid, "sum", [CELLS], [1]), world.begin(grid, "sum", [0], [1])
     with pytest.raises(RoundFailed):
@@ -214,6 +254,12 @@ def a_killed_rank_resumes(world, grid):
             assert failure.ranks == (1,)
             heard_of_restart |= failure.is_restart
     assert heard_of_restart
+
+
+def a_killed_rank_with_a_worker_resumes(world, grid):
+    if world.rank == 1 and not world.restarted:
+        multiprocessing.get_context("fork").Process(target=time.sleep, args=[20]).start()
+    a_killed_rank_resumes(world, grid)
 
 
 if __name__ == "__main__":

@@ -29,6 +29,8 @@ pub(super) fn fetch_ahead<T>(all: &[T], chunk: &Range<usize>) {
 }
 
 /// The cells of a chunk, counted from 0. A negative index gives a cell beyond any layout.
+///
+/// They are always a copy: a caller in C can change an index between our check of it and its use.
 #[inline(always)]
 pub(super) fn cells<'a>(writes: &Writes<'a>, chunk: Range<usize>, buffer: &'a mut [u64; CHUNK]) -> &'a [u64] {
     #[inline(always)]
@@ -38,10 +40,6 @@ pub(super) fn cells<'a>(writes: &Writes<'a>, chunk: Range<usize>, buffer: &'a mu
     }
     let (cells, first) = (&mut buffer[..chunk.len()], writes.first_index);
     match writes.cells {
-        Cells::U64(all) if first == 0 => {
-            fetch_ahead(all, &chunk);
-            return &all[chunk];
-        }
         Cells::U64(all) => widen(all, chunk, cells, first, |index| index),
         Cells::U32(all) => widen(all, chunk, cells, first, u64::from),
         Cells::I32(all) => widen(all, chunk, cells, first, |index| index as u64),
