@@ -80,6 +80,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [joining](joining.md) | How do ranks find each other with nothing configured? |
 | [launcher](launcher.md) | How does a job leave nothing behind? |
 | [bindings](bindings.md) | How do four languages offer one contract? |
+| [callers-process](callers-process.md) | What may the program around the library do, and why had no check tried it? |
 | [observing](observing.md) | How does a user learn whom a job waits for? |
 | [tidewater](tidewater.md) | How does the example resume after any crash? |
 

@@ -1,0 +1,74 @@
+# Living in the caller's process
+
+**Decision.** The library takes nothing for granted about the program around it. It records how each rank counts cells, reads an
+input through plain slices and each index once a pass, advises only its own mappings, and closes its sockets and lock in a forked child.
+
+Five bugs led to this. A review from outside found them at 6707c7e, after 7,756 injected faults had shown nothing. They have one cause:
+every checker's caller was well behaved. Faults struck machines, links and disks, and never came from the program itself.
+
+| bug | why no check had caught it | what holds it now |
+|---|---|---|
+| `read` ignored `first_index` | It was documented so, and the tests of Python and Fortran asserted the wrong answer. The simulator draws first indices, but reads below the API. | `a_result_counts_cells_as_its_scatter_did…`, and a case in each language |
+| A changed array committed a mixture, and a changed index could end the rank | Rust's types forbid the change. The one test swapped whole inputs between two quanta of work, never within one. | `arrays_that_change_under_a_round_crash_and_hang_no_rank` |
+| `madvise` on the heap | No answer was wrong, and the tests of memory weigh only what is resident. | `advice_ends_with_the_block_that_it_was_for` |
+| A forked child kept sockets and lock | The one test of `fork` waited for its child to end. The outside check listed forks as not covered. | `a_forked_child_that_outlives_its_rank…`, and chaos seeds from 14000000 |
+| The caller's `Drop` on the engine's thread | Inputs in tests were `Vec`s and `Arc`s. One test even used a panicking `AsRef` as its way to break the engine. | the other tests in `end_to_end/inputs.rs` |
+
+## Where a first index is kept
+
+`open` must know it after a restart with an empty disk, and ranks may differ, as when C and Fortran programs share a job.
+
+| option | |
+|---|---|
+| In the `Spec`, equal on all ranks | Simplest, but refuses mixed jobs, which worked and had a test. |
+| In the block's file | The backup writes the copy, and does not know its primary's index. Telling it takes one more message a round. |
+| An argument of `open` | A caller who forgets it gets the neighbours' values again. |
+| **In the log's record, run-length encoded** | It rides on the yes votes: a subtree lists only ranks that differ from their parents. No new message, and 3 bytes a record in the usual case (calculated). |
+
+A record must stay small, since the saved state has a fixed size. So there are at most 8 runs, and more fail the round as bad input. That
+refuses something that used to work: over 8 ranks whose first indices alternate. The simulator drew one for each rank, and now does so for the first seven.
+
+## Arrays under a round
+
+| option | |
+|---|---|
+| Copy the input | Doubles the largest thing in memory. |
+| `mprotect` | It covers whole pages of the program's heap, and turns a mistake into a crash. |
+| A checksum before and after | Two more readings of the input, and blind to a change that is undone. |
+| **NumPy's writeable flag, and a warning at the call elsewhere** | Free, and the error comes at the line that writes. |
+
+The flag is cleared on the array, and on those that it views entirely, as after `ravel`. A slice leaves its base alone, or double buffering would break.
+Holders are counted, since rounds often share their indices.
+
+We had thought that a changed index was harmless, because lookups clamp it. The new test ended a rank on its first run: `u64` indices were
+used in place, and the route lookup read each twice, so a change in between underflowed. They are now copied a chunk at a time, as all other types were.
+
+## Advice
+
+`Mapping` is an anonymous mapping, and the advice is its method. Freeing is `munmap`, so `MADV_DONTNEED` is gone. Small arrays stay on the heap,
+unadvised: blocks and accumulators below 2 MiB, which the allocator can hand to the next round without page faults, and staging below 32 KiB.
+
+## Forks
+
+| option | |
+|---|---|
+| `O_CLOFORK` | Linux lacks it. |
+| `fcntl` locks, which a child does not inherit | They do nothing for sockets, and don't keep two worlds of one process apart. |
+| Watching peers by `pidfd` | Only within a host, and the child would still hold the ports. |
+| **`pthread_atfork`, with a registry of descriptors** | One uncontended lock for each socket that is opened or closed. |
+
+With `cargo xtask chaos --testbeds 3 --seed 14000000`, whose timeout is 10 s:
+
+| | kill until refusal | restart |
+|---|---|---|
+| before | 10.5 s at the median | failed on the store's lock in both stored jobs |
+| after, in 54 kills | 0.51 s at the median, 0.90 s at most | the next commit 0.35 s later at most |
+
+## The caller's code
+
+`begin` takes the two slices once, on the caller's thread, and `Pending` keeps their owners until `wait`. A `Pending` that is dropped early can
+neither wait for other ranks nor free what is being read, so it starts a thread that drops the input later. A list to be emptied at the next call would
+need no thread, but an input that holds the last handle on its world would then never be freed. The price is that an input lives until `wait`.
+
+The program's `tracing` subscriber still runs on the engine's thread, as do its allocator and its panic hook. Events could be passed to another thread, but
+`tracing` also calls every subscriber when a thread first meets a log statement. Promise 19 names the three.
