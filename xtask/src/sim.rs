@@ -24,6 +24,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --weather=disaster", 50 * cores),
         format!("--seeds={} --weather=feud", 50 * cores),
         format!("--seeds={} --weather=aftershock", 10 * cores),
+        format!("--seeds={} --weather=partition", 10 * cores),
         format!("--seeds={} --weather=blight", 40 * cores),
         format!("--seeds={}", 300 * cores),
     ];

@@ -15,6 +15,9 @@ pub enum Weather {
     Single,
     /// A rank goes down during the founding for another's restart: the time bounds must hold. No seed chooses this itself.
     Aftershock,
+    /// One partition at a time, which often heals just as it is noticed: no rank of the side with most voters
+    /// may be named. No seed chooses this itself.
+    Partition,
     /// Any faults, on top of each other: all must agree, and go on when it is over.
     Storm,
     /// One rank is started again and again, under wrong clocks, while its other processes are held up.
@@ -229,7 +232,7 @@ fn hardware(rng: &mut Rng, weather: Weather, loaded: bool) -> Hardware {
 
 fn habits(rng: &mut Rng, weather: Weather, pace: Duration, keep: u32) -> Habits {
     // A time bound is on the library, so its callers must not add to it.
-    let free = !weather.is_timed();
+    let free = !weather.is_timed() && weather != Weather::Partition;
     // After a failure, only a retry shows the next.
     let brief = ms(if weather == Weather::Aftershock { 100 } else { 600 });
     Habits {

@@ -74,6 +74,8 @@ pub struct Judge {
     /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted.
     pub bad_disks: BTreeSet<Rank>,
     any_restart: bool,
+    /// Ranks that no failure may name as unreachable: those on the side of a partition that has most voters.
+    pub blameless: BTreeSet<Rank>,
     /// How many commits and failures have been seen, and how many of the commits were after all restarts.
     pub commits: u64,
     pub failures: u64,
@@ -102,6 +104,7 @@ impl Judge {
             has_outlived_log: false,
             bad_disks: BTreeSet::new(),
             any_restart: false,
+            blameless: BTreeSet::new(),
             commits: 0,
             failures: 0,
             recoveries: 0,
@@ -301,7 +304,9 @@ impl Judge {
             Fault::BadInput { rank, .. } => matches!(calls.get(rank), Some((_, Submission::BadInput))),
             Fault::Mismatch { rank, other, .. } => intent(rank) != intent(other),
             Fault::GaveUp { rank } => self.gave_up.contains(&(round, *rank)),
-            Fault::Unreachable { .. } => self.scenario.weather != Weather::Mild,
+            Fault::Unreachable { rank } => {
+                self.scenario.weather != Weather::Mild && !self.blameless.contains(rank)
+            }
             Fault::Restarted { .. } | Fault::Forgotten => self.any_restart,
             Fault::HistoryLost { .. } => !self.scenario.is_stored() && self.losses.exceed_the_log(),
             Fault::Disk { rank, .. } => self.bad_disks.contains(rank),

@@ -3,6 +3,7 @@
 mod aftershock;
 mod bounds;
 mod faults;
+mod partition;
 mod victims;
 
 pub use faults::restart;
@@ -67,6 +68,8 @@ enum Step {
     ExpectNamed(Chain, Round),
     /// The count of failed rounds must have passed this one.
     ExpectFailure(u64),
+    /// Waits until a round has committed after this one, which ends a partition's excuse.
+    Reunite(Round),
     /// The count of recoveries must have passed this one.
     ExpectCommit(u64),
 }
@@ -88,6 +91,7 @@ impl Nemesis {
         let (scenario, rng) = (job.scenario.clone(), &mut job.agenda.rng);
         let all = match scenario.weather {
             Weather::Mild => MILD.to_vec(),
+            Weather::Partition => vec![Kind::Partition],
             Weather::Disaster => vec![Kind::Wipe],
             Weather::Feud => {
                 [&[Kind::Feud; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
@@ -163,6 +167,7 @@ impl Nemesis {
             Step::Aim if self.left == 0 || job.judge.is_closed => {}
             Step::Aim => self.aim(job),
             Step::Strike(cued_by) if job.scenario.weather == Weather::Aftershock => self.shake(job, cued_by),
+            Step::Strike(_) if job.scenario.weather == Weather::Partition => self.partition(job),
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {
                 let disk = Disk::empty(&mut job.agenda.rng);
@@ -189,6 +194,7 @@ impl Nemesis {
             Step::ExpectFailure(before) => {
                 ensure!(job.judge.failures > before, "a full disk has failed no round")
             }
+            Step::Reunite(after) => self.reunite(job, after),
             Step::ExpectCommit(before) => {
                 ensure!(job.judge.recoveries > before, "promise 9: no commit within {RESTART_BOUND:?}");
             }
