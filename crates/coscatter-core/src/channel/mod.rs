@@ -255,7 +255,6 @@ impl Channels {
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
         }
-        let was_quiet = peer.is_half_silent(now, &self.patience);
         let freed = peer.acknowledge(now, header.acks);
         if freed > 0 {
             self.pacer.delivered(now, freed);
@@ -283,7 +282,7 @@ impl Channels {
                 }
             }
         }
-        self.note_answer(now, from, was_quiet);
+        self.note_answer(now, from);
         message
     }
 

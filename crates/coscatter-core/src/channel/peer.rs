@@ -12,8 +12,6 @@ use std::time::Duration;
 
 /// With up to so many hosts, a stalled stream is probed as soon as it is late.
 const PROMPT_HOSTS: f64 = 48.0;
-/// The most that a verdict of silence is put off while links come back. It must still fall within the timeout plus 2 s.
-const HEALING: Duration = Duration::from_millis(600);
 
 /// The two orders in which messages travel. Control overtakes bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,8 +125,6 @@ pub(super) struct Peer {
     refused_since: Option<Time>,
     /// When the peer was last known to be there, however slow its way: by an echo on another, or by its vote.
     seen_at: Option<Time>,
-    /// Until then its link may be coming back, as another just has.
-    spared_until: Time,
     /// A link on the way has broken, and no probe has been echoed since.
     shaken: bool,
     /// The first relay on the way is gone or silent, and no probe has been echoed since.
@@ -152,7 +148,6 @@ impl Peer {
             quiet_since: None,
             refused_since: None,
             seen_at: None,
-            spared_until: Time::ZERO,
             shaken: false,
             relay_lost: false,
             probed_at: None,
@@ -307,15 +302,24 @@ impl Peer {
         }
     }
 
+    /// Since when there has been no sign of the peer by any way, if one is due.
+    fn unanswered_since(&self) -> Option<Time> {
+        self.quiet_since.map(|since| since.max(self.seen_at.unwrap_or(since)))
+    }
+
     /// When the peer will count as silent, if it stays as it is.
     pub fn silent_at(&self, patience: &Patience) -> Option<Time> {
-        let since = self.quiet_since?;
-        let due = since.max(self.seen_at.unwrap_or(since)).saturating_add(patience.silence);
-        Some(self.spared_until.clamp(due, due.saturating_add(HEALING)))
+        self.unanswered_since().map(|since| since.saturating_add(patience.silence))
+    }
+
+    /// Whether it refuses to be dialled, or has owed an answer for `wait`.
+    pub fn fails_to_answer(&self, now: Time, wait: Duration) -> bool {
+        (self.refused_since.is_some() && !self.way.is_detour())
+            || self.unanswered_since().is_some_and(|since| now >= since + wait)
     }
 
     /// Whether it has been quiet for half of the time that makes it silent.
-    pub fn is_half_silent(&self, now: Time, patience: &Patience) -> bool {
+    fn is_half_silent(&self, now: Time, patience: &Patience) -> bool {
         self.quiet_since.is_some_and(|since| now >= since + patience.silence / 2)
     }
 
@@ -338,11 +342,6 @@ impl Peer {
         if self.quiet_since.is_some_and(|since| since < earliest) && self.seen_at < Some(earliest) {
             (self.seen_at, self.probed_at) = (Some(earliest), None);
         }
-    }
-
-    /// Puts off a verdict of silence that is about to fall: by [`HEALING`] in all, however often this is called.
-    pub fn spare(&mut self, now: Time) {
-        self.spared_until = now + HEALING;
     }
 
     pub fn paced_bytes(&self) -> usize {

@@ -18,6 +18,11 @@ impl Channels {
         self.peers.iter().filter(move |(_, peer)| is_quiet(peer)).map(|(&rank, _)| rank)
     }
 
+    /// Whether `rank` refuses to be dialled, or has owed an answer for `wait`.
+    pub fn fails_to_answer(&self, now: Time, rank: Rank, wait: Duration) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.fails_to_answer(now, wait))
+    }
+
     /// The peers that are silent or gone.
     pub fn suspects(&self) -> &BTreeSet<Rank> {
         &self.suspects
@@ -33,24 +38,12 @@ impl Channels {
         }
     }
 
-    /// A frame has come from `rank`, which `was_quiet` for half of the time that makes it silent.
-    ///
-    /// A healed network comes back link by link, and the slowest must not get a healthy rank blamed. Once a suspect
-    /// answers, all get the time that TCP needs. Before that a host may really have gone silent, and its verdict is
-    /// due within the timeout plus 2 s: verdicts are put off only briefly, and none is taken back.
-    pub(super) fn note_answer(&mut self, now: Time, rank: Rank, was_quiet: bool) {
-        if was_quiet && self.peers.get(&rank).is_some_and(|peer| !peer.is_half_silent(now, &self.patience)) {
-            let unjudged = self.peers.iter_mut().filter(|(rank, _)| !self.suspects.contains(rank));
-            unjudged.for_each(|(_, peer)| peer.spare(now));
-        }
+    /// A frame has come from `rank`. A healed network comes back link by link, so once a suspect answers,
+    /// all get the time that TCP needs.
+    pub(super) fn note_answer(&mut self, now: Time, rank: Rank) {
         if self.suspects.contains(&rank) && self.health(now, rank) < Health::Silent {
             self.reprieve(now, (now + self.patience.reprieve).saturating_sub(self.patience.silence));
         }
-    }
-
-    /// How long the last link may take to come back, once a partition has healed.
-    pub fn time_to_heal(&self) -> Duration {
-        self.patience.reprieve
     }
 
     /// This rank was not running for a while, which is no fault of its peers.

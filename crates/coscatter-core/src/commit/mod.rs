@@ -12,6 +12,7 @@ mod handover;
 mod log;
 mod orders;
 mod succession;
+mod suspicion;
 mod watch;
 mod wire;
 

@@ -1,13 +1,16 @@
 //! One epoch's decisions: votes go up the tree, the log records the outcome, and it spreads along the tree.
 //!
-//! A timeout only *proposes* failure. A rank whose parent is unreachable pleads with the voters
+//! A timeout only raises a `suspicion`, which most voters must confirm. A rank whose parent is unreachable pleads with the voters
 //! directly, so a hole in the tree delays nobody's outcome while a majority of them can be reached.
+
+mod suspects;
 
 use super::evidence::{Charter, Handover, Tail};
 use super::log::{self, Log};
+use super::suspicion::{Inquiry, Report, Reported};
 use super::watch::{Pulse, Watch};
 use super::wire::RaftMessage;
-use crate::channel::{Health, Mail, Topic};
+use crate::channel::{Mail, Topic};
 use crate::model::codec::decode;
 use crate::model::{
     BadInput, Card, EpochId, Fault, FirstIndices, Ledger, Malformed, Outcome, Rank, Record, Roster, Round,
@@ -18,13 +21,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long a retry stays open while a rank is known to be away, so that callers don't spin.
-const RETRY_GRACE: Duration = Duration::from_millis(250);
 /// How long a restart may take to found its epoch, before the old one refuses the round by itself.
 const RESTART_GRACE: Duration = Duration::from_millis(400);
 const PLEA_GAP: Duration = Duration::from_millis(500);
-/// How many of the outcomes that are learned at once are searched for an unreachable rank.
-const BLAME_LOOKBACK: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
@@ -33,6 +32,14 @@ enum Message {
     No(Round, Fault),
     /// To a voter: "tell me what is decided after this round", and perhaps why the next should fail.
     Plea(Round, Option<Fault>),
+    /// Up the tree.
+    Suspect(Round, Report),
+    /// The same, from the root or an orphan to each voter.
+    Inquire(Round, Report),
+    /// From a voter to a suspect. The channel's acknowledgement is the answer.
+    Ping,
+    /// From a voter to each voter: this rank does not answer me either.
+    Confirm(Round, Rank),
     /// From a voter to the leader.
     Propose(Round, Outcome),
     Raft(RaftMessage),
@@ -63,6 +70,7 @@ struct Tally {
     no_sent: bool,
     plead_at: Time,
     has_subscribed: bool,
+    reported: Reported,
 }
 
 pub(super) struct Council {
@@ -80,8 +88,7 @@ pub(super) struct Council {
     told: BTreeMap<Rank, Round>,
     /// Ranks that have restarted since the epoch began, and when the first was noticed.
     replaced: BTreeMap<Rank, Time>,
-    /// The rank that the log last called unreachable, and until when no other is blamed for its silence.
-    blamed: Option<(Rank, Time)>,
+    inquiry: Inquiry,
     byes: BTreeSet<Rank>,
     bye_sent: bool,
     wake_at: Time,
@@ -105,7 +112,7 @@ impl Council {
             sealed: false,
             tally: Tally::default(),
             replaced: BTreeMap::new(),
-            blamed: None,
+            inquiry: Inquiry::default(),
             byes: BTreeSet::new(),
             bye_sent: false,
             wake_at: mail.now,
@@ -203,6 +210,11 @@ impl Council {
                 fault.into_iter().for_each(|fault| log.propose(heard.next(), Outcome::Failed(fault)));
                 self.told.entry(from).and_modify(|told| *told = heard.max(*told)).or_insert(heard);
             }
+            (Message::Suspect(round, report), _) if round == self.ledger.decided().next() => {
+                self.report(mail, report)
+            }
+            (Message::Inquire(round, report), Some(_)) => self.inquire(mail, round, report),
+            (Message::Confirm(round, rank), Some(_)) => self.count_confirmation(round, rank, from),
             (Message::Propose(round, outcome), Some(log)) => log.propose(round, outcome),
             (Message::Raft(message), Some(log)) => log.handle(from, message)?,
             (Message::Decided(ledger), _) => {
@@ -223,14 +235,7 @@ impl Council {
             if let Some(called_at) = self.tally.called_at.filter(|_| is_commit) {
                 mail.channels.reprieve(mail.now, called_at);
             }
-            let news = (self.round().0..=ledger.decided().0).rev().take(BLAME_LOOKBACK);
-            let named = news.map(Round).find_map(|round| match ledger.outcome(round) {
-                Some(Outcome::Failed(Fault::Unreachable { rank })) => Some(rank),
-                _ => None,
-            });
-            if let Some(rank) = named {
-                self.blamed = Some((rank, mail.now + mail.channels.time_to_heal()));
-            }
+            self.inquiry.turn_to(ledger.decided().next());
             (self.ledger, self.tally) = (ledger.clone(), Tally::default());
             self.out.push_back(Output::Decided(ledger));
             self.spread(mail);
@@ -314,7 +319,7 @@ impl Council {
             mail.channels.retry_direct(mail.now);
         }
         // While a rank is away or replaced, several timers run. One coarse one serves for them all.
-        let troubled = !away.is_empty() || !self.replaced.is_empty();
+        let troubled = !away.is_empty() || !self.replaced.is_empty() || self.inquiry.is_open();
         self.wake_at = if troubled { mail.now + Duration::from_millis(25) } else { self.watch.pulse_at };
         if self.sealed {
             return;
@@ -322,6 +327,7 @@ impl Council {
         self.spread(mail);
         if !self.ledger.is_closed() {
             self.suspect(mail, &away);
+            self.confirm(mail);
             self.subscribe(mail);
             self.vote(mail);
         }
@@ -329,34 +335,6 @@ impl Council {
         if self.ledger.is_closed() {
             self.farewell(mail);
         }
-    }
-
-    /// Refuses the round if a rank is away: at once the first time, since our own caller may be the
-    /// last to call; after that only rounds that it has called, or they would fail without end.
-    fn suspect(&mut self, mail: &Mail, away: &[Rank]) {
-        let blamed = self.blamed.map(|(rank, _)| rank).filter(|&rank| self.is_away(mail, rank));
-        let mut culprits = away.iter().copied().filter(|&rank| self.may_blame(mail, rank)).chain(blamed);
-        let Some(rank) = culprits.find(|&rank| !self.is_held_up(mail, rank)) else { return };
-        let last = self.ledger.outcome(self.ledger.decided());
-        let is_news = !matches!(last, Some(Outcome::Failed(Fault::Unreachable { .. })));
-        if is_news || self.tally.called_at.is_some_and(|at| mail.now >= at + RETRY_GRACE) {
-            self.vote_no(Fault::Unreachable { rank });
-        }
-    }
-
-    /// Whether `rank` has restarted, and can't join for lack of another rank, which is then the one to name.
-    fn is_held_up(&self, mail: &Mail, rank: Rank) -> bool {
-        let is_back =
-            |rank: &Rank| self.replaced.contains_key(rank) && !mail.channels.suspects().contains(rank);
-        is_back(&rank) && !self.missed(mail).iter().all(is_back)
-    }
-
-    /// A rank that hears of an unreachable one may itself have been cut off with it, and then its silent
-    /// peers are healthy. So they get the time that links need to come back. The dead need none.
-    fn may_blame(&self, mail: &Mail, rank: Rank) -> bool {
-        self.blamed.is_none_or(|(blamed, until)| rank == blamed || mail.now >= until)
-            || self.replaced.contains_key(&rank)
-            || mail.channels.health(mail.now, rank) == Health::Gone
     }
 
     /// No socket closes when a parent dies behind a detour. So the voters are asked for each outcome too.
