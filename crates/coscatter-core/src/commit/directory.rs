@@ -2,6 +2,7 @@
 //! a seed's address passes the cards on to rank 0. Posts may be lost, so they are repeated.
 
 use super::evidence::Epoch;
+use super::members::remembered_by;
 use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
 use crate::model::codec::{decode, encode};
 use crate::model::{Card, Fault, Incarnation, Rank, Stop, Time, mix};
@@ -54,6 +55,8 @@ pub(super) struct Directory {
     seeds: Vec<SocketAddr>,
     /// Who is taken to be each of the other ranks.
     seats: BTreeMap<Rank, Seat>,
+    /// Some members of the last epoch, as this rank's disk has them, until it joins another.
+    pub recalled: Vec<Held>,
     /// The incarnations in the last roster, which rank 0 need not be told of.
     enrolled: Vec<Incarnation>,
     /// Since the last roster, a seat has changed hands, or a process has settled with a rival.
@@ -91,6 +94,7 @@ impl Directory {
             turn: card.rank,
             own: Contender::new(card),
             seeds,
+            recalled: Vec::new(),
             enrolled: Vec::new(),
             changed: true,
             amended: false,
@@ -150,8 +154,10 @@ impl Directory {
 
     /// Takes in a claim that another rank holds, and says whether it holds its seat here too.
     fn overhear(&mut self, now: Time, claim: &Claim) -> bool {
-        let is_refused = self.learn(now, claim);
-        let Some(seat) = self.seats.get(&claim.card.rank).filter(|_| is_refused) else { return true };
+        if !self.learn(now, claim) {
+            return true;
+        }
+        let Some(seat) = self.seats.get(&claim.card.rank) else { return false };
         let holder = seat.claim(now);
         // Whoever has seen the greater name drops the holder's frames, until it takes a greater one still.
         if claim.name() > holder.name() {
@@ -170,6 +176,15 @@ impl Directory {
             self.seats.entry(member.card.rank).and_modify(|seat| seat.join(now, member, epoch));
         }
         self.changed = self.seats.values().any(|seat| !self.is_enrolled(seat.card()));
+        self.recalled.clear();
+    }
+
+    /// The members that this rank is to save.
+    pub fn members(&self, now: Time) -> Vec<Claim> {
+        let seats =
+            remembered_by(self.card().rank, self.card().terms.size).filter_map(|it| self.seats.get(&it));
+        let recalled = self.recalled.iter().map(|held| held.at(now));
+        seats.filter_map(|seat| seat.member(now)).chain(recalled).collect()
     }
 
     pub fn begin(&mut self, epoch: &Epoch) {
@@ -183,7 +198,12 @@ impl Directory {
         if terms != self.card().terms || rank.0 >= terms.size {
             return false;
         }
+        // Whoever has a member's store is that member, or has outlived it: the store has a lock.
+        let is_rival = |member: &Claim| member.card.rank == rank && member.card.store != claim.card.store;
+        let mut recalled = self.recalled.iter().map(|held| held.at(now));
+        let member = recalled.find(|member| is_rival(member) && !claim.has_settled_with(member));
         let change = match self.seats.get_mut(&rank) {
+            _ if let Some(member) = member => Change::Refused(member.into()),
             Some(seat) => seat.offer(now, claim),
             None => {
                 self.seats.insert(rank, Seat::new(now, claim));

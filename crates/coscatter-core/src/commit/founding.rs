@@ -25,6 +25,7 @@ use crate::model::{Incarnation, Ledger, Rank, Roster, Stop, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Rank 0's incarnation, and the count of its attempts.
 pub(super) type Ballot = (Incarnation, u64);
@@ -53,11 +54,26 @@ pub(super) enum Step {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    Order(Ballot, Order),
+    Order(Ballot, Order, News),
     /// A whole subtree has obeyed.
-    Done(Ballot, Step, Option<Box<Evidence>>),
+    Done(Ballot, Step, Option<Box<Evidence>>, News),
     /// The last entry of an epoch's log, which is decided.
     HandedOver(Ledger),
+}
+
+/// What goes up with the answers to a roll call, and down with the order to promise.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct News {
+    /// The processes' ages by their own word. Those in the roll call are hearsay, short by the delays of posts.
+    ages: Vec<(Rank, Duration)>,
+    /// The last entry of the latest log that has handed over, and the number of the epoch that it began.
+    pub handed_over: Option<(u64, Ledger)>,
+}
+
+impl News {
+    pub fn of_handover(handed_over: Option<(u64, Ledger)>) -> News {
+        News { ages: Vec::new(), handed_over }
+    }
 }
 
 /// An epoch that a rank has promised, and begins if the old log names it.
@@ -74,6 +90,10 @@ pub(super) struct Attempt {
     pub roster: Arc<Roster>,
     /// The roster's claims, until the charter or an heir takes them.
     pub claims: Vec<Held>,
+    /// The ranks whose own word on their ages has come.
+    aged: Vec<Rank>,
+    /// As in [`News`].
+    handed_over: Option<(u64, Ledger)>,
     pub step: Step,
     /// This rank and its children, as long as they have not done the step.
     pub awaited: BTreeSet<Rank>,
@@ -90,6 +110,8 @@ impl Attempt {
             ballot,
             roster,
             claims,
+            aged: Vec::new(),
+            handed_over: None,
             step: Step::RollCall,
             awaited: BTreeSet::new(),
             evidence: None,
@@ -99,10 +121,30 @@ impl Attempt {
         }
     }
 
+    /// Takes in the news of other ranks.
+    pub fn hear(&mut self, now: Time, news: News) {
+        for (rank, age) in news.ages {
+            if let Some(claim) = self.claims.get_mut(rank.index()) {
+                claim.raise_age(now, age);
+                self.aged.push(rank);
+            }
+        }
+        let known = self.handed_over.take().into_iter().chain(news.handed_over);
+        self.handed_over = known.max_by_key(|(number, _)| *number);
+    }
+
+    fn news(&mut self, mail: &Mail) -> News {
+        self.hear(mail.now, News { ages: vec![(mail.me, mail.now)], handed_over: None });
+        let age = |rank: Rank| Some((rank, self.claims.get(rank.index())?.age(mail.now)));
+        let ages = BTreeSet::from_iter(self.aged.iter().copied()).into_iter().filter_map(age).collect();
+        News { ages, handed_over: self.handed_over.clone() }
+    }
+
     /// Passes an order on to the children, and waits for them and for this rank.
     pub fn pass_on(&mut self, mail: &mut Mail, order: &Order) {
         let children = self.roster.topology().children(mail.me);
-        let message = Message::Order(self.ballot, order.clone());
+        let news = if matches!(order, Order::Promise(..)) { self.news(mail) } else { News::default() };
+        let message = Message::Order(self.ballot, order.clone(), news);
         children.iter().for_each(|&child| _ = mail.send(child, Topic::Founding, &message));
         self.step = match order {
             Order::RollCall(_) => Step::RollCall,
@@ -127,10 +169,11 @@ impl Attempt {
         }
         match self.roster.topology().parent(mail.me) {
             Some(parent) if self.awaited.is_empty() => {
+                let news = if step == Step::RollCall { self.news(mail) } else { News::default() };
                 mail.send(
                     parent,
                     Topic::Founding,
-                    &Message::Done(self.ballot, step, self.evidence.take().map(Box::new)),
+                    &Message::Done(self.ballot, step, self.evidence.take().map(Box::new), news),
                 );
                 false
             }

@@ -10,6 +10,7 @@ pub mod evidence;
 mod founding;
 mod handover;
 mod log;
+mod members;
 mod orders;
 mod succession;
 mod suspicion;
@@ -19,16 +20,17 @@ mod wire;
 pub(crate) use watch::Pulse;
 
 use crate::channel::Mail;
-use crate::model::codec::{decode, encode};
+use crate::model::codec::{decode, decode_prefix, encode};
 use crate::model::{
     Card, Durability, EpochId, Fault, Ledger, Malformed, Outcome, Rank, Roster, Round, Settings, Spec, Stop,
-    Time,
+    Time, Uptime,
 };
 use bytes::Bytes;
 use council::Council;
 use directory::{Directory, Voice};
 use evidence::Memory;
 use founding::{Attempt, Ballot, Heir, Step};
+use members::SavedMembers;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -70,6 +72,7 @@ enum Saver {
 pub(crate) struct Commit {
     settings: Settings,
     entropy: u64,
+    started: Uptime,
     directory: Directory,
     memory: Memory,
     /// The last round for which this rank voted yes. None until this process has stored an epoch.
@@ -91,6 +94,12 @@ pub(crate) struct Commit {
     out: VecDeque<Output>,
 }
 
+/// A saved state, or a block's label, which has no members.
+fn decode_state(bytes: &[u8]) -> Result<(Memory, Option<SavedMembers>), Malformed> {
+    let (memory, rest) = decode_prefix(bytes)?;
+    Ok((memory, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+}
+
 impl Commit {
     /// `memories` are the saved state, and what the labels of the stored blocks say.
     pub fn new(
@@ -98,6 +107,7 @@ impl Commit {
         card: Card,
         seeds: Vec<SocketAddr>,
         entropy: u64,
+        started: Uptime,
         memories: &[Bytes],
     ) -> Commit {
         let (mut memory, mut out) = (Memory::default(), VecDeque::new());
@@ -105,9 +115,13 @@ impl Commit {
             let jobs = format!("{} ranks", settings.terms.size);
             Output::Stopped(Stop::Disagreement { rank: settings.rank, its, jobs })
         };
+        let mut directory = Directory::new(card, seeds);
         for bytes in memories {
-            match decode::<Memory>(bytes) {
-                Ok(found) => _ = memory.absorb(found),
+            match decode_state(bytes) {
+                Ok((found, members)) => {
+                    memory.absorb(found);
+                    directory.recalled.extend(members.into_iter().flat_map(|it| it.recall(started)));
+                }
                 Err(_) => out.push_back(refuse("a store that this version cannot read".into())),
             }
         }
@@ -116,7 +130,8 @@ impl Commit {
         Commit {
             settings: *settings,
             entropy,
-            directory: Directory::new(card, seeds),
+            started,
+            directory,
             memory,
             last_yes: None,
             ballot: Ballot::default(),
@@ -217,10 +232,15 @@ impl Commit {
         Ok(())
     }
 
+    fn state(&self, now: Time) -> Bytes {
+        let members = SavedMembers { at: self.started.after(now), claims: self.directory.members(now) };
+        encode(&(&self.memory, members)).into()
+    }
+
     fn save(&mut self, mail: &mut Mail, saver: Saver) {
         self.savers.push_back(saver);
         match self.settings.terms.durability {
-            Durability::Stored => self.out.push_back(Output::Save(encode(&self.memory).into())),
+            Durability::Stored => self.out.push_back(Output::Save(self.state(mail.now))),
             Durability::Bare => self.saved(mail, Ok(())),
         }
     }
@@ -242,22 +262,23 @@ impl Commit {
     }
 
     fn hear_council(&mut self, mail: &mut Mail) {
-        let Some(council) = &mut self.council else { return };
-        while let Some(output) = council.out.pop_front() {
-            self.out.push_back(match output {
+        let Some(epoch) = self.council.as_ref().map(Council::epoch) else { return };
+        while let Some(output) = self.council.as_mut().and_then(|council| council.out.pop_front()) {
+            let output = match output {
                 council::Output::Decided(ledger) => {
                     self.memory.heard = Ledger::clone(&ledger);
                     Output::Decided(ledger)
                 }
                 council::Output::Save(tail) => {
                     self.memory.tail = tail;
-                    self.savers.push_back(Saver::Log(council.epoch()));
-                    Output::Save(encode(&self.memory).into())
+                    self.savers.push_back(Saver::Log(epoch));
+                    Output::Save(self.state(mail.now))
                 }
                 council::Output::Left => Output::Left,
-            });
+            };
+            self.out.push_back(output);
         }
-        if !council.sealed && council.ledger.successor().is_some() {
+        if let Some(council) = self.serving().filter(|council| council.ledger.successor().is_some()) {
             let last = Ledger::clone(&council.ledger);
             self.seal();
             self.inherit(mail, last);

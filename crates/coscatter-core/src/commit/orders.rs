@@ -2,7 +2,7 @@
 
 use super::council::Council;
 use super::evidence::{Charter, Epoch, Evidence, Handover};
-use super::founding::{Attempt, Ballot, Heir, Message, Order, Step};
+use super::founding::{Attempt, Ballot, Heir, Message, News, Order, Step};
 use super::succession::{Claim, Held};
 use super::{Commit, Output, Saver};
 use crate::channel::{Mail, Topic};
@@ -32,20 +32,34 @@ impl Commit {
         self.council.iter_mut().for_each(|council| council.note_speaker(mail, from));
         match decode(bytes)? {
             // A rank that has heard the job close is leaving, and must not wait for ranks that have restarted.
-            Message::Order(_, Order::RollCall(claims)) if self.is_closed() => {
+            Message::Order(_, Order::RollCall(claims), _) if self.is_closed() => {
                 let cards = || claims.iter().map(|claim| &claim.card);
                 self.council.iter_mut().for_each(|council| council.note_cards(mail.now, cards()));
             }
             _ if self.is_closed() => {}
-            Message::Order(ballot, Order::RollCall(claims)) => self.roll_call(mail, ballot, claims)?,
-            Message::Order(ballot, order) if ballot == self.ballot => self.obey(mail, order),
-            Message::Done(ballot, step, evidence) if ballot == self.ballot => {
+            Message::Order(ballot, Order::RollCall(claims), _) => self.roll_call(mail, ballot, claims)?,
+            Message::Order(ballot, order, news) if ballot == self.ballot => {
+                self.hear_news(mail, news);
+                self.obey(mail, order)
+            }
+            Message::Done(ballot, step, evidence, news) if ballot == self.ballot => {
+                self.hear_news(mail, news);
                 self.done(mail, from, step, evidence.map(|it| *it))
             }
             Message::HandedOver(last) => self.inherit(mail, last),
             _ => {}
         }
         Ok(())
+    }
+
+    /// A rank begins every epoch that it has slept through before it promises the next. Afterwards, it would show
+    /// its caller a roster with processes that the others have already shut out.
+    fn hear_news(&mut self, mail: &mut Mail, news: News) {
+        let last = news.handed_over.as_ref().map(|(_, last)| last.clone());
+        if let Some(attempt) = &mut self.attempt {
+            attempt.hear(mail.now, news);
+        }
+        last.into_iter().for_each(|last| self.inherit(mail, last));
     }
 
     pub(super) fn roll_call(
@@ -158,7 +172,9 @@ impl Commit {
                     .filter(|epoch| epoch.has_voter(me))
                     .map(|epoch| epoch.id),
             );
-        self.done(mail, me, attempt.step, Some(evidence));
+        let (step, number) = (attempt.step, self.council.as_ref().map(|it| it.charter.epoch.number));
+        self.hear_news(mail, News::of_handover(number.zip(self.handed_over.clone())));
+        self.done(mail, me, step, Some(evidence));
     }
 
     /// Notes that a rank has done a step. When all have, rank 0 gives the next order.

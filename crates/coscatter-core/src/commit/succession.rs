@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// How long a rival has to show that it started later.
 const GRACE: Duration = Duration::from_secs(1);
+/// The most of it that passes between two pieces of news. In a longer gap the rival could not be asked.
+const GRACE_STEP: Duration = Duration::from_millis(500);
 /// Starts this close together may have to be told apart by their wall clocks.
 const CLOSE: Duration = Duration::from_millis(500);
 /// How many rivals are remembered. One that is forgotten is settled with again.
@@ -57,6 +59,11 @@ impl Claim {
         Stamp(self.first_name, self.age)
     }
 
+    /// The claim of a process that has since run for `more`.
+    pub fn aged(&self, more: Duration) -> Claim {
+        Claim { age: self.age.saturating_add(more), ..self.clone() }
+    }
+
     /// The claim, for one who has only been told of it.
     pub fn as_hearsay(&self) -> Claim {
         Claim { is_witnessed: false, ..self.clone() }
@@ -67,7 +74,7 @@ impl Claim {
     }
 
     /// Silence is not enough against a process that has joined: it may have done so since.
-    fn has_settled_with(&self, rival: &Claim) -> bool {
+    pub fn has_settled_with(&self, rival: &Claim) -> bool {
         self.ground(rival.name()) >= Some(if rival.is_witnessed { Ground::Proof } else { Ground::Silence })
     }
 
@@ -90,7 +97,16 @@ impl Held {
     }
 
     pub fn at(&self, now: Time) -> Claim {
-        Claim { age: self.claim.age.saturating_add(now.saturating_sub(self.since)), ..self.claim.clone() }
+        self.claim.aged(now.saturating_sub(self.since))
+    }
+
+    pub fn age(&self, now: Time) -> Duration {
+        self.claim.age.saturating_add(now.saturating_sub(self.since))
+    }
+
+    /// Takes in another lower bound on the process's age.
+    pub fn raise_age(&mut self, now: Time, age: Duration) {
+        (self.claim.age, self.since) = (self.age(now).max(age), now);
     }
 
     /// Takes in more news of the same incarnation, and says if it has settled with more rivals.
@@ -133,6 +149,12 @@ impl Seat {
 
     pub fn claim(&self, now: Time) -> Claim {
         self.holder.at(now)
+    }
+
+    /// The process that was last seen to join an epoch.
+    pub fn member(&self, now: Time) -> Option<Claim> {
+        let mut known = [&self.holder].into_iter().chain(&self.ousted);
+        known.find(|held| held.claim.is_witnessed).map(|held| held.at(now))
     }
 
     /// Whether the holder is `claim`'s process, or is known to succeed it.
@@ -182,8 +204,8 @@ pub(super) enum Verdict {
 pub(super) struct Contender {
     claim: Claim,
     former_names: Vec<Incarnation>,
-    /// When each undecided rival was first heard of.
-    doubts: BTreeMap<Incarnation, Time>,
+    /// For each undecided rival: the date of the last news of it, and for how long it has been asked in vain.
+    doubts: BTreeMap<Incarnation, (Time, Duration)>,
 }
 
 impl Contender {
@@ -243,7 +265,10 @@ impl Contender {
             self.doubts.clear();
         }
         // Only fresh news counts: this process may have been paused or cut off, and old news understates an age.
-        let waited = sent.saturating_sub(*self.doubts.entry(rival.name()).or_insert(now));
+        let (dated, waited) = self.doubts.entry(rival.name()).or_insert((now, Duration::ZERO));
+        *waited += sent.saturating_sub(*dated).min(GRACE_STEP);
+        *dated = sent.max(*dated);
+        let waited = *waited;
         // Of two starts that are closer than posts are slow, no message can show which was the first.
         let may_be_close = rival.age.saturating_add(CLOSE) > sent;
         let may_win = may_be_close && rival.first_name < self.claim.first_name;
@@ -312,11 +337,11 @@ mod tests {
     fn an_older_process_that_never_joined_yields_whatever_its_clock_says() {
         for wall_clock in [1, 9] {
             let (mut seat, mut older) = (seat_of(&process(5)), process(wall_clock));
-            let mut verdict = |now: u64| {
+            let verdict = |now: u64| {
                 let Change::Refused(rival) = seat.offer(at(now), older.claim(at(now + 30))) else { panic!() };
                 older.meet(at(now + 30), &rival, at(now + 30))
             };
-            assert_eq!([verdict(10), verdict(12)], [Verdict::Undecided, Verdict::Yields]);
+            assert_eq!([10, 11, 12].map(verdict), [Verdict::Undecided, Verdict::Undecided, Verdict::Yields]);
         }
     }
 
@@ -337,8 +362,18 @@ mod tests {
     fn late_posts_do_not_let_wall_clocks_decide_between_starts_that_are_far_apart() {
         // The member started 5 s later, and each post of the older process takes as long to arrive.
         let (seat, mut older) = (seat_of(&process(1)), process(9));
-        let verdicts = [10, 20, 30].map(|now| older.meet(at(now), &seat.claim(at(now - 5)), at(now - 5)));
-        assert_eq!(verdicts, [Verdict::Undecided, Verdict::Undecided, Verdict::Yields]);
+        let mut verdicts = (10..40).map(|now| older.meet(at(now), &seat.claim(at(now - 5)), at(now - 5)));
+        assert_eq!(verdicts.find(|&verdict| verdict != Verdict::Undecided), Some(Verdict::Yields));
+    }
+
+    #[test]
+    fn a_rival_that_could_not_be_asked_has_not_been_silent() {
+        // The two start 0.4 s apart with clocks the wrong way round, and a partition comes between their posts.
+        let (seat, mut older) = (seat_of(&process(1)), process(9));
+        for now in [at(1), at(8)] {
+            let rival = seat.claim(now - Duration::from_millis(400));
+            assert_eq!(older.meet(now, &rival, now), Verdict::Undecided);
+        }
     }
 
     #[test]
@@ -352,6 +387,7 @@ mod tests {
     fn silence_does_not_count_against_a_process_that_has_joined_since() {
         let (newer, mut older) = (process(1), process(9));
         older.meet(at(30), &newer.claim(at(0)), at(30));
+        older.meet(at(31), &newer.claim(at(1)), at(31));
         assert_eq!(older.meet(at(32), &newer.claim(at(2)), at(32)), Verdict::Prevails);
         assert!(matches!(seat_of(&newer).offer(at(9), older.claim(at(39))), Change::Refused(_)));
     }

@@ -63,6 +63,27 @@ impl Round {
 /// A reading of a monotonic clock: how long ago the node was made.
 pub type Time = Duration;
 
+/// A reading of a machine's own monotonic clock, which all of its processes share until it boots again.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Uptime {
+    /// Tells the clocks of different machines and boots apart.
+    pub boot: u64,
+    /// The time since that boot.
+    pub elapsed: Duration,
+}
+
+impl Uptime {
+    /// The reading that comes `time` later.
+    pub fn after(self, time: Duration) -> Uptime {
+        Uptime { elapsed: self.elapsed.saturating_add(time), ..self }
+    }
+
+    /// How long after `earlier` this is, if it is a later reading of the same clock.
+    pub fn since(self, earlier: Uptime) -> Option<Duration> {
+        self.elapsed.checked_sub(earlier.elapsed).filter(|_| self.boot == earlier.boot)
+    }
+}
+
 /// Scrambles 64 bits, one to one (the finaliser of SplitMix64).
 #[inline]
 pub fn mix(x: u64) -> u64 {

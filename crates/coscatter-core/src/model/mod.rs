@@ -21,7 +21,7 @@ pub use disk::{BlockId, DiskReply, DiskRequest};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use first_indices::FirstIndices;
 pub(crate) use first_indices::SubtreeIndices;
-pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, mix};
+pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{Ledger, Outcome, Record};
 pub use roster::{Card, HostName, Roster, Topology};

@@ -4,7 +4,7 @@ use crate::channel::{Frame, Urgency};
 use crate::combine::Block;
 use crate::model::{
     BadInput, BlockId, Card, DiskReply, DiskRequest, Fault, Incarnation, Input, Layout, Ledger, Rank, Record,
-    Roster, Round, Spec, Stats, Stop, name_ranks,
+    Roster, Round, Spec, Stats, Stop, Uptime, name_ranks,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub struct Boot {
     pub saved: Option<Bytes>,
     /// Every sealed and intact block of the store, with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
+    /// The machine's uptime at the node's time zero.
+    pub uptime: Uptime,
     /// Random bits: the node's only source of them.
     pub entropy: u64,
 }

@@ -69,7 +69,7 @@ impl Node {
                 own: VecDeque::new(),
                 council_messages: 0,
             },
-            commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, &memories),
+            commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, boot.uptime, &memories),
             results: Results::new(&settings, Shelf::new(boot.blocks.iter().map(|(id, _)| *id))),
             settings,
             calls: None,

@@ -8,7 +8,7 @@ mod pipe;
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::scenario::{Hardware, Scenario};
 use bytes::Bytes;
-use coscatter_core::model::{Card, Rank, Terms, Time};
+use coscatter_core::model::{Card, Rank, Terms, Time, Uptime};
 use coscatter_core::node::Event;
 use link::Link;
 use pipe::Pipe;
@@ -53,6 +53,8 @@ pub struct Machine {
     /// The living processes, oldest first. The oldest holds the seed address from `seed_at` on.
     pub residents: Vec<Pid>,
     seed_at: Time,
+    /// How often its power has come back.
+    boots: u32,
 }
 
 /// Nothing passes from the machines of one side to those of the other.
@@ -121,11 +123,15 @@ impl Net {
         if host.residents.is_empty() {
             host.seed_at = Time::ZERO;
         }
-        host.is_down = false;
+        host.boots += u32::from(std::mem::take(&mut host.is_down));
         host.residents.push(self.ends.len());
         let (life, links) = (Life::Running, BTreeMap::new());
         self.ends.push(End { rank, machine, address, life, links, queued_bytes: 0, expendable_bytes: 0 });
         address
+    }
+
+    pub fn uptime(&self, now: Time, machine: usize) -> Uptime {
+        Uptime { boot: (machine as u64) << 32 | u64::from(self.machines[machine].boots), elapsed: now }
     }
 
     /// A process has died. Its kernel closes its connections, unless the power is gone.

@@ -20,7 +20,7 @@ use crate::store::{Found, Place, Store};
 use crate::threads;
 use alarm::Alarm;
 use coscatter_core::Node;
-use coscatter_core::model::{Card, Durability, Incarnation, Settings};
+use coscatter_core::model::{Card, Durability, Incarnation, Settings, Uptime};
 use coscatter_core::node::{Boot, Event};
 use drivers::{Shared, alarm_failed};
 use floats::PlainFloats;
@@ -80,7 +80,7 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     };
     let store = opened.map(|store| store.serve(report)).transpose()?;
 
-    let boot = boot(config, &settings, &net, found, wall_clock)?;
+    let boot = boot(config, &settings, &net, found, (&clock, wall_clock))?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let engine_desk = desk.clone();
     let thread = threads::spawn("coscatter", move || {
@@ -114,7 +114,13 @@ fn place(config: &Config, key: &Key) -> Place {
     Place::Temporary { folder: std::env::temp_dir().join(name), awaits_restart: config.size > 1 }
 }
 
-fn boot(config: &Config, settings: &Settings, net: &Net, found: Found, wall_clock: Duration) -> Result<Boot> {
+fn boot(
+    config: &Config,
+    settings: &Settings,
+    net: &Net,
+    found: Found,
+    (clock, wall_clock): (&Clock, Duration),
+) -> Result<Boot> {
     let card = Card {
         rank: settings.rank,
         incarnation: Incarnation(wall_clock.as_nanos() as u64),
@@ -123,7 +129,10 @@ fn boot(config: &Config, settings: &Settings, net: &Net, found: Found, wall_cloc
         store: found.id,
         terms: settings.terms,
     };
+    // The name of a machine changes with each boot.
+    let uptime = Uptime { boot: card.host.machine, elapsed: clock.uptime_at_start() };
     Ok(Boot {
+        uptime,
         card,
         seeds: config.seeds.clone(),
         saved: found.saved,

@@ -25,6 +25,10 @@ impl Clock {
         Clock(Clock(Duration::ZERO).now())
     }
 
+    pub fn uptime_at_start(&self) -> Duration {
+        self.0
+    }
+
     fn now(&self) -> Time {
         Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().saturating_sub(self.0)
     }

@@ -1,0 +1,39 @@
+//! Fencing that outlives its witnesses: each rank saves who the next few ranks were in its last epoch.
+//!
+//! A roll call needs every rank's answer, so one rank that remembers a member is enough to keep an older process out.
+//! Ages go on by the machine's uptime, which all processes of one boot share. After a reboot or a move they are only
+//! lower bounds. Then the member is asked at its address, and counts only if it answers.
+
+use super::succession::{Claim, Held};
+use crate::model::{Rank, Time, Uptime};
+use serde::{Deserialize, Serialize};
+
+/// How many ranks remember each member. A voter writes their claims with each entry of its log.
+const WITNESSES: u32 = 3;
+
+/// What follows a rank's memory in its saved state.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedMembers {
+    pub at: Uptime,
+    pub claims: Vec<Claim>,
+}
+
+impl SavedMembers {
+    /// The claims as they stand for a process that started at `start`.
+    pub fn recall(self, start: Uptime) -> Vec<Held> {
+        let recall = |claim: &Claim| match start.since(self.at) {
+            Some(gap) => claim.aged(gap),
+            None => claim.as_hearsay(),
+        };
+        // A process can be started before its predecessor's last save, and then wait for the store's lock.
+        let since = self.at.since(start).unwrap_or(Time::ZERO);
+        let claims =
+            self.claims.iter().map(|claim| if since.is_zero() { recall(claim) } else { claim.clone() });
+        claims.map(|claim| Held::new(since, claim)).collect()
+    }
+}
+
+/// The ranks whose members `rank` saves.
+pub(super) fn remembered_by(rank: Rank, size: u32) -> impl Iterator<Item = Rank> {
+    (1..size.min(WITNESSES + 1)).map(move |ahead| Rank((rank.0 + ahead) % size))
+}
