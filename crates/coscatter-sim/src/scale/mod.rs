@@ -233,4 +233,6 @@ impl fmt::Display for Costs {
 #[cfg(test)]
 mod catching_up;
 #[cfg(test)]
+mod scenes;
+#[cfg(test)]
 mod tests;
