@@ -69,6 +69,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
+| [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
+| [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |
 | [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |
 | [runtime](runtime.md) | Which thread drives the protocol? |

@@ -31,6 +31,7 @@ or a late one.
 | disaster | on request | the whole job crashes as a round is decided, and half its disks go bad | |
 | feud | on request | one rank is started up to four times in a row under wrong clocks, and each process is paused, cut off or killed soon after | |
 | aftershock | on request | a rank dies or is paused during the founding for another's restart | the same bounds ([handover.md](handover.md)) |
+| partition | on request | one partition at a time, which mostly heals within 2 s of the timeout | no rank of the side with most voters is named ([suspicion.md](suspicion.md)) |
 | blight | on request | most disks fail, and their ranks crash meanwhile ([dead-disks.md](dead-disks.md)) | |
 
 **Faults are aimed.** The nemesis waits for a cue (a save, a seal, a post, a bulk frame, an outcome) and strikes a

@@ -4,6 +4,8 @@ A rank is started again while its last process may be dead, paused or cut off. T
 other must stop. Safety never hung on this: [founding](founding.md) is safe whichever wins, and its model lets
 replaced processes come back. But the launcher watches only the newer process, and so does the user.
 
+The corners that this page leaves open are taken up in [fencing](fencing.md).
+
 ## The problem
 
 The first version named each start by its wall clock, and the greater name won. A restart whose clock was behind
