@@ -85,15 +85,31 @@ fn an_older_process_that_never_joined_stops_and_fails_no_round() {
 }
 
 #[test]
+fn a_restarted_seed_shuts_out_an_older_process_by_what_its_store_says() {
+    let mut job = with_unknown_predecessor(3);
+    let round = job.commit(1);
+    let members = job.all_but(&[1]);
+    members.iter().for_each(|&member| job.pause(member));
+    job.kill(&[1]);
+    job.spawn_seed(1);
+    job.resume(OLDER);
+    assert_shut_out(job.got(OLDER));
+    members.iter().for_each(|&member| job.resume(member));
+    assert_eq!(job.got(1), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
+}
+
+#[test]
 fn a_member_joins_again_under_a_new_name_and_keeps_its_results() {
     for rank in [0, 3] {
         let mut job = with_unknown_predecessor(rank);
         let round = job.commit(1);
 
-        // A new seed hears of the predecessor first, and so refuses the member's lesser name.
+        // A new seed on an empty disk hears of the predecessor first, and so refuses the member's lesser name.
         let members = job.all_but(&[1]);
         members.iter().for_each(|&member| job.pause(member));
         job.kill(&[1]);
+        fs::remove_dir_all(job.store(1)).unwrap();
         job.spawn_seed(1);
         job.resume(OLDER);
         let seed = job.setting("COSCATTER_SEEDS").parse().unwrap();
