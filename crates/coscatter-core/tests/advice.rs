@@ -1,6 +1,6 @@
 //! The program's heap is not ours to advise. This test has a process to itself, since it reads all its mappings.
 
-use coscatter_core::combine::Block;
+use coscatter_core::combine::{Block, Recycler};
 use coscatter_core::model::Type;
 
 /// How many mappings of this process ask for huge pages.
@@ -14,7 +14,8 @@ fn advice_ends_with_the_block_that_it_was_for() {
     let before = advised();
     // Once glibc has freed a large allocation, it serves the next of that size from its heap.
     for _ in 0..3 {
-        let block = Block::zeroed(Type::F64, 1 << 20).unwrap();
+        let block = Block::new(Type::F64, 1 << 20, 1, &Recycler::default());
+        block.values::<f64>().unwrap();
         let above = std::hint::black_box(vec![1_u8; 1 << 20]);
         drop(block);
         assert_eq!(advised(), before);

@@ -71,7 +71,7 @@ impl<T: Element> Scattered<T> {
 
     /// The values of this rank's cells, a cell's components next to each other.
     pub fn local(&self) -> &[T] {
-        self.block.values()
+        self.block.values().expect("the dense slice fits")
     }
 
     /// The cells that [`local`](Self::local) holds.

@@ -18,7 +18,7 @@ mod touched;
 mod wide;
 
 pub use accumulator::Accumulator;
-pub use block::Block;
+pub use block::{Block, BlockError, Recycler};
 pub use element::{Element, identity};
 pub use packing::Packing;
 pub(crate) use packing::{NARROW, WIDE, pack};

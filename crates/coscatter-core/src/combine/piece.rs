@@ -1,6 +1,5 @@
 //! A finished stretch of a block, as it travels from merger to owner and partner, and lies on their disks.
 
-use super::block::Block;
 use super::run::Run;
 use crate::model::codec::{decode_prefix, encode};
 use crate::model::{Malformed, Type};
@@ -12,7 +11,7 @@ pub struct Piece {
     /// The position of its first value in the block.
     pub offset: u64,
     /// Its number of values.
-    pub width: u32,
+    pub width: u64,
 }
 
 impl Piece {
@@ -31,11 +30,5 @@ impl Piece {
     pub fn decode(ty: Type, bytes: &[u8], run: &mut Run) -> Result<Piece, Malformed> {
         let (piece, values) = decode_prefix(bytes)?;
         run.decode(ty, values).map(|()| piece)
-    }
-
-    /// Writes the piece into its block.
-    pub fn apply(&self, run: &Run, fill: u64, block: &mut Block) -> Result<(), Malformed> {
-        let start = usize::try_from(self.offset).unwrap_or(usize::MAX);
-        block.set(start..start.saturating_add(self.width as usize), fill, &run.slots, &run.words)
     }
 }

@@ -51,8 +51,9 @@ impl Intake {
             });
         }
         let bytes = layout.values_of(rank).saturating_mul(spec.ty.bytes() as u64);
-        let block =
-            Block::zeroed(spec.ty, layout.values_of(rank)).ok_or(Fault::OutOfMemory { rank, bytes })?;
+        crate::model::memory::Mapping::<u8>::zeroed(bytes as usize)
+            .ok_or(Fault::OutOfMemory { rank, bytes })?;
+        let block = Block::new(spec.ty, layout.values_of(rank), spec.fill, &Default::default());
         let sampled = settings.terms.policy == Policy::Adaptive && settings.terms.size > 1;
         let sampler = sampled.then(|| Sampler::new(host, round, indices));
         Ok(Intake {

@@ -44,7 +44,7 @@ impl Owner {
         (offset, width): (u64, u32),
         run: &Run,
     ) -> Result<(), Malformed> {
-        let (piece, is_ours) = (Piece { offset, width }, to == schedule.me());
+        let (piece, is_ours) = (Piece { offset, width: width.into() }, to == schedule.me());
         self.encoded.clear();
         if !is_ours || self.stored {
             piece.encode(schedule.spec.ty, run, &mut self.encoded);
@@ -57,7 +57,7 @@ impl Owner {
             outbox.stats.entries_forwarded += run.entries() as u64;
             return Ok(());
         }
-        piece.apply(run, schedule.spec.fill, &mut self.block)?;
+        self.block.insert(offset, piece.width, run).map_err(|_| Malformed("a piece does not fit"))?;
         self.arrived(to, &piece, bytes)
     }
 
@@ -67,15 +67,16 @@ impl Owner {
             return self.arrived(owner, &Piece::peek(&bytes)?, bytes);
         }
         let piece = Piece::decode(schedule.spec.ty, &bytes, &mut self.run)?;
-        piece.apply(&self.run, schedule.spec.fill, &mut self.block)?;
+        self.block
+            .insert(piece.offset, piece.width, &self.run)
+            .map_err(|_| Malformed("a piece does not fit"))?;
         self.arrived(owner, &piece, bytes)
     }
 
     fn arrived(&mut self, owner: Rank, piece: &Piece, bytes: Bytes) -> Result<(), Malformed> {
         let lacking = self.lacking.get_mut(&owner).filter(|lacking| **lacking > 0);
         let lacking = lacking.ok_or(Malformed("a piece of a block that is not awaited"))?;
-        *lacking =
-            lacking.checked_sub(piece.width.into()).ok_or(Malformed("more pieces than a block holds"))?;
+        *lacking = lacking.checked_sub(piece.width).ok_or(Malformed("more pieces than a block holds"))?;
         if self.stored {
             self.to_store.push_back(ToStore::Piece(owner, bytes));
             self.to_store.extend((*lacking == 0).then_some(ToStore::Whole(owner)));
@@ -88,6 +89,6 @@ impl Owner {
     }
 
     pub fn take_block(&mut self) -> Block {
-        std::mem::replace(&mut self.block, Block::EMPTY)
+        std::mem::take(&mut self.block)
     }
 }

@@ -52,7 +52,7 @@ impl Deposit {
     /// A second deposit of the same checked writes, if there is memory for it.
     pub fn duplicate(&self, block_values: u64) -> Option<Deposit> {
         let input = scan::over_values(self.input.writes().values, WithCells(self.cells().collect()));
-        let block = Block::zeroed(self.spec.ty, block_values)?;
+        let block = Block::new(self.spec.ty, block_values, self.spec.fill, &Default::default());
         Some(Deposit { spec: self.spec, layout: self.layout.clone(), input, block })
     }
 }
@@ -88,7 +88,7 @@ mod tests {
         let is_small = |writes: u64, cells: u64, host| {
             let input = Copied((0..writes).map(|n| mix(n) % cells).collect(), vec![1.0; writes as usize]);
             let (spec, layout) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), layout.clone());
-            let deposit = Deposit { spec, layout, input: Box::new(input), block: Block::EMPTY };
+            let deposit = Deposit { spec, layout, input: Box::new(input), block: Block::default() };
             deposit.is_small(&terms, Host(host), &topology)
         };
         assert!(!is_small(2000, 10_000, 1));

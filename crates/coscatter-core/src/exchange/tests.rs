@@ -69,7 +69,7 @@ fn exchanges_of(job: Job, mut start: impl FnMut(u32) -> (Box<dyn Input>, Legacy)
     let exchange = |rank: u32| {
         let (timeout, layout) = (Duration::MAX, Layout::blocks(job.cells, job.ranks as usize));
         let settings = Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: None };
-        let block = Block::zeroed(Type::F64, layout.values_of(Rank(rank))).unwrap();
+        let block = Block::new(Type::F64, layout.values_of(Rank(rank)), 0, &Default::default());
         let (spec, (input, legacy)) = (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), start(rank));
         let deposit = Deposit { spec, layout, input, block };
         Exchange::new(&settings, roster.clone(), deposit, &plan, (Vec::new(), legacy)).unwrap()
@@ -111,7 +111,13 @@ fn check(job: Job, mut all: Vec<Exchange>, written: impl Fn(u32) -> Held) -> Vec
         cells.iter().zip(values).for_each(|(&cell, value)| exact[cell as usize] += value as u128);
     }
     let (blocks, balances): (Vec<Block>, Vec<u64>) = all.iter_mut().map(Exchange::take_result).unzip();
-    assert!(blocks.iter().flat_map(Block::values::<f64>).copied().eq(exact.iter().map(|&sum| sum as f64)));
+    assert!(
+        blocks
+            .iter()
+            .flat_map(|it| it.values::<f64>().unwrap())
+            .copied()
+            .eq(exact.iter().map(|&sum| sum as f64))
+    );
     assert_eq!(balances.into_iter().fold(0, u64::wrapping_add), 0);
     all.into_iter().map(|exchange| exchange.end().0).collect()
 }

@@ -261,8 +261,8 @@ impl Results {
 }
 
 fn values(block: &Block, nonce: Nonce, components: u32, places: &[u64]) -> Message {
-    let width = components as usize;
-    let first = |place: u64| usize::try_from(place).ok()?.checked_mul(width);
+    let width = u64::from(components);
+    let first = |place: u64| place.checked_mul(width);
     let raw =
         places.iter().flat_map(|&place| (0..width).map(move |at| block.raw(first(place)?.checked_add(at)?)));
     let raw = raw.take(1 << 20).collect::<Option<Vec<u64>>>();

@@ -1,6 +1,6 @@
 //! The blocks that this rank holds, in memory and on its disk.
 
-use crate::combine::{Block, Piece, Run};
+use crate::combine::{Block, BlockError, Piece, Recycler, Run};
 use crate::model::codec::{decode, encode};
 use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Spec};
 use bytes::Bytes;
@@ -90,20 +90,13 @@ impl Shelf {
 }
 
 /// The block that these records of a store describe.
-pub(super) fn assemble(records: &[Bytes]) -> Result<Block, Malformed> {
+pub(super) fn assemble(records: &[Bytes]) -> Result<Block, BlockError> {
     let (label, pieces) = records.split_first().ok_or(Malformed("a block without a label"))?;
     let Label { spec, values, .. } = decode(label)?;
-    let mut spans = pieces.iter().map(|bytes| Piece::peek(bytes)).collect::<Result<Vec<_>, _>>()?;
-    spans.sort_by_key(|piece| piece.offset);
-    let covered =
-        spans.iter().try_fold(0, |end, piece| (piece.offset == end).then(|| end + u64::from(piece.width)));
-    if covered != Some(values) {
-        return Err(Malformed("the pieces don't make a whole block"));
-    }
-    let mut block = Block::zeroed(spec.ty, values).ok_or(Malformed("a block too large for memory"))?;
-    let mut run = Run::default();
+    let (mut block, mut run) = (Block::new(spec.ty, values, spec.fill, &Recycler::default()), Run::default());
     for bytes in pieces {
-        Piece::decode(spec.ty, bytes, &mut run)?.apply(&run, spec.fill, &mut block)?;
+        let Piece { offset, width } = Piece::decode(spec.ty, bytes, &mut run)?;
+        block.insert(offset, width, &run)?;
     }
-    Ok(block)
+    if block.is_covered() { Ok(block) } else { Err(Malformed("the pieces don't make a whole block").into()) }
 }

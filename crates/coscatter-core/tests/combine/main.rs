@@ -2,6 +2,7 @@
 
 mod accumulators;
 mod any_route;
+mod block;
 mod encoding;
 mod reference;
 mod values;

@@ -333,9 +333,12 @@ impl Judge {
         let (cells, width) =
             (self.shape(round).layout.block(rank.index()), u64::from(record.spec.components));
         let expected = &self.result(record)?[(cells.start * width) as usize..(cells.end * width) as usize];
-        ensure!(block.shape() == (record.spec.ty, expected.len()), "promise 1: a block of the wrong shape");
+        ensure!(
+            block.shape() == (record.spec.ty, expected.len() as u64),
+            "promise 1: a block of the wrong shape"
+        );
         for (at, &bits) in expected.iter().enumerate() {
-            let got = block.raw(at).unwrap_or(0);
+            let got = block.raw(at as u64).unwrap_or(0);
             ensure!(
                 got == bits,
                 "promise 1: round {round}, rank {rank}, value {at}: {got:#x} is not {bits:#x}"

@@ -61,7 +61,7 @@ pub struct Committed {
     pub components: u32,
     /// When this rank heard the outcome: microseconds since 1970, by its own clock.
     pub ended_micros: u64,
-    /// The values of its block that don't hold the fill. It is estimated from a sample.
+    /// The values of its block that were touched.
     pub written_values: u64,
     /// What it did.
     pub stats: Stats,

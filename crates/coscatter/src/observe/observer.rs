@@ -7,12 +7,9 @@ use crate::config::Config;
 use crate::error::Result;
 use crate::key::Key;
 use coscatter_core::combine::Block;
-use coscatter_core::model::{Durability, Rank, Record, Roster, Round, Stats, mix};
+use coscatter_core::model::{Durability, Rank, Record, Roster, Round, Stats};
 use coscatter_core::node::{Answer, Notice};
 use std::time::SystemTime;
-
-/// To look at every value of a block could take over 1% of a quick round.
-const VALUES_SAMPLED: usize = 256;
 
 pub(crate) struct Observer {
     rank: Rank,
@@ -127,17 +124,9 @@ fn committed(record: &Record, block: &Block, stats: &Stats) -> Committed {
         cells: spec.cells,
         components: spec.components,
         ended_micros: micros_now(),
-        written_values: written_values(block, spec.fill),
+        written_values: block.touched_count(),
         stats: stats.clone(),
     }
-}
-
-/// Looks at one value of each stride, at a random place so that no pattern in the grid fools it.
-fn written_values(block: &Block, fill: u64) -> u64 {
-    let len = block.shape().1;
-    let stride = len.div_ceil(VALUES_SAMPLED).next_power_of_two();
-    let places = (0..len).step_by(stride).map(|start| start + (mix(start as u64) as usize & (stride - 1)));
-    (places.filter(|&at| block.raw(at).is_some_and(|bits| bits != fill)).count() * stride) as u64
 }
 
 fn micros_now() -> u64 {
@@ -147,6 +136,7 @@ fn micros_now() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use coscatter_core::combine::{Recycler, Run};
     use coscatter_core::model::{EpochId, Layout, Op, Spec, Type};
     use coscatter_core::node::Ticket;
     use std::sync::Arc;
@@ -154,16 +144,10 @@ mod tests {
 
     /// A block of which every fourth value is written.
     fn block(len: usize) -> Block {
-        let mut block = Block::zeroed(Type::U64, len as u64).unwrap();
+        let mut block = Block::new(Type::U64, len as u64, 0, &Recycler::default());
         let slots: Vec<u32> = (0..len as u32).step_by(4).collect();
-        block.set(0..len, 0, &slots, &vec![1; slots.len()]).unwrap();
+        block.insert(0, len as u64, &Run { words: vec![1; slots.len()], slots, ..Run::default() }).unwrap();
         block
-    }
-
-    #[test]
-    fn written_values_are_counted_in_a_small_block_and_no_stride_fools_the_sample_of_a_large_one() {
-        assert_eq!([0, 200].map(|len| written_values(&block(len), 0)), [0, 50]);
-        assert!((170_000..350_000).contains(&written_values(&block(1 << 20), 0)));
     }
 
     /// Prints the times quoted in journal/observing.md.

@@ -1,0 +1,273 @@
+//! A block's dense array: where it comes from, how it is completed, and who gets it next.
+//!
+//! The engine serves reads from a block while the caller's thread asks for its dense slice. They need no lock,
+//! because they use different values: a reader only *set* ones (those of a thick span, and the touched ones of
+//! a thin span), and the caller only the gaps between. This file has all the `unsafe` that relies on it.
+
+use super::{Block, BlockError, Packed, Span};
+use crate::combine::element::Element;
+use crate::model::Type;
+use crate::model::memory::{Buffer, Freed, Mapping};
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+/// A page fault costs about as much as writing so many bytes.
+const FAULT_BYTES: usize = 32 << 10;
+/// So does making and removing a mapping.
+const MAPPING_BYTES: usize = 256 << 10;
+
+/// Keeps the dense array of one dropped block for the next of its size, so that a steady job takes no page faults.
+#[derive(Clone, Debug, Default)]
+pub struct Recycler(Arc<Mutex<Option<Spare>>>);
+
+/// A result that outlives its world must not keep a spare alive.
+#[derive(Debug)]
+pub(super) struct WeakRecycler(Weak<Mutex<Option<Spare>>>);
+
+#[derive(Debug)]
+struct Spare {
+    words: Buffer<u64>,
+    bits: Vec<u64>,
+}
+
+impl Recycler {
+    pub(super) fn downgrade(&self) -> WeakRecycler {
+        WeakRecycler(Arc::downgrade(&self.0))
+    }
+
+    /// Frees a spare of any other size.
+    pub(super) fn keep_only(&self, words: usize) {
+        self.downgrade().with(|spare| spare.take_if(|spare| spare.words.len() != words));
+    }
+}
+
+impl WeakRecycler {
+    pub fn has_spare(&self) -> bool {
+        self.with(|spare| spare.as_ref().map(|_| ())).is_some()
+    }
+
+    /// It never waits: recycling is optional, and in a forked child the lock's holder may be gone.
+    fn with<R>(&self, work: impl FnOnce(&mut Option<Spare>) -> Option<R>) -> Option<R> {
+        work(&mut *self.0.upgrade()?.try_lock().ok()?)
+    }
+}
+
+/// What an array is backed by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pages {
+    /// For one that is written all over. It is recycled.
+    Huge,
+    /// For a few values among zeros. The pages between them never become resident.
+    Small,
+}
+
+#[derive(Debug)]
+pub(super) struct Dense {
+    /// Reached only through `start`, since a slice of all of it would overlap another thread's writes.
+    words: Buffer<u64>,
+    start: NonNull<u64>,
+    ty: Type,
+    len: usize,
+    pages: Pages,
+    /// The gaps hold the fill, so no shared reference writes any more.
+    is_complete: AtomicBool,
+}
+
+// SAFETY: `start` points into `words`, which it owns.
+unsafe impl Send for Dense {}
+// SAFETY: only `fill_gap` writes through a shared reference, and its caller excludes all others from that range.
+unsafe impl Sync for Dense {}
+
+impl Dense {
+    pub fn values_mut<T: Element>(&mut self) -> &mut [T] {
+        // SAFETY: the borrow is unique, and any bits are a valid `T`.
+        unsafe { self.range(0..self.len).as_mut() }
+    }
+
+    /// All values, if the gaps have been filled.
+    pub fn complete<T: Element>(&self) -> Option<&[T]> {
+        // SAFETY: nothing writes to a complete array while it is shared.
+        self.is_complete.load(Ordering::Acquire).then(|| unsafe { self.range(0..self.len).as_ref() })
+    }
+
+    /// # Safety
+    /// No other thread may use `gap` meanwhile.
+    unsafe fn fill_gap<T: Element>(&self, gap: Range<usize>, fill: T) {
+        // SAFETY: the caller excludes all other uses.
+        unsafe { self.range(gap).as_mut() }.fill(fill);
+    }
+
+    #[inline(always)]
+    fn range<T: Element>(&self, range: Range<usize>) -> NonNull<[T]> {
+        assert!(T::TYPE == self.ty && range.start <= range.end && range.end <= self.len);
+        // SAFETY: `words` holds `len` values of this type.
+        NonNull::slice_from_raw_parts(unsafe { self.start.cast::<T>().add(range.start) }, range.len())
+    }
+}
+
+/// The set values of one span, wherever they lie.
+pub(super) enum View<'a, T> {
+    Thin(&'a [u16], ThinValues<'a, T>),
+    /// A bitmap, and all the values.
+    Thick(&'a [u64], &'a [T]),
+}
+
+pub(super) struct ThinValues<'a, T>(Place<'a, T>);
+
+enum Place<'a, T> {
+    Packed(&'a [T]),
+    Dense { dense: &'a Dense, start: usize, slots: &'a [u16] },
+}
+
+impl<T: Element> ThinValues<'_, T> {
+    /// The value of the `nth` slot of the list.
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> T {
+        match self.0 {
+            Place::Packed(values) => values[nth],
+            Place::Dense { dense, start, slots } => {
+                let at = start + usize::from(slots[nth]);
+                // SAFETY: a touched value is in no gap.
+                unsafe { dense.range::<T>(at..at + 1).as_ref()[0] }
+            }
+        }
+    }
+}
+
+impl Block {
+    /// All values as one slice, which the first call makes. It is empty if `T` is not their type.
+    ///
+    /// # Errors
+    /// If there is no memory for it. The block is then unchanged.
+    pub fn values<T: Element>(&self) -> Result<&[T], BlockError> {
+        if T::TYPE != self.ty {
+            return Ok(&[]);
+        }
+        if let Some(values) = self.dense.get().and_then(Dense::complete) {
+            return Ok(values);
+        }
+        let _alone = self.densifying.lock().unwrap_or_else(PoisonError::into_inner);
+        let dense = match self.dense.get() {
+            Some(dense) => dense,
+            None => {
+                let no_memory = BlockError::NoMemory(self.dense_words().saturating_mul(8));
+                let (mut dense, _) = self.allocate(self.pages_for_slice()).ok_or(no_memory)?;
+                if !std::mem::replace(dense.is_complete.get_mut(), true) {
+                    dense.values_mut().fill(T::from_raw(self.fill));
+                }
+                self.unpack::<T>(dense)
+            }
+        };
+        if dense.complete::<T>().is_none() {
+            let fill = T::from_raw(self.fill);
+            // SAFETY: others read only set values until the array is complete, and we hold `densifying`.
+            self.for_each_gap(|gap| unsafe { dense.fill_gap(gap, fill) });
+            dense.is_complete.store(true, Ordering::Release);
+        }
+        Ok(dense.complete().expect("it has just been completed"))
+    }
+
+    /// Calls `look` with the span that begins at `start`. It holds a lock, so it must not run the caller's code.
+    #[inline(always)]
+    pub(super) fn view<T: Element, R>(&self, start: u64, span: Span, look: impl FnOnce(View<T>) -> R) -> R {
+        assert_eq!(T::TYPE, self.ty);
+        // The lock comes first: the packed values are freed only after `dense` is set.
+        let packed = self.packed.read().unwrap_or_else(PoisonError::into_inner);
+        let (dense, start) = (self.dense.get(), start as usize);
+        look(match span {
+            Span::Thin { first, count } => {
+                let slots = &self.slots[first..][..count as usize];
+                let place = match dense {
+                    Some(dense) => Place::Dense { dense, start, slots },
+                    None => Place::Packed(&bytemuck::cast_slice(&packed.thin)[first..][..slots.len()]),
+                };
+                View::Thin(slots, ThinValues(place))
+            }
+            Span::Thick { first, width } => {
+                let values = match dense {
+                    // SAFETY: a thick span is in no gap.
+                    Some(dense) => unsafe { dense.range(start..start + width as usize).as_ref() },
+                    None => &bytemuck::cast_slice(&packed.thick)[first * 64..][..width as usize],
+                };
+                View::Thick(&self.bits[first..][..values.len().div_ceil(64)], values)
+            }
+        })
+    }
+
+    /// The size of the dense array, or more than can be allocated.
+    pub(super) fn dense_words(&self) -> usize {
+        usize::try_from(self.len.div_ceil(8 / self.ty.bytes() as u64)).unwrap_or(usize::MAX)
+    }
+
+    /// Fresh zeros serve as the fill, if faulting in the touched pages is cheaper than writing all.
+    fn pages_for_slice(&self) -> Pages {
+        let cost_bytes = MAPPING_BYTES + (self.slots.len() + self.bits.len() / 8) * FAULT_BYTES;
+        if self.fill == 0 && cost_bytes / 8 < self.dense_words() { Pages::Small } else { Pages::Huge }
+    }
+
+    /// An array for this block, and an empty vector that may have room for its bitmaps.
+    pub(super) fn allocate(&self, pages: Pages) -> Option<(Dense, Vec<u64>)> {
+        let (len, count) = (usize::try_from(self.len).ok()?, self.dense_words());
+        let spare = self.recycler.with(|spare| spare.take_if(|_| pages == Pages::Huge));
+        let (mut words, bits, is_zero) = match (spare.filter(|spare| spare.words.len() == count), pages) {
+            (Some(Spare { words, bits }), _) => (words, bits, false),
+            (None, Pages::Huge) => (Buffer::zeroed(count, Freed::MayBeCached)?, Vec::new(), true),
+            (None, Pages::Small) => (Buffer::Mapped(Mapping::zeroed(count)?), Vec::new(), true),
+        };
+        let (start, is_complete) = (NonNull::from(&mut words[..]).cast(), (is_zero && self.fill == 0).into());
+        Some((Dense { words, start, ty: self.ty, len, pages, is_complete }, bits))
+    }
+
+    /// Moves the packed values into `dense`, which becomes the block's. Only one thread may be here.
+    pub(super) fn unpack<T: Element>(&self, mut dense: Dense) -> &Dense {
+        let all = dense.values_mut::<T>();
+        for (&start, &span) in &self.spans {
+            let out = &mut all[start as usize..];
+            self.view(start, span, |view| match view {
+                View::Thick(_, values) => out[..values.len()].copy_from_slice(values),
+                View::Thin(slots, values) => {
+                    slots
+                        .iter()
+                        .enumerate()
+                        .for_each(|(nth, &slot)| out[usize::from(slot)] = values.get(nth));
+                }
+            });
+        }
+        debug_assert!(self.dense.get().is_none());
+        let dense = self.dense.get_or_init(|| dense);
+        let packed: Packed = std::mem::take(&mut self.packed.write().unwrap_or_else(PoisonError::into_inner));
+        drop(packed);
+        dense
+    }
+
+    /// Visits the ranges between the set values.
+    #[inline(always)]
+    fn for_each_gap(&self, mut visit: impl FnMut(Range<usize>)) {
+        let mut from = 0;
+        let mut pass = |set: Range<usize>| visit(std::mem::replace(&mut from, set.end)..set.start);
+        for (&start, &span) in &self.spans {
+            let start = start as usize;
+            match span {
+                Span::Thick { width, .. } => pass(start..start + width as usize),
+                Span::Thin { first, count } => {
+                    let places =
+                        self.slots[first..][..count as usize].iter().map(|&it| start + usize::from(it));
+                    places.for_each(|at| pass(at..at + 1));
+                }
+            }
+        }
+        pass(self.len as usize..self.len as usize);
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        if let Some(Dense { words, pages: Pages::Huge, .. }) = self.dense.take() {
+            let mut bits = std::mem::take(&mut self.bits);
+            bits.clear();
+            self.recycler.with(|spare| spare.replace(Spare { words, bits }));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The ways to read a block that leave it sparse.
+
+use super::dense::{Dense, View};
+use super::{Block, SPAN_VALUES, Span, with_element};
+use crate::combine::element::Element;
+use crate::combine::run::Run;
+use crate::model::cpu::at_full_speed;
+use std::ops::Range;
+
+/// A walk copies so many values of a thick span at a time, so that a short walk is cheap and a long one in cache.
+const WALK_VALUES: usize = 1024;
+
+impl Block {
+    /// The bits of the value at `at`, if there is one.
+    pub fn raw(&self, at: u64) -> Option<u64> {
+        (at < self.len).then(|| with_element!(self.ty, T => self.get::<T>(at).map_or(self.fill, T::to_raw)))
+    }
+
+    /// None stands for the fill.
+    fn get<T: Element>(&self, at: u64) -> Option<T> {
+        if let Some(values) = self.dense.get().and_then(Dense::complete) {
+            return Some(values[at as usize]);
+        }
+        let (&start, &span) = self.spans.range(..=at).next_back()?;
+        let slot = u16::try_from(at - start).ok()?;
+        self.view(start, span, |view| match view {
+            View::Thin(slots, values) => slots.binary_search(&slot).ok().map(|nth| values.get(nth)),
+            View::Thick(_, values) => values.get(usize::from(slot)).copied(),
+        })
+    }
+
+    /// The number of touched values.
+    pub fn touched_count(&self) -> u64 {
+        let in_bitmaps = at_full_speed(
+            #[inline(always)]
+            || count_ones(&self.bits),
+        );
+        (self.slots.len() + in_bitmaps) as u64
+    }
+
+    /// The touched values from position `from` on, with their positions, in order.
+    ///
+    /// # Panics
+    /// If `T` is not their type.
+    pub fn touched<T: Element>(&self, from: u64) -> impl Iterator<Item = (u64, T)> {
+        let parts = self.spans_in(from..self.len).flat_map(|(start, span, part)| {
+            let step = if matches!(span, Span::Thin { .. }) { SPAN_VALUES } else { WALK_VALUES };
+            part.clone().step_by(step).map(move |at| (start, span, at..part.end.min(at + step)))
+        });
+        parts.flat_map(|(start, span, part)| {
+            let (mut slots, mut values) = (Vec::new(), Vec::new());
+            self.view(start, span, |view| copy(view, part, 0, (&mut slots, &mut values), |value: T| value));
+            slots.into_iter().map(move |slot| start + u64::from(slot)).zip(values)
+        })
+    }
+
+    /// Replaces `run` with the touched values of a range of at most 2^32, with slots that count from `offset`.
+    pub fn extract(&self, offset: u64, width: usize, run: &mut Run) {
+        debug_assert!(width as u64 <= 1 << u32::BITS);
+        run.clear();
+        for (start, span, part) in self.spans_in(offset..offset.saturating_add(width as u64)) {
+            let (shift, out) = (start.wrapping_sub(offset) as u32, (&mut run.slots, &mut run.words));
+            with_element!(self.ty, T => self.view(start, span, |view| copy(view, part, shift, out, T::to_word)));
+        }
+    }
+
+    /// The spans that may reach into `range`: the start of each, and those of its slots that would lie inside.
+    fn spans_in(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Span, Range<usize>)> {
+        let first = self.spans.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);
+        self.spans.range(first..range.end.max(first)).map(move |(&start, &span)| {
+            let width = if let Span::Thick { width, .. } = span { width as usize } else { SPAN_VALUES };
+            let slot = |at: u64| at.saturating_sub(start).min(width as u64) as usize;
+            (start, span, slot(range.start)..slot(range.end))
+        })
+    }
+}
+
+/// Appends the touched slots in `part` of a span, plus `shift`, and their converted values.
+fn copy<T: Element, Out: bytemuck::Pod>(
+    view: View<T>,
+    part: Range<usize>,
+    shift: u32,
+    (out_slots, out_values): (&mut Vec<u32>, &mut Vec<Out>),
+    convert: impl Fn(T) -> Out,
+) {
+    match view {
+        _ if part.is_empty() => {}
+        View::Thin(slots, values) => {
+            let nth = |bound: usize| slots.partition_point(|&slot| usize::from(slot) < bound);
+            let taken = nth(part.start)..nth(part.end);
+            out_slots.extend(slots[taken.clone()].iter().map(|&slot| shift.wrapping_add(slot.into())));
+            out_values.extend(taken.map(|nth| convert(values.get(nth))));
+        }
+        View::Thick(bits, values) => at_full_speed(
+            #[inline(always)]
+            move || {
+                let first = out_slots.len();
+                list_ones(bits, part, shift, out_slots);
+                let value = |&slot: &u32| convert(values[slot.wrapping_sub(shift) as usize]);
+                out_values.extend(out_slots[first..].iter().map(value));
+            },
+        ),
+    }
+}
+
+/// For each byte, the places of its ones, and then zeros.
+static ONES: [[u8; 8]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0);
+    while at < 256 * 8 {
+        let (byte, bit) = (at / 8, at % 8);
+        if byte >> bit & 1 == 1 {
+            table[byte][((byte & ((1 << bit) - 1)) as u8).count_ones() as usize] = bit as u8;
+        }
+        at += 1;
+    }
+    table
+};
+
+/// Appends the places of the ones in `part` of a bitmap, plus `shift`.
+///
+/// Each byte writes eight places from a table, and the next overwrites the surplus, so no branch is mispredicted.
+#[inline(always)]
+fn list_ones(bits: &[u64], part: Range<usize>, shift: u32, out: &mut Vec<u32>) {
+    let (words, mut len) = (part.start / 64..part.end.div_ceil(64), out.len());
+    out.resize(len + count_ones(&bits[words.clone()]) + 8, 0);
+    let places = &mut out[..];
+    for at in words {
+        let (before, after) = (part.start.saturating_sub(at * 64), (at * 64 + 64).saturating_sub(part.end));
+        let word = bits[at] & u64::MAX << before & u64::MAX >> after;
+        for (nth, byte) in word.to_le_bytes().into_iter().enumerate() {
+            let base = shift.wrapping_add((at * 64 + nth * 8) as u32);
+            let eight = ONES[usize::from(byte)].map(|place| base.wrapping_add(place.into()));
+            places[len..len + 8].copy_from_slice(&eight);
+            len += byte.count_ones() as usize;
+        }
+    }
+    out.truncate(len);
+}
+
+#[inline(always)]
+fn count_ones(bits: &[u64]) -> usize {
+    bits.iter().map(|word| word.count_ones() as usize).sum()
+}
