@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p coscatter-core --example combine_speed`
 
-use coscatter_core::combine::{Accumulator, Element, Packing, Run, accumulator};
+use coscatter_core::combine::{Element, OldAccumulator, Packing, Run, accumulator};
 use coscatter_core::model::{Op, Type, mix};
 use std::time::Instant;
 
@@ -65,7 +65,7 @@ fn best_ns<const STEPS: usize>(mut pass: impl FnMut(&mut dyn FnMut(usize))) -> [
 }
 
 /// The run that each lot becomes, before or after rounding.
-fn runs(sums: &mut dyn Accumulator, lots: &[Vec<u8>], finished: bool) -> Vec<Run> {
+fn runs(sums: &mut dyn OldAccumulator, lots: &[Vec<u8>], finished: bool) -> Vec<Run> {
     let run = |packed: &Vec<u8>| {
         let mut run = Run::default();
         sums.add_packed(Packing::Narrow, packed).expect("the slots lie in the lot");

@@ -1,13 +1,18 @@
-//! Merged writes to one lot.
+//! Writes to one tile: as they come, and sorted and merged.
 
-use super::packing::{Entry, Packing};
-use crate::model::Malformed;
-use crate::model::cpu::{SOON, prefetch};
+use bytemuck::{Pod, Zeroable};
 
-/// In fours. A merger's accumulators have often left the cache since the last run.
-const AHEAD: usize = 16;
+/// One write, as it lies in a page and crosses a fast link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct Entry {
+    /// The value's place in its tile.
+    pub slot: u16,
+    /// The value, as `Element::to_word` gives it.
+    pub word: u64,
+}
 
-/// Writes to one lot, sorted by slot and merged.
+/// Writes to one tile, sorted by slot and merged.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Run {
     /// The slots written, strictly increasing.
@@ -34,36 +39,10 @@ impl Run {
         self.slots.len() + self.extra_slots.len()
     }
 
-    /// Appends all entries to `out`, packed.
-    pub fn pack(&self, packing: Packing, out: &mut Vec<u8>) {
-        packing.append(&self.slots, &self.words, out);
-        packing.append(&self.extra_slots, &self.extra_words, out);
-    }
-
-    /// The main entries, and the extras. Each come four at a time, and then the rest.
-    ///
-    /// Sorted slots still lie too far apart for the processor to foresee, so their `states` are fetched ahead.
-    #[inline(always)]
-    pub(super) fn parts<State>(
-        &self,
-        states: *const State,
-    ) -> Result<[(impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>); 2], Malformed> {
-        let parts = [(&self.slots, &self.words), (&self.extra_slots, &self.extra_words)];
-        if parts.iter().any(|(slots, words)| slots.len() != words.len()) {
-            return Err(Malformed("a run has unequal numbers of slots and words"));
-        }
-        Ok(parts.map(|(slots, words)| {
-            let (slots, words) = (slots.as_chunks::<4>(), words.as_chunks::<4>());
-            let fours = slots.0.iter().zip(words.0).enumerate().map(
-                #[inline(always)]
-                move |(at, (four, words))| {
-                    for &slot in slots.0.get(at + AHEAD).into_iter().flatten() {
-                        prefetch::<SOON, _>(states, slot as usize);
-                    }
-                    std::array::from_fn(|nth| (four[nth], words[nth]))
-                },
-            );
-            (fours, slots.1.iter().copied().zip(words.1.iter().copied()))
-        }))
+    /// Appends the main entries and then the extras. Slots are cut to 16 bits.
+    pub fn append_to(&self, entries: &mut Vec<Entry>) {
+        let entry = |(&slot, &word): (&u32, &u64)| Entry { slot: slot as u16, word };
+        entries.extend(self.slots.iter().zip(&self.words).map(entry));
+        entries.extend(self.extra_slots.iter().zip(&self.extra_words).map(entry));
     }
 }

@@ -3,7 +3,7 @@
 use super::pages::{Give, Pages};
 use super::rooms::{MOST_BUNDLED_LOTS, Room};
 use super::schedule::{Schedule, Trouble};
-use crate::combine::{Accumulator, NARROW, Packing, Run, WIDE};
+use crate::combine::{NARROW, OldAccumulator, Packing, Run, WIDE};
 use crate::model::cpu::{LATER, prefetch};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -127,7 +127,7 @@ fn sort<'a, const N: usize, const PLACED: usize>(
 pub(super) struct Combiner {
     /// There is memory for lots of up to so many entries.
     most_entries: usize,
-    scratch: Option<Box<dyn Accumulator>>,
+    scratch: Option<Box<dyn OldAccumulator>>,
     run: Run,
     merged: Vec<u8>,
 }

@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use super::owner::Owner;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
-use crate::combine::{Accumulator, Run};
+use crate::combine::{OldAccumulator, Run};
 use crate::model::{Bug, Host, Malformed};
 use crate::plan::Bucket;
 use bytes::Bytes;
@@ -36,7 +36,7 @@ struct Inflow {
 
 #[derive(Default)]
 struct OpenSweep {
-    accumulator: Option<Box<dyn Accumulator>>,
+    accumulator: Option<Box<dyn OldAccumulator>>,
     entries: usize,
 }
 
@@ -102,7 +102,7 @@ impl Merger {
         &mut self,
         schedule: &Schedule,
         sweep: usize,
-    ) -> Result<Option<&mut Box<dyn Accumulator>>, Trouble> {
+    ) -> Result<Option<&mut Box<dyn OldAccumulator>>, Trouble> {
         let is_open = (self.oldest..self.oldest + OPEN_SWEEPS).contains(&sweep);
         let accumulator = &mut self.open[sweep % OPEN_SWEEPS].accumulator;
         if is_open && accumulator.is_none() {

@@ -4,7 +4,7 @@
 //! of one speaker share a room, as a *bundle*. There each entry is followed by a byte, its lot's place in the bundle.
 
 use super::pages::{self, Chain, Pages};
-use crate::combine::{Accumulator, Packing, pack};
+use crate::combine::{OldAccumulator, Packing, pack};
 use crate::model::Malformed;
 use crate::model::cpu::{LATER, SOON, prefetch};
 
@@ -26,7 +26,7 @@ pub(super) struct Room {
 
 /// The accumulators of a lot with several writes for each slot. Its pages are only a buffer in front of them.
 pub(super) struct Dense {
-    pub accumulator: Box<dyn Accumulator>,
+    pub accumulator: Box<dyn OldAccumulator>,
     pub most_pages: usize,
 }
 

@@ -1,6 +1,6 @@
 //! What all the stages of one rank's exchange know: the routes, and the order in which lots are visited.
 
-use crate::combine::{self, Accumulator, Packing};
+use crate::combine::{self, OldAccumulator, Packing};
 use crate::model::memory::Freed;
 use crate::model::{Bug, Fault, Host, Layout, Malformed, Op, Rank, Roster, Settings, Spec, Topology, Type};
 use crate::plan::{Plan, Routes, Sieve};
@@ -215,11 +215,11 @@ impl Schedule {
         self.routes.sieve(&layers.collect::<Vec<_>>())
     }
 
-    pub fn accumulator(&self, slots: usize) -> Result<Box<dyn Accumulator>, Trouble> {
+    pub fn accumulator(&self, slots: usize) -> Result<Box<dyn OldAccumulator>, Trouble> {
         self.accumulator_with(slots, Freed::MayBeCached)
     }
 
-    pub fn accumulator_with(&self, slots: usize, freed: Freed) -> Result<Box<dyn Accumulator>, Trouble> {
+    pub fn accumulator_with(&self, slots: usize, freed: Freed) -> Result<Box<dyn OldAccumulator>, Trouble> {
         let inexact = self.settings.has(Bug::InexactSum);
         combine::accumulator_with(self.spec.op, self.spec.ty, slots, inexact, freed)
             .ok_or(Trouble::NoMemory(16 * slots))
@@ -228,8 +228,8 @@ impl Schedule {
     /// The accumulator in `kept`, for any lot. It is made when it is first needed.
     pub fn scratch<'a>(
         &self,
-        kept: &'a mut Option<Box<dyn Accumulator>>,
-    ) -> Result<&'a mut Box<dyn Accumulator>, Trouble> {
+        kept: &'a mut Option<Box<dyn OldAccumulator>>,
+    ) -> Result<&'a mut Box<dyn OldAccumulator>, Trouble> {
         match kept {
             Some(scratch) => Ok(scratch),
             none => Ok(none.insert(self.accumulator(self.widest_lot)?)),

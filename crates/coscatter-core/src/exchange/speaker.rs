@@ -11,7 +11,7 @@ use super::pages::append_to;
 use super::scan::QUANTUM;
 use super::schedule::{Schedule, Trouble};
 use super::source::Source;
-use crate::combine::{Accumulator, Run};
+use crate::combine::{OldAccumulator, Run};
 use crate::model::Malformed;
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -41,7 +41,7 @@ pub(super) struct Speaker {
     started: bool,
     /// `scratch` holds entries of the first turn.
     merging: bool,
-    scratch: Option<Box<dyn Accumulator>>,
+    scratch: Option<Box<dyn OldAccumulator>>,
     run: Run,
     encoded: Vec<u8>,
     fetched: Vec<u8>,

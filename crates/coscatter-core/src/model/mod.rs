@@ -1,7 +1,7 @@
 //! The words that every other module shares. Nothing here has behaviour over time.
 
 pub mod codec;
-pub(crate) mod cpu;
+pub mod cpu;
 mod disk;
 mod fault;
 mod ids;

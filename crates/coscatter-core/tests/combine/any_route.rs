@@ -2,7 +2,7 @@
 
 use crate::reference;
 use crate::values::{OPS, TYPES, config, drained, loaded, packed, terms};
-use coscatter_core::combine::{Accumulator, Packing, Run};
+use coscatter_core::combine::{OldAccumulator, Packing, Run};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
 use proptest::test_runner::TestRunner;
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 const SLOTS: u32 = 150;
 
 /// Moves everything in `from` to `to`, over a link or within a host.
-fn forward(ty: Type, from: &mut dyn Accumulator, to: &mut dyn Accumulator, dice: u64) {
+fn forward(ty: Type, from: &mut dyn OldAccumulator, to: &mut dyn OldAccumulator, dice: u64) {
     for run in drained(from, 64 + dice as usize % 50) {
         let (mut bytes, mut received) = (Vec::new(), Run::default());
         if dice >> 63 == 0 {

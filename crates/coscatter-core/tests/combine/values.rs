@@ -1,6 +1,6 @@
 //! Values chosen to break sums, and other things that the tests share.
 
-use coscatter_core::combine::{Accumulator, Element, Packing, Run, accumulator};
+use coscatter_core::combine::{Element, OldAccumulator, Packing, Run, accumulator};
 use coscatter_core::model::{Op, Type};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -23,14 +23,14 @@ pub fn packed(writes: &[(u32, u64)]) -> Vec<u8> {
 }
 
 /// An accumulator that has been given `writes`.
-pub fn loaded(op: Op, ty: Type, slots: usize, writes: &[(u32, u64)]) -> Box<dyn Accumulator> {
+pub fn loaded(op: Op, ty: Type, slots: usize, writes: &[(u32, u64)]) -> Box<dyn OldAccumulator> {
     let mut accumulator = accumulator(op, ty, slots, false).unwrap();
     accumulator.add_packed(Packing::Wide, &packed(writes)).unwrap();
     accumulator
 }
 
 /// Everything that an accumulator holds, in runs of at most `max_entries`.
-pub fn drained(accumulator: &mut dyn Accumulator, max_entries: usize) -> Vec<Run> {
+pub fn drained(accumulator: &mut dyn OldAccumulator, max_entries: usize) -> Vec<Run> {
     let mut runs = Vec::new();
     loop {
         let mut run = Run::default();

@@ -3,13 +3,14 @@
 //! A slot is a pair of doubles whose exact sum is the slot's. The rare slot whose sum stops fitting a
 //! pair moves to a [`Wide`] until it is next drained.
 
-use super::accumulator::{Accumulator, OUTSIDE};
-use super::packing::{Entry, NARROW, Packing, WIDE, unpack};
+use super::Vectors;
+use super::accumulator::{OUTSIDE, OldAccumulator};
 use super::pair::{Pair, two_sum};
-use super::run::Run;
 use super::touched::Touched;
 use super::wide::{MOST_WORDS, Wide};
-use crate::model::cpu::{self, Vectors, at_full_speed};
+use crate::combine::packing::{Entry, NARROW, Packing, WIDE, unpack};
+use crate::combine::run::Run;
+use crate::model::cpu::{self, at_full_speed};
 use crate::model::memory::{Buffer, Freed};
 use crate::model::{Malformed, Type};
 use bytemuck::Zeroable;
@@ -79,7 +80,7 @@ pub(super) struct ExactSum {
 }
 
 impl ExactSum {
-    pub fn boxed(ty: Type, slots: usize, freed: Freed) -> Option<Box<dyn Accumulator>> {
+    pub fn boxed(ty: Type, slots: usize, freed: Freed) -> Option<Box<dyn OldAccumulator>> {
         let touched = Touched::new(slots)?;
         let wides = Wides { slots, table: Vec::new(), count: 0 };
         Some(Box::new(ExactSum { ty, pairs: Buffer::zeroed(slots, freed)?, wides, touched }))
@@ -177,7 +178,7 @@ fn add_one(pairs: &mut [Pair], wides: &mut Wides, (slot, word): Entry) -> Result
     if pair.try_add(f64::from_bits(word)) { Ok(()) } else { wides.add(slot, pair, word) }
 }
 
-impl Accumulator for ExactSum {
+impl OldAccumulator for ExactSum {
     fn add_packed(&mut self, packing: Packing, packed: &[u8]) -> Result<(), Malformed> {
         at_full_speed(
             #[inline(always)]
@@ -235,7 +236,7 @@ impl Accumulator for ExactSum {
     }
 
     fn warm(&self) {
-        cpu::warm(&self.pairs);
+        super::warm(&self.pairs);
     }
 
     fn bytes(&self) -> usize {

@@ -1,12 +1,12 @@
 //! Operations whose state is one word a slot. A new one is an impl of [`Fold`].
 
-use super::accumulator::{Accumulator, OUTSIDE};
-use super::element::{Element, NAN_WORD, SIGN};
-use super::packing::{Entry, NARROW, Packing, WIDE, unpack};
-use super::run::Run;
+use super::accumulator::{OUTSIDE, OldAccumulator};
 use super::touched::Touched;
+use crate::combine::element::{Element, NAN_WORD, SIGN};
+use crate::combine::packing::{Entry, NARROW, Packing, WIDE, unpack};
+use crate::combine::run::Run;
 use crate::model::memory::{Buffer, Freed};
-use crate::model::{Malformed, Op, Type, cpu};
+use crate::model::{Malformed, Op, Type};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -98,7 +98,7 @@ pub(super) struct Folded<F> {
 }
 
 impl<F: Fold> Folded<F> {
-    pub fn boxed(fold: F, slots: usize, freed: Freed) -> Option<Box<dyn Accumulator>> {
+    pub fn boxed(fold: F, slots: usize, freed: Freed) -> Option<Box<dyn OldAccumulator>> {
         let touched = Touched::new(slots)?;
         Some(Box::new(Folded { fold, states: Buffer::zeroed(slots, freed)?, touched }))
     }
@@ -126,7 +126,7 @@ impl<F: Fold> Folded<F> {
     }
 }
 
-impl<F: Fold> Accumulator for Folded<F> {
+impl<F: Fold> OldAccumulator for Folded<F> {
     fn add_packed(&mut self, packing: Packing, packed: &[u8]) -> Result<(), Malformed> {
         match packing {
             Packing::Narrow => self.add(unpack::<NARROW, _>(packed, self.states.as_ptr())?),
@@ -149,7 +149,7 @@ impl<F: Fold> Accumulator for Folded<F> {
     }
 
     fn warm(&self) {
-        cpu::warm(&self.states);
+        super::warm(&self.states);
     }
 
     fn bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 //! A partial sum can pass the largest double and still come back. The part at or beyond 2^1024 then
 //! travels as an *overflow word*: a NaN whose payload says how many times 2^1024 it stands for.
 
-use super::element::{Element, FRACTION, NAN_WORD, SIGN};
+use crate::combine::element::{Element, FRACTION, NAN_WORD, SIGN};
 use crate::model::Type;
 use bytemuck::Zeroable;
 

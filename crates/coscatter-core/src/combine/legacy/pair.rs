@@ -1,9 +1,9 @@
 //! A sum that is held exactly in two doubles.
 
-use super::element::SIGN;
+use super::Vectors;
 use super::wide::round_to_f32;
+use crate::combine::element::SIGN;
 use crate::model::Type;
-use crate::model::cpu::Vectors;
 use bytemuck::{Pod, Zeroable};
 
 /// The rounded sum, and exactly what the rounding lost. The latter is NaN if anything is not finite.
