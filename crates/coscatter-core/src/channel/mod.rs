@@ -9,6 +9,7 @@ mod frame;
 mod mail;
 mod pacer;
 mod peer;
+mod pools;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -20,11 +21,12 @@ pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};
 
 use crate::model::codec::{checksum, decode};
-use crate::model::{Incarnation, Rank, Roster, Settings, Time};
+use crate::model::{Incarnation, Rank, Region, Roster, Settings, Time};
 use bytes::Bytes;
 use frame::{Header, Kind, Way};
 use pacer::Pacer;
 use peer::{Marks, Patience, Peer, Unacked};
+use pools::Pools;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,6 +73,7 @@ pub(crate) struct Channels {
     /// The first and the last time that a frame was dropped for an incarnation that is on no roster.
     jam: Option<[Time; 2]>,
     look_at: Option<Time>,
+    pools: Pools,
     pacer: Pacer,
     trickle: Trickle,
     traffic: Traffic,
@@ -90,6 +93,7 @@ impl Channels {
             strangers: BTreeSet::new(),
             jam: None,
             look_at: None,
+            pools: Pools::default(),
             pacer: Pacer::new(settings.terms.flight_bytes()),
             trickle: Trickle::default(),
             traffic: Traffic::default(),
@@ -99,7 +103,8 @@ impl Channels {
 
     /// Drops every channel, and goes on as another incarnation once there is a roster for it.
     pub fn rename(&mut self, settings: &Settings, incarnation: Incarnation) {
-        *self = Channels { traffic: self.traffic, ..Channels::new(settings, incarnation) };
+        let pools = self.pools.take_links();
+        *self = Channels { pools, traffic: self.traffic, ..Channels::new(settings, incarnation) };
     }
 
     /// Whether a process that never joined has taken the channel of one that goes on speaking.
@@ -134,6 +139,7 @@ impl Channels {
     fn forget(&mut self, rank: Rank) {
         self.pacer.abandoned(self.peers.remove(&rank).map_or(0, |peer| peer.paced_bytes()));
         self.trickle.forget(rank);
+        self.pools.channel_closed(rank);
         self.suspects.remove(&rank);
         self.strangers.remove(&rank);
     }
@@ -244,11 +250,14 @@ impl Channels {
             self.forget(from);
             self.peers.insert(from, Peer::new(incarnation));
         }
+        if neighbour == from {
+            self.pools.heard(header.from);
+        }
         self.accept(now, neighbour, &header, frame.payload).map(|payload| (from, payload))
     }
 
     fn accept(&mut self, now: Time, neighbour: Rank, header: &Header, payload: Bytes) -> Option<Bytes> {
-        let from = header.from.0;
+        let (from, is_far) = (header.from.0, self.is_far(header.from.0));
         let peer = self.peers.get_mut(&from)?;
         let marks: Option<Marks> = (header.kind == Kind::Echo).then(|| decode(&payload).ok()).flatten();
         let may_leave = marks.as_ref().is_some_and(|marks| peer.should_leave(now, marks, &self.patience));
@@ -265,6 +274,8 @@ impl Channels {
         match header.kind {
             Kind::Ack => {}
             Kind::Probe => self.emit(from, header.way, (Kind::Echo, 0, false), payload, header.payload_sum),
+            // It was sought under an older roster. Within a host only the direct link brings the pools.
+            Kind::Echo if header.way.is_detour() && !is_far => {}
             Kind::Echo => {
                 let rewind = peer.echoed(now, header.way, &marks?, may_leave);
                 Lane::BOTH
@@ -361,6 +372,19 @@ impl Channels {
         Some([self.me.1, self.open(rank)?.incarnation])
     }
 
+    /// A link to a rank of this host has opened, and has brought its pool.
+    pub fn link_opened(&mut self, neighbour: Rank, pool: Arc<Region>) {
+        self.pools.link_opened(neighbour, pool);
+    }
+
+    /// The pool of the process that the roster names as `rank`, if that is on this host.
+    ///
+    /// It is here whenever a message from that process is delivered, and until a newer one is heard of.
+    /// So whoever is told of pages takes a clone at once. Its size is the sender's word, and may be any.
+    pub fn pool(&self, rank: Rank) -> Option<&Arc<Region>> {
+        self.pools.of(rank, self.roster.as_ref()?.cards().get(rank.index())?.incarnation)
+    }
+
     pub fn roster(&self) -> Option<&Arc<Roster>> {
         self.roster.as_ref()
     }
@@ -375,6 +399,10 @@ impl Channels {
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        self.out.pop_front()
+        let output = self.out.pop_front();
+        if let Some(Output::Disconnect(neighbour)) = output {
+            self.pools.link_closed(neighbour);
+        }
+        output
     }
 }

@@ -64,6 +64,7 @@ impl Channels {
         if neighbour.0 >= self.size || neighbour == self.me.0 {
             return;
         }
+        self.pools.link_closed(neighbour);
         let hop = |rank: Rank, peer: &Peer| self.next_hop(self.me.0, rank, peer.way);
         let through = self.peers.iter().filter(|(rank, peer)| hop(**rank, peer) == Some(neighbour));
         for rank in through.map(|(rank, _)| *rank).collect::<Vec<_>>() {

@@ -1,6 +1,6 @@
 //! Large arrays, in anonymous mappings of the library's own.
 //!
-//! This is the only place that calls `madvise`, and it advises only what it has mapped itself. The heap is the
+//! Only this module and `region` call `madvise`, and only on what they have mapped themselves. The heap is the
 //! program's: advice there outlives the allocation, and an MPI library may have registered its pages.
 
 use bytemuck::Pod;

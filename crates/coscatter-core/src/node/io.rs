@@ -4,7 +4,7 @@ use crate::channel::{Frame, Urgency};
 use crate::combine::Block;
 use crate::model::{
     BadInput, BlockId, Card, DiskReply, DiskRequest, Fault, Incarnation, Input, Layout, Ledger, Rank, Record,
-    Roster, Round, Spec, Stats, Stop, name_ranks,
+    Region, Roster, Round, Spec, Stats, Stop, name_ranks,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,12 +24,16 @@ pub struct Boot {
     pub blocks: Vec<(BlockId, Bytes)>,
     /// Random bits: the node's only source of them.
     pub entropy: u64,
+    /// This process's page pool, of [`staging_bytes`](crate::model::Terms::staging_bytes). Only it writes there.
+    pub pool: Arc<Region>,
 }
 
 /// Something that happened to a rank.
 pub enum Event {
     /// A frame came over the link from this neighbour.
     Frame(Rank, Frame),
+    /// The read-only pool of the process that is now this rank of our host. Each link to it brings this before any frame.
+    Pool(Rank, Arc<Region>),
     /// The link to `peer` broke or could not be made. Frames given to it may be lost.
     LinkLost {
         /// The neighbour.

@@ -18,7 +18,7 @@ use crate::commit::{self, Commit};
 use crate::exchange::Legacy;
 use crate::model::codec::decode;
 use crate::model::{
-    Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Roster, Round, Settings, Time,
+    Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Region, Roster, Round, Settings, Time,
 };
 use crate::results::{Holders, Label, Reading, Results, Shelf};
 use bytes::Bytes;
@@ -36,6 +36,7 @@ const ABSENCE: Duration = Duration::from_millis(200);
 /// carry out what [`poll`](Node::poll) gives, and sleep until [`wake_at`](Node::wake_at) if there was no work.
 pub struct Node {
     settings: Settings,
+    pool: Arc<Region>,
     mail: Mail,
     commit: Commit,
     results: Results,
@@ -72,6 +73,7 @@ impl Node {
             commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, &memories),
             results: Results::new(&settings, Shelf::new(boot.blocks.iter().map(|(id, _)| *id))),
             settings,
+            pool: boot.pool,
             calls: None,
             ledger: Arc::default(),
             current: None,
@@ -108,6 +110,7 @@ impl Node {
                     self.deliver(from, &message);
                 }
             }
+            Event::Pool(neighbour, pool) => self.mail.channels.link_opened(neighbour, pool),
             Event::LinkLost { peer, refused } => self.mail.channels.link_lost(now, peer, refused),
             Event::Died(rank, incarnation) => self.results.died(rank, incarnation),
             Event::Post(post) => self.commit.post(&self.mail, &post),
@@ -329,6 +332,11 @@ impl Node {
             return Some(self.commit.card());
         }
         self.mail.channels.roster()?.cards().get(rank.index())
+    }
+
+    /// This rank's own pool, or that of the process on the roster, once a frame from it has come.
+    pub fn pool(&self, rank: Rank) -> Option<&Arc<Region>> {
+        if rank == self.settings.rank { Some(&self.pool) } else { self.mail.channels.pool(rank) }
     }
 
     /// The number of ranks on this host, as far as it is known.

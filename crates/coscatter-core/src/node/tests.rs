@@ -40,7 +40,8 @@ impl Alone {
         let (address, host) = (([127, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0 });
         let card = Card { rank, incarnation: Incarnation(1), address, host, store: 7, terms };
         let blocks = store.blocks.iter().map(|(id, records)| (*id, records[0].clone())).collect();
-        let boot = Boot { card, seeds: Vec::new(), saved: store.saved.clone(), blocks, entropy: 1 };
+        let pool = Arc::new(Region::anonymous(card.terms.staging_bytes()).unwrap());
+        let boot = Boot { pool, card, seeds: Vec::new(), saved: store.saved.clone(), blocks, entropy: 1 };
         let node = Node::new(
             Settings { rank, terms, timeout: Duration::from_secs(10), estimates: false, planted: None },
             boot,

@@ -13,7 +13,7 @@ use crate::net::{Cards, Life, Net, seed_address};
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
 use coscatter_core::Node;
-use coscatter_core::model::{Card, HostName, Incarnation, Rank, Roster, Settings, Stop, Time};
+use coscatter_core::model::{Card, HostName, Incarnation, Rank, Region, Roster, Settings, Stop, Time};
 use coscatter_core::node::{Boot, Event};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -144,7 +144,10 @@ impl Job {
             store: if scenario.is_stored() { disk.image.id } else { rng.u64(..) },
             terms,
         };
+        let pool = Arc::new(Region::anonymous(terms.staging_bytes()).expect("there is address space"));
+        self.net.ends[pid].pool = Arc::downgrade(&pool);
         let boot = Boot {
+            pool,
             card,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),

@@ -178,6 +178,9 @@ impl Net {
         }
         let pipe = self.connect(dialler, acceptor);
         for (pid, peer, pipe) in [(dialler, to, pipe), (acceptor, from, pipe ^ 1)] {
+            let other = &self.ends[dialler + acceptor - pid];
+            let pool = other.pool.upgrade().filter(|_| other.machine == self.ends[pid].machine);
+            self.arrived.extend(pool.map(|pool| (pid, Event::Pool(peer, pool))));
             self.link(pid, peer).state = State::Open(pipe);
             self.fill(agenda, pipe);
         }

@@ -8,12 +8,13 @@ mod pipe;
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::scenario::{Hardware, Scenario};
 use bytes::Bytes;
-use coscatter_core::model::{Card, Rank, Terms, Time};
+use coscatter_core::model::{Card, Rank, Region, Terms, Time};
 use coscatter_core::node::Event;
 use link::Link;
 use pipe::Pipe;
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Weak;
 use std::time::Duration;
 
 const SEED_PORT: u16 = 1;
@@ -38,6 +39,8 @@ pub struct End {
     pub machine: usize,
     pub address: SocketAddr,
     pub life: Life,
+    /// Its pool, while it or a neighbour has that mapped.
+    pub pool: Weak<Region>,
     links: BTreeMap<Rank, Link>,
     pub queued_bytes: usize,
     expendable_bytes: usize,
@@ -123,8 +126,17 @@ impl Net {
         }
         host.is_down = false;
         host.residents.push(self.ends.len());
-        let (life, links) = (Life::Running, BTreeMap::new());
-        self.ends.push(End { rank, machine, address, life, links, queued_bytes: 0, expendable_bytes: 0 });
+        let (life, pool, links) = (Life::Running, Weak::new(), BTreeMap::new());
+        self.ends.push(End {
+            rank,
+            machine,
+            address,
+            life,
+            pool,
+            links,
+            queued_bytes: 0,
+            expendable_bytes: 0,
+        });
         address
     }
 

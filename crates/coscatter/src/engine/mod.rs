@@ -128,6 +128,7 @@ fn boot(config: &Config, settings: &Settings, net: &Net, found: Found, wall_cloc
         saved: found.saved,
         blocks: found.blocks,
         entropy: random()?,
+        pool: net.pool(),
     })
 }
 

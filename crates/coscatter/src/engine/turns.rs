@@ -166,8 +166,11 @@ impl Engine {
         self.observer.note(&notice);
         match notice {
             Notice::Roster(roster) => {
-                self.linger.share_host(self.node.ranks_on_host());
-                match check_descriptors(roster.topology().hosts(), self.node.ranks_on_host()) {
+                let (hosts, ranks_on_host) = (roster.topology().hosts(), self.node.ranks_on_host());
+                self.linger.share_host(ranks_on_host);
+                match check_descriptors(hosts, ranks_on_host)
+                    .and(self.net.check_room_for_pools(ranks_on_host))
+                {
                     Ok(()) => self.desk.set_roster(roster),
                     Err(error) => self.end = Some(End::Broken(error)),
                 }

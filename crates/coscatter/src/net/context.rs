@@ -8,7 +8,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use std::cell::Cell;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
@@ -77,6 +77,8 @@ pub(super) struct Context {
     pub rank: Rank,
     pub terms: Terms,
     pub host: HostName,
+    /// What local links pass on. Without it, no other rank has this host name.
+    pub pool_file: Option<OwnedFd>,
     pub poll: mio::Poll,
     /// Read before and after each wait.
     pub now: Instant,
@@ -85,7 +87,16 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(key: Key, rank: Rank, terms: Terms, host: HostName, poll: mio::Poll) -> Context {
-        Context { key, rank, terms, host, poll, now: Instant::now(), warned: Cell::new(None) }
+        Context {
+            key,
+            rank,
+            terms,
+            host,
+            pool_file: None,
+            poll,
+            now: Instant::now(),
+            warned: Cell::new(None),
+        }
     }
 
     /// Asked anew each time, because a rank's incarnation can rise.
@@ -112,10 +123,12 @@ impl Context {
         }
     }
 
-    /// Warns if `error` is a lack of descriptors, which no retry will cure.
+    /// Warns if `error` is a lack of descriptors or of address space, which no retry will cure.
     pub fn warn_if_exhausted(&self, error: &io::Error) {
         if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) {
             self.warn(format_args!("cannot make a connection: {error}; raise the limit (ulimit -n)"));
+        } else if error.raw_os_error() == Some(libc::ENOMEM) {
+            self.warn(format_args!("cannot make a connection: {error}; raise the limit (ulimit -v)"));
         }
     }
 }

@@ -7,6 +7,7 @@ use mio::Interest;
 use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 /// Leaves time for one repeat of a lost SYN.
@@ -19,9 +20,20 @@ enum Stage {
     Proven,
 }
 
+/// How a dial reaches its peer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    Tcp,
+    /// By the local socket, over which the proof passes our pool.
+    Local,
+    /// By TCP within a host, only to learn whether the peer is gone. A link made so would bring no pools.
+    Check,
+}
+
 pub(super) struct Dial {
     pub handshake: Handshake,
     pub to: SocketAddr,
+    pub reach: Reach,
     hello: Message,
     stage: Stage,
     started: Instant,
@@ -33,13 +45,14 @@ impl Dial {
         context: &Context,
         source: Source,
         socket: Socket,
-        to: SocketAddr,
+        (to, reach): (SocketAddr, Reach),
         hello: Message,
     ) -> io::Result<Dial> {
         context.watch(&socket, source, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Dial {
             handshake: Handshake::new(socket),
             to,
+            reach,
             hello,
             stage: Stage::Connecting,
             started: context.now,
@@ -53,8 +66,7 @@ impl Dial {
     /// Goes as far as it can. True once the acceptor has proved the key, and has been sent our proof.
     pub fn advance(&mut self, context: &Context) -> Result<bool, Failure> {
         let key = &context.key;
-        if self.stage == Stage::Connecting && if_ready(self.handshake.say(key, &self.hello, None))?.is_some()
-        {
+        if self.stage == Stage::Connecting && if_ready(self.handshake.say(key, &self.hello, &[]))?.is_some() {
             self.stage = Stage::Greeted;
         }
         if self.stage == Stage::Greeted
@@ -63,7 +75,16 @@ impl Dial {
             if self.hello.word == Word::Link && challenge.from != self.hello.to {
                 return Err(Failure::SomebodyElse);
             }
-            self.handshake.say(key, &Message::of(Word::Proof), None)?;
+            if self.reach == Reach::Check {
+                context.warn(format_args!(
+                    "rank {} is on this host, but its local socket is out of reach; if a sandbox keeps ranks \
+                     apart, give each its own COSCATTER_HOST",
+                    self.hello.to.0
+                ));
+                return Err(io::ErrorKind::PermissionDenied.into());
+            }
+            let pool = context.pool_file.as_ref().filter(|_| self.reach == Reach::Local).map(AsFd::as_fd);
+            self.handshake.say(key, &Message::of(Word::Proof), pool.as_slice())?;
             self.stage = Stage::Proven;
         }
         Ok(self.stage == Stage::Proven)

@@ -170,7 +170,7 @@ impl Door {
         let hello_tag = handshake.last_tag();
         let replayed = self.vouched.values().any(|other| other.hello_tag == hello_tag);
         let challenge = Message { from: context.me(node), ..Message::of(Word::Challenge) };
-        if replayed || handshake.say(&context.key, &challenge, None).is_err() {
+        if replayed || handshake.say(&context.key, &challenge, &[]).is_err() {
             return;
         }
         let caller = Neighbour { handshake, hello, local, challenged: context.now };

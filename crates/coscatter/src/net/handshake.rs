@@ -27,7 +27,7 @@ pub(super) const MESSAGE_BYTES: usize = BODY_BYTES + blake3::OUT_LEN + 4;
 const BODY_BYTES: usize = 60;
 const NONCE_BYTES: usize = 16;
 /// The last byte is the version of everything on the wire.
-const MAGIC: &[u8; 10] = b"coscatter\x05";
+const MAGIC: &[u8; 10] = b"coscatter\x06";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Word {
@@ -103,8 +103,8 @@ impl From<io::ErrorKind> for Failure {
 /// One end of a handshake.
 pub(super) struct Handshake {
     pub socket: Socket,
-    /// The file that came with a `Welcome`.
-    pub file: Option<OwnedFd>,
+    /// On a local socket: the pool that came with a `Proof`, or the pool and the rings that came with a `Welcome`.
+    pub files: Vec<OwnedFd>,
     last_tag: blake3::Hash,
     heard: [u8; MESSAGE_BYTES],
     heard_bytes: usize,
@@ -113,7 +113,7 @@ pub(super) struct Handshake {
 impl Handshake {
     pub fn new(socket: Socket) -> Handshake {
         let last_tag = [0; blake3::OUT_LEN].into();
-        Handshake { socket, file: None, last_tag, heard: [0; MESSAGE_BYTES], heard_bytes: 0 }
+        Handshake { socket, files: Vec::new(), last_tag, heard: [0; MESSAGE_BYTES], heard_bytes: 0 }
     }
 
     /// Stands for all that has been said so far.
@@ -122,11 +122,11 @@ impl Handshake {
     }
 
     /// A message always fits the buffer of a new socket, so this would block only while that connects.
-    pub fn say(&mut self, key: &Key, message: &Message, file: Option<BorrowedFd<'_>>) -> io::Result<()> {
+    pub fn say(&mut self, key: &Key, message: &Message, files: &[BorrowedFd<'_>]) -> io::Result<()> {
         let mut nonce = [0; NONCE_BYTES];
         getrandom::fill(&mut nonce).map_err(|_| io::Error::other("no random bits"))?;
         let (bytes, tag) = seal(key, &self.last_tag, message, &nonce);
-        if self.socket.send(&[IoSlice::new(&bytes)], file)? < MESSAGE_BYTES {
+        if self.socket.send(&[IoSlice::new(&bytes)], files)? < MESSAGE_BYTES {
             return Err(io::ErrorKind::WriteZero.into());
         }
         self.last_tag = tag;
@@ -137,8 +137,8 @@ impl Handshake {
     pub fn hear(&mut self, key: &Key, expected: &[Word]) -> Result<Option<Message>, Failure> {
         while self.heard_bytes < MESSAGE_BYTES {
             let rest = &mut self.heard[self.heard_bytes..];
-            let received = if expected.contains(&Word::Welcome) {
-                self.socket.receive_file(rest, &mut self.file)
+            let received = if expected.contains(&Word::Proof) || expected.contains(&Word::Welcome) {
+                self.socket.receive_files(rest, &mut self.files)
             } else {
                 self.socket.receive(rest)
             };
@@ -160,7 +160,7 @@ impl Handshake {
         let mut bytes = [0; MESSAGE_BYTES];
         bytes[..MAGIC.len()].copy_from_slice(MAGIC);
         add_checksum(&mut bytes);
-        let _ = self.socket.send(&[IoSlice::new(&bytes)], None);
+        let _ = self.socket.send(&[IoSlice::new(&bytes)], &[]);
     }
 }
 

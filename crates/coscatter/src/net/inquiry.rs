@@ -23,8 +23,8 @@ const MAX_ANSWER_BYTES: usize = 64 << 10;
 pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
     let header =
         Message { bytes: overview.len() as u32, sum: checksum(overview), ..Message::of(Word::Answer) };
-    if handshake.say(key, &header, None).is_ok() {
-        let _ = handshake.socket.send(&[IoSlice::new(overview)], None);
+    if handshake.say(key, &header, &[]).is_ok() {
+        let _ = handshake.socket.send(&[IoSlice::new(overview)], &[]);
     }
 }
 
@@ -53,9 +53,9 @@ fn converse(address: SocketAddr, key: &Key, patience: Duration) -> Result<Overvi
     let (fd, interest) = (line.socket.as_fd().as_raw_fd(), Interest::READABLE | Interest::WRITABLE);
     waiter.poll.registry().register(&mut SourceFd(&fd), Token(0), interest)?;
 
-    waiter.until(|| Ok(if_ready(line.say(key, &Message::of(Word::Ask), None))?))?;
+    waiter.until(|| Ok(if_ready(line.say(key, &Message::of(Word::Ask), &[]))?))?;
     waiter.until(|| line.hear(key, &[Word::Challenge]))?;
-    line.say(key, &Message::of(Word::Proof), None)?;
+    line.say(key, &Message::of(Word::Proof), &[])?;
     let header = waiter.until(|| line.hear(key, &[Word::Answer]))?;
     let length = (header.bytes as usize).min(MAX_ANSWER_BYTES);
     let mut bytes = Vec::with_capacity(length);

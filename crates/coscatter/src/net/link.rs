@@ -3,17 +3,19 @@
 //! No frame is written before the acceptor's verdict, so a dial can be given up without losing any.
 
 use super::context::{Context, Directory, Source};
-use super::dial::{self, Dial};
+use super::dial::{self, Dial, Reach};
 use super::door::Neighbour;
-use super::handshake::{Failure, HANDSHAKE_TIMEOUT, Message, Word};
+use super::handshake::{Failure, HANDSHAKE_TIMEOUT, Handshake, Message, Word};
+use super::pool::View;
 use super::queue::Queue;
 use super::reader::Reader;
 use super::socket::Socket;
 use super::transport::{Rings, Stream, Transport};
-use coscatter_core::model::{Card, Incarnation, Rank};
+use coscatter_core::model::{Card, Incarnation, Rank, Region};
 use coscatter_core::node::Event;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// The core may answer every loss with a new frame. This keeps the two from spinning.
@@ -24,16 +26,15 @@ const SHARE_BYTES: usize = 512 << 10;
 enum State {
     /// It is dialled when a frame waits.
     Closed,
-    Dialling {
-        dial: Box<Dial>,
-        local: bool,
-    },
+    Dialling(Box<Dial>),
     Open(Open),
 }
 
 struct Open {
     transport: Box<dyn Transport>,
     reader: Box<Reader>,
+    /// The pool that the handshake brought, until the core has been given it.
+    pool: Option<Arc<Region>>,
     /// When the verdict came, if this side dialled.
     welcomed: Option<Instant>,
     /// A write has failed. The peer's last frames are still read before the link counts as lost.
@@ -50,6 +51,7 @@ enum Loss {
 pub(super) struct Link {
     pub peer: Rank,
     pub queue: Queue,
+    pub view: View,
     /// Whom the connection and the queue are for.
     incarnation: Incarnation,
     source: Source,
@@ -68,6 +70,7 @@ impl Link {
         Link {
             peer,
             queue: Queue::default(),
+            view: View::default(),
             incarnation: Incarnation(0),
             source,
             state: State::Closed,
@@ -90,8 +93,8 @@ impl Link {
     pub fn is_at_rest(&self) -> bool {
         let is_quiet = match &self.state {
             State::Closed => true,
-            State::Dialling { .. } => false,
-            State::Open(open) => !open.broken && open.transport.is_at_rest(),
+            State::Dialling(_) => false,
+            State::Open(open) => !open.broken && open.pool.is_none() && open.transport.is_at_rest(),
         };
         is_quiet && self.queue.is_empty() && self.loss.is_none()
     }
@@ -120,7 +123,7 @@ impl Link {
     pub fn due(&self) -> Option<Instant> {
         match &self.state {
             State::Closed => Some(self.next_dial).filter(|_| !self.queue.is_empty()),
-            State::Dialling { dial, .. } => Some(dial.deadline()),
+            State::Dialling(dial) => Some(dial.deadline()),
             State::Open(_) => None,
         }
     }
@@ -143,23 +146,23 @@ impl Link {
     fn dial(&mut self, context: &Context, node: &dyn Directory, card: &Card) -> io::Result<()> {
         self.next_dial = context.now + BETWEEN_DIALS;
         self.incarnation = card.incarnation;
-        // If the local socket fails, TCP either works or tells whether the peer is gone.
         let nearby = (card.host == context.host).then(|| Socket::connect_locally(&context.key, card.address));
         self.is_vacant = matches!(&nearby, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
-        let (socket, local) = match nearby {
-            Some(Ok(socket)) => (socket, true),
-            _ => (Socket::connect(card.address)?, false),
+        let (socket, reach) = match nearby {
+            Some(Ok(socket)) => (socket, Reach::Local),
+            Some(Err(_)) => (Socket::connect(card.address)?, Reach::Check),
+            None => (Socket::connect(card.address)?, Reach::Tcp),
         };
         let (from, to) = (context.me(node), (self.peer, card.incarnation));
         let bytes = context.terms.ring_bytes(node.ranks_on_host()) as u32;
         let hello = Message { from, to, bytes, ..Message::of(Word::Link) };
-        let dial = Box::new(Dial::new(context, self.source, socket, card.address, hello)?);
-        self.state = State::Dialling { dial, local };
+        let dial = Box::new(Dial::new(context, self.source, socket, (card.address, reach), hello)?);
+        self.state = State::Dialling(dial);
         Ok(())
     }
 
     fn advance_dial(&mut self, context: &Context) {
-        let State::Dialling { dial, .. } = &mut self.state else { return };
+        let State::Dialling(dial) = &mut self.state else { return };
         let to = dial.to;
         if let Err(failure) = self.hear_verdict(context) {
             self.is_vacant &= matches!(failure, Failure::Broken(_));
@@ -168,20 +171,21 @@ impl Link {
     }
 
     fn hear_verdict(&mut self, context: &Context) -> Result<(), Failure> {
-        let State::Dialling { dial, .. } = &mut self.state else { return Ok(()) };
+        let State::Dialling(dial) = &mut self.state else { return Ok(()) };
         if !dial.advance(context)? {
             return Ok(());
         }
         let verdicts = [Word::Welcome, Word::Crossed, Word::Unwelcome];
         let Some(verdict) = dial.handshake.hear(&context.key, &verdicts)? else { return Ok(()) };
         match (verdict.word, std::mem::replace(&mut self.state, State::Closed)) {
-            (Word::Welcome, State::Dialling { dial, local }) => {
-                let (socket, file) = (dial.handshake.socket, dial.handshake.file);
-                if local && file.is_none() {
-                    // The kernel drops a passed file when the receiver has no descriptor left for it.
-                    return Err(io::Error::from_raw_os_error(libc::EMFILE).into());
+            (Word::Welcome, State::Dialling(dial)) => {
+                let (Handshake { socket, files, .. }, now) = (dial.handshake, Some(context.now));
+                if dial.reach != Reach::Local {
+                    return Ok(self.open(context, Box::new(Stream::new(socket)), None, now)?);
                 }
-                Ok(self.open(context, transport(socket, file, true)?, Some(context.now))?)
+                let [pool, rings] = passed(files)?;
+                let pool = self.view.map(&pool, self.incarnation)?;
+                Ok(self.open(context, Box::new(Rings::new(socket, &rings, true)?), Some(pool), now)?)
             }
             (Word::Crossed, _) => {
                 // The peer's dial should come. In case it fails, ours is repeated, and the queue is kept.
@@ -198,7 +202,7 @@ impl Link {
     pub fn admit(&mut self, context: &Context, node: &dyn Directory, mut neighbour: Neighbour) {
         let verdict = self.judge(context, node, &neighbour);
         if verdict != Word::Welcome {
-            let _ = neighbour.handshake.say(&context.key, &Message::of(verdict), None);
+            let _ = neighbour.handshake.say(&context.key, &Message::of(verdict), &[]);
             return;
         }
         self.aim_at(neighbour.hello.from.1);
@@ -219,7 +223,7 @@ impl Link {
         }
         let crossed = match &self.state {
             State::Closed => false,
-            State::Dialling { .. } => context.rank < self.peer,
+            State::Dialling(_) => context.rank < self.peer,
             // The peer gave up its own dial when it welcomed ours, but its proof may have been on the way.
             // That cannot be so if we challenged it after the welcome: then it has lost the link.
             State::Open(open) => open.welcomed.is_some_and(|welcomed| neighbour.challenged <= welcomed),
@@ -229,23 +233,31 @@ impl Link {
 
     fn welcome(&mut self, context: &Context, node: &dyn Directory, neighbour: Neighbour) -> io::Result<()> {
         let Neighbour { mut handshake, hello, local, .. } = neighbour;
+        let welcome = Message::of(Word::Welcome);
+        let Some(own_pool) = context.pool_file.as_ref().filter(|_| local) else {
+            handshake.say(&context.key, &welcome, &[])?;
+            return self.open(context, Box::new(Stream::new(handshake.socket)), None, None);
+        };
+        let [pool] = passed(std::mem::take(&mut handshake.files))?;
+        let pool = self.view.map(&pool, hello.from.1)?;
         // Whichever side knows of more ranks on the host asks for the smaller ring.
         let ring_bytes = context.terms.ring_bytes(node.ranks_on_host()).min(hello.bytes as usize);
-        let file = local.then(|| Rings::new_file(ring_bytes)).transpose()?;
-        handshake.say(&context.key, &Message::of(Word::Welcome), file.as_ref().map(AsFd::as_fd))?;
-        self.open(context, transport(handshake.socket, file, false)?, None)
+        let rings = Rings::new_file(ring_bytes)?;
+        handshake.say(&context.key, &welcome, &[own_pool.as_fd(), rings.as_fd()])?;
+        self.open(context, Box::new(Rings::new(handshake.socket, &rings, false)?), Some(pool), None)
     }
 
     pub fn open(
         &mut self,
         context: &Context,
         transport: Box<dyn Transport>,
+        pool: Option<Arc<Region>>,
         welcomed: Option<Instant>,
     ) -> io::Result<()> {
         let (descriptor, interest) = transport.signal();
         context.watch(descriptor, self.source, interest)?;
         self.state =
-            State::Open(Open { transport, reader: Box::new(Reader::new()), welcomed, broken: false });
+            State::Open(Open { transport, reader: Box::new(Reader::new()), pool, welcomed, broken: false });
         self.crossed = None;
         Ok(())
     }
@@ -291,6 +303,7 @@ impl Link {
             }
         }
         let State::Open(open) = &mut self.state else { return 0 };
+        deliver.extend(open.pool.take().map(|pool| Event::Pool(peer, pool)));
         let mut moved = 0;
         let error = loop {
             if moved >= SHARE_BYTES || !(open.broken || open.transport.readable()) {
@@ -335,9 +348,7 @@ impl Link {
     }
 }
 
-fn transport(socket: Socket, rings: Option<OwnedFd>, dialled: bool) -> io::Result<Box<dyn Transport>> {
-    Ok(match rings {
-        Some(file) => Box::new(Rings::new(socket, &file, dialled)?),
-        None => Box::new(Stream::new(socket)),
-    })
+/// The files of a local handshake. The kernel drops those for which the receiver has no descriptor left.
+fn passed<const COUNT: usize>(files: Vec<OwnedFd>) -> io::Result<[OwnedFd; COUNT]> {
+    files.try_into().map_err(|_| io::Error::from_raw_os_error(libc::EMFILE))
 }

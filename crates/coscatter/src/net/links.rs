@@ -153,6 +153,10 @@ impl Links {
         self.stirred.iter().for_each(|&number| self.all[number].wake_up());
     }
 
+    pub fn mapped_pools(&self) -> usize {
+        self.all.iter().filter(|link| link.view.is_mapped()).count()
+    }
+
     pub fn all_written(&self) -> bool {
         self.all.iter().all(|link| link.queue.is_empty())
     }

@@ -58,12 +58,23 @@ impl Listeners {
         let address = own.address().map_err(failed)?;
         let mut listeners = Listeners { wanted_seeds: seed_addresses(ip, seeds), ..Listeners::default() };
         listeners.add(context, own, false).map_err(failed)?;
-        let local = Socket::listen_locally(&context.key, address);
-        if let Err(error) = local.and_then(|socket| listeners.add(context, socket, true)) {
-            context.warn(format_args!("no local socket ({error}), so ranks of this host will dial by TCP"));
+        if let Err(error) = listeners.listen_locally(context, address) {
+            context.warn(format_args!("no local socket ({error}), so this rank is a host of its own"));
         }
         listeners.take_seeds(context);
         Ok((listeners, address))
+    }
+
+    /// Listens for the ranks of this host, beside the rank's own `address`.
+    fn listen_locally(&mut self, context: &Context, address: SocketAddr) -> io::Result<()> {
+        let socket = Socket::listen_locally(&context.key, address)?;
+        // A security policy may allow listening and forbid connecting.
+        drop((Socket::connect_locally(&context.key, address)?, socket.accept()));
+        self.add(context, socket, true)
+    }
+
+    pub fn has_local(&self) -> bool {
+        self.all.iter().any(|listener| listener.local)
     }
 
     fn add(&mut self, context: &Context, socket: Socket, local: bool) -> io::Result<()> {

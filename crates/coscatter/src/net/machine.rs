@@ -72,7 +72,7 @@ fn address_of(interface: &str, prefer_ipv4: bool) -> Result<IpAddr, Error> {
 /// Equal for two ranks only if they share a kernel, the names of local sockets, and a link.
 pub(super) fn host_name(configured: Option<String>, ip: IpAddr) -> HostName {
     let own_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    // Without /proc the address has to do. Ranks that are wrongly taken for local fall back on TCP.
+    // Without /proc the address has to do: ranks that have the same one could reach each other by no other way.
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let namespace = std::fs::metadata("/proc/thread-self/ns/net").map_or(0, |file| file.ino());
     let hash = blake3::hash(format!("{boot} {namespace} {ip}").as_bytes());

@@ -16,6 +16,7 @@ mod link;
 mod links;
 mod listeners;
 mod machine;
+mod pool;
 mod posts;
 mod queue;
 mod reader;
@@ -33,7 +34,7 @@ use crate::key::Key;
 use bytes::Bytes;
 use context::{Context, Source};
 use coscatter_core::channel::{Frame, Urgency};
-use coscatter_core::model::{HostName, Rank, Terms};
+use coscatter_core::model::{HostName, Rank, Region, Terms, mix};
 use coscatter_core::node::Event;
 use door::{Arrival, Door};
 use links::Links;
@@ -64,6 +65,7 @@ pub(crate) struct NetConfig {
 pub(crate) struct Net {
     context: Context,
     address: SocketAddr,
+    pool: Arc<Region>,
     waker: Arc<mio::Waker>,
     events: mio::Events,
     door: Door,
@@ -87,14 +89,18 @@ impl Net {
         let poll = mio::Poll::new().map_err(failed)?;
         let waker = mio::Waker::new(poll.registry(), Source::Waker.token()).map_err(failed)?;
         let host = machine::host_name(config.host, ip);
-        let context = Context::new(config.key, config.rank, config.terms, host, poll);
+        let mut context = Context::new(config.key, config.rank, config.terms, host, poll);
         let (listeners, address) = if alone {
             (Listeners::default(), SocketAddr::new(ip, 0))
         } else {
             Listeners::bind(&context, ip, config.ports, &config.seeds)?
         };
+        if config.terms.size > 1 {
+            share_memory(&mut context, &listeners);
+        }
         Ok(Net {
             address,
+            pool: pool::map_own(context.pool_file.as_ref(), &config.terms)?,
             waker: Arc::new(waker),
             events: mio::Events::with_capacity(EVENTS_A_TURN),
             door: Door::new(listeners, places),
@@ -113,6 +119,16 @@ impl Net {
     /// Where this rank runs.
     pub fn host(&self) -> HostName {
         self.context.host.clone()
+    }
+
+    /// This process's page pool.
+    pub fn pool(&self) -> Arc<Region> {
+        Arc::clone(&self.pool)
+    }
+
+    /// Checks that the pools of all ranks of this host can be mapped. Links map them only as they are made.
+    pub fn check_room_for_pools(&self, ranks_on_host: usize) -> Result<(), Error> {
+        pool::check_room(ranks_on_host.saturating_sub(1 + self.links.mapped_pools()), &self.context.terms)
     }
 
     /// Lets another thread end the wait of a [`turn`](Net::turn).
@@ -234,5 +250,19 @@ impl Net {
             }
         }
         self.links.read(node, deliver);
+    }
+}
+
+/// Makes the pool's file. A rank that cannot, or has no local socket to pass it over, becomes a host of its own,
+/// which all others reach by TCP. So ranks with equal host names can always share their pools.
+fn share_memory(context: &mut Context, listeners: &Listeners) {
+    match pool::sealed_file("coscatter-pool", context.terms.staging_bytes()) {
+        Ok(file) => context.pool_file = Some(file).filter(|_| listeners.has_local()),
+        Err(error) => {
+            context.warn(format_args!("no shared memory ({error}), so this rank is a host of its own"))
+        }
+    }
+    if context.pool_file.is_none() {
+        context.host.machine = mix(context.host.machine ^ u64::from(context.rank.0));
     }
 }

@@ -1,7 +1,7 @@
 //! Posts on their way out: one message a connection, to a rank that need not be known. They may be lost.
 
 use super::context::{Context, Source};
-use super::dial::{self, Dial};
+use super::dial::{self, Dial, Reach};
 use super::handshake::{Failure, Message, Word};
 use super::socket::{Socket, if_ready};
 use bytes::{Buf, Bytes};
@@ -92,7 +92,8 @@ impl Posts {
         self.started += 1;
         let (from, bytes, sum) = ((context.rank, Incarnation(0)), message.len() as u32, checksum(&message));
         let hello = Message { from, bytes, sum, ..Message::of(Word::Post) };
-        let dial = Dial::new(context, Source::Post(self.started), Socket::connect(to)?, to, hello)?;
+        let dial =
+            Dial::new(context, Source::Post(self.started), Socket::connect(to)?, (to, Reach::Tcp), hello)?;
         self.flights.insert(self.started, Flight { dial, unsent: message });
         self.notify(context, self.started);
         Ok(())
@@ -118,7 +119,7 @@ impl Flight {
         }
         let socket = &self.dial.handshake.socket;
         while !self.unsent.is_empty() {
-            let Some(sent) = if_ready(socket.send(&[IoSlice::new(&self.unsent)], None))? else {
+            let Some(sent) = if_ready(socket.send(&[IoSlice::new(&self.unsent)], &[]))? else {
                 return Ok(false);
             };
             self.unsent.advance(sent);

@@ -24,6 +24,8 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 const KEEPALIVE_SECONDS: libc::c_int = 1;
 /// How long the kernel keeps a connection to itself while it has sent nothing.
 const DEFER_SECONDS: libc::c_int = 3;
+/// The most files that one message passes: a pool and rings.
+const MOST_FILES: usize = 2;
 
 /// A stream socket, TCP or local.
 pub(super) struct Socket(OwnedFd);
@@ -125,12 +127,12 @@ impl Socket {
         Ok(net::getsockname(self)?.try_into()?)
     }
 
-    /// Sends as much of `parts` as fits. A local socket can pass `file` along.
-    pub fn send(&self, parts: &[IoSlice<'_>], file: Option<BorrowedFd<'_>>) -> io::Result<usize> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    /// Sends as much of `parts` as fits. A local socket can pass `files` along.
+    pub fn send(&self, parts: &[IoSlice<'_>], files: &[BorrowedFd<'_>]) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
         let mut control = SendAncillaryBuffer::new(&mut space);
-        if file.is_some() {
-            control.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+        if !files.is_empty() {
+            control.push(SendAncillaryMessage::ScmRights(files));
         }
         Ok(net::sendmsg(self, parts, &mut control, SendFlags::NOSIGNAL)?)
     }
@@ -149,14 +151,14 @@ impl Socket {
         not_the_end(net::recv(self, into, RecvFlags::empty())?.0)
     }
 
-    /// Receives at least one byte, and keeps a file that was passed along.
-    pub fn receive_file(&self, into: &mut [u8], file: &mut Option<OwnedFd>) -> io::Result<usize> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    /// Receives at least one byte, and keeps the files that were passed along.
+    pub fn receive_files(&self, into: &mut [u8], files: &mut Vec<OwnedFd>) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let received =
             net::recvmsg(self, &mut [IoSliceMut::new(into)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
-        if let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() {
-            *file = files.next();
+        if let Some(RecvAncillaryMessage::ScmRights(passed)) = control.drain().next() {
+            *files = passed.collect();
         }
         not_the_end(received.bytes)
     }

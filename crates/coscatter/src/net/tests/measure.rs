@@ -26,7 +26,7 @@ fn pair(way: Way) -> Vec<Peer> {
                 let Net { links, context, .. } = &mut peers[rank as usize].net;
                 let link = links.link(Rank(1 - rank));
                 link.aim_at(Incarnation(10));
-                link.open(context, Box::new(Stream::new(socket)), None).unwrap();
+                link.open(context, Box::new(Stream::new(socket)), None, None).unwrap();
             }
         }
         Way::Tcp => {}
@@ -99,7 +99,7 @@ fn an_idle_turn_with_many_links() {
             peer.net
                 .links
                 .link(Rank(rank))
-                .open(&peer.net.context, Box::new(Stream::new(near)), None)
+                .open(&peer.net.context, Box::new(Stream::new(near)), None, None)
                 .unwrap();
             far
         });

@@ -11,9 +11,10 @@ use crate::Key;
 use bytes::Bytes;
 use coscatter_core::channel::{Frame, HEADER_BYTES, Urgency};
 use coscatter_core::model::codec::checksum;
-use coscatter_core::model::{Card, Durability, Incarnation, Policy, Rank, Terms, mix};
+use coscatter_core::model::{Card, Durability, Incarnation, Policy, Rank, Region, Terms, mix};
 use coscatter_core::node::Event;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const ORDINARY: Urgency = Urgency { urgent: false, expendable: false };
@@ -78,6 +79,8 @@ struct Peer {
     frames: Vec<(u32, u32)>,
     losses: Vec<(u32, bool)>,
     deaths: Vec<u32>,
+    /// The pools, each with the number of frames that came before it.
+    pools: Vec<(Arc<Region>, usize)>,
     posts: Vec<Bytes>,
 }
 
@@ -94,6 +97,7 @@ impl Peer {
             frames: Vec::new(),
             losses: Vec::new(),
             deaths: Vec::new(),
+            pools: Vec::new(),
             posts: Vec::new(),
         }
     }
@@ -120,6 +124,7 @@ impl Peer {
                     self.frames.push((from.0, number));
                 }
                 Event::LinkLost { peer, refused } => self.losses.push((peer.0, refused)),
+                Event::Pool(_, pool) => self.pools.push((pool, self.frames.len())),
                 Event::Died(peer, _) => self.deaths.push(peer.0),
                 Event::Post(message) => self.posts.push(message),
                 _ => unreachable!("the network delivers nothing else"),

@@ -10,7 +10,7 @@ use std::net::TcpListener;
 
 fn write(socket: &Socket, bytes: &[u8]) {
     // It would block while it connects, and fails if we have been thrown out.
-    while let Ok(None) = if_ready(socket.send(&[IoSlice::new(bytes)], None)) {}
+    while let Ok(None) = if_ready(socket.send(&[IoSlice::new(bytes)], &[])) {}
 }
 
 /// Turns `peers` until a handshake message has come, or the socket is closed.
@@ -172,9 +172,9 @@ fn a_post_that_is_damaged_or_too_long_is_not_delivered() {
     let (mut peers, key) = (job(&["a"]), config(0, "").key);
     for (bytes, sum, delivered) in [(2, 0, 0), (u32::MAX, checksum(b"hi"), 0), (2, checksum(b"hi"), 1)] {
         let mut handshake = Handshake::new(Socket::connect_locally(&key, peers[0].card.address).unwrap());
-        handshake.say(&key, &Message { bytes, sum, ..Message::of(Word::Post) }, None).unwrap();
+        handshake.say(&key, &Message { bytes, sum, ..Message::of(Word::Post) }, &[]).unwrap();
         run(&mut peers, |_| handshake.hear(&key, &[Word::Challenge]).unwrap().is_some());
-        handshake.say(&key, &Message::of(Word::Proof), None).unwrap();
+        handshake.say(&key, &Message::of(Word::Proof), &[]).unwrap();
         write(&handshake.socket, b"hi");
         assert_eq!((read(&mut peers, &handshake.socket), peers[0].posts.len()), (None, delivered));
     }

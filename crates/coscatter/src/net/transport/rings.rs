@@ -7,10 +7,10 @@
 //! checks the other's at every use, and copies bytes out before anybody looks at them.
 
 use super::Transport;
+use crate::net::pool::{sealed_bytes, sealed_file};
 use crate::net::socket::{Socket, if_ready};
 use memmap2::{MmapOptions, MmapRaw};
 use mio::Interest;
-use rustix::fs::{self, MemfdFlags, SealFlags};
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -48,20 +48,15 @@ pub(in crate::net) struct Rings {
 }
 
 impl Rings {
-    /// A file for two rings of `ring_bytes`. It is sealed: shrinking it would kill whoever touched its end.
+    /// A file for two rings of `ring_bytes`.
     pub fn new_file(ring_bytes: usize) -> io::Result<OwnedFd> {
-        let file = fs::memfd_create("coscatter-rings", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        fs::ftruncate(&file, (COUNTERS_BYTES + 2 * ring_bytes) as u64)?;
-        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Ok(file)
+        sealed_file("coscatter-rings", COUNTERS_BYTES + 2 * ring_bytes)
     }
 
     /// One end of the rings in `file`, which need not stay open.
     pub fn new(bell: Socket, file: &OwnedFd, dialled: bool) -> io::Result<Rings> {
-        let sealed = fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK);
-        let length = usize::try_from(fs::fstat(file)?.st_size).unwrap_or(0);
-        let size = length.saturating_sub(COUNTERS_BYTES) / 2;
-        if !sealed || !size.is_power_of_two() || size > LARGEST_RING_BYTES {
+        let size = sealed_bytes(file)?.saturating_sub(COUNTERS_BYTES) / 2;
+        if !size.is_power_of_two() || size > LARGEST_RING_BYTES {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let map = MmapOptions::new().len(COUNTERS_BYTES + 2 * size).map_raw(file)?;
@@ -105,7 +100,7 @@ impl Rings {
         let asleep = self.theirs(Counter::Asleep);
         if asleep.load(SeqCst) & wants != 0 && asleep.swap(0, SeqCst) != 0 {
             // A full socket has rung enough, and a broken one is noticed by `notify`.
-            let _ = self.bell.send(&[IoSlice::new(&[0])], None);
+            let _ = self.bell.send(&[IoSlice::new(&[0])], &[]);
         }
     }
 }
@@ -206,6 +201,7 @@ impl Transport for Rings {
 mod tests {
     use super::*;
     use coscatter_core::model::mix;
+    use rustix::fs::{self, MemfdFlags};
 
     const SIZE: usize = 64;
 

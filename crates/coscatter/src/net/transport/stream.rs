@@ -65,7 +65,7 @@ impl Transport for Stream {
     }
 
     fn write(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        let count = if_ready(self.socket.send(parts, None))?;
+        let count = if_ready(self.socket.send(parts, &[]))?;
         self.writable = count.is_some();
         self.written += count.unwrap_or(0) as u64;
         Ok(count.unwrap_or(0))
