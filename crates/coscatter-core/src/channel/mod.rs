@@ -5,6 +5,7 @@
 //! between two hosts is cut, frames take a detour through a third, and when a relay is down they go
 //! straight. Relays keep no state: they may drop a frame, and the two ends make up for it.
 
+mod buffers;
 mod frame;
 mod mail;
 mod pacer;
@@ -16,6 +17,7 @@ mod tests;
 mod trickle;
 mod ways;
 
+pub use buffers::Buffers;
 pub use frame::{Frame, HEADER_BYTES, Urgency};
 pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};
@@ -74,6 +76,8 @@ pub(crate) struct Channels {
     jam: Option<[Time; 2]>,
     look_at: Option<Time>,
     pools: Pools,
+    /// Where long messages are built, and where the links put those that they receive.
+    pub buffers: Buffers,
     pacer: Pacer,
     trickle: Trickle,
     traffic: Traffic,
@@ -94,6 +98,7 @@ impl Channels {
             jam: None,
             look_at: None,
             pools: Pools::default(),
+            buffers: Buffers::new(&settings.terms),
             pacer: Pacer::new(settings.terms.flight_bytes()),
             trickle: Trickle::default(),
             traffic: Traffic::default(),
@@ -103,8 +108,8 @@ impl Channels {
 
     /// Drops every channel, and goes on as another incarnation once there is a roster for it.
     pub fn rename(&mut self, settings: &Settings, incarnation: Incarnation) {
-        let pools = self.pools.take_links();
-        *self = Channels { pools, traffic: self.traffic, ..Channels::new(settings, incarnation) };
+        let (pools, buffers) = (self.pools.take_links(), self.buffers.clone());
+        *self = Channels { pools, buffers, traffic: self.traffic, ..Channels::new(settings, incarnation) };
     }
 
     /// Whether a process that never joined has taken the channel of one that goes on speaking.

@@ -164,6 +164,11 @@ impl Terms {
         1 << (self.share(1) / (2 * ranks_on_host.max(1))).clamp(4 << 10, 1 << 20).ilog2()
     }
 
+    /// Room for payload buffers that wait to be used again. It comes out of the slack.
+    pub fn idle_buffer_bytes(&self) -> usize {
+        self.share(1) / 2
+    }
+
     /// Room for frames that a rank may drop: those relayed for others, and probes.
     pub fn relay_bytes(&self) -> usize {
         self.share(1)

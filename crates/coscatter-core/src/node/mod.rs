@@ -13,7 +13,7 @@ pub use crate::model::Stop;
 pub use io::{Action, Answer, Boot, Call, Event, Notice, Request, Status, Ticket};
 pub use overview::{Ended, Neighbour, Overview};
 
-use crate::channel::{self, Channels, Mail, Topic};
+use crate::channel::{self, Buffers, Channels, Mail, Topic};
 use crate::commit::{self, Commit};
 use crate::exchange::Legacy;
 use crate::model::codec::decode;
@@ -332,6 +332,11 @@ impl Node {
             return Some(self.commit.card());
         }
         self.mail.channels.roster()?.cards().get(rank.index())
+    }
+
+    /// Where the links should put the payloads that they receive.
+    pub fn buffers(&self) -> &Buffers {
+        &self.mail.channels.buffers
     }
 
     /// This rank's own pool, or that of the process on the roster, once a frame from it has come.

@@ -2,6 +2,7 @@
 
 use crate::key::Key;
 use coscatter_core::Node;
+use coscatter_core::channel::Buffers;
 use coscatter_core::model::codec::encode;
 use coscatter_core::model::{Card, HostName, Incarnation, Rank, Terms};
 use mio::unix::SourceFd;
@@ -19,6 +20,8 @@ pub(crate) trait Directory {
     fn card(&self, rank: Rank) -> Option<&Card>;
     /// The number of ranks on this host, as far as it is known.
     fn ranks_on_host(&self) -> usize;
+    /// Where payloads are put.
+    fn buffers(&self) -> &Buffers;
     /// What an asker from outside is told.
     fn overview(&self) -> Vec<u8>;
 }
@@ -30,6 +33,10 @@ impl Directory for Node {
 
     fn ranks_on_host(&self) -> usize {
         Node::ranks_on_host(self)
+    }
+
+    fn buffers(&self) -> &Buffers {
+        Node::buffers(self)
     }
 
     fn overview(&self) -> Vec<u8> {

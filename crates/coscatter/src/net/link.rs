@@ -310,7 +310,7 @@ impl Link {
                 return moved;
             }
             let mut emit = |frame| deliver.push(Event::Frame(peer, frame));
-            match open.reader.read(&mut *open.transport, scratch, &mut emit) {
+            match open.reader.read(&mut *open.transport, scratch, node.buffers(), &mut emit) {
                 Ok(0) if open.broken => break ErrorKind::BrokenPipe.into(),
                 Ok(0) => return moved,
                 Ok(count) => moved += count,

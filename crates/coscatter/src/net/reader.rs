@@ -1,10 +1,10 @@
 //! Cuts a link's bytes into frames.
 //!
-//! A link has no buffer of its own, only the frame that it is in the middle of. Each payload gets an
-//! allocation of exactly its size, because the core may hold one for long.
+//! A link has no buffer of its own, only the frame that it is in the middle of. Each payload gets a
+//! buffer of about its size, because the core may hold one for long.
 
 use super::transport::Transport;
-use coscatter_core::channel::{Frame, HEADER_BYTES};
+use coscatter_core::channel::{Buffers, Frame, HEADER_BYTES};
 use std::io;
 
 /// The size of the one buffer that all links share for small frames.
@@ -32,13 +32,14 @@ impl Reader {
         &mut self,
         transport: &mut dyn Transport,
         scratch: &mut Vec<u8>,
+        buffers: &Buffers,
         emit: &mut impl FnMut(Frame),
     ) -> io::Result<usize> {
         let dear = transport.reads_are_dear();
         let missing = if self.header_bytes == HEADER_BYTES { self.length - self.payload.len() } else { 0 };
         if missing > 0 && (!dear || (self.length >= LARGE_BYTES && missing > GLANCE_BYTES)) {
             let count = transport.read(&mut self.payload, missing)?;
-            self.emit_if_whole(emit);
+            self.emit_if_whole(buffers, emit);
             return Ok(count);
         }
         let limit = match dear {
@@ -48,11 +49,11 @@ impl Reader {
         };
         scratch.clear();
         transport.read(scratch, limit)?;
-        self.take(scratch, emit)?;
+        self.take(scratch, buffers, emit)?;
         Ok(scratch.len())
     }
 
-    fn take(&mut self, mut bytes: &[u8], emit: &mut impl FnMut(Frame)) -> io::Result<()> {
+    fn take(&mut self, mut bytes: &[u8], buffers: &Buffers, emit: &mut impl FnMut(Frame)) -> io::Result<()> {
         while !bytes.is_empty() {
             let piece;
             if self.header_bytes < HEADER_BYTES {
@@ -63,20 +64,20 @@ impl Reader {
                     break;
                 }
                 self.length = Frame::payload_bytes(&self.header).map_err(io::Error::other)?;
-                self.payload.try_reserve_exact(self.length)?;
+                self.payload = buffers.take(self.length);
             } else {
                 (piece, bytes) = bytes.split_at(bytes.len().min(self.length - self.payload.len()));
                 self.payload.extend_from_slice(piece);
             }
-            self.emit_if_whole(emit);
+            self.emit_if_whole(buffers, emit);
         }
         Ok(())
     }
 
-    fn emit_if_whole(&mut self, emit: &mut impl FnMut(Frame)) {
+    fn emit_if_whole(&mut self, buffers: &Buffers, emit: &mut impl FnMut(Frame)) {
         if self.payload.len() == self.length {
             self.header_bytes = 0;
-            emit(Frame { header: self.header, payload: std::mem::take(&mut self.payload).into() });
+            emit(Frame { header: self.header, payload: buffers.freeze(std::mem::take(&mut self.payload)) });
         }
     }
 }
@@ -84,6 +85,7 @@ impl Reader {
 #[cfg(test)]
 mod tests {
     use super::super::socket::Socket;
+    use super::super::tests::TERMS;
     use super::super::transport::{Rings, Stream};
     use super::*;
     use coscatter_core::model::codec::checksum;
@@ -121,12 +123,12 @@ mod tests {
             let stream: Vec<u8> = lengths.iter().copied().flat_map(frame).collect();
             let ([mut sender, mut receiver], mut reader) = (ends(is_local), Reader::new());
             let (mut scratch, mut frames) = (Vec::with_capacity(SCRATCH_BYTES), Vec::new());
-            let (mut sent, mut read) = (0, 0);
+            let (mut sent, mut read, buffers) = (0, 0, Buffers::new(&TERMS));
             while read < stream.len() {
                 let offered = &stream[sent..stream.len().min(sent + piece)];
                 sent += if sent == read { sender.write(&[IoSlice::new(offered)]).unwrap() } else { 0 };
                 let mut emit = |it: Frame| frames.push([&it.header[..], &it.payload].concat());
-                let Ok(count) = reader.read(&mut *receiver, &mut scratch, &mut emit) else { break };
+                let Ok(count) = reader.read(&mut *receiver, &mut scratch, &buffers, &mut emit) else { break };
                 read += count;
             }
             let honest = lengths.iter().take_while(|&&(claimed, length)| claimed as usize == length);

@@ -67,7 +67,7 @@ fn exchange(way: Way, length: usize, count: usize, window: usize, spin: Duration
     start.elapsed().as_secs_f64() / count as f64
 }
 
-fn spread(mut measure: impl FnMut() -> f64) -> String {
+pub(super) fn spread(mut measure: impl FnMut() -> f64) -> String {
     let mut runs: [f64; REPEATS] = std::array::from_fn(|_| measure());
     runs.sort_by(f64::total_cmp);
     format!("{:.1} ({:.1}-{:.1})", runs[REPEATS / 2], runs[0], runs[REPEATS - 1])

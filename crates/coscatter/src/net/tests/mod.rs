@@ -9,7 +9,7 @@ mod strangers;
 use super::{Directory, Net, NetConfig};
 use crate::Key;
 use bytes::Bytes;
-use coscatter_core::channel::{Frame, HEADER_BYTES, Urgency};
+use coscatter_core::channel::{Buffers, Frame, HEADER_BYTES, Urgency};
 use coscatter_core::model::codec::checksum;
 use coscatter_core::model::{Card, Durability, Incarnation, Policy, Rank, Region, Terms, mix};
 use coscatter_core::node::Event;
@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub(super) const TERMS: Terms =
+    Terms { size: 64, budget_bytes: 8 << 20, durability: Durability::Bare, keep: 2, policy: Policy::Direct };
 const ORDINARY: Urgency = Urgency { urgent: false, expendable: false };
 const URGENT: Urgency = Urgency { urgent: true, expendable: false };
 const EXPENDABLE: Urgency = Urgency { urgent: false, expendable: true };
@@ -25,8 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The hosts of two ranks that talk by TCP, and of two that share memory.
 const BOTH_WAYS: [[&str; 2]; 2] = [["a", "b"], ["a", "a"]];
 
-#[derive(Clone, Default)]
-struct Cards(BTreeMap<Rank, Card>);
+struct Cards(BTreeMap<Rank, Card>, Buffers);
 
 impl Directory for Cards {
     fn card(&self, rank: Rank) -> Option<&Card> {
@@ -37,33 +38,34 @@ impl Directory for Cards {
         2
     }
 
+    fn buffers(&self) -> &Buffers {
+        &self.1
+    }
+
     fn overview(&self) -> Vec<u8> {
         Vec::new()
     }
 }
 
 fn config(rank: u32, host: &str) -> NetConfig {
-    let terms = Terms {
-        size: 64,
-        budget_bytes: 8 << 20,
-        durability: Durability::Bare,
-        keep: 2,
-        policy: Policy::Direct,
-    };
     // Each test is a job of its own, since one may be given the port of another's dead rank.
     let secret = format!("{} {:?}", std::process::id(), std::thread::current().id());
     let (key, host) = (Key::from_secret(secret.as_bytes()), Some(host.to_owned()));
-    NetConfig { key, rank: Rank(rank), terms, seeds: Vec::new(), interface: None, ports: None, host }
+    NetConfig { key, rank: Rank(rank), terms: TERMS, seeds: Vec::new(), interface: None, ports: None, host }
 }
 
 /// A frame that a link accepts, whose every byte follows from `number`.
 fn frame(number: u32, length: usize) -> Frame {
+    Frame { header: header(number, length), payload: noise(number.into(), length) }
+}
+
+fn header(number: u32, length: usize) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header[..4].copy_from_slice(&(length as u32).to_le_bytes());
     header[4..8].copy_from_slice(&number.to_le_bytes());
     let sum = checksum(&header[..HEADER_BYTES - 4]);
     header[HEADER_BYTES - 4..].copy_from_slice(&sum.to_le_bytes());
-    Frame { header, payload: noise(number.into(), length) }
+    header
 }
 
 fn noise(seed: u64, length: usize) -> Bytes {
@@ -89,7 +91,7 @@ impl Peer {
         let (rank, terms, incarnation) = (config.rank, config.terms, Incarnation(incarnation));
         let net = Net::bind(config).unwrap();
         let card = Card { rank, incarnation, address: net.address(), host: net.host(), store: 0, terms };
-        let cards = Cards([(rank, card.clone())].into());
+        let cards = Cards([(rank, card.clone())].into(), Buffers::new(&terms));
         Peer {
             net,
             card,
@@ -119,8 +121,11 @@ impl Peer {
                     let number = u32::from_le_bytes(got.header[4..8].try_into().unwrap());
                     let sent = frame(number, got.payload.len());
                     assert!(got.header == sent.header && got.payload == sent.payload, "frame {number}");
-                    let allocation = got.payload.try_into_mut().map_or(0, |payload| payload.capacity());
-                    assert_eq!(allocation, sent.payload.len());
+                    // A long one is in a recycled buffer, whose size the tests of `Buffers` check.
+                    if sent.payload.len() < 16 << 10 {
+                        let allocation = got.payload.try_into_mut().map_or(0, |payload| payload.capacity());
+                        assert_eq!(allocation, sent.payload.len());
+                    }
                     self.frames.push((from.0, number));
                 }
                 Event::LinkLost { peer, refused } => self.losses.push((peer.0, refused)),
@@ -140,8 +145,8 @@ impl Peer {
 /// A rank on each of `hosts`. All know each other.
 fn job(hosts: &[&str]) -> Vec<Peer> {
     let mut peers: Vec<_> = (0..).zip(hosts).map(|(rank, host)| Peer::new(config(rank, host), 10)).collect();
-    let cards = Cards(peers.iter().map(|peer| (peer.card.rank, peer.card.clone())).collect());
-    peers.iter_mut().for_each(|peer| peer.cards = cards.clone());
+    let cards: BTreeMap<_, _> = peers.iter().map(|peer| (peer.card.rank, peer.card.clone())).collect();
+    peers.iter_mut().for_each(|peer| peer.cards.0 = cards.clone());
     peers
 }
 
