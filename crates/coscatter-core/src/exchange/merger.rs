@@ -1,262 +1,273 @@
-//! The third stage: the writes of all hosts for a lot meet here, and are rounded once.
+//! The third stage: the writes of all hosts for a bucket meet here, and are rounded once.
 //!
-//! Only the two oldest unfinished sweeps have accumulators. Parcels for later ones wait, here or at their gate, and earn
-//! their senders no credit. That can't deadlock: each host sends its sweeps in order, so what the
-//! oldest sweep of all lacks is never behind anything.
+//! Entries for the oldest unfinished sweep are added as they come, so its tables stay in the cache. Later ones wait, and
+//! earn their senders no credit. Only streamed entries can't wait, since their source needs its pages back to go on.
+//!
+//! Invariant: only buckets of the oldest sweep's band have tables, and a sweep is finished only when all of it is added.
 
-use super::message::{Form, Message, Slip};
+use super::accumulators::{Accumulators, Use};
+use super::context::{Context, QUANTUM, Trouble};
+use super::loans::{Entries, Loans};
+use super::message::{Form, Header, Message, take_record};
 use super::outbox::Outbox;
 use super::owner::Owner;
-use super::scan::QUANTUM;
-use super::schedule::{Schedule, Trouble};
-use crate::combine::{Accumulator, Run};
-use crate::model::{Bug, Host, Malformed};
+use super::tally::{Step, Tally};
+use crate::combine::{Accumulator, Entry, Run};
+use crate::model::{Bug, Malformed, Rank};
 use crate::plan::Bucket;
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-pub(super) const OPEN_SWEEPS: usize = 2;
-/// About how many values a piece holds.
-const PIECE_ENTRIES: usize = 8 << 10;
-const MAX_PIECE_SLOTS: usize = 1 << 20;
-const CLOSED: Malformed = Malformed("entries for a sweep that is not open");
+/// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
+const SLOTS_A_LISTED_ENTRY: usize = 16;
 
-pub(super) struct Parcel {
-    pub slip: Slip,
-    pub run: Bytes,
+enum Payload {
+    Raw(Entries),
+    Run(Bytes),
 }
 
-/// What comes from one host.
-#[derive(Default)]
-struct Inflow {
-    parcels: VecDeque<Parcel>,
-    /// The first sweep for which it has more.
-    next: usize,
+/// Entries that wait to be added.
+struct Delivery {
+    bucket: Bucket,
+    payload: Payload,
+    counted: u64,
+    /// The aggregator that gets credit for it, and how much.
+    credit: Option<(Rank, usize)>,
 }
 
-#[derive(Default)]
-struct OpenSweep {
-    accumulator: Option<Box<dyn Accumulator>>,
+/// A bucket that has had entries, and is not finished.
+struct Open {
+    bucket: Bucket,
+    listed: Vec<Entry>,
+    table: Option<Accumulator>,
     entries: usize,
 }
 
+#[derive(Default)]
+struct Inflow {
+    /// Bytes merged and not yet credited.
+    merged_bytes: usize,
+    has_ended: bool,
+}
+
+/// What a merger works with.
+pub(super) struct Tools<'a> {
+    pub outbox: &'a mut Outbox,
+    pub loans: &'a mut Loans,
+    pub accumulators: &'a mut Accumulators,
+    pub owner: &'a mut Owner,
+}
+
+#[derive(Default)]
 pub(super) struct Merger {
-    inflows: Vec<Inflow>,
-    /// What has been merged and not yet credited: by the gate's seat if there are gates, or else by host.
-    merged_bytes: Vec<usize>,
-    /// The hosts whose first parcel may be ready to merge, and those whose first must wait for its sweep.
-    ready: VecDeque<Host>,
-    early: Vec<Host>,
-    /// By sweep: the number of hosts whose `next` it is.
-    awaited: Vec<usize>,
-    oldest: usize,
-    open: [OpenSweep; OPEN_SWEEPS],
-    /// What is left to finish of the oldest sweep, once it has everything.
-    finishing: Option<VecDeque<Bucket>>,
+    /// By sweep.
+    ordered: BTreeMap<u32, VecDeque<Delivery>>,
+    streamed: BTreeMap<u32, VecDeque<Delivery>>,
+    inflows: BTreeMap<Rank, Inflow>,
+    ended_hosts: usize,
+    oldest: u32,
+    has_finished_any: bool,
+    /// By position.
+    open: BTreeMap<u64, Open>,
     run: Run,
-    queued_bytes: usize,
+    held_bytes: usize,
+}
+
+impl Open {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.listed[..]) + self.table.as_ref().map_or(0, Accumulator::bytes)
+    }
+
+    /// Its table, with what was listed.
+    fn table(
+        &mut self,
+        context: &Context,
+        accumulators: &mut Accumulators,
+    ) -> Result<&mut Accumulator, Trouble> {
+        let table = match &mut self.table {
+            Some(table) => return Ok(table),
+            none => none.insert(accumulators.take(context, self.bucket.slots(), Use::Merging)?),
+        };
+        table.add(&std::mem::take(&mut self.listed))?;
+        Ok(table)
+    }
+
+    /// Counts `entries` in, and says whether they are still to be listed.
+    fn lists(&mut self, entries: usize) -> bool {
+        self.entries += entries;
+        self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY
+    }
 }
 
 impl Merger {
-    pub fn new(schedule: &Schedule) -> Merger {
-        let (hosts, sweeps) = (schedule.topology().hosts(), schedule.routes.sweeps());
-        let mut awaited = vec![0; sweeps + 1];
-        awaited[0] = hosts;
-        Merger {
-            inflows: (0..hosts).map(|_| Inflow::default()).collect(),
-            merged_bytes: vec![0; hosts.max(schedule.neighbours().len())],
-            ready: VecDeque::new(),
-            early: Vec::new(),
-            awaited,
-            oldest: if schedule.routes.lot_slots(schedule.me()) == 0 { sweeps } else { 0 },
-            open: Default::default(),
-            finishing: None,
-            run: Run::default(),
-            queued_bytes: 0,
+    fn push(&mut self, context: &Context, delivery: Delivery, is_streamed: bool) -> Result<u32, Malformed> {
+        let sweep = context.routes.tiling.sweep(delivery.bucket.position);
+        if sweep < self.oldest || delivery.bucket.merger != context.me() {
+            return Err(Malformed("entries for a finished sweep, or for another merger"));
         }
+        if is_streamed { &mut self.streamed } else { &mut self.ordered }
+            .entry(sweep)
+            .or_default()
+            .push_back(delivery);
+        Ok(sweep)
     }
 
-    pub fn parcel(&mut self, host: Host, parcel: Parcel) {
-        let inflow = &mut self.inflows[host.index()];
-        if inflow.parcels.is_empty() {
-            self.ready.push_back(host);
-        }
-        self.queued_bytes += parcel.run.len();
-        inflow.parcels.push_back(parcel);
-    }
-
-    /// `host` has nothing more for the sweeps before `next`.
-    pub fn advance(&mut self, host: Host, next: usize) -> Result<(), Malformed> {
-        let inflow = &mut self.inflows[host.index()];
-        if !(inflow.next..self.awaited.len()).contains(&next) {
-            return Err(Malformed("sweeps out of order"));
-        }
-        self.awaited[inflow.next] -= 1;
-        self.awaited[next] += 1;
-        inflow.next = next;
-        Ok(())
-    }
-
-    /// The accumulators of `sweep`, if it is open.
-    pub fn accumulator(
+    /// Takes entries from a source of this host.
+    pub fn lent(
         &mut self,
-        schedule: &Schedule,
-        sweep: usize,
-    ) -> Result<Option<&mut Box<dyn Accumulator>>, Trouble> {
-        let is_open = (self.oldest..self.oldest + OPEN_SWEEPS).contains(&sweep);
-        let accumulator = &mut self.open[sweep % OPEN_SWEEPS].accumulator;
-        if is_open && accumulator.is_none() {
-            *accumulator = Some(schedule.accumulator(schedule.routes.lot_slots(schedule.me()))?);
+        context: &Context,
+        bucket: Bucket,
+        entries: Entries,
+        is_streamed: bool,
+    ) -> Result<(), Malformed> {
+        let (counted, payload) = (entries.len() as u64, Payload::Raw(entries));
+        self.push(context, Delivery { bucket, payload, counted, credit: None }, is_streamed).map(drop)
+    }
+
+    /// Takes a message from the aggregator of another host.
+    pub fn received(
+        &mut self,
+        context: &Context,
+        tally: &mut Tally,
+        (from, is_last): (Rank, bool),
+        mut records: Bytes,
+    ) -> Result<(), Malformed> {
+        let inflow = self.inflows.entry(from).or_default();
+        if std::mem::replace(&mut inflow.has_ended, is_last) {
+            return Err(Malformed("entries after the last"));
         }
-        Ok(accumulator.as_mut().filter(|_| is_open))
-    }
-
-    /// Adds packed entries to an open sweep.
-    pub fn add_packed(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        sweep: usize,
-        packed: &[u8],
-    ) -> Result<(), Trouble> {
-        self.accumulator(schedule, sweep)?.ok_or(CLOSED)?.add_packed(schedule.packing, packed)?;
-        self.count(outbox, sweep, packed.len() / schedule.packing.bytes());
+        (self.ended_hosts, self.held_bytes) =
+            (self.ended_hosts + usize::from(is_last), self.held_bytes + records.len());
+        while !records.is_empty() {
+            let (Header { position, counted, form, is_streamed }, data, bytes) = take_record(&mut records)?;
+            let payload = match form {
+                Form::Raw => Payload::Raw(Entries::copied(data)?),
+                Form::Run => Payload::Run(data),
+            };
+            let delivery =
+                Delivery { bucket: context.bucket(position)?, payload, counted, credit: Some((from, bytes)) };
+            tally.receive(Step::Sweep(self.push(context, delivery, is_streamed)?), counted);
+        }
         Ok(())
-    }
-
-    fn add_run(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        sweep: usize,
-        encoded: &[u8],
-    ) -> Result<(), Trouble> {
-        let mut run = std::mem::take(&mut self.run);
-        run.decode(schedule.spec.ty, encoded)?;
-        self.accumulator(schedule, sweep)?.ok_or(CLOSED)?.add_run(&run)?;
-        self.count(outbox, sweep, run.entries());
-        self.run = run;
-        Ok(())
-    }
-
-    fn count(&mut self, outbox: &mut Outbox, sweep: usize, entries: usize) {
-        self.open[sweep % OPEN_SWEEPS].entries += entries;
-        outbox.stats.entries_merged += entries as u64;
     }
 
     /// Does one quantum of work, if there is any.
-    pub fn work(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        owner: &mut Owner,
-    ) -> Result<bool, Trouble> {
+    pub fn work(&mut self, context: &Context, tally: &Tally, tools: &mut Tools) -> Result<bool, Trouble> {
         let mut effort = 0;
-        while effort < QUANTUM / 2 {
-            effort += if !self.is_done() && self.awaited[self.oldest] == 0 {
-                self.finish(schedule, outbox, owner)?
-            } else if let Some(host) = self.ready.pop_front() {
-                self.merge(schedule, outbox, host)?
-            } else {
-                break;
-            };
+        while effort < 2 * QUANTUM && !self.is_done(context) {
+            let band_end = if context.is_planned { context.band_end(self.oldest) } else { self.oldest + 1 };
+            let next = take_before(&mut self.ordered, self.oldest + 1)
+                .or_else(|| take_before(&mut self.streamed, band_end));
+            effort += 64
+                + match next {
+                    Some(delivery) => self.add(context, tools, delivery)?,
+                    None if self.has_oldest_sweep(context, tally, tools.loans)? => {
+                        self.finish(context, tools)?
+                    }
+                    None => break,
+                };
         }
         Ok(effort > 0)
     }
 
-    /// Merges the first parcel from `host`, if its sweep is open.
-    fn merge(&mut self, schedule: &Schedule, outbox: &mut Outbox, host: Host) -> Result<usize, Trouble> {
-        let (inflow, horizon) = (&mut self.inflows[host.index()], self.oldest + OPEN_SWEEPS);
-        let is_open = |parcel: &mut Parcel| (parcel.slip.sweep as usize) < horizon;
-        let Some(Parcel { slip, run }) = inflow.parcels.pop_front_if(is_open) else {
-            self.early.push(host);
-            return Ok(1);
-        };
-        let (sweep, next) = (slip.sweep as usize, slip.next as usize);
-        if sweep != inflow.next || self.oldest + 1 == self.awaited.len() {
-            return Err(Malformed("a parcel for another sweep").into());
-        }
-        if !inflow.parcels.is_empty() {
-            self.ready.push_back(host);
-        }
-        let from = schedule.speaker_on(host, schedule.me());
-        if schedule.has_gates {
-            let seat = schedule.topology().seat(schedule.receiver(host, schedule.me()));
-            self.merged_bytes[seat] += run.len();
-            if self.merged_bytes[seat] >= schedule.gate_credit(schedule.host).withheld() {
-                self.credit_gate(schedule, outbox, seat);
-            }
-        } else {
-            let merged = &mut self.merged_bytes[host.index()];
-            *merged += run.len();
-            if *merged >= schedule.remote_credit(schedule.host).withheld() && next < schedule.routes.sweeps()
-            {
-                outbox.credit(from, &Message::ParcelCredit(std::mem::take(merged) as u32));
-            }
-        }
-        let before = outbox.stats.entries_merged;
-        let doubled = schedule.settings.has(Bug::DoubledFrame) && run.len() % 3 == 0;
-        for _ in 0..=u8::from(doubled) {
-            match slip.form {
-                Form::Packed if run.is_empty() => {}
-                Form::Packed => self.add_packed(schedule, outbox, sweep, &run)?,
-                Form::Run => self.add_run(schedule, outbox, sweep, &run)?,
-            }
-        }
-        outbox.count_merged(from, sweep as u64, run.len());
-        self.queued_bytes -= run.len();
-        self.advance(host, next)?;
-        Ok(1 + (outbox.stats.entries_merged - before) as usize)
+    /// Where every other host had something for us, their last messages say so sooner than the tally does.
+    fn has_oldest_sweep(&self, context: &Context, tally: &Tally, loans: &Loans) -> Result<bool, Malformed> {
+        let have_all_ended = self.ended_hosts + 1 == context.topology().hosts();
+        Ok(loans.until() > self.oldest && (have_all_ended || tally.is_complete(Step::Sweep(self.oldest))?))
     }
 
-    fn credit_gate(&mut self, schedule: &Schedule, outbox: &mut Outbox, seat: usize) {
-        let (bytes, horizon) = (std::mem::take(&mut self.merged_bytes[seat]), self.oldest + OPEN_SWEEPS);
-        let credit = Message::GateCredit { bytes: bytes as u32, horizon: horizon as u32 };
-        outbox.credit(schedule.neighbours()[seat], &credit);
+    fn add(&mut self, context: &Context, tools: &mut Tools, delivery: Delivery) -> Result<usize, Trouble> {
+        let Delivery { bucket, payload, counted, credit } = delivery;
+        let open = self.open.entry(bucket.position).or_insert(Open {
+            bucket,
+            listed: Vec::new(),
+            table: None,
+            entries: 0,
+        });
+        let (bytes_before, entries_before) = (open.bytes(), open.entries);
+        let is_doubled = context.settings.has(Bug::DoubledFrame) && credit.is_some() && counted % 3 == 0;
+        for _ in 0..=u8::from(is_doubled) {
+            match &payload {
+                Payload::Raw(entries) if open.lists(entries.len()) => {
+                    open.listed.extend(tools.loans.get(entries))
+                }
+                Payload::Raw(entries) => {
+                    open.table(context, tools.accumulators)?.add(tools.loans.get(entries))?
+                }
+                Payload::Run(encoded) => {
+                    self.run.decode(context.spec.ty, encoded)?;
+                    match open.lists(self.run.entries()) {
+                        true => self.run.append_to(&mut open.listed),
+                        false => open.table(context, tools.accumulators)?.add_run(&self.run)?,
+                    }
+                }
+            }
+        }
+        let entries = open.entries - entries_before;
+        self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
+        tools.outbox.stats.entries_merged += entries as u64;
+        tools.outbox.count_merged(context.routes.tiling.sweep(bucket.position).into(), counted);
+        if let Some((from, bytes)) = credit {
+            self.credit(context, tools.outbox, from, bytes);
+        }
+        Ok(match payload {
+            Payload::Raw(raw) => (tools.loans.finish(raw), entries).1,
+            Payload::Run(_) => 3 * entries,
+        })
     }
 
-    /// Finishes one piece of the oldest sweep, or closes that sweep.
-    fn finish(
-        &mut self,
-        schedule: &Schedule,
-        outbox: &mut Outbox,
-        owner: &mut Owner,
-    ) -> Result<usize, Trouble> {
-        let (me, sweep) = (schedule.me(), &mut self.open[self.oldest % OPEN_SWEEPS]);
-        let buckets =
-            self.finishing.get_or_insert_with(|| schedule.routes.buckets(me, self.oldest).collect());
-        let Some(bucket) = buckets.front_mut() else {
-            (sweep.entries, self.finishing) = (0, None);
+    fn credit(&mut self, context: &Context, outbox: &mut Outbox, from: Rank, bytes: usize) {
+        let inflow = self.inflows.entry(from).or_default();
+        (self.held_bytes, inflow.merged_bytes) = (self.held_bytes - bytes, inflow.merged_bytes + bytes);
+        if inflow.merged_bytes >= context.withheld_bytes() && !inflow.has_ended {
+            outbox.tell(from, &Message::Credit(std::mem::take(&mut inflow.merged_bytes) as u32));
+        }
+    }
+
+    /// Finishes one bucket of the oldest sweep, or closes that sweep.
+    fn finish(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, Trouble> {
+        self.has_finished_any = true;
+        let first =
+            self.open.first_entry().filter(|first| context.routes.tiling.sweep(*first.key()) == self.oldest);
+        let Some(mut open) = first.map(|first| first.remove()) else {
             self.oldest += 1;
-            self.ready.extend(self.early.drain(..));
-            if schedule.has_gates && self.oldest + OPEN_SWEEPS <= schedule.routes.sweeps() {
-                (0..schedule.neighbours().len()).for_each(|seat| self.credit_gate(schedule, outbox, seat));
+            if self.is_done(context) {
+                debug_assert!(self.open.is_empty() && self.held_bytes == 0, "all that came has been merged");
+                tools.owner.deliver_the_rest(context, tools.outbox)?;
             }
-            if self.is_done() {
-                self.open = Default::default();
-            }
-            return Ok(1);
+            return Ok(0);
         };
-        let sparseness = (schedule.routes.lot_slots(me) / sweep.entries.max(1)).max(1);
-        let width =
-            bucket.slots.len().min(PIECE_ENTRIES.saturating_mul(sparseness)).min(MAX_PIECE_SLOTS) as u32;
-        self.run.clear();
-        if let Some(accumulator) = sweep.accumulator.as_mut().filter(|_| sweep.entries > 0) {
-            accumulator.finish(bucket.slots.start..bucket.slots.start + width, &mut self.run);
-        }
-        owner.deliver(schedule, outbox, bucket.owner, (bucket.offset, width), &self.run)?;
-        bucket.slots.start += width;
-        bucket.offset += u64::from(width);
-        buckets.pop_front_if(|bucket| bucket.slots.is_empty());
-        Ok(1 + self.run.entries() + width as usize / 8)
+        self.held_bytes -= open.bytes();
+        let (bucket, entries) = (open.bucket, open.entries);
+        tools.owner.deliver(
+            context,
+            tools.outbox,
+            (&bucket, entries),
+            open.table(context, tools.accumulators)?,
+        )?;
+        open.table.into_iter().for_each(|table| tools.accumulators.put(table, Use::Merging));
+        Ok(2 * entries.min(bucket.width))
     }
 
-    pub fn is_done(&self) -> bool {
-        self.oldest + 1 == self.awaited.len()
+    pub fn has_finished_any(&self) -> bool {
+        self.has_finished_any
+    }
+
+    pub fn is_done(&self, context: &Context) -> bool {
+        self.oldest == context.sweeps()
     }
 
     pub fn bytes(&self) -> usize {
-        let accumulators = self.open.iter().flat_map(|sweep| &sweep.accumulator);
-        self.queued_bytes + accumulators.map(|accumulator| accumulator.bytes()).sum::<usize>()
+        self.held_bytes
     }
+}
+
+/// The first delivery of the first sweep, if that is before `end`.
+fn take_before(queues: &mut BTreeMap<u32, VecDeque<Delivery>>, end: u32) -> Option<Delivery> {
+    let mut first = queues.first_entry().filter(|first| *first.key() < end)?;
+    let delivery = first.get_mut().pop_front();
+    if first.get().is_empty() {
+        first.remove();
+    }
+    delivery
 }

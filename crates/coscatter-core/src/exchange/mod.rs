@@ -1,155 +1,311 @@
-//! One round's way of a write: intake, survey, source, speaker, merger, owner.
+//! One round's way of a write: two-stage routing with combining at every stage.
 //!
-//! The plan gives every cell a merger. A round has one or more *sweeps*, and a *lot* is what one
-//! merger merges in one sweep. Every rank runs all four stages at once, a quantum at a time, each
-//! held back by the credit of the next, so memory does not depend on the skew or the input's size.
+//! A *source* partitions its writes by tile into shared pages. An *aggregator* gathers its host's entries for a
+//! bucket and sends them to the bucket's *merger*, which rounds each value once and hands it to its *owner*. The
+//! *tally* tells each merger how much to expect. Every rank runs all stages at once, a quantum at a time, and each
+//! is held back by the next: by pages that are not yet returned, or by credit. So memory depends on neither the skew
+//! nor the input's size.
+//!
+//! An exchange begins before there is a plan, on the guess that it will move nothing. If it does move something,
+//! all that was sent is void, and the routing begins again under another address. Nothing can have been finished
+//! by then: a merger needs the tally, which waits for the plan, or the last word of every host. And if every rank
+//! has set off without a plan, the plan moves nothing.
 
-mod allotment;
-mod census;
-mod feed;
-mod gate;
-mod intake;
-mod marks;
+mod accumulators;
+mod aggregator;
+mod context;
+mod loans;
 mod merger;
 mod message;
 mod outbox;
 mod owner;
-mod pages;
-mod pass;
-mod rooms;
-mod scan;
-mod schedule;
-mod small;
 mod source;
-mod speaker;
-mod staging;
 mod survey;
+mod tally;
 #[cfg(test)]
 mod tests;
-#[cfg(test)]
-mod timing;
 
-pub(crate) use intake::{Deposit, Intake};
+pub(crate) use context::Trouble;
 pub(crate) use owner::ToStore;
-pub(crate) use schedule::Trouble;
-pub(crate) use staging::Legacy;
+pub(crate) use source::Findings;
 pub(crate) use survey::{Intent, Report};
 
-use crate::channel::Lane;
-use crate::combine::Block;
-use crate::model::{Host, Malformed, Rank, Roster, Settings, Stats};
+use crate::channel::{Buffers, Lane, Topic};
+use crate::combine::{Block, Recycler};
+use crate::model::codec::encode;
+use crate::model::{
+    BadInput, EpochId, Input, Layout, Malformed, Op, Rank, Region, Roster, Round, Settings, Spec, Stats,
+};
 use crate::plan::Plan;
+use accumulators::Accumulators;
+use aggregator::Aggregator;
 use bytes::Bytes;
-use gate::Gate;
-use merger::{Merger, Parcel};
-use message::Message;
+use context::Context;
+use loans::{Entries, Loans};
+use merger::{Merger, Tools};
+use message::{Handoff, Header, Message, list, take_record};
 use outbox::Outbox;
 use owner::Owner;
-use schedule::Schedule;
-use source::Source;
-use speaker::Speaker;
+use source::{Buffer, MOST_COMPONENTS, Source};
 use std::sync::Arc;
+use tally::{Step, Tally};
+
+/// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
+pub(crate) struct Workspace {
+    pub pool: Arc<Region>,
+    messages: Buffers,
+    buffers: Vec<Buffer>,
+    accumulators: Accumulators,
+    recycler: Recycler,
+}
+
+impl Workspace {
+    pub fn new(pool: Arc<Region>, messages: Buffers) -> Workspace {
+        Workspace {
+            pool,
+            messages,
+            buffers: Vec::new(),
+            accumulators: Accumulators::default(),
+            recycler: Recycler::default(),
+        }
+    }
+}
+
+/// One rank's part in a scatter.
+pub(crate) struct Deposit {
+    pub spec: Spec,
+    pub layout: Layout,
+    pub input: Box<dyn Input>,
+}
+
+impl Deposit {
+    /// All that can be wrong with it, but for its indices.
+    fn check(&self, ranks: u32) -> Result<(), BadInput> {
+        let (writes, components) = (self.input.writes(), self.layout.components());
+        let (indices, values) = (writes.cells.count() as u64, writes.values.shape().1 as u64);
+        if self.spec.op == Op::Or && self.spec.ty.is_float() {
+            Err(BadInput::OrOnFloats)
+        } else if self.layout.ranks() != ranks as usize {
+            Err(BadInput::LayoutRanks { blocks: self.layout.ranks() as u64, ranks })
+        } else if !(1..=MOST_COMPONENTS).contains(&(components as usize)) {
+            Err(BadInput::Components { components })
+        } else if indices.checked_mul(components.into()) != Some(values) {
+            Err(BadInput::UnequalLengths { indices, values, components })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// What the rest of the node knows, and an exchange needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    /// See `Channels::is_fast`.
+    pub link_is_fast: bool,
+    /// Whether the parent in the tree is ready to hear of this round.
+    pub can_report: bool,
+}
+
+/// The stages that begin again when the routes change.
+struct Routed {
+    loans: Loans,
+    aggregator: Aggregator,
+    merger: Merger,
+    tally: Tally,
+    outbox: Outbox,
+    topic: Topic,
+}
+
+impl Routed {
+    fn new(context: &Context, (epoch, round): (EpochId, Round), buffers: Buffers) -> Routed {
+        // Only a rank that has made the same call, and follows the same routes, reads what is sent under them.
+        let topic = Topic::Exchange(
+            epoch,
+            round,
+            (context.spec.digest() ^ u64::from(context.routes.is_direct())).to_le_bytes(),
+        );
+        let mut outbox = Outbox::new(context, encode(&topic), buffers);
+        outbox.stats.sweeps = context.sweeps().into();
+        outbox.stats.hot_ranges = context.routes.moved_from(context.me());
+        let (loans, tally) = (Loans::new(context), Tally::new(context));
+        Routed { loans, aggregator: Aggregator::default(), merger: Merger::default(), tally, outbox, topic }
+    }
+}
 
 /// One rank's part in moving a round's data.
 pub(crate) struct Exchange {
-    schedule: Schedule,
+    context: Context,
+    name: (EpochId, Round),
+    own_pool: Arc<Region>,
     source: Source,
-    speaker: Speaker,
-    gate: Gate,
-    merger: Merger,
+    routed: Routed,
     owner: Owner,
-    outbox: Outbox,
 }
 
 impl Exchange {
-    /// Each message will begin with `address`.
+    /// With `may_start_early`, a rank that has few writes sends them without waiting for the plan.
     pub fn new(
-        settings: &Settings,
-        roster: Arc<Roster>,
-        deposit: Deposit,
-        plan: &Plan,
-        (address, legacy): (Vec<u8>, Legacy),
+        (settings, roster): (&Settings, Arc<Roster>),
+        name: (EpochId, Round),
+        (deposit, may_start_early): (Deposit, bool),
+        workspace: &mut Workspace,
     ) -> Result<Exchange, Trouble> {
-        let Deposit { spec, layout, input, block } = deposit;
-        let schedule = Schedule::new(settings, roster, spec, &layout, plan)?;
-        let mut outbox = Outbox::new(&schedule, address);
-        outbox.stats.sweeps = schedule.routes.sweeps() as u64;
-        outbox.stats.hot_ranges = schedule.routes.moved_from(settings.rank);
+        deposit.check(settings.terms.size)?;
+        let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
+        workspace.accumulators.prepare(&context);
+        let memory = (workspace.pool.clone(), &mut workspace.buffers);
         Ok(Exchange {
-            source: Source::new(&schedule, input, legacy),
-            speaker: Speaker::new(&schedule),
-            gate: Gate::new(&schedule),
-            merger: Merger::new(&schedule),
-            owner: Owner::new(&schedule, &layout, block),
-            outbox,
-            schedule,
+            source: Source::new(&context, (name.1, deposit.input, may_start_early), memory),
+            routed: Routed::new(&context, name, workspace.messages.clone()),
+            owner: Owner::new(&context, &workspace.recycler),
+            own_pool: workspace.pool.clone(),
+            name,
+            context,
         })
     }
 
-    /// Takes in a message, without its address.
-    pub fn handle(&mut self, from: Rank, bytes: &Bytes) -> Result<(), Trouble> {
-        let (schedule, outbox) = (&self.schedule, &mut self.outbox);
-        let (host, seat) = (schedule.topology().host(from), schedule.topology().seat(from));
-        let near = host == schedule.host;
-        match Message::read(bytes)? {
-            (Message::Manifest { turns, credit }, _) if near => {
-                self.speaker.manifest(schedule, seat, &turns, credit)?
+    /// What the first pass over the input found, once it has ended.
+    pub fn take_findings(&mut self) -> Option<Findings> {
+        self.source.take_findings()
+    }
+
+    /// The plan has come.
+    pub fn follow(&mut self, plan: &Plan) -> Result<(), Trouble> {
+        self.context.follow(plan)?;
+        if !self.context.routes.is_direct() {
+            if self.routed.merger.has_finished_any() {
+                return Err(Malformed("a plan that moves what is finished").into());
             }
-            (Message::Batch, batch) if near => self.speaker.batch(seat, batch)?,
-            (Message::BatchCredit(bytes), _) if near => self.source.credit(seat, bytes as usize),
-            (Message::Parcel { seat, slip }, run) if !near && schedule.has_gates => {
-                self.gate.parcel(schedule, outbox, (host, seat as usize), Parcel { slip, run })?
+            let Stats { writes, passes, .. } = self.routed.outbox.stats;
+            self.routed = Routed::new(&self.context, self.name, self.routed.outbox.buffers.clone());
+            (self.routed.outbox.stats.writes, self.routed.outbox.stats.passes) = (writes, passes);
+            self.source.reroute();
+            self.owner.reroute(&self.context);
+        }
+        Ok(())
+    }
+
+    pub fn is_planned(&self) -> bool {
+        self.context.is_planned
+    }
+
+    /// The address of its messages.
+    pub fn topic(&self) -> Topic {
+        self.routed.topic
+    }
+
+    pub fn call(&self) -> (Spec, &Layout) {
+        (self.context.spec, self.context.routes.tiling.layout())
+    }
+
+    /// Takes in a message, without its address. A sender of this host comes with its pool.
+    pub fn handle(
+        &mut self,
+        (from, pool): (Rank, Option<Arc<Region>>),
+        bytes: &Bytes,
+    ) -> Result<(), Trouble> {
+        let (context, Routed { merger, tally, outbox, .. }) = (&self.context, &mut self.routed);
+        let is_parent = context.topology().parent(context.me()) == Some(from);
+        match (Message::read(bytes)?, context.is_near(from)) {
+            ((Message::Handoff(handoff), data), true) => self.accept((from, pool), handoff, data)?,
+            ((Message::Return, data), true) => self.source.take_back(list(&data)?)?,
+            ((Message::Data { is_last }, data), false) => {
+                merger.received(context, tally, (from, is_last), data)?
             }
-            (Message::Parcel { slip, .. }, run) if !near => self.merger.parcel(host, Parcel { slip, run }),
-            (Message::Passed { host, slip }, run) if near && schedule.is_other_host(Host(host)) => {
-                self.merger.parcel(Host(host), Parcel { slip, run })
+            ((Message::Relay, data), false) => self.relay(data)?,
+            ((Message::Credit(bytes), _), false) => outbox.take_credit(from, bytes as usize),
+            ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
+            ((Message::Sent { until, counts }, _), _) => tally.sent(from, until, counts)?,
+            ((Message::Expected { until, counts }, _), _) if is_parent => {
+                tally.expected(context, outbox, until, counts)?
             }
-            (Message::GateCredit { bytes, horizon }, _) if near => {
-                self.gate.credit(schedule, outbox, seat, (bytes, horizon))
+            _ => return Err(Malformed("a message from the wrong rank").into()),
+        }
+        Ok(())
+    }
+
+    fn accept(
+        &mut self,
+        (from, pool): (Rank, Option<Arc<Region>>),
+        handoff: Handoff,
+        data: Bytes,
+    ) -> Result<(), Malformed> {
+        let (context, Routed { loans, aggregator, merger, .. }) = (&self.context, &mut self.routed);
+        loans.accept((context.topology().seat(from), pool), (handoff, data), |position, entries| {
+            let bucket = context.bucket(position)?;
+            let is_streamed = context.routes.tiling.sweep(position) >= handoff.until;
+            match context.relay(bucket.merger).filter(|_| handoff.is_relayed) {
+                _ if context.is_near(bucket.merger) => {
+                    return merger.lent(context, bucket, entries, is_streamed);
+                }
+                Some(relay) => aggregator.push_for_relay(relay, position, entries),
+                None => aggregator.push(context, &bucket, entries, is_streamed),
             }
-            (Message::ParcelCredit(bytes), _) => _ = outbox.release(from, bytes as usize),
-            (Message::Piece(owner), piece) => {
-                outbox.count_merged(from, u64::MAX, piece.len());
-                self.owner.piece(schedule, owner, piece)?
+            Ok(())
+        })
+    }
+
+    fn relay(&mut self, mut records: Bytes) -> Result<(), Malformed> {
+        while !records.is_empty() {
+            let (Header { position, .. }, data, _) = take_record(&mut records)?;
+            let (bucket, entries) = (self.context.bucket(position)?, Entries::copied(data)?);
+            if self.context.is_near(bucket.merger) {
+                return Err(Malformed("entries to relay that have arrived"));
             }
-            _ => return Err(Malformed("a message from the wrong host").into()),
+            self.routed.tally.receive(Step::Relay, entries.len() as u64);
+            self.routed.aggregator.push(&self.context, &bucket, entries, false);
         }
         Ok(())
     }
 
     /// Gives each stage one quantum. True if any had work.
-    pub fn work(&mut self, link_is_fast: bool) -> Result<bool, Trouble> {
-        self.outbox.link_is_fast = link_is_fast;
-        let (schedule, outbox) = (&self.schedule, &mut self.outbox);
-        // While the input must be read again, a full outbox keeps the link busy. After that it would only
-        // hold up the pieces, and take cores from ranks that are behind.
-        let speaker_rests = outbox.is_ahead() && !self.source.holds_input();
-        let worked = self.source.work(schedule, outbox)?
-            | (!speaker_rests
-                && self.speaker.work(schedule, outbox, (&mut self.source, &mut self.merger))?)
-            | self.merger.work(schedule, outbox, &mut self.owner)?;
+    pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
+        let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
+        outbox.link_is_fast = conditions.link_is_fast;
+        let mut worked = self.source.work(&self.context, (outbox, tally, accumulators))?;
+        worked |= tally.work(&self.context, outbox, conditions.can_report);
+        self.read_own_messages()?;
+
+        let until = self.gathered_until()?;
+        let (context, Routed { loans, aggregator, merger, tally, outbox, .. }) =
+            (&self.context, &mut self.routed);
+        worked |= aggregator.work(context, (outbox, loans, accumulators), until)?;
+        outbox.is_closed = until == context.sweeps() && aggregator.is_empty() && !context.has_relays();
+        let is_paused = !aggregator.has_more(context, outbox, loans, until);
+        worked |= merger.work(
+            context,
+            tally,
+            &mut Tools { outbox, loans, accumulators, owner: &mut self.owner },
+        )?;
+        if is_paused {
+            outbox.flush();
+        }
+        loans.give_back(context, outbox);
         if worked {
-            let stages =
-                self.source.staging.bytes() + self.speaker.bytes() + self.gate.bytes() + self.merger.bytes();
-            let held = (stages + outbox.bytes() + schedule.routes.bytes()) as u64;
+            let stages = self.source.bytes() + aggregator.bytes() + merger.bytes() + accumulators.bytes();
+            let held = (stages + tally.bytes() + outbox.bytes() + context.routes.bytes()) as u64;
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
+        self.read_own_messages()?;
         Ok(worked)
     }
 
-    /// The next message to send, perhaps to this rank itself. Bulk for other hosts waits for room.
+    fn read_own_messages(&mut self) -> Result<(), Trouble> {
+        while let Some(bytes) = self.routed.outbox.own.pop_front() {
+            self.handle((self.context.me(), Some(self.own_pool.clone())), &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The aggregator has all that it must send of the sweeps before this one.
+    fn gathered_until(&self) -> Result<u32, Malformed> {
+        let has_relayed = !self.context.has_relays() || self.routed.tally.is_complete(Step::Relay)?;
+        Ok(if has_relayed { self.routed.loans.until() } else { 0 })
+    }
+
+    /// The next message to send. Bulk for other hosts waits for room.
     pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
-        self.outbox.poll(room_bytes)
-    }
-
-    /// Whether each host's parcels for another pass between one pair of ranks.
-    pub fn has_gates(&self) -> bool {
-        self.schedule.has_gates
-    }
-
-    /// Whether the last message will be followed at once by another to the same rank.
-    pub fn is_mid_burst(&self) -> bool {
-        self.outbox.is_mid_burst()
+        self.routed.outbox.poll(room_bytes)
     }
 
     /// The next thing to store.
@@ -162,23 +318,28 @@ impl Exchange {
         self.source.holds_input()
     }
 
-    /// Whether all is merged and the block is whole. There may still be messages to send.
+    /// Whether all is merged and the block is whole. There may still be entries to pass on.
     pub fn is_done(&self) -> bool {
-        self.source.is_done() && self.speaker.is_done() && self.merger.is_done() && self.owner.is_done()
+        self.routed.merger.is_done(&self.context) && self.owner.is_done()
     }
 
     /// The block, and this rank's term of the conservation check, once it [`is_done`](Self::is_done).
-    pub fn take_result(&mut self) -> (Block, u64) {
-        (self.owner.take_block(), self.outbox.balance)
+    pub fn take_result(&mut self) -> Option<(Block, u64)> {
+        debug_assert!(
+            self.is_done() && self.source.is_done(),
+            "a merger waits for its own rank's source too"
+        );
+        Some((self.owner.take_block()?, self.routed.outbox.balance))
     }
 
     /// The ranks whose credit is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
-        self.outbox.debtors().chain(self.gate.debtors(&self.schedule))
+        self.routed.outbox.debtors()
     }
 
-    /// The counts, and what the next round can use.
-    pub fn end(self) -> (Stats, Legacy) {
-        (self.outbox.stats, self.source.staging.into_legacy())
+    /// Leaves its memory for the next round, and gives its counts.
+    pub fn end(self, workspace: &mut Workspace) -> Stats {
+        self.source.into_buffers().into_iter().for_each(|buffers| workspace.buffers = buffers);
+        self.routed.outbox.stats
     }
 }

@@ -1,83 +1,101 @@
-//! What an exchange has to send, the credit that holds it back, and the count that proves none was lost.
+//! What an exchange has to send, the credit that holds it back, and the sum that proves none was lost.
+//!
+//! Records for one receiver are gathered into messages while they wait, so a busy link carries few and large ones.
+//!
+//! Invariant: no merger is owed more than its credit, and a stream's records leave in the order in which they came.
 
-use super::message::{Form, Message, Slip};
-use super::schedule::Schedule;
-use crate::channel::Lane;
-use crate::model::codec::encode;
+use super::context::Context;
+use super::message::Message;
+use crate::channel::{Buffers, Lane};
+use crate::model::codec::append;
 use crate::model::{Bug, Rank, Stats, mix};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
-/// A fast link takes this much in a millisecond or two, so it is no backlog.
-const IDLE_BYTES: usize = 2 << 20;
-/// A slow link is kept busy by so much from each speaker, beside what it has in flight.
-const LEAD_BYTES: usize = 64 << 10;
-/// The most that is held back for a gate, so as to leave together.
-const HELD_BYTES: usize = 384 << 10;
-/// A link that is nearly full takes only so much at once. Longer bursts would meet at some receivers, and leave others idle.
-const SHORT_BURST_BYTES: usize = 90 << 10;
+/// A message with less than this waits for more, while more is being made.
+const LEAST_MESSAGE_BYTES: usize = 16 << 10;
+/// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
+const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
+/// What may wait for a fast link. More would leave the cache before it is sent.
+const FAST_BACKLOG_BYTES: usize = 1 << 20;
 
-/// The parcels for one merger, or for one gate.
-struct Account {
-    credit_bytes: usize,
+/// What a stream carries. Results go first, or they would pile up on a few links at the end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Results,
+    Relay,
+    Data,
+}
+
+/// What the aggregator should do with its next bucket.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pace {
+    /// The link takes bytes faster than a core can save them.
+    Raw,
+    /// It is backed up.
+    Merge,
+    Wait,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// Only the last is still added to.
+    messages: VecDeque<Vec<u8>>,
     /// Bytes sent and not yet credited.
     owed: usize,
-    /// Messages that wait for credit, with the credit that each needs.
-    waiting: VecDeque<(Bytes, usize)>,
-    waiting_bytes: usize,
+    is_ready: bool,
+    is_waiting_for_more: bool,
 }
 
 pub(super) struct Outbox {
     me: Rank,
     /// What the node needs at the start of each message, to bring it to the peer's exchange.
     address: Vec<u8>,
-    /// Messages that need not wait for room on a link.
-    prompt: VecDeque<(Rank, Lane, Bytes)>,
-    /// Finished values for other hosts. They go first, or they would pile up on a few links at the end.
-    pieces: VecDeque<(Rank, Bytes)>,
-    /// The parcels that wait only for the link, and their part of `parcel_bytes`.
-    ready: VecDeque<(Rank, Bytes)>,
-    ready_bytes: usize,
-    accounts: BTreeMap<Rank, Account>,
-    parcel_bytes: usize,
+    pub buffers: Buffers,
+    /// Messages that need not wait for room on a link, and those for this rank itself.
+    prompt: VecDeque<(Rank, Bytes)>,
+    pub own: VecDeque<Bytes>,
+    streams: BTreeMap<(Rank, Kind), Stream>,
+    /// The streams whose first message can leave: within the host, of results, and of entries.
+    ready: [VecDeque<(Rank, Kind)>; 3],
+    waiting_for_more: Vec<(Rank, Kind)>,
+    near: Vec<Rank>,
+    data_bytes: usize,
     limit_bytes: usize,
-    /// The sweep and receiver of the last parcels, and their bytes, while they wait for more to go with them.
-    held: Option<((usize, Rank), usize)>,
-    most_held_bytes: usize,
-    /// What has left of a burst that goes on.
-    burst_bytes: usize,
+    credit_bytes: usize,
+    certain_credit_bytes: usize,
+    /// No more data will be added, and none of this host's has gone by way of a relay.
+    pub is_closed: bool,
     pub link_is_fast: bool,
     /// As of the last poll.
     link_is_full: bool,
-    /// A token for all that was sent, less one for all that was merged. Over all ranks it must be zero.
+    /// A token for each entry that was sent, less one for each that was merged. Over all ranks it must be zero.
     pub balance: u64,
     pub stats: Stats,
 }
 
-fn token(from: Rank, to: Rank, place: u64, bytes: usize) -> u64 {
-    mix(mix(mix(u64::from(from.0) << 32 | u64::from(to.0)) ^ place) ^ bytes as u64) | 1
-}
-
-fn unless_planted(schedule: &Schedule, limit_bytes: usize) -> usize {
-    if schedule.settings.has(Bug::NoCredit) { usize::MAX } else { limit_bytes }
+fn token(to: Rank, place: u64) -> u64 {
+    mix(mix(to.0.into()) ^ place) | 1
 }
 
 impl Outbox {
-    pub fn new(schedule: &Schedule, address: Vec<u8>) -> Outbox {
-        let limit_bytes = schedule.settings.terms.outbox_bytes();
+    pub fn new(context: &Context, address: Vec<u8>, buffers: Buffers) -> Outbox {
+        let unless_planted = |bytes| if context.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes };
         Outbox {
-            me: schedule.me(),
+            me: context.me(),
             address,
+            buffers,
             prompt: VecDeque::new(),
-            pieces: VecDeque::new(),
-            ready: VecDeque::new(),
-            ready_bytes: 0,
-            accounts: BTreeMap::new(),
-            parcel_bytes: 0,
-            limit_bytes: unless_planted(schedule, limit_bytes),
-            held: None,
-            most_held_bytes: if schedule.has_gates { HELD_BYTES.min(limit_bytes / 4) } else { 0 },
-            burst_bytes: 0,
+            own: VecDeque::new(),
+            streams: BTreeMap::new(),
+            ready: Default::default(),
+            waiting_for_more: Vec::new(),
+            near: context.neighbours().to_vec(),
+            data_bytes: 0,
+            limit_bytes: unless_planted(context.settings.terms.outbox_bytes()),
+            credit_bytes: unless_planted(context.credit_bytes()),
+            certain_credit_bytes: context.credit_bytes() - context.withheld_bytes(),
+            is_closed: false,
             link_is_fast: false,
             link_is_full: false,
             balance: 0,
@@ -85,170 +103,145 @@ impl Outbox {
         }
     }
 
-    /// The start of a message, with room for `data_bytes` more.
-    pub fn begin(&self, message: &Message, data_bytes: usize) -> Vec<u8> {
-        let message = encode(message);
-        let mut bytes = Vec::with_capacity(self.address.len() + message.len() + data_bytes);
+    /// The start of a message.
+    pub fn begin(&self, message: &Message) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(128);
         bytes.extend_from_slice(&self.address);
-        bytes.extend_from_slice(&message);
+        append(message, &mut bytes);
         bytes
     }
 
-    fn join(&self, message: &Message, data: &[u8]) -> Bytes {
-        let mut bytes = self.begin(message, data.len());
-        bytes.extend_from_slice(data);
-        bytes.into()
-    }
-
-    pub fn count_sent(&mut self, to: Rank, place: u64, bytes: usize) {
-        self.balance = self.balance.wrapping_add(token(self.me, to, place, bytes));
-    }
-
-    pub fn count_merged(&mut self, from: Rank, place: u64, bytes: usize) {
-        self.balance = self.balance.wrapping_sub(token(from, self.me, place, bytes));
-    }
-
-    pub fn credit(&mut self, to: Rank, message: &Message) {
-        self.prompt.push_back((to, Lane::Control, self.join(message, &[])));
-    }
-
-    /// Sends bulk within the host.
-    pub fn share(&mut self, to: Rank, bytes: Vec<u8>) {
-        self.prompt.push_back((to, Lane::Bulk, bytes.into()));
-    }
-
-    /// Sends a piece of `owner`'s block, and gives it back as part of the message, to save a second copy.
-    ///
-    /// Pieces need no credit: they are used at once, and a block's worth of them is in the memory bound.
-    pub fn piece(
-        &mut self,
-        schedule: &Schedule,
-        owner: Rank,
-        keepers: impl Iterator<Item = Rank>,
-        piece: &[u8],
-    ) -> Bytes {
-        let bytes = self.join(&Message::Piece(owner), piece);
-        for to in keepers {
-            self.count_sent(to, u64::MAX, piece.len());
-            if schedule.topology().host(to) == schedule.host {
-                self.prompt.push_back((to, Lane::Bulk, bytes.clone()));
-            } else {
-                self.pieces.push_back((to, bytes.clone()));
-            }
+    /// Sends a message that is small, or stays within the host.
+    pub fn send_now(&mut self, to: Rank, bytes: Vec<u8>) {
+        let bytes = Bytes::from(bytes);
+        if to == self.me {
+            self.own.push_back(bytes.slice(self.address.len()..))
+        } else {
+            self.prompt.push_back((to, bytes))
         }
-        bytes.slice(bytes.len() - piece.len()..)
     }
 
-    /// Sends a parcel. One for a gate waits for its burst to fill, or for [`dispatch`](Self::dispatch).
-    pub fn parcel(
-        &mut self,
-        schedule: &Schedule,
-        (sweep, merger): (usize, Rank),
-        next: usize,
-        form: Form,
-        run: &[u8],
-    ) {
-        let (topology, to) = (schedule.topology(), schedule.receiver(schedule.host, merger));
-        let slip = Slip { sweep: sweep as u32, next: next as u32, form };
-        let bytes = self.join(&Message::Parcel { seat: topology.seat(merger) as u32, slip }, run);
-        self.count_sent(merger, sweep as u64, run.len());
-        self.parcel_bytes += bytes.len();
-        if !self.gathers((sweep, to)) {
-            self.dispatch();
-        }
-        let held_bytes = self.held_for(to) + bytes.len();
-        self.held = Some(((sweep, to), held_bytes));
-        let account = self.accounts.entry(to).or_insert_with(|| {
-            let credit_bytes = unless_planted(schedule, schedule.remote_credit(topology.host(to)).0);
-            Account { credit_bytes, owed: 0, waiting: VecDeque::new(), waiting_bytes: 0 }
+    pub fn tell(&mut self, to: Rank, message: &Message) {
+        self.send_now(to, self.begin(message));
+    }
+
+    pub fn count_sent(&mut self, to: Rank, place: u64, count: u64) {
+        self.balance = self.balance.wrapping_add(token(to, place).wrapping_mul(count));
+    }
+
+    pub fn count_merged(&mut self, place: u64, count: u64) {
+        self.balance = self.balance.wrapping_sub(token(self.me, place).wrapping_mul(count));
+    }
+
+    /// The most in a message of data, and so in a record.
+    pub fn message_bytes(&self) -> usize {
+        self.certain_credit_bytes.min(MOST_MESSAGE_BYTES[usize::from(self.link_is_fast)])
+    }
+
+    /// Has `write` add a record of up to `most_bytes` to a stream.
+    pub fn add(&mut self, key: (Rank, Kind), most_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
+        let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
+        let fresh = open.is_none_or(|open| open.len() - start + most_bytes > limit).then(|| {
+            self.begin(&[Message::Results, Message::Relay, Message::Data { is_last: false }][key.1 as usize])
         });
-        account.waiting_bytes += bytes.len();
-        account.waiting.push_back((bytes, run.len()));
-        if held_bytes >= self.most_held_bytes || self.is_full() {
-            self.dispatch();
+        let stream = self.streams.entry(key).or_default();
+        stream.messages.extend(fresh);
+        let message = stream.messages.back_mut().expect("one is open or has just been begun");
+        let before = message.len();
+        if before + most_bytes > message.capacity() {
+            let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
+            larger.extend_from_slice(message);
+            drop(self.buffers.freeze(std::mem::replace(message, larger)));
+        }
+        write(message);
+        debug_assert!(message.len() - before <= most_bytes);
+        self.data_bytes += if key.1 == Kind::Results { 0 } else { message.len() - before };
+        if stream.messages[0].len() >= LEAST_MESSAGE_BYTES || stream.messages.len() > 1 {
+            self.offer(key);
+        } else if !std::mem::replace(&mut stream.is_waiting_for_more, true) {
+            self.waiting_for_more.push(key);
         }
     }
 
-    /// Whether parcels of this sweep are being held back for this receiver.
-    pub fn gathers(&self, burst: (usize, Rank)) -> bool {
-        self.held.is_some_and(|(held, _)| held == burst)
+    fn start_bytes(&self, kind: Kind) -> usize {
+        self.address.len() + 1 + usize::from(kind == Kind::Data)
     }
 
-    fn held_for(&self, to: Rank) -> usize {
-        self.held.filter(|((_, rank), _)| *rank == to).map_or(0, |(_, bytes)| bytes)
-    }
-
-    /// Stops holding parcels back for more to join them.
-    pub fn dispatch(&mut self) {
-        if let Some(((_, to), _)) = self.held.take() {
-            self.stats.credit_stalls += u64::from(!self.release(to, 0));
+    /// Nothing more is being made for now, so short messages may leave.
+    pub fn flush(&mut self) {
+        for key in std::mem::take(&mut self.waiting_for_more) {
+            self.streams.entry(key).and_modify(|stream| stream.is_waiting_for_more = false);
+            self.offer(key);
         }
     }
 
-    /// Takes credit from a receiver, and lets go the parcels that it covers. True if none waits.
-    pub fn release(&mut self, to: Rank, credit: usize) -> bool {
-        let held = self.held_for(to);
-        let Some(account) = self.accounts.get_mut(&to) else { return true };
-        account.owed = account.owed.saturating_sub(credit);
-        while account.waiting_bytes > held
-            && let Some((bytes, cost)) =
-                account.waiting.pop_front_if(|(_, cost)| account.owed + *cost <= account.credit_bytes)
-        {
-            account.waiting_bytes -= bytes.len();
-            account.owed += cost;
-            self.ready_bytes += bytes.len();
-            self.ready.push_back((to, bytes));
-        }
-        account.waiting.is_empty()
+    /// Lists a stream as ready, if its credit covers its first message.
+    fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
+        let start = self.start_bytes(kind);
+        let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
+        let Some(first) = stream.messages.front() else { return };
+        // A message can grow while it is listed, up to the credit that is certain to come back.
+        let may_grow = stream.messages.len() == 1;
+        let cost =
+            if may_grow { self.certain_credit_bytes.min(MOST_MESSAGE_BYTES[1]) } else { first.len() - start };
+        stream.is_ready = kind != Kind::Data || stream.owed + cost <= self.credit_bytes;
+        let queue = if self.near.contains(&to) { 0 } else { 1 + usize::from(kind != Kind::Results) };
+        self.ready[queue].extend(stream.is_ready.then_some(key));
+        self.stats.credit_stalls += u64::from(!stream.is_ready);
     }
 
-    /// Whether the link could take more bytes than we are giving it.
-    pub fn link_is_idle(&self) -> bool {
-        self.link_is_fast && self.parcel_bytes < self.limit_bytes.min(IDLE_BYTES)
-    }
-
-    /// Whether a slow link has enough to go on with.
-    pub fn is_ahead(&self) -> bool {
-        self.link_is_full && !self.link_is_fast && self.ready_bytes >= LEAD_BYTES
+    pub fn take_credit(&mut self, from: Rank, bytes: usize) {
+        self.streams
+            .entry((from, Kind::Data))
+            .and_modify(|stream| stream.owed = stream.owed.saturating_sub(bytes));
+        self.offer((from, Kind::Data));
     }
 
     pub fn is_full(&self) -> bool {
-        self.parcel_bytes >= self.limit_bytes
+        self.data_bytes >= self.limit_bytes
+    }
+
+    pub fn pace(&self) -> Pace {
+        match self.link_is_fast {
+            true if self.data_bytes < FAST_BACKLOG_BYTES.min(self.limit_bytes) => Pace::Raw,
+            // It is the receivers that are behind, and encoding would only give them more to do.
+            true if !self.link_is_full && self.limit_bytes < usize::MAX / 2 => Pace::Wait,
+            _ => Pace::Merge,
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.parcel_bytes
+        self.data_bytes
     }
 
-    /// The receivers whose credit is being waited for.
+    /// The mergers whose credit is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
-        let waited_for =
-            self.accounts.iter().filter(|(rank, account)| account.waiting_bytes > self.held_for(**rank));
-        waited_for.map(|(rank, _)| *rank)
+        let is_stalled = |it: &Stream| !it.is_ready && !it.is_waiting_for_more && !it.messages.is_empty();
+        self.streams.iter().filter(move |(_, stream)| is_stalled(stream)).map(|((rank, _), _)| *rank)
     }
 
-    /// The next message. Bulk for other hosts comes only if the links have room.
+    /// The next message. Records for other hosts come only if the links have room.
     pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
-        if !self.is_mid_burst() {
-            self.link_is_full = room_bytes == 0;
-            if !self.prompt.is_empty() || self.link_is_full {
-                return self.prompt.pop_front();
-            } else if let Some((to, piece)) = self.pieces.pop_front() {
-                return Some((to, Lane::Bulk, piece));
-            }
+        if let Some((to, bytes)) = self.prompt.pop_front() {
+            return Some((to, Lane::Control, bytes));
         }
-        let (to, bytes) = self.ready.pop_front()?;
-        self.parcel_bytes -= bytes.len();
-        self.ready_bytes -= bytes.len();
-        let burst_bytes = self.burst_bytes + bytes.len();
-        let most = if room_bytes > bytes.len() { HELD_BYTES } else { SHORT_BURST_BYTES };
-        let goes_on = self.ready.front().is_some_and(|(next, _)| *next == to);
-        self.burst_bytes =
-            if goes_on && burst_bytes < most.min(self.most_held_bytes) { burst_bytes } else { 0 };
-        Some((to, Lane::Bulk, bytes))
-    }
-
-    pub fn is_mid_burst(&self) -> bool {
-        self.burst_bytes > 0
+        self.link_is_full = room_bytes == 0;
+        let open_queues = if self.link_is_full { 1 } else { self.ready.len() };
+        let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
+        let start = self.start_bytes(kind);
+        let stream = self.streams.get_mut(&key).expect("only streams are listed");
+        let mut message = stream.messages.pop_front().expect("only streams with a message are listed");
+        stream.is_ready = false;
+        if kind == Kind::Data {
+            stream.owed += message.len() - start;
+            debug_assert!(stream.owed <= self.credit_bytes, "a merger is sent no more than its credit");
+            message[start - 1] = u8::from(self.is_closed && stream.messages.is_empty());
+        }
+        self.data_bytes -= if kind == Kind::Results { 0 } else { message.len() - start };
+        if !stream.is_waiting_for_more || stream.messages.len() > 1 {
+            self.offer(key);
+        }
+        Some((to, Lane::Bulk, self.buffers.freeze(message)))
     }
 }

@@ -1,7 +1,8 @@
 //! What goes up the tree before a round moves any data: who called what, and a sketch of the writes.
 
+use super::source::Findings;
 use crate::model::{Fault, Field, Layout, Op, Rank, Round, Spec, Topology};
-use crate::plan::{Sample, Summary};
+use crate::plan::{Exponents, Sample, Summary};
 use serde::{Deserialize, Serialize};
 
 /// More kinds of call than this are not told apart: the round fails anyway.
@@ -34,11 +35,17 @@ pub(crate) struct Report {
     summary: Option<Summary>,
     /// Some rank has not set off without a plan.
     pub needs_plan: bool,
+    pub exponents: Exponents,
 }
 
 impl Report {
-    pub fn called(rank: Rank, intent: Intent, sample: Option<Sample>) -> Report {
-        Report { camps: vec![Camp { intent, lowest: rank, count: 1 }], sample, ..Report::default() }
+    pub fn called(
+        rank: Rank,
+        intent: Intent,
+        Findings { sample, exponents, needs_plan }: Findings,
+    ) -> Report {
+        let camps = vec![Camp { intent, lowest: rank, count: 1 }];
+        Report { camps, sample, exponents, needs_plan, ..Report::default() }
     }
 
     pub fn faulty(fault: Fault) -> Report {
@@ -58,6 +65,7 @@ impl Report {
         self.camps.truncate(MAX_CAMPS);
         self.fault = self.fault.take().into_iter().chain(other.fault).min_by(|a, b| a.ranks().cmp(b.ranks()));
         self.needs_plan |= other.needs_plan;
+        self.exponents.merge(other.exponents);
         merge_into(&mut self.sample, other.sample, Sample::unite);
         merge_into(&mut self.summary, other.summary, Summary::merge);
     }

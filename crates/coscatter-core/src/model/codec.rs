@@ -13,6 +13,11 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types serialise into a vector without failing")
 }
 
+/// Appends the bytes of a value.
+pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("our types serialise into a vector without failing");
+}
+
 /// The value at the start of `bytes`, and what follows it.
 pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|_| Malformed("not a message"))

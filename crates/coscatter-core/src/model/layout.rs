@@ -111,6 +111,11 @@ impl Layout {
         mix(self.bounds_digest ^ u64::from(self.components))
     }
 
+    /// Where each block begins, and where the last ends.
+    pub(crate) fn bounds(&self) -> &[u64] {
+        &self.bounds
+    }
+
     /// The number of values in a rank's block.
     pub(crate) fn values_of(&self, rank: Rank) -> u64 {
         let block = self.block(rank.index());

@@ -1,7 +1,7 @@
 //! The words that every other module shares. Nothing here has behaviour over time.
 
 pub mod codec;
-pub(crate) mod cpu;
+pub mod cpu;
 mod disk;
 mod fault;
 mod first_indices;
@@ -9,6 +9,7 @@ mod ids;
 mod layout;
 mod ledger;
 pub(crate) mod memory;
+mod region;
 mod roster;
 mod settings;
 mod spec;
@@ -24,6 +25,7 @@ pub(crate) use first_indices::SubtreeIndices;
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{Ledger, Outcome, Record};
+pub use region::{Access, Region};
 pub use roster::{Card, HostName, Roster, Topology};
 pub use settings::{Bug, Durability, Policy, Settings, Terms};
 pub use spec::{Op, Spec, Type};

@@ -1,6 +1,7 @@
 //! What a round computes.
 
 use super::fault::Field;
+use super::ids::mix;
 use super::layout::Layout;
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,12 @@ impl Spec {
     pub fn new(layout: &Layout, op: Op, ty: Type, tag: u64, fill: u64) -> Spec {
         let (cells, components) = (layout.cells(), layout.components());
         Spec { op, ty, tag, fill, cells, components, layout: layout.digest() }
+    }
+
+    /// A number that differs between unequal specs.
+    pub(crate) fn digest(&self) -> u64 {
+        let fields = [self.op as u64, self.ty as u64, self.tag, self.fill, self.layout];
+        fields.into_iter().fold(1, |digest, field| mix(digest.wrapping_add(1) ^ field))
     }
 
     /// The first field in which two specs differ, with both values in words.

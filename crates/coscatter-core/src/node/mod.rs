@@ -1,7 +1,6 @@
 //! One rank, as a state machine. It joins the other modules together, and has no protocol of its own.
 
 mod calls;
-mod head_start;
 mod io;
 mod overview;
 mod round;
@@ -13,17 +12,17 @@ pub use crate::model::Stop;
 pub use io::{Action, Answer, Boot, Call, Event, Notice, Request, Status, Ticket};
 pub use overview::{Ended, Neighbour, Overview};
 
-use crate::channel::{self, Channels, Mail, Topic};
+use crate::channel::{self, Buffers, Channels, Mail, Topic};
 use crate::commit::{self, Commit};
-use crate::exchange::Legacy;
+use crate::exchange::Workspace;
 use crate::model::codec::decode;
 use crate::model::{
-    Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Roster, Round, Settings, Time,
+    Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Region, Roster, Round, Settings, Time,
 };
 use crate::results::{Holders, Label, Reading, Results, Shelf};
 use bytes::Bytes;
 use calls::Calls;
-use round::{Current, Parts};
+use round::{Current, Letter, Parts};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,7 +43,7 @@ pub struct Node {
     ledger: Arc<Ledger>,
     /// The first undecided round, while this rank serves an epoch.
     current: Option<Current>,
-    legacy: Legacy,
+    workspace: Workspace,
     /// Whether the job had a history, until the caller is told that it has joined.
     joining: Option<bool>,
     /// The round that was last warned of, and how long it had been open.
@@ -61,6 +60,7 @@ impl Node {
         let labels = boot.blocks.iter().filter_map(|(_, label)| decode::<Label>(label).ok());
         let memories: Vec<Bytes> = boot.saved.into_iter().chain(labels.map(|label| label.memory)).collect();
         let channels = Channels::new(&settings, boot.card.incarnation);
+        let workspace = Workspace::new(boot.pool, channels.buffers.clone());
         Node {
             mail: Mail {
                 me: settings.rank,
@@ -75,7 +75,7 @@ impl Node {
             calls: None,
             ledger: Arc::default(),
             current: None,
-            legacy: Legacy::default(),
+            workspace,
             joining: None,
             warned: Default::default(),
             looked_at: Time::ZERO,
@@ -108,6 +108,7 @@ impl Node {
                     self.deliver(from, &message);
                 }
             }
+            Event::Pool(neighbour, pool) => self.mail.channels.link_opened(neighbour, pool),
             Event::LinkLost { peer, refused } => self.mail.channels.link_lost(now, peer, refused),
             Event::Died(rank, incarnation) => self.results.died(rank, incarnation),
             Event::Post(post) => self.commit.post(&self.mail, &post),
@@ -124,8 +125,8 @@ impl Node {
     }
 
     fn with_round<T: Default>(&mut self, act: impl FnOnce(&mut Current, &mut Parts) -> T) -> T {
-        let (mail, commit, legacy) = (&mut self.mail, &mut self.commit, &mut self.legacy);
-        let mut parts = Parts { mail, commit, shelf: &mut self.results.shelf, legacy };
+        let (mail, commit, workspace) = (&mut self.mail, &mut self.commit, &mut self.workspace);
+        let mut parts = Parts { mail, commit, shelf: &mut self.results.shelf, workspace };
         self.current.as_mut().map(|round| act(round, &mut parts)).unwrap_or_default()
     }
 
@@ -138,7 +139,7 @@ impl Node {
     fn dispatch(&mut self, from: Rank, message: &Bytes) -> Result<(), Malformed> {
         let (topic, body) = Topic::read(message)?;
         self.mail.council_messages += u64::from(matches!(topic, Topic::Council(_)));
-        if let Topic::Council(epoch) | Topic::Survey(epoch, _) = topic {
+        if let Topic::Council(epoch) | Topic::Survey(epoch, _) | Topic::Exchange(epoch, ..) = topic {
             self.commit.note_epoch(&mut self.mail, epoch);
             self.hear_commit();
         }
@@ -147,19 +148,19 @@ impl Node {
             Topic::Founding => self.commit.founding_message(&mut self.mail, from, &body)?,
             Topic::Results => self.results.handle(&mut self.mail, from, &body)?,
             Topic::Council(epoch) => self.commit.council_message(&mut self.mail, epoch, from, &body)?,
-            Topic::HeadStart(epoch, round, _)
-                if current.is_some_and(|it| (it.0, it.1.next()) == (epoch, round)) =>
-            {
-                self.with_round(|round, _| round.for_next.push((from, topic, body)))
+            Topic::Survey(epoch, round) if current == Some((epoch, round)) => {
+                self.with_round(|round, parts| round.survey_message(parts, from, &body))
             }
-            Topic::Survey(epoch, round)
-            | Topic::Exchange(epoch, round)
-            | Topic::HeadStart(epoch, round, _)
-                if current != Some((epoch, round)) => {}
-            Topic::Survey(..) => self.with_round(|round, parts| round.survey_message(parts, from, &body)),
-            Topic::Exchange(..) | Topic::HeadStart(..) => {
-                self.with_round(|round, parts| round.exchange_message(parts, (from, topic, body)))
+            Topic::Exchange(epoch, round, _) => {
+                let letter = Letter { from: (from, self.mail.channels.pool(from).cloned()), topic, body };
+                if current == Some((epoch, round)) {
+                    self.with_round(|round, parts| round.exchange_message(parts, letter));
+                } else if current.is_some_and(|it| (it.0, it.1.next()) == (epoch, round)) {
+                    self.with_round(|round, _| round.for_next.push(letter));
+                }
             }
+            // Its round is over.
+            Topic::Survey(..) => {}
         }
         Ok(())
     }
@@ -252,7 +253,7 @@ impl Node {
         let Some(current) = self.current.take() else { return };
         let open = self.calls.as_mut().and_then(|calls| calls.open.front_mut());
         if let Some(open) = open.filter(|open| open.round == current.round) {
-            open.stats = current.end(&self.mail, open.began, &mut self.legacy);
+            open.stats = current.end(&self.mail, open.began, &mut self.workspace);
         }
     }
 
@@ -329,6 +330,16 @@ impl Node {
             return Some(self.commit.card());
         }
         self.mail.channels.roster()?.cards().get(rank.index())
+    }
+
+    /// Where the links should put the payloads that they receive.
+    pub fn buffers(&self) -> &Buffers {
+        &self.mail.channels.buffers
+    }
+
+    /// This rank's own pool, or that of the process on the roster, once a frame from it has come.
+    pub fn pool(&self, rank: Rank) -> Option<&Arc<Region>> {
+        if rank == self.settings.rank { Some(&self.workspace.pool) } else { self.mail.channels.pool(rank) }
     }
 
     /// The number of ranks on this host, as far as it is known.

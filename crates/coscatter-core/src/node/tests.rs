@@ -41,6 +41,7 @@ impl Alone {
         let card = Card { rank, incarnation: Incarnation(1), address, host, store: 7, terms };
         let blocks = store.blocks.iter().map(|(id, records)| (*id, records[0].clone())).collect();
         let boot = Boot {
+            pool: Arc::new(Region::anonymous(card.terms.staging_bytes()).unwrap()),
             card,
             seeds: Vec::new(),
             saved: store.saved.clone(),

@@ -138,6 +138,7 @@ fn boot(
         saved: found.saved,
         blocks: found.blocks,
         entropy: random()?,
+        pool: net.pool(),
     })
 }
 

@@ -1,0 +1,195 @@
+//! What all the stages of one rank's exchange know: the routes, who talks to whom, and how memory is shared out.
+
+use crate::combine::{self, BlockError, NoMemory};
+use crate::model::{BadInput, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
+use crate::plan::{Bucket, Exponents, Plan, Routes, Tiling};
+use std::sync::Arc;
+
+/// How many entries one stage handles before the others, and the network, have their turn.
+pub(super) const QUANTUM: usize = 128 << 10;
+/// What combining before the merger may take for a slot. Sums that need more go on as they are.
+pub(super) const COMBINING_SLOT_BYTES: usize = 96;
+/// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
+const CACHED_SHIFT: u32 = 15;
+/// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
+const MOST_CACHED_TILES: u64 = 2048;
+const LEAST_SHIFT: u32 = 6;
+/// With fewer hosts than this, two hops save too few messages to be worth waiting for.
+const FEWEST_HOSTS_FOR_RELAYS: usize = 25;
+/// What an entry can take at a relay, if it is the only one of its bucket.
+const RELAYED_ENTRY_BYTES: usize = 48;
+
+/// Why an exchange stops.
+#[derive(Debug)]
+pub(crate) enum Trouble {
+    Malformed(Malformed),
+    NoMemory(usize),
+    BadInput(BadInput),
+}
+
+impl From<Malformed> for Trouble {
+    fn from(error: Malformed) -> Trouble {
+        Trouble::Malformed(error)
+    }
+}
+
+impl From<NoMemory> for Trouble {
+    fn from(NoMemory(bytes): NoMemory) -> Trouble {
+        Trouble::NoMemory(bytes)
+    }
+}
+
+impl From<BlockError> for Trouble {
+    fn from(error: BlockError) -> Trouble {
+        match error {
+            BlockError::Malformed(error) => Trouble::Malformed(error),
+            BlockError::NoMemory(bytes) => Trouble::NoMemory(bytes),
+        }
+    }
+}
+
+impl From<BadInput> for Trouble {
+    fn from(what: BadInput) -> Trouble {
+        Trouble::BadInput(what)
+    }
+}
+
+impl Trouble {
+    pub fn fault(self, rank: Rank) -> Fault {
+        match self {
+            Trouble::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
+            Trouble::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
+            Trouble::BadInput(what) => Fault::BadInput { rank, what },
+        }
+    }
+}
+
+pub(super) struct Context {
+    pub settings: Settings,
+    pub spec: Spec,
+    pub routes: Routes,
+    pub host: Host,
+    roster: Arc<Roster>,
+    /// Whether the routes are the plan's, and not only a guess that it will move nothing.
+    pub is_planned: bool,
+    /// How many sweeps a merger can hold open at once.
+    band: u32,
+    /// The hosts in a row of the square over which relays are chosen, if there are relays.
+    row_hosts: Option<usize>,
+}
+
+/// The memory for a merger's accumulators, beside the source's and the aggregator's tables of `tile_slots`.
+fn merging_bytes(settings: &Settings, layout: &Layout, tile_slots: u64) -> u64 {
+    let block_values = layout.largest_block().saturating_mul(layout.components().into());
+    settings
+        .terms
+        .accumulator_bytes(block_values)
+        .saturating_sub(2 * tile_slots * COMBINING_SLOT_BYTES as u64)
+}
+
+/// The largest tiles that suit the cache, and of which a merger can hold a sweep and a half, whatever the values.
+fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<Tiling> {
+    let block_values = layout.largest_block().checked_mul(layout.components().into())?;
+    let are_many = (block_values >> CACHED_SHIFT).saturating_mul(layout.ranks() as u64) > MOST_CACHED_TILES;
+    let whole_block = u64::BITS - block_values.saturating_sub(1).leading_zeros();
+    let slot_bytes = combine::slot_bytes(spec.op, spec.ty, Exponents::WIDEST_SPAN) as u64;
+    let fits = |shift: &u32| {
+        let sweep_slots = Tiling::depth(block_values, *shift) << shift;
+        (sweep_slots / 2 * 3).saturating_mul(slot_bytes) <= merging_bytes(settings, layout, 1 << shift)
+    };
+    let widest = whole_block.min(CACHED_SHIFT + u32::from(are_many));
+    Tiling::new(layout, (LEAST_SHIFT..=widest).rev().find(fits).unwrap_or(LEAST_SHIFT))
+}
+
+impl Context {
+    /// Under direct routes.
+    pub fn new(
+        settings: &Settings,
+        roster: Arc<Roster>,
+        spec: Spec,
+        layout: &Layout,
+    ) -> Result<Context, Trouble> {
+        let routes = Routes::direct(tiling(settings, &spec, layout).ok_or(Trouble::NoMemory(usize::MAX))?);
+        let (host, hosts) = (roster.topology().host(settings.rank), roster.topology().hosts());
+        let row_hosts = (hosts >= FEWEST_HOSTS_FOR_RELAYS).then(|| (hosts - 1).isqrt() + 1);
+        Ok(Context { settings: *settings, spec, routes, host, roster, is_planned: false, band: 1, row_hosts })
+    }
+
+    /// Takes the plan's routes. It also says how widely the values are spread, and so what a slot can take.
+    pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
+        let tiling = &self.routes.tiling;
+        let slot_bytes = combine::slot_bytes(self.spec.op, self.spec.ty, plan.exponents.span()) as u64;
+        let slots = merging_bytes(&self.settings, tiling.layout(), tiling.slots() as u64) / slot_bytes;
+        self.routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
+        self.band = (slots / self.routes.sweep_slots()).clamp(1, self.sweeps().into()) as u32;
+        self.is_planned = true;
+        Ok(())
+    }
+
+    pub fn me(&self) -> Rank {
+        self.settings.rank
+    }
+
+    pub fn topology(&self) -> &Topology {
+        self.roster.topology()
+    }
+
+    pub fn sweeps(&self) -> u32 {
+        self.routes.tiling.sweeps()
+    }
+
+    /// The end of the band that holds `sweep`. Bands begin at the same sweeps on all ranks.
+    pub fn band_end(&self, sweep: u32) -> u32 {
+        ((sweep / self.band + 1) * self.band).min(self.sweeps())
+    }
+
+    /// The bucket that begins at a position which a peer has named.
+    pub fn bucket(&self, position: u64) -> Result<Bucket, Malformed> {
+        let bucket = self.routes.bucket(position).filter(|bucket| bucket.position == position);
+        bucket.ok_or(Malformed("entries for no bucket"))
+    }
+
+    /// The ranks of this host, by seat.
+    pub fn neighbours(&self) -> &[Rank] {
+        self.topology().members(self.host)
+    }
+
+    pub fn is_near(&self, rank: Rank) -> bool {
+        self.topology().host(rank) == self.host
+    }
+
+    /// The rank of `host` that gathers what it has for `merger`: the merger itself, on its own host.
+    pub fn aggregator(&self, host: Host, merger: Rank) -> Rank {
+        self.topology().speaker(host, merger)
+    }
+
+    /// Whether entries may take two hops.
+    pub fn has_relays(&self) -> bool {
+        self.row_hosts.is_some()
+    }
+
+    /// The rank through which this host can reach `merger`: its aggregator on the host in our row and its column.
+    pub fn relay(&self, merger: Rank) -> Option<Rank> {
+        let (row_hosts, to) = (self.row_hosts?, self.topology().host(merger));
+        let corner = self.host.index() / row_hosts * row_hosts + to.index() % row_hosts;
+        // The last row may be short.
+        let corner = Host(if corner < self.topology().hosts() { corner } else { corner - row_hosts } as u32);
+        (corner != self.host && corner != to).then(|| self.aggregator(corner, merger))
+    }
+
+    /// The most entries that a source may send through one relay, which takes them without giving credit.
+    pub fn most_relayed_entries(&self) -> usize {
+        let sources = self.row_hosts.unwrap_or(1) * self.neighbours().len();
+        self.settings.terms.relay_bytes() / RELAYED_ENTRY_BYTES / sources
+    }
+
+    /// How many bytes an aggregator may have sent to a merger and not seen merged.
+    pub fn credit_bytes(&self) -> usize {
+        self.settings.terms.credit_bytes(self.topology().hosts())
+    }
+
+    /// A merger gives credit back once it owes so much. That should be several messages', since each time costs packets.
+    pub fn withheld_bytes(&self) -> usize {
+        self.credit_bytes() / 8 * 3
+    }
+}

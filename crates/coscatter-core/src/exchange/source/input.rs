@@ -1,0 +1,174 @@
+//! Reads a caller's writes, of whatever types, into batches of positions and words that fit the first-level cache.
+//!
+//! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
+
+use crate::combine::Element;
+use crate::model::cpu::{self, Simd};
+use crate::model::{BadInput, Cells, Values, Writes};
+use crate::plan::{Exponents, Sampler, Tiling};
+use std::ops::Range;
+
+pub(in crate::exchange) const MOST_COMPONENTS: usize = 1024;
+/// The values in a batch: so few that fetching later ones overlaps the work on these.
+const BATCH: usize = 128;
+/// How far ahead the input is fetched, in elements. The processor's own guesses stop at each page.
+const AHEAD: usize = 512;
+/// A vector may be stored whole at the end of a batch.
+const ROOM: usize = MOST_COMPONENTS + 8;
+
+/// What the first pass finds out for the plan.
+pub(super) struct Observer {
+    pub sampler: Option<Sampler>,
+    /// Only a float sum needs them.
+    pub exponents: Option<Exponents>,
+}
+
+#[repr(C, align(64))]
+pub(super) struct Batch {
+    cells: [u64; BATCH],
+    positions: [u64; ROOM],
+    words: [u64; ROOM],
+    /// The entries that have not been taken.
+    left: Range<usize>,
+}
+
+impl Batch {
+    pub fn new() -> Box<Batch> {
+        Box::new(Batch { cells: [0; BATCH], positions: [0; ROOM], words: [0; ROOM], left: 0..0 })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.left.is_empty()
+    }
+
+    /// Offers the positions and words to `take`, which says how many it took.
+    #[inline(always)]
+    pub fn offer(&mut self, take: impl FnOnce(&[u64], &[u64]) -> usize) {
+        self.left.start += take(&self.positions[self.left.clone()], &self.words[self.left.clone()]);
+    }
+
+    /// Replaces the batch with the writes from `first` on, and says how many of them it read.
+    #[inline(always)]
+    pub fn read(
+        &mut self,
+        (writes, first): (&Writes, usize),
+        tiling: &Tiling,
+        observer: Option<&mut Observer>,
+    ) -> Result<usize, BadInput> {
+        let (limit, components) = (tiling.layout().cells(), tiling.layout().components() as usize);
+        let count = (BATCH / components).max(1).min(writes.cells.count() - first);
+        let (cells, words) = (&mut self.cells[..count], &mut self.words[..count * components]);
+        let base = writes.first_index;
+        match writes.cells {
+            Cells::U32(all) => convert(all, first, cells, |index| u64::from(index).wrapping_sub(base)),
+            Cells::U64(all) => convert(all, first, cells, |index| index.wrapping_sub(base)),
+            Cells::I32(all) => convert(all, first, cells, |index| (index as u64).wrapping_sub(base)),
+            Cells::I64(all) => convert(all, first, cells, |index| (index as u64).wrapping_sub(base)),
+        }
+        // Without a branch for each cell, so that it vectorises. A negative index is beyond any layout.
+        if cells.iter().fold(false, |any, &cell| any | (cell >= limit)) {
+            let at = first + cells.iter().take_while(|&&cell| cell < limit).count();
+            return Err(BadInput::IndexOutOfRange {
+                position: at as u64,
+                index: writes.cells.index(at),
+                cells: limit,
+            });
+        }
+        let first = first * components;
+        match writes.values {
+            Values::F32(all) => convert(all, first, words, Element::to_word),
+            Values::F64(all) => convert(all, first, words, Element::to_word),
+            Values::I32(all) => convert(all, first, words, Element::to_word),
+            Values::I64(all) => convert(all, first, words, Element::to_word),
+            Values::U32(all) => convert(all, first, words, Element::to_word),
+            Values::U64(all) => convert(all, first, words, Element::to_word),
+        }
+        if let Some(Observer { sampler, exponents }) = observer {
+            if let Some(sampler) = sampler {
+                sampler.add_all(cells);
+            }
+            if let Some(exponents) = exponents {
+                exponents.add_all(words);
+            }
+        }
+        self.left = 0..words.len();
+        tiling.locate(cells, &mut self.positions[self.left.clone()]);
+        Ok(count)
+    }
+
+    /// Keeps the entries whose positions lie in `window`.
+    #[inline(always)]
+    pub fn retain(&mut self, window: &Range<u64>) {
+        let (positions, words) = (&mut self.positions[self.left.start..], &mut self.words[self.left.start..]);
+        let kept = match Simd::current() {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: this level is current only where the processor has it.
+            Simd::Avx512 => unsafe { compact_with_avx512(positions, words, self.left.len(), window) },
+            _ => compact(positions, words, self.left.len(), window),
+        };
+        self.left.end = self.left.start + kept;
+    }
+}
+
+#[inline(always)]
+fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) -> u64) {
+    for at in (first..first + out.len()).step_by(64 / size_of::<T>()) {
+        cpu::prefetch::<{ cpu::SOON }, _>(all.as_ptr(), at + AHEAD);
+    }
+    out.iter_mut().zip(&all[first..]).for_each(|(out, &item)| *out = widen(item));
+}
+
+/// Moves those of the first `count` entries that lie in `window` to the front. Which do is a coin toss, so there is no branch.
+#[inline(always)]
+fn compact(positions: &mut [u64], words: &mut [u64], count: usize, window: &Range<u64>) -> usize {
+    let (positions, words, mut kept) = (&mut positions[..count], &mut words[..count], 0);
+    for at in 0..count {
+        let position = positions[at];
+        (positions[kept], words[kept]) = (position, words[at]);
+        kept += usize::from(position.wrapping_sub(window.start) < window.end - window.start);
+    }
+    kept
+}
+
+/// [`compact`], eight at a time. The slices must have room for a whole vector at the end.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f,popcnt")]
+fn compact_with_avx512(positions: &mut [u64], words: &mut [u64], count: usize, window: &Range<u64>) -> usize {
+    use bytemuck::cast;
+    use std::arch::x86_64::{
+        __m512i, _mm512_cmplt_epu64_mask, _mm512_maskz_compress_epi64, _mm512_sub_epi64,
+    };
+    let (start, width, mut kept) = (cast([window.start; 8]), cast([window.end - window.start; 8]), 0);
+    for at in (0..count).step_by(8) {
+        let load =
+            |all: &[u64]| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&all[at..at + 8])) };
+        let (eight, their_words) = (load(positions), load(words));
+        let present = (0xffu32 >> (at + 8).saturating_sub(count)) as u8;
+        let keep = _mm512_cmplt_epu64_mask(_mm512_sub_epi64(eight, start), width) & present;
+        for (all, vector) in [(&mut *positions, eight), (&mut *words, their_words)] {
+            all[kept..kept + 8]
+                .copy_from_slice(&cast::<_, [u64; 8]>(_mm512_maskz_compress_epi64(keep, vector)));
+        }
+        kept += keep.count_ones() as usize;
+    }
+    kept
+}
+
+/// About how many binades some floats spread over: twice what the middle half of a few of them do.
+pub(super) fn binades(values: Values) -> u16 {
+    const GLANCED_VALUES: usize = 64;
+    fn exponents<T: Copy + Into<f64>>(values: &[T]) -> Vec<u16> {
+        let few = values.iter().step_by((values.len() / GLANCED_VALUES).max(1));
+        few.map(|&value| (value.into().to_bits() << 1 >> 53) as u16)
+            .filter(|&exponent| exponent > 0)
+            .collect()
+    }
+    let mut exponents = match values {
+        Values::F32(values) => exponents(values),
+        Values::F64(values) => exponents(values),
+        _ => Vec::new(),
+    };
+    exponents.sort_unstable();
+    let quartile = |nth: usize| exponents.get(exponents.len() * nth / 4).copied().unwrap_or(0);
+    2 * (quartile(3) - quartile(1))
+}
