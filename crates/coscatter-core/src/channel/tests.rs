@@ -362,3 +362,29 @@ fn a_link_that_comes_back_does_not_take_back_the_verdict_on_another() {
     ranks.run(ms(50), |(_, to), _| usize::from(to != 1));
     assert_eq!((ranks.got[0].len(), Vec::from_iter(ranks.channels[0].suspects())), (1, vec![&Rank(1)]));
 }
+
+#[test]
+fn a_pool_is_that_of_the_incarnation_on_the_roster_and_is_dropped_with_it() {
+    let (mut ranks, region) = (Ranks::on(&[0, 0]), || Arc::new(Region::anonymous(1).unwrap()));
+    let held = |ranks: &Ranks| ranks.channels[0].pool(Rank(1)).map(Arc::as_ptr);
+    let (old, new) = (region(), region());
+    ranks.channels[0].link_opened(Rank(1), old.clone());
+    ranks.send(1, 0, 0..1);
+    ranks.run(TIMEOUT / 10, |_, _| 1);
+    // Its successor's link must not pass for the pool that its messages speak of.
+    ranks.channels[0].link_lost(ranks.now, Rank(1), false);
+    ranks.channels[0].link_opened(Rank(1), new.clone());
+    assert_eq!(held(&ranks), Some(Arc::as_ptr(&old)));
+
+    let mut cards = ranks.channels[0].roster().unwrap().cards().to_vec();
+    cards[1].incarnation = Incarnation(2);
+    let (terms, roster) = (cards[1].terms, Arc::new(Roster::new(cards).unwrap()));
+    let settings = Settings { rank: Rank(1), terms, timeout: TIMEOUT, estimates: false, planted: None };
+    ranks.channels[1].rename(&settings, Incarnation(2));
+    ranks.channels[1].set_roster(ranks.now, roster.clone());
+    ranks.send(1, 0, 1..2);
+    ranks.run(TIMEOUT / 10, |_, _| 1);
+    assert_eq!((held(&ranks), Arc::strong_count(&old)), (None, 1));
+    ranks.channels[0].set_roster(ranks.now, roster);
+    assert_eq!(held(&ranks), Some(Arc::as_ptr(&new)));
+}

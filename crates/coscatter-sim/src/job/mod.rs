@@ -1,6 +1,7 @@
 //! The processes of a job. Each drives a [`Node`] in turns, as the runtime's engine does.
 
 mod notices;
+mod pools;
 mod store;
 mod turn;
 
@@ -78,6 +79,8 @@ pub struct Job {
     /// How many frames are still to be damaged.
     pub to_damage: u32,
     pub forger: Option<Forger>,
+    /// The dead or superseded processes whose pools have not yet been scribbled over.
+    orphans: Vec<Pid>,
     /// Differs between runs that differ in any frame or its time.
     pub digest: u64,
     pub trace: u8,
@@ -96,6 +99,7 @@ impl Job {
             cued_by: None,
             to_damage: 0,
             forger: None,
+            orphans: Vec::new(),
             digest: 0,
             trace,
             scenario,
@@ -170,6 +174,10 @@ impl Job {
             free_at: born,
             disk_is_busy: false,
         });
+        let older = self.newest(rank);
+        if older < pid && self.net.ends[older].rank == rank && self.processes[older].node.is_some() {
+            self.orphan_pool(older);
+        }
         self.judge.started(rank, pid);
         self.say(1, || format!("{} starts on machine {machine} at {wall_clock:?}", self.name(pid)));
         self.wake(pid, born);
@@ -185,6 +193,7 @@ impl Job {
             self.lose_disk(rank, false);
         }
         self.judge.died(rank, pid);
+        self.orphan_pool(pid);
         self.say(1, || format!("{} is dead", self.name(pid)));
     }
 

@@ -64,7 +64,9 @@ impl Job {
             (process.roster.clone().expect("a roster comes first"), &process.caller.ledger);
         let (topology, had_losses) = (roster.topology(), !self.judge.losses.is_empty());
         let commits = self.judge.heard((pid, rank), [earlier, &ledger], topology)?;
-        process.caller.hear(ledger);
+        process.caller.hear(ledger.clone());
+        self.check_pools(pid)?;
+        self.spoil_pools(&ledger, &roster);
         for record in commits.iter().filter(|_| self.scenario.is_stored() && !had_losses) {
             for owner in topology.ranks() {
                 let (id, copies) = (record.block(owner), self.copies(record.block(owner)));

@@ -125,3 +125,14 @@ fn no_dial_or_listener_keeps_a_seed_port_that_the_kernel_hands_it() {
     let seeds = [41_000, 41_001, 41_003].map(|port| ([127, 0, 0, 1], port).into()).to_vec();
     assert_eq!(Net::bind(NetConfig { seeds, ..config(0, "a") }).unwrap().address().port(), 41_002);
 }
+
+#[test]
+fn ranks_that_can_have_no_shared_memory_become_hosts_of_their_own() {
+    if !confined("", "ranks_that_can_have_no_shared") {
+        return;
+    }
+    setrlimit(Resource::Fsize, Rlimit { current: Some(1 << 20), ..getrlimit(Resource::Fsize) }).unwrap();
+    let peers = linked(["a", "a"]);
+    assert!(peers[0].card.host != peers[1].card.host && peers[1].pools.is_empty());
+    assert_eq!(peers[0].net.pool().bytes(), TERMS.staging_bytes());
+}

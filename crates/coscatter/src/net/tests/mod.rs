@@ -3,6 +3,7 @@
 mod confined;
 mod links;
 mod measure;
+mod pools;
 mod posts;
 mod strangers;
 
