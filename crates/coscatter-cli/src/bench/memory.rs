@@ -1,10 +1,12 @@
-//! The library's memory by the kernel's count: what the process holds, less the benchmark's own buffers.
+//! The library's memory by the kernel's count: what the process holds, less the benchmark's own buffers and
+//! its views of its neighbours' pools, which count at their owners.
 
+use super::resident::HighWater;
 use crate::processes;
 use anyhow::{Context, Result};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 /// A buffer that is resident from the start and never grows, so that its size can be subtracted exactly.
 pub fn resident_buffer<T: bytemuck::Pod>(len: u64) -> Result<Vec<T>> {
@@ -19,7 +21,7 @@ pub fn resident_buffer<T: bytemuck::Pod>(len: u64) -> Result<Vec<T>> {
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct Peak {
-    /// Shared memory included: both ends of a ring count it.
+    /// Shared memory included: both ends of a ring count it, and the owner of a pool.
     pub resident_bytes: u64,
     pub shared_bytes: u64,
     /// The kernel keeps no peak for sockets, so this is the largest of some looks.
@@ -42,31 +44,36 @@ impl Meter {
     }
 
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> (T, Peak) {
-        // Resets VmHWM. Where that is refused, the peak is that of the whole run.
-        let _ = fs::write("/proc/self/clear_refs", "5");
+        let mut high_water = HighWater::reset();
         let (result, socket_bytes) = thread::scope(|scope| {
             let (working, done) = mpsc::channel::<()>();
-            let watcher = scope.spawn(move || watch_sockets(&done));
+            let high_water = &mut high_water;
+            let watcher = scope.spawn(move || watch(&done, high_water));
             let result = work();
             drop(working);
             (result, watcher.join().unwrap_or(0))
         });
-        let resident_bytes = (status("VmHWM:") << 10).saturating_sub(self.others_bytes);
-        (result, Peak { resident_bytes, shared_bytes: status("RssShmem:") << 10, socket_bytes })
+        let [all_bytes, shared_bytes] = high_water.finish();
+        (
+            result,
+            Peak { resident_bytes: all_bytes.saturating_sub(self.others_bytes), shared_bytes, socket_bytes },
+        )
     }
 }
 
-fn status(field: &str) -> u64 {
+pub(super) fn status(field: &str) -> u64 {
     let number = |text: String| text.split_whitespace().next()?.parse().ok();
     processes::field("self", field).and_then(number).unwrap_or(0)
 }
 
-fn watch_sockets(done: &mpsc::Receiver<()>) -> u64 {
+/// Keeps `high_water` up to date, and gives the most that the sockets were seen to hold.
+fn watch(done: &mpsc::Receiver<()>, high_water: &mut HighWater) -> u64 {
     const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
     const LONGEST_PAUSE: Duration = Duration::from_millis(500);
     let (mut peak, mut pause) = (0, SHORTEST_PAUSE);
     while done.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
         let began = Instant::now();
+        high_water.look();
         peak = peak.max((0..status("FDSize:") as i32).map(socket_bytes).sum());
         // Looking may take a five-hundredth of a core, so as not to slow the step.
         pause = (began.elapsed() * 500).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);

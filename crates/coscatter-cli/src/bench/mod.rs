@@ -12,6 +12,7 @@ mod judge;
 mod memory;
 mod random;
 mod regroup;
+mod resident;
 mod rounds;
 mod step;
 mod table;

@@ -10,9 +10,15 @@ fn proc_file(job: &Job, rank: usize, name: &str) -> String {
     fs::read_to_string(format!("/proc/{}/{name}", job.pid(rank).as_raw_nonzero())).unwrap()
 }
 
+/// Its private memory, and its own page pool.
 fn private_kib(job: &Job, rank: usize) -> u64 {
     let status = proc_file(job, rank, "status");
-    status.split("RssAnon:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+    let after = |text: &str, field| -> u64 {
+        text.split(field).nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let mappings = proc_file(job, rank, "smaps");
+    let is_own_pool = |rest: &&str| rest.lines().next().unwrap().contains("memfd:coscatter-pool");
+    after(&status, "RssAnon:") + after(mappings.split(" rw-s ").skip(1).find(is_own_pool).unwrap(), "\nRss:")
 }
 
 /// In hundredths of a second.

@@ -47,11 +47,25 @@ pub fn stages(client: &Client) {
     }
 }
 
-/// The private and the shared memory that the kernel has given this process.
+/// The private and the shared memory that the kernel has given this process. The pools that it can only read
+/// are its neighbours', and count there.
 pub fn resident_bytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let lines = status.lines().filter(|line| line.starts_with("RssAnon") || line.starts_with("RssShmem"));
-    lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum::<u64>() * 1024
+    let mappings = std::fs::read_to_string("/proc/self/smaps").unwrap_or_default();
+    let (mut kib, mut counts) = (0, false);
+    for line in status.lines().chain(mappings.lines()) {
+        let mut words = line.split_whitespace();
+        match (words.next().unwrap_or_default(), words.next().unwrap_or_default()) {
+            ("RssAnon:", number) => kib += number.parse().unwrap_or(0),
+            ("Rss:", number) if counts => kib += number.parse().unwrap_or(0),
+            (range, access) if !range.ends_with(':') => {
+                counts =
+                    access.ends_with('s') && !(access == "r--s" && line.contains("memfd:coscatter-pool"));
+            }
+            _ => {}
+        }
+    }
+    kib * 1024
 }
 
 /// The memory that this process has gained since it began to join, and the library's bound.
