@@ -364,3 +364,20 @@ def buffers_are_over_the_budget(history):
     process = history.processes[0]
     usage = {"is": "usage", "buffers": process.settings["budget"] + 1, "sweeps": 1, "t": history.ended}
     process.all.append(usage)
+
+
+def maps(process, name, access, time):
+    process.all.append({"is": "shared", "boot": "", "files": [[name, 7, access]], "t": time})
+
+
+@breaks(15)
+def shared_memory_has_a_name(history):
+    maps(history.processes[0], "/dev/shm/pool", "rw-s", history.processes[0].ended)
+
+
+@breaks(15)
+def a_replaced_neighbours_pool_stays_mapped(history):
+    old = min(history.processes, key=lambda it: it.superseded)
+    maps(old, "/memfd:pool", "rw-s", old.ended)
+    for other in (it[-1] for it in history.by_rank if it[-1].rank != old.rank):
+        maps(other, "/memfd:pool", "r--s", history.ended + 5)

@@ -26,6 +26,7 @@ SCENES = {
     6_000_003: (6, "kill during a cut until named"),
     7_000_000: (4, "launchers ended by out of restarts"),
     9_000_001: (5, "restarts on empty disks"),
+    12_000_000: (6, "replaced neighbours whose memory was traced"),
 }
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)

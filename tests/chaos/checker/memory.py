@@ -1,5 +1,9 @@
 """Promise 15, in jobs whose clients weigh themselves."""
 
+import math
+
+# The client looks at its shared memory ten times in this time.
+LOOK_SECONDS = 1
 # The client's reader holds four results and opens a fifth, and its caller holds one.
 HELD_BLOCKS = 6
 # An input takes 12 bytes a cell and 16 a value as its call is made, and at most 8 and 8 once it has begun.
@@ -53,4 +57,42 @@ def buffers_stay_within_the_budget(history):
                 yield 15, f"{process} reported {usage}, with the budget {process.settings['budget']}"
 
 
-CHECKS = [memory_stays_within_its_bound, memory_at_rest_is_within_its_bound, buffers_stay_within_the_budget]
+def shared_memory_has_no_name(history):
+    """Such memory goes with the last process that holds it, so a job can leave none behind."""
+    for process in history.processes:
+        names = {name for it in process.events["shared"] for name, _, _ in it["files"]}
+        for name in (it for it in names if not it.startswith("/memfd:")):
+            yield 15, f"{process} mapped {name}, which would outlast it"
+
+
+def shared_files(event, access=None):
+    return {(event["boot"], inode) for _, inode, how in event["files"] if inode and access in (None, how)}
+
+
+def the_replaced_leave_no_shared_memory(history):
+    """Once a rank has committed with a process's successor, it holds neither its pool nor its rings."""
+    aimed = (it for it in history.faults or [] if it.get("amid_neighbours"))
+    history.counts.update(f"{it['kind']} amid neighbours" for it in aimed)
+    for old in (it for it in history.processes if it.superseded < math.inf):
+        written = set().union(*(shared_files(it, "rw-s") for it in old.events["shared"]))
+        for other in (it for it in history.processes if it.rank != old.rank):
+            later = (it.outcome for it in other.calls if it.made["t"] > old.superseded + history.skew)
+            commit = next((it["t"] for it in later if it and "error" not in it), math.inf)
+            # A look that was due may have been held up by a pause.
+            stalls = [it["ended"] for it in other.events["stall"] if it["began"] < commit + LOOK_SECONDS]
+            due, looks = max([commit, *stalls]) + LOOK_SECONDS, other.events["shared"]
+            if due > other.ended or not any(shared_files(it) & written for it in looks):
+                continue
+            history.counts["replaced neighbours whose memory was traced"] += 1
+            since = [it for it in looks if it["t"] <= due][-1:] + [it for it in looks if it["t"] > due]
+            if held := next((it for it in since if shared_files(it) & written), None):
+                yield 15, f"{other} still held memory of {old} after {history.at(due)}: {held['files']}"
+
+
+CHECKS = [
+    memory_stays_within_its_bound,
+    memory_at_rest_is_within_its_bound,
+    buffers_stay_within_the_budget,
+    shared_memory_has_no_name,
+    the_replaced_leave_no_shared_memory,
+]

@@ -157,6 +157,15 @@ FETCHES = [
     Topology("6+1+1-fetches", (6, 1, 1), mbit=20, **FETCHING),
     Topology("6x2-fetches", (2,) * 6, mbit=10, **FETCHING),
 ]
+# Ranks are killed, paused and restarted while the others of their host are in mid-round with them.
+FIRST_NEIGHBOUR_SEED = 12_000_000
+AMID = {"scenes": ("kill_a_neighbour", "replace_the_neighbour_of_a_paused_rank", "pause_a_neighbour")}
+NEIGHBOURS = [
+    Topology("2x3-neighbours", (3, 3), mbit=100, cells=40_000, writes=40_000, **AMID),
+    Topology("one-host-neighbours", (4,), cells=200_000, writes=200_000, keep=2, **AMID),
+    Topology("3x2-tight-neighbours", (2,) * 3, mbit=200, timeout=4, **SWEPT, **AMID),
+    Topology("2x4-bare-neighbours", (4, 4), mbit=100, cells=40_000, writes=40_000, durability="bare", **AMID),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -172,6 +181,7 @@ RANGES = {
     FIRST_HICCUP_SEED: HICCUPS,
     FIRST_GATE_SEED: GATES,
     FIRST_FETCH_SEED: FETCHES,
+    FIRST_NEIGHBOUR_SEED: NEIGHBOURS,
 }
 
 

@@ -47,7 +47,7 @@ struct Args {
     /// Sync every line, so that the record survives a power loss
     #[arg(long)]
     sync: bool,
-    /// Also record this rank's stages, and on joining the outcomes of the latest rounds
+    /// Also record this rank's stages and shared memory, and on joining the outcomes of the latest rounds
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     curious: bool,
     /// The record's name [default: the rank and the time]
@@ -88,6 +88,10 @@ fn main() -> Result<()> {
     record.put("clock", json!({"ahead": *CLOCK_AHEAD}));
     let (clock, give_up) = (record.clone(), args.until + args.patience);
     std::thread::spawn(move || watch::stalls(&clock, give_up));
+    if args.curious || args.weigh {
+        let record = record.clone();
+        std::thread::spawn(move || watch::shared_memory(&record));
+    }
 
     let bytes_before = watch::resident_bytes();
     let world = World::join(config).inspect_err(|error| record.put("stop", describe(error)))?;

@@ -4,6 +4,7 @@ use crate::Client;
 use crate::record::{Record, now};
 use coscatter::Layout;
 use serde_json::{Value, json};
+use std::os::unix::fs::MetadataExt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -85,5 +86,32 @@ pub fn memory(client: &Client) {
             client.record.put("memory", weight);
         }
         sleep(Duration::from_millis(20));
+    }
+}
+
+/// Records the shared memory that this process maps or has open, whenever that changes.
+pub fn shared_memory(record: &Record) {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let mut known = Value::Null;
+    loop {
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        let describe = |line: &str| {
+            let [_, access, _, _, inode, name, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            access.ends_with('s').then(|| json!([name, inode.parse::<u64>().ok(), access]))
+        };
+        let open = std::fs::read_dir("/proc/self/fd").into_iter().flatten().filter_map(|file| {
+            let path = file.ok()?.path();
+            let name = std::fs::read_link(&path).ok()?.to_str()?.split(' ').next()?.to_owned();
+            name.starts_with("/memfd:")
+                .then(|| json!([name, path.metadata().ok().map(|it| it.ino()), "open"]))
+        });
+        let files: Value = maps.lines().filter_map(describe).chain(open).collect();
+        if files != known {
+            record.put("shared", json!({"boot": boot.trim(), "files": files}));
+            known = files;
+        }
+        sleep(Duration::from_millis(100));
     }
 }
