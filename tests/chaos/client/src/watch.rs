@@ -4,6 +4,7 @@ use crate::Client;
 use crate::record::{Record, now};
 use coscatter::Layout;
 use serde_json::{Value, json};
+use std::os::unix::fs::MetadataExt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -47,11 +48,25 @@ pub fn stages(client: &Client) {
     }
 }
 
-/// The private and the shared memory that the kernel has given this process.
+/// The private and the shared memory that the kernel has given this process. The pools that it can only read
+/// are its neighbours', and count there.
 pub fn resident_bytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let lines = status.lines().filter(|line| line.starts_with("RssAnon") || line.starts_with("RssShmem"));
-    lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum::<u64>() * 1024
+    let mappings = std::fs::read_to_string("/proc/self/smaps").unwrap_or_default();
+    let (mut kib, mut counts) = (0, false);
+    for line in status.lines().chain(mappings.lines()) {
+        let mut words = line.split_whitespace();
+        match (words.next().unwrap_or_default(), words.next().unwrap_or_default()) {
+            ("RssAnon:", number) => kib += number.parse().unwrap_or(0),
+            ("Rss:", number) if counts => kib += number.parse().unwrap_or(0),
+            (range, access) if !range.ends_with(':') => {
+                counts =
+                    access.ends_with('s') && !(access == "r--s" && line.contains("memfd:coscatter-pool"));
+            }
+            _ => {}
+        }
+    }
+    kib * 1024
 }
 
 /// The memory that this process has gained since it began to join, and the library's bound.
@@ -71,5 +86,32 @@ pub fn memory(client: &Client) {
             client.record.put("memory", weight);
         }
         sleep(Duration::from_millis(20));
+    }
+}
+
+/// Records the shared memory that this process maps or has open, whenever that changes.
+pub fn shared_memory(record: &Record) {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let mut known = Value::Null;
+    loop {
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        let describe = |line: &str| {
+            let [_, access, _, _, inode, name, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            access.ends_with('s').then(|| json!([name, inode.parse::<u64>().ok(), access]))
+        };
+        let open = std::fs::read_dir("/proc/self/fd").into_iter().flatten().filter_map(|file| {
+            let path = file.ok()?.path();
+            let name = std::fs::read_link(&path).ok()?.to_str()?.split(' ').next()?.to_owned();
+            name.starts_with("/memfd:")
+                .then(|| json!([name, path.metadata().ok().map(|it| it.ino()), "open"]))
+        });
+        let files: Value = maps.lines().filter_map(describe).chain(open).collect();
+        if files != known {
+            record.put("shared", json!({"boot": boot.trim(), "files": files}));
+            known = files;
+        }
+        sleep(Duration::from_millis(100));
     }
 }
