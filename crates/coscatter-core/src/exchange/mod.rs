@@ -24,6 +24,8 @@ mod survey;
 mod tally;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod timing;
 
 pub(crate) use context::Trouble;
 pub(crate) use owner::ToStore;
