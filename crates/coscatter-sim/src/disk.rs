@@ -13,6 +13,8 @@ pub struct Image {
     pub id: u64,
     pub saved: Option<Bytes>,
     pub sealed: BTreeMap<BlockId, Rc<[Bytes]>>,
+    /// The blocks whose files are set aside.
+    pub damaged: Vec<BlockId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -73,6 +75,14 @@ impl Disk {
                 self.removed.extend(self.image.sealed.remove_entry(&id));
                 None
             }
+            DiskRequest::SetAside(id) => {
+                self.image.damaged.extend(self.image.sealed.remove(&id).map(|_| id));
+                None
+            }
+            DiskRequest::DropDamaged | DiskRequest::KeepDamaged => {
+                self.image.damaged.clear();
+                None
+            }
             DiskRequest::Seal(id) => {
                 let Some(records) = self.drafts.remove(&id).flatten().filter(|_| sound) else {
                     return Some(DiskReply::Sealed(id, Err(error())));
@@ -124,9 +134,10 @@ impl Disk {
                 self.backups.truncate(rng.u32(1..=self.backups.len() as u32) as usize);
                 self.image = self.backups[self.backups.len() - 1].clone();
             }
-            // The store drops what fails its checksum, and without a saved state it takes a new name.
+            // The store sets aside what fails its checksum, and without a saved state it takes a new name.
             Fate::Damaged => {
-                self.image.sealed.retain(|_, _| rng.bool());
+                let damaged = self.image.sealed.extract_if(.., |_, _| !rng.bool());
+                self.image.damaged.extend(damaged.map(|(id, _)| id));
                 if rng.bool() {
                     (self.image.id, self.image.saved) = (rng.u64(..), None);
                 }

@@ -137,7 +137,7 @@ fn audit(job: &mut Job, newest: &[Pid]) -> Result<()> {
         let rounds: BTreeSet<_> = job.processes[pid].disk.blocks().map(|id| id.round).collect();
         ensure!(rounds.len() <= keep + 2, "rank {rank} has blocks of rounds {rounds:?} on its disk");
         for id in kept.iter().map(|record| record.block(rank)).filter(|_| job.scenario.is_stored()) {
-            let is_whole = job.copies(id) >= size.min(2) || job.judge.losses.may_have_spoiled(id);
+            let is_whole = job.copies(id) >= size.min(2) || job.judge.losses.may_have_lost(id);
             ensure!(is_whole, "promise 9: after the recovery, {id:?} lacks a copy");
         }
         let caller = &mut job.processes[pid].caller;

@@ -55,10 +55,25 @@ fn a_vote_before_the_sync_is_caught() {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_failed_repair_that_is_taken_as_done_is_caught() {
+    is_caught(Bug::FailedRepair, Weather::Storm, "promise 9:");
+}
+
+#[test]
 #[cfg_attr(debug_assertions, ignore = "needs --release")]
 fn a_release_build_ignores_every_planted_bug() {
     use Bug::*;
-    for bug in [NoCredit, FlatTree, DoubledFrame, VoteBeforeSync, ReusedVoter, UncommittedRead, InexactSum] {
+    for bug in [
+        NoCredit,
+        FlatTree,
+        DoubledFrame,
+        VoteBeforeSync,
+        ReusedVoter,
+        UncommittedRead,
+        InexactSum,
+        FailedRepair,
+    ] {
         let (weather, seeds) =
             if bug == ReusedVoter { (Weather::Disaster, 300) } else { (Weather::Storm, 20) };
         let digest = |seed, planted| {

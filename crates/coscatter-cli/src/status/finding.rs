@@ -22,6 +22,8 @@ pub struct Finding {
     open_seconds: Option<f64>,
     /// The gravest reason first.
     waiting_for: Vec<Wait>,
+    /// Some ranks whose disks lack a block or a copy of a kept round.
+    short_of_copies: Vec<Placed>,
     /// The newest first.
     outcomes: Vec<Outcome>,
 }
@@ -96,6 +98,7 @@ impl Finding {
                 .into(),
             open_seconds: view.open_seconds,
             waiting_for: reasons.into_iter().filter(|(_, ranks)| !ranks.is_empty()).map(wait).collect(),
+            short_of_copies: status.short_of_copies.iter().map(placed).collect(),
             outcomes: view.outcomes.into_iter().map(Outcome::from).collect(),
         }
     }
@@ -129,6 +132,10 @@ impl fmt::Display for Finding {
         }
         if self.waiting_for.is_empty() {
             writeln!(f, "waits for nobody in particular")?;
+        }
+        if !self.short_of_copies.is_empty() {
+            let ranks = name(&self.short_of_copies);
+            writeln!(f, "at risk   kept rounds are a copy short on {ranks}; the logs there say why")?;
         }
         for (at, outcome) in self.outcomes.iter().enumerate() {
             writeln!(f, "{:9} {outcome}", if at == 0 { "last" } else { "" })?;

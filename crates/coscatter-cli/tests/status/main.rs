@@ -214,6 +214,7 @@ fn a_restarted_rank_that_cannot_get_its_block_back_is_named_as_catching_up() {
     fs::rename(job.path("rank-2"), job.path("lost")).unwrap();
     job.release(2);
     job.until_waiting_for(2, "catching_up");
+    job.until("/short_of_copies/0/rank", json!(2));
 }
 
 #[test]

@@ -20,6 +20,7 @@ pub(crate) struct Pulse {
     pub out_of_credit: Vec<Rank>,
     pub quiet: Vec<Rank>,
     pub storing: Vec<Rank>,
+    pub short_of_copies: Vec<Rank>,
 }
 
 impl Pulse {
@@ -32,6 +33,7 @@ impl Pulse {
         };
         unite(&mut self.unreachable, &other.unreachable);
         unite(&mut self.quiet, &other.quiet);
+        unite(&mut self.short_of_copies, &other.short_of_copies);
         if other.round == self.round {
             self.called |= other.called;
             unite(&mut self.late, &other.late);

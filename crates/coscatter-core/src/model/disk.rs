@@ -36,6 +36,12 @@ pub enum DiskRequest {
     Load(BlockId),
     /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
     Remove(BlockId),
+    /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
+    SetAside(BlockId),
+    /// Delete the damaged files: all that this rank must hold is durable again.
+    DropDamaged,
+    /// Leave the damaged files to the user for good: they may be all that is left of something.
+    KeepDamaged,
 }
 
 /// The store's answers, in the order of the requests. An error is a sentence for the user.
@@ -45,7 +51,7 @@ pub enum DiskReply {
     Saved(Result<(), String>),
     /// Answers [`DiskRequest::Seal`].
     Sealed(BlockId, Result<(), String>),
-    /// Answers [`DiskRequest::Load`]. After an error, the block is given up.
+    /// Answers [`DiskRequest::Load`]. After an error, the block is set aside.
     Loaded(BlockId, Result<Vec<Bytes>, String>),
     /// Answers it after an error that may pass, and so says nothing about the block.
     NotNow(BlockId, String),

@@ -60,6 +60,8 @@ pub enum Bug {
     UncommittedRead,
     /// Float sums round at each step.
     InexactSum,
+    /// A fetched block that the disk refuses counts as stored.
+    FailedRepair,
 }
 
 /// The settings of one rank.

@@ -22,6 +22,8 @@ pub struct Boot {
     pub saved: Option<Bytes>,
     /// Every sealed and intact block of the store, with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
+    /// The store has set damaged files aside, and waits to be told what becomes of them.
+    pub has_damaged: bool,
     /// The machine's uptime at the node's time zero.
     pub uptime: Uptime,
     /// Random bits: the node's only source of them.
@@ -170,6 +172,8 @@ pub struct Status {
     pub quiet: Vec<Rank>,
     /// Some ranks that are waiting for their disks, to store a whole block or to save the log.
     pub storing: Vec<Rank>,
+    /// Some ranks whose disks lack a block or a copy of a kept round. One more lost disk could lose it.
+    pub short_of_copies: Vec<Rank>,
     /// The rank that leads the log, if this one is a voter and knows.
     pub leader: Option<Rank>,
 }
@@ -187,7 +191,7 @@ impl Status {
 
     /// The ranks that are listed, for whatever reason.
     pub(super) fn named(&self) -> impl Iterator<Item = Rank> {
-        self.reasons().into_iter().flat_map(|(ranks, _)| ranks).copied()
+        self.reasons().into_iter().flat_map(|(ranks, _)| ranks).chain(&self.short_of_copies).copied()
     }
 
     fn reasons(&self) -> [(&[Rank], &'static str); 6] {
@@ -205,7 +209,8 @@ impl Status {
 impl std::fmt::Display for Status {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(&self.stage)?;
-        let mut reasons = self.reasons().into_iter().filter(|(ranks, _)| !ranks.is_empty());
+        let reasons = self.reasons().into_iter().chain([(&self.short_of_copies[..], "short of copies")]);
+        let mut reasons = reasons.filter(|(ranks, _)| !ranks.is_empty());
         reasons.try_for_each(|(ranks, why)| write!(f, "; {}: {why}", name_ranks(ranks)))
     }
 }

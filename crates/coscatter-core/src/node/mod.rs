@@ -47,6 +47,8 @@ pub struct Node {
     legacy: Legacy,
     /// Whether the job had a history, until the caller is told that it has joined.
     joining: Option<bool>,
+    /// Whether the store had a saved state, which ties its other files to this job.
+    had_state: bool,
     /// The round that was last warned of, and how long it had been open.
     warned: (Round, Duration),
     /// When a cause for a warning was last looked for.
@@ -59,8 +61,11 @@ impl Node {
     /// A rank at time zero.
     pub fn new(settings: Settings, boot: Boot) -> Node {
         let labels = boot.blocks.iter().filter_map(|(_, label)| decode::<Label>(label).ok());
+        let had_state = boot.saved.is_some();
         let memories: Vec<Bytes> = boot.saved.into_iter().chain(labels.map(|label| label.memory)).collect();
         let channels = Channels::new(&settings, boot.card.incarnation);
+        let mut shelf = Shelf::new(boot.blocks.iter().map(|(id, _)| *id));
+        shelf.has_damaged = boot.has_damaged;
         Node {
             mail: Mail {
                 me: settings.rank,
@@ -70,13 +75,14 @@ impl Node {
                 council_messages: 0,
             },
             commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, boot.uptime, &memories),
-            results: Results::new(&settings, Shelf::new(boot.blocks.iter().map(|(id, _)| *id))),
+            results: Results::new(&settings, shelf),
             settings,
             calls: None,
             ledger: Arc::default(),
             current: None,
             legacy: Legacy::default(),
             joining: None,
+            had_state,
             warned: Default::default(),
             looked_at: Time::ZERO,
             stopped: false,
@@ -232,6 +238,10 @@ impl Node {
         if self.calls.is_none() {
             self.calls = Some(Calls::new(self.settings.rank, next));
             self.joining = Some(ledger.decided() > Round(0));
+            // This may be a new job, begun only because all stores of an older one are damaged.
+            if !self.had_state && ledger.kept().is_empty() {
+                self.results.shelf.keep_damaged();
+            }
         }
         self.out.push_back(Action::Notice(Notice::Roster(roster.clone())));
         self.current = Some(Current::new(&self.settings, &self.mail, roster.clone(), epoch, next));
@@ -270,11 +280,13 @@ impl Node {
         }
         let round = self.ledger.decided();
         self.mail.channels.tick(now);
-        self.results.tick(&mut self.mail);
+        self.results.tick(&mut self.mail, self.current.as_ref().is_some_and(|round| !round.is_uncalled()));
+        self.refuse_for_disk();
         let is_saving = self.commit.awaits_disk();
         self.commit
             .tick(&mut self.mail, || own_news(&self.settings, &self.results, &self.current, is_saving));
         self.hear_commit();
+        self.results.settle_damaged(!self.commit.is_installing() && !self.commit.cannot_save());
         let has_joined = self.results.has_caught_up() && !self.commit.is_installing();
         if let Some(restarted) = self.joining.take_if(|_| has_joined) {
             self.out.push_back(Action::Notice(Notice::Joined { restarted }));
@@ -286,12 +298,17 @@ impl Node {
 
     /// A rank takes part in rounds only once it has caught up.
     fn start_call(&mut self) {
-        let uncalled =
-            self.current.as_ref().filter(|current| current.is_uncalled() && self.results.has_caught_up());
+        let uncalled = self.current.as_ref().filter(|current| current.is_uncalled());
         let open = self.calls.as_mut().and_then(|calls| calls.open.front_mut());
-        if let Some((_, open)) = uncalled.zip(open).filter(|(current, open)| current.round == open.round) {
+        let Some((_, open)) = uncalled.zip(open).filter(|(current, open)| current.round == open.round) else {
+            return;
+        };
+        if self.results.has_caught_up() {
             let call = open.call.take();
             self.with_round(|round, parts| round.start(parts, call));
+        } else {
+            // The round must still fail if the holder that this rank is fetching from is away.
+            self.commit.called(self.mail.now);
         }
     }
 

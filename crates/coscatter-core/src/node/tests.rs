@@ -45,6 +45,7 @@ impl Alone {
             seeds: Vec::new(),
             saved: store.saved.clone(),
             blocks,
+            has_damaged: false,
             uptime: Default::default(),
             entropy: 1,
         };

@@ -4,7 +4,7 @@ use super::calls::Open;
 use super::round::Current;
 use super::{Node, Status};
 use crate::commit::Pulse;
-use crate::model::Settings;
+use crate::model::{Fault, Settings};
 use crate::results::Results;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ impl Node {
             catching_up: news.catching_up,
             out_of_credit: news.out_of_credit,
             storing: news.storing,
+            short_of_copies: news.short_of_copies,
             leader: self.commit.leader(),
         }
     }
@@ -66,6 +67,15 @@ impl Node {
         }
     }
 
+    /// A rank that can't catch up for its disk fails the round, as for any full disk, once somebody has called it.
+    pub(super) fn refuse_for_disk(&mut self) {
+        let is_called = || self.commit.news(&self.mail, Pulse::default()).called;
+        if self.results.has_refusal() && self.current.is_some() && is_called() {
+            let (rank, error) = (self.settings.rank, self.results.take_refusal().map(Fault::brief));
+            error.into_iter().for_each(|error| self.commit.vote_no(Fault::Disk { rank, error }));
+        }
+    }
+
     /// A close can't wait for ever: the others may have heard that the job is closed, and gone for good.
     pub(super) fn end_abandoned_close(&mut self) {
         let overdue =
@@ -92,6 +102,7 @@ pub(super) fn own_news(
         catching_up,
         out_of_credit: current.as_ref().map_or(Vec::new(), Current::debtors),
         storing: Vec::from_iter(is_storing.then_some(settings.rank)),
+        short_of_copies: Vec::from_iter(results.is_short_of_copies().then_some(settings.rank)),
         ..Pulse::default()
     }
 }

@@ -11,6 +11,11 @@ pub(crate) struct Holders {
 }
 
 impl Holders {
+    /// Whether `rank` must have `owner`'s blocks on its disk.
+    pub(super) fn must_hold(&self, rank: Rank, owner: Rank) -> bool {
+        rank == owner || self.roster.topology().wards(rank).contains(&owner)
+    }
+
     /// The ranks that may hold a block of `owner`'s, the likeliest first.
     pub(super) fn of(&self, owner: Rank) -> Vec<Rank> {
         let partner = self.roster.topology().partner(owner).filter(|_| self.durability == Durability::Stored);

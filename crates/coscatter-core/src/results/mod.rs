@@ -7,6 +7,7 @@ mod message;
 mod reader;
 mod repair;
 mod shelf;
+mod shortage;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ use deaths::Deaths;
 use message::{Message, Nonce, Refusal};
 use reader::Reader;
 use repair::Repair;
+use shortage::Shortage;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +42,7 @@ pub(crate) struct Results {
     ledger: Arc<Ledger>,
     reader: Reader,
     repair: Repair,
+    shortage: Shortage,
     /// The blocks that the disk is loading, and the questions that wait for each.
     loading: BTreeMap<BlockId, Vec<(Rank, Message)>>,
     /// Those that must be asked for again, and whether that has been warned of.
@@ -58,6 +61,7 @@ impl Results {
             ledger: Arc::default(),
             reader: Reader::new(settings),
             repair: Repair::default(),
+            shortage: Shortage::default(),
             loading: BTreeMap::new(),
             reloads: VecDeque::new(),
             is_short: false,
@@ -76,11 +80,35 @@ impl Results {
 
     pub fn decided(&mut self, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, false);
+        self.repair.decided(&ledger);
         self.ledger = ledger;
     }
 
     pub fn has_caught_up(&self) -> bool {
         self.holders.is_some() && self.repair.is_done()
+    }
+
+    /// Whether this rank's disk lacks a block or a copy of a kept round.
+    pub fn is_short_of_copies(&self) -> bool {
+        self.repair.wanted() + self.repair.lost() > 0
+    }
+
+    /// Whether the disk has refused a fetched block since [`take_refusal`](Results::take_refusal).
+    pub fn has_refusal(&self) -> bool {
+        self.shortage.has_refusal()
+    }
+
+    pub fn take_refusal(&mut self) -> Option<&str> {
+        self.shortage.take_refusal()
+    }
+
+    /// Has damaged files deleted once all that they can have held is durable again, or kept if it never will be.
+    pub fn settle_damaged(&mut self, is_state_saved: bool) {
+        if self.repair.lost() > 0 {
+            self.shelf.keep_damaged();
+        } else if is_state_saved && self.has_caught_up() {
+            self.shelf.drop_damaged();
+        }
     }
 
     fn mend(&mut self, mail: &mut Mail) {
@@ -174,12 +202,18 @@ impl Results {
     }
 
     pub fn loaded(&mut self, mail: &mut Mail, id: BlockId, records: Result<Vec<Bytes>, String>) {
-        let waiting = self.loading.remove(&id).unwrap_or_default();
-        (self.shelf.cached, self.is_short) = (None, false);
-        let whole = |records: Vec<Bytes>| {
-            Ok((shelf::assemble(&records).map_err(|error| error.to_string())?, records))
+        self.shelf.cached = None;
+        let whole = match records.map(|records| (shelf::assemble(&records), records)) {
+            Ok((Ok(block), records)) => Ok((block, records)),
+            Ok((Err(shelf::NO_MEMORY), _)) => {
+                return self.load_later(mail.now, id, "there is no memory for it");
+            }
+            Ok((Err(error), _)) => Err(error.to_string()),
+            Err(error) => Err(error),
         };
-        match records.and_then(whole) {
+        let waiting = self.loading.remove(&id).unwrap_or_default();
+        self.is_short = false;
+        match whole {
             // It has expired meanwhile.
             _ if !self.shelf.sealed.contains(&id) => {}
             Ok((block, records)) => {
@@ -201,7 +235,13 @@ impl Results {
                     id.owner,
                     id.round
                 );
-                self.shelf.remove_stored(id);
+                self.shelf.set_aside(id);
+                if self.holders.as_ref().is_some_and(|holders| holders.must_hold(mail.me, id.owner)) {
+                    self.repair.retry(mail.now, id);
+                } else {
+                    // It was a stray copy, which its owner may have come for as the last.
+                    self.shelf.keep_damaged();
+                }
             }
         }
         let sent = self.shelf.sealed.contains(&id);
@@ -228,20 +268,28 @@ impl Results {
     }
 
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
+        let was_fetched = self.repair.end_sealing(id) && !self.settings.has(Bug::FailedRepair);
         match result {
             Ok(()) => self.shelf.mark_sealed(id),
             // The store need not finish a block that has been removed since.
             Err(_) if !self.shelf.written.contains(&id) => {}
+            Err(error) if was_fetched => {
+                self.shortage.refused(error);
+                self.repair.retry(mail.now, id);
+            }
             Err(error) => {
                 tracing::warn!("cannot store the block of rank {} of round {}: {error}", id.owner, id.round)
             }
         }
-        self.repair.sealed(id);
         self.mend(mail);
     }
 
-    pub fn tick(&mut self, mail: &mut Mail) {
+    pub fn tick(&mut self, mail: &mut Mail, is_in_round: bool) {
         self.reader.tick(mail);
+        if self.holders.as_ref().is_some_and(|it| self.repair.tick(mail, it, &self.shelf, is_in_round)) {
+            self.mend(mail);
+        }
+        self.shortage.watch(mail.now, &self.repair);
         while let Some((_, id)) = self.reloads.pop_front_if(|(at, _)| *at <= mail.now) {
             self.shelf.disk.push_back(DiskRequest::Load(id));
         }
@@ -251,7 +299,8 @@ impl Results {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.reader.wake_at.into_iter().chain(self.reloads.front().map(|(at, _)| *at)).min()
+        let reload = self.reloads.front().map(|(at, _)| *at);
+        [self.reader.wake_at, self.repair.wake_at(), reload].into_iter().flatten().min()
     }
 
     /// The next read that has ended.

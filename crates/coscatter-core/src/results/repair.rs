@@ -1,18 +1,25 @@
 //! Catching up: when an epoch begins, each rank gets back every kept block and copy that it should hold.
+//! So it does later for one that turns out to be damaged.
+//!
+//! Invariant: each such block is sealed on this rank's disk, or is still wanted, or every other holder has said that it
+//! has none. A step that fails is tried again, and while any block is wanted the rank starts no round.
 //!
 //! Several holders are asked at once, and while earlier blocks are being synced. Each is asked for one block at a
 //! time, since it has that block in memory until it is sent.
 
 use super::holders::Holders;
 use super::message::{Message, Nonce};
-use super::shelf::{Shelf, assemble};
+use super::shelf::{NO_MEMORY, Shelf, assemble, is_kept};
 use crate::channel::{Mail, Topic};
-use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, mix};
+use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, Time, mix};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// More senders would only crowd one link, and a write of the log waits behind every block that the disk was given.
 const MOST_IN_TRANSIT: usize = 16;
+/// How long a block waits before it is fetched again. It is not held in memory meanwhile, since that can last for hours.
+const RETRY_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -23,6 +30,11 @@ pub(super) struct Repair {
     fetching: BTreeMap<Rank, Fetch>,
     /// These outlast an epoch, or the disk's answer to an old seal would pass for that to a new one.
     sealing: BTreeSet<BlockId>,
+    /// Blocks that are to be fetched at `retry_at`, or at the first time after it that this rank is in no round.
+    to_retry: BTreeSet<BlockId>,
+    retry_at: Time,
+    /// Kept blocks that this rank should hold, and that no other has.
+    lost: BTreeSet<BlockId>,
     /// How many blocks may be in transit, from the request until the sync.
     room: usize,
     /// Starts at a place of this incarnation's own: a holder may still be sending what a predecessor fetched.
@@ -48,7 +60,7 @@ impl Repair {
         if self.nonce == 0 {
             self.nonce = mix(holders.roster.cards()[me.index()].incarnation.0);
         }
-        (self.to_load, self.to_fetch, self.fetching) = Default::default();
+        (self.to_load, self.to_fetch, self.fetching, self.to_retry, self.lost) = Default::default();
         if holders.durability != Durability::Stored {
             return;
         }
@@ -70,18 +82,63 @@ impl Repair {
             self.to_load.extend((id.owner == me && shelf.block(id).is_none()).then_some(id));
         } else if let Some(holder) = holders.of(id.owner).into_iter().filter(|&it| it != me).nth(misses) {
             self.to_fetch.entry(holder).or_default().push_front(want);
-        } else if id.owner == me {
+        } else if self.lost.insert(id) && id.owner == me {
             tracing::warn!("the block of rank {} of round {} is on no disk any more", id.owner, id.round);
         }
     }
 
     pub fn is_done(&self) -> bool {
-        self.to_fetch.is_empty() && self.in_transit() == 0
+        self.to_load.is_empty() && self.wanted() == 0
+    }
+
+    /// How many blocks are on their way to this rank's disk.
+    pub fn wanted(&self) -> usize {
+        let queued: usize = self.to_fetch.values().map(VecDeque::len).sum();
+        queued + self.fetching.len() + self.sealing.len() + self.to_retry.len()
+    }
+
+    pub fn lost(&self) -> usize {
+        self.lost.len()
+    }
+
+    /// Forgets the blocks that have expired. No fetch is under way while a round commits.
+    pub fn decided(&mut self, ledger: &Ledger) {
+        self.lost.retain(|&id| is_kept(ledger, id));
+        self.to_retry.retain(|&id| is_kept(ledger, id) || id.round > ledger.decided());
+    }
+
+    /// Has a block fetched again soon, unless a new epoch has seen to that.
+    pub fn retry(&mut self, now: Time, id: BlockId) {
+        if self.to_retry.is_empty() {
+            self.retry_at = now + RETRY_GAP;
+        }
+        if !self.wants(id) {
+            self.to_retry.insert(id);
+        }
+    }
+
+    /// Queues the blocks that are to be retried, if it is time. The memory for them is free only between rounds.
+    pub fn tick(&mut self, mail: &Mail, holders: &Holders, shelf: &Shelf, is_in_round: bool) -> bool {
+        if self.wake_at().is_none_or(|at| mail.now < at) {
+            return false;
+        }
+        self.retry_at = mail.now + RETRY_GAP;
+        if !is_in_round {
+            for id in std::mem::take(&mut self.to_retry) {
+                self.queue(mail.me, holders, shelf, Want { id, misses: 0 });
+            }
+        }
+        !is_in_round
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        (!self.to_retry.is_empty()).then_some(self.retry_at)
     }
 
     pub fn wants(&self, id: BlockId) -> bool {
         let mut wants = self.to_fetch.values().flatten().chain(self.fetching.values().map(|it| &it.want));
-        self.sealing.contains(&id) || self.to_load.contains(&id) || wants.any(|want| want.id == id)
+        let is_at_disk = self.sealing.contains(&id) || self.to_load.contains(&id);
+        is_at_disk || self.to_retry.contains(&id) || wants.any(|want| want.id == id)
     }
 
     fn in_transit(&self) -> usize {
@@ -118,7 +175,7 @@ impl Repair {
         Some((holder, want))
     }
 
-    /// A block has been loaded, or has turned out to be damaged and been removed.
+    /// A block has been loaded, or has turned out to be damaged and been set aside.
     pub fn loaded(&mut self, me: Rank, holders: &Holders, shelf: &Shelf, id: BlockId) {
         if let Some(at) = self.to_load.iter().position(|&it| it == id) {
             self.to_load.remove(at);
@@ -136,10 +193,14 @@ impl Repair {
     pub fn end(&mut self, mail: &mut Mail, holders: &Holders, shelf: &mut Shelf, from: Rank, nonce: Nonce) {
         let ended = self.fetching.extract_if(from..=from, |_, fetch| fetch.nonce == nonce).next();
         let Some((_, Fetch { want: Want { id, misses }, ends, records, .. })) = ended else { return };
-        let Ok(block) = assemble(&records) else {
-            // If either has taken a new name, some records were lost with the channel.
-            let misses = misses + usize::from(mail.channels.ends(from) == ends);
-            return self.queue(mail.me, holders, shelf, Want { id, misses });
+        let block = match assemble(&records) {
+            Ok(block) => block,
+            Err(NO_MEMORY) => return self.retry(mail.now, id),
+            Err(_) => {
+                // If either has taken a new name, some records were lost with the channel.
+                let misses = misses + usize::from(mail.channels.ends(from) == ends);
+                return self.queue(mail.me, holders, shelf, Want { id, misses });
+            }
         };
         if id.owner == mail.me {
             shelf.hold(id, block);
@@ -150,8 +211,8 @@ impl Repair {
         self.sealing.insert(id);
     }
 
-    /// A block has been sealed, or could not be. Then the job goes on with one copy fewer.
-    pub fn sealed(&mut self, id: BlockId) {
-        self.sealing.remove(&id);
+    /// The disk has answered for a block. True if it was a fetched one.
+    pub fn end_sealing(&mut self, id: BlockId) -> bool {
+        self.sealing.remove(&id)
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct Shelf {
     /// Blocks and copies on the disk, and those of them that are whole and synced.
     pub(super) written: BTreeSet<BlockId>,
     pub(super) sealed: BTreeSet<BlockId>,
+    /// The store has set damaged files aside, and has not been told what becomes of them.
+    pub has_damaged: bool,
     pub disk: VecDeque<DiskRequest>,
 }
 
@@ -70,6 +72,21 @@ impl Shelf {
         self.disk.extend(self.written.take(&id).map(DiskRequest::Remove));
     }
 
+    pub(super) fn set_aside(&mut self, id: BlockId) {
+        self.sealed.remove(&id);
+        self.disk.extend(self.written.take(&id).map(DiskRequest::SetAside));
+        self.has_damaged = true;
+    }
+
+    /// Leaves any damaged files to the user, because no good copy can take their place.
+    pub fn keep_damaged(&mut self) {
+        self.disk.extend(std::mem::take(&mut self.has_damaged).then_some(DiskRequest::KeepDamaged));
+    }
+
+    pub(super) fn drop_damaged(&mut self) {
+        self.disk.extend(std::mem::take(&mut self.has_damaged).then_some(DiskRequest::DropDamaged));
+    }
+
     /// The blocks on the disk that a restart would find.
     pub fn stored(&self) -> impl Iterator<Item = BlockId> {
         self.sealed.iter().copied()
@@ -77,10 +94,7 @@ impl Shelf {
 
     /// Drops what `ledger` has failed or expired; and, when an epoch begins, all that it does not keep.
     pub(super) fn prune(&mut self, ledger: &Ledger, new_epoch: bool) {
-        let wanted = |id: &BlockId| {
-            let undecided = id.round > ledger.decided() && !new_epoch;
-            undecided || ledger.kept().iter().any(|record| record.block(id.owner) == *id)
-        };
+        let wanted = |id: &BlockId| is_kept(ledger, *id) || (id.round > ledger.decided() && !new_epoch);
         self.blocks.retain(|id, _| wanted(id));
         self.cached.take_if(|(id, _)| !wanted(id));
         for id in self.written.iter().copied().filter(|id| !wanted(id)).collect::<Vec<_>>() {
@@ -88,6 +102,13 @@ impl Shelf {
         }
     }
 }
+
+pub(super) fn is_kept(ledger: &Ledger, id: BlockId) -> bool {
+    ledger.kept().iter().any(|record| record.block(id.owner) == id)
+}
+
+/// The one error of [`assemble`] that says nothing against the records, and may pass.
+pub(super) const NO_MEMORY: Malformed = Malformed("a block too large for memory");
 
 /// The block that these records of a store describe.
 pub(super) fn assemble(records: &[Bytes]) -> Result<Block, Malformed> {
@@ -100,7 +121,7 @@ pub(super) fn assemble(records: &[Bytes]) -> Result<Block, Malformed> {
     if covered != Some(values) {
         return Err(Malformed("the pieces don't make a whole block"));
     }
-    let mut block = Block::zeroed(spec.ty, values).ok_or(Malformed("a block too large for memory"))?;
+    let mut block = Block::zeroed(spec.ty, values).ok_or(NO_MEMORY)?;
     let mut run = Run::default();
     for bytes in pieces {
         Piece::decode(spec.ty, bytes, &mut run)?.apply(&run, spec.fill, &mut block)?;

@@ -106,6 +106,23 @@ impl Asker {
         self.results.sealed(&mut self.mail, id, &Ok(()));
     }
 
+    /// Lets time pass until the next timer, and gives the fetches that follow.
+    fn wait(&mut self, is_in_round: bool) -> Vec<(Nonce, BlockId)> {
+        self.mail.now = self.results.wake_at().expect("no timer");
+        self.results.tick(&mut self.mail, is_in_round);
+        self.fetches()
+    }
+
+    /// What the store is told to do with its damaged files, if anything.
+    fn verdict(&mut self) -> Option<&'static str> {
+        self.results.settle_damaged(true);
+        self.results.shelf.disk.drain(..).find_map(|request| match request {
+            DiskRequest::DropDamaged => Some("drop"),
+            DiskRequest::KeepDamaged => Some("keep"),
+            _ => None,
+        })
+    }
+
     /// Answers `open` and all later fetches, and syncs only when no more come. Gives the size of each such batch.
     fn serve_all(&mut self, mut open: Vec<(Nonce, BlockId)>) -> Vec<usize> {
         let mut batches = Vec::new();
@@ -199,4 +216,75 @@ fn a_new_epoch_waits_for_the_syncs_under_way_and_fetches_again_only_what_failed(
     assert!(asker.fetches().is_empty() && !asker.results.has_caught_up());
     asker.results.sealed(&mut asker.mail, copy, &Err("full".to_owned()));
     assert!(matches!(asker.fetches()[..], [(_, again)] if again == copy));
+}
+
+/// A rank that has stored its own block, and whose disk has refused its copy.
+fn after_a_refusal() -> (Asker, BlockId) {
+    let mut asker = Asker::start(1, Durability::Stored);
+    asker.results.shelf.has_damaged = true;
+    for _ in 0..2 {
+        let fetch = asker.fetches()[0];
+        asker.receive(fetch, true);
+    }
+    let [own, copy] = asker.seals()[..] else { panic!("not two seals") };
+    asker.sync(own);
+    asker.results.sealed(&mut asker.mail, copy, &Err("full".to_owned()));
+    (asker, copy)
+}
+
+#[test]
+fn a_block_that_the_disk_refuses_is_fetched_again_until_it_is_stored() {
+    let (mut asker, copy) = after_a_refusal();
+    for result in [Err("full".to_owned()), Ok(())] {
+        assert!(!asker.results.has_caught_up() && asker.results.is_short_of_copies());
+        assert_eq!(asker.results.take_refusal(), Some("full"));
+        assert_eq!((asker.results.take_refusal().is_some(), asker.verdict()), (false, None));
+        let [fetch] = asker.wait(false)[..] else { panic!("not one fetch") };
+        asker.receive(fetch, true);
+        assert_eq!(asker.seals(), [copy]);
+        asker.results.sealed(&mut asker.mail, copy, &result);
+    }
+    assert!(asker.results.has_caught_up() && !asker.results.is_short_of_copies());
+    assert_eq!(asker.verdict(), Some("drop"));
+}
+
+#[test]
+fn a_block_that_no_holder_has_leaves_the_rank_short_and_its_damaged_files_kept() {
+    let (mut asker, _) = after_a_refusal();
+    let fetch = asker.wait(false)[0];
+    asker.hear(Message::End(fetch.0));
+    assert!(asker.results.has_caught_up() && asker.results.is_short_of_copies());
+    assert_eq!(asker.verdict(), Some("keep"));
+}
+
+#[test]
+fn a_copy_that_turns_out_damaged_is_set_aside_and_fetched_again_between_rounds() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let first = asker.fetches();
+    asker.serve_all(first);
+    let copy = asker.record.block(Rank(1));
+    asker.results.loaded(&mut asker.mail, copy, Err("damaged".to_owned()));
+    assert!(matches!(asker.results.shelf.disk.pop_front(), Some(DiskRequest::SetAside(id)) if id == copy));
+    assert!(asker.wait(true).is_empty() && asker.results.is_short_of_copies() && asker.verdict().is_none());
+    let again = asker.wait(false);
+    asker.serve_all(again);
+    assert_eq!((asker.results.shelf.stored().count(), asker.verdict()), (2, Some("drop")));
+}
+
+#[test]
+fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let first = asker.fetches();
+    asker.serve_all(first);
+    // More than any address space holds.
+    let (width, pieces) = (1 << 31, 1_u64 << 17);
+    let label = Label { spec: asker.record.spec, values: u64::from(width) * pieces, memory: Bytes::new() };
+    let piece = |at| {
+        let mut bytes = Vec::new();
+        Piece { offset: at * u64::from(width), width }.encode(Type::F64, &Run::default(), &mut bytes);
+        bytes
+    };
+    let records = [encode(&label)].into_iter().chain((0..pieces).map(piece)).map(Bytes::from).collect();
+    asker.results.loaded(&mut asker.mail, asker.record.block(Rank(1)), Ok(records));
+    assert_eq!((asker.results.shelf.stored().count(), asker.results.shelf.disk.len()), (2, 0));
 }

@@ -149,6 +149,7 @@ impl Job {
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),
             blocks: disk.image.sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect(),
+            has_damaged: !disk.image.damaged.is_empty(),
             uptime: self.net.uptime(born, machine),
             entropy: rng.u64(..),
         };

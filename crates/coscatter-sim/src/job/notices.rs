@@ -21,7 +21,11 @@ impl Job {
                 self.cue(pid, Cue::Roster);
             }
             Notice::Ledger(ledger) => self.hear_ledger(pid, ledger)?,
-            Notice::Joined { .. } => process.caller.has_joined = true,
+            Notice::Joined { .. } => {
+                process.caller.has_joined = true;
+                let lacking = self.lacking(pid).into_iter().find(|&id| !self.judge.losses.may_have_lost(id));
+                ensure!(lacking.is_none(), "promise 9: {} has joined without {lacking:?}", self.name(pid));
+            }
             Notice::Answer(_, Answer::Closed) => _ = process.exit.get_or_insert((Exit::Closed, now)),
             Notice::Answer(ticket, answer) => {
                 if let Answer::Committed { stats, .. } = &answer {

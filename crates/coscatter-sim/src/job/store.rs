@@ -37,6 +37,14 @@ impl Job {
     }
 
     pub(super) fn spin_disk(&mut self, pid: Pid) -> Result<()> {
+        if matches!(self.processes[pid].disk.queue.front(), Some(DiskRequest::DropDamaged)) {
+            let (damaged, rank) = (&self.processes[pid].disk.image.damaged, self.net.ends[pid].rank);
+            let last = self.lacking(pid).into_iter().find(|id| id.owner == rank && damaged.contains(id));
+            ensure!(
+                last.is_none(),
+                "promise 13: the damaged file of {last:?} is deleted without a good copy"
+            );
+        }
         let process = &mut self.processes[pid];
         process.disk_is_busy = false;
         let Some(mut reply) = process.disk.step(&mut self.agenda.rng) else {
@@ -44,10 +52,8 @@ impl Job {
             return Ok(());
         };
         let is_sound = process.disk.health == Health::Sound;
-        let is_kept = |id: &BlockId| id.round <= process.caller.ledger.decided();
         match &mut reply {
             DiskReply::Loaded(id, Err(_)) if !is_sound => self.judge.losses.spoil(*id),
-            DiskReply::Sealed(id, Err(_)) if is_kept(id) => self.judge.losses.spoil(*id),
             DiskReply::Loaded(_, Ok(records)) if self.forger.is_some() && self.agenda.rng.one_in(4) => {
                 let at = self.agenda.rng.u32(..records.len() as u32) as usize;
                 records[at] = mangle::mutate(&mut self.agenda.rng, &records[at]);
@@ -58,6 +64,17 @@ impl Job {
         self.give(pid, Event::Disk(reply));
         self.start_disk(pid);
         Ok(())
+    }
+
+    /// The blocks and copies of kept rounds that a process should have on its disk, and has not.
+    pub(super) fn lacking(&self, pid: Pid) -> Vec<BlockId> {
+        let (process, rank) = (&self.processes[pid], self.net.ends[pid].rank);
+        let is_judged = self.scenario.is_stored() && self.judge.checks_answers();
+        let Some(roster) = process.roster.as_ref().filter(|_| is_judged) else { return Vec::new() };
+        let (owners, kept) =
+            (roster.topology().wards(rank).into_iter().chain([rank]), process.caller.ledger.kept());
+        let blocks = owners.flat_map(|owner| kept.iter().map(move |record| record.block(owner)));
+        blocks.filter(|id| !process.disk.image.sealed.contains_key(id)).collect()
     }
 
     /// On how many disks a block is.

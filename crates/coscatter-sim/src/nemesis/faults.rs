@@ -38,6 +38,16 @@ impl Nemesis {
                     job.kill(pid);
                     self.plan(job, about, Step::Restart(pid, if is_spared { Fate::Intact } else { fate }));
                 }
+                Kind::FullRestart => {
+                    let (fate, full) = (rng.pick(&[fate, Fate::Empty]), rng.up_to(ms(4000)));
+                    job.kill(pid);
+                    self.plan(
+                        job,
+                        about,
+                        Step::Restart(pid, if pid == victims[0] { fate } else { Fate::Intact }),
+                    );
+                    self.plan(job, about, Step::Fill(job.net.ends[pid].rank, full));
+                }
                 Kind::Wipe => {
                     let fate = if rng.bool() { fate } else { Fate::Intact };
                     job.kill(pid);
@@ -84,7 +94,7 @@ impl Nemesis {
         }
     }
 
-    fn spoil_disk(&mut self, job: &mut Job, pid: Pid, health: Health, lasts: Duration) {
+    pub(super) fn spoil_disk(&mut self, job: &mut Job, pid: Pid, health: Health, lasts: Duration) {
         job.processes[pid].disk.health = health;
         job.judge.bad_disks.insert(job.net.ends[pid].rank);
         if health == Health::Failing {

@@ -9,7 +9,7 @@ mod victims;
 pub use faults::restart;
 
 use crate::agenda::{Draw, Due, Pid, ms};
-use crate::disk::{Disk, Fate};
+use crate::disk::{Disk, Fate, Health};
 use crate::job::{Cue, Job};
 use crate::mangle::Forger;
 use crate::net::Cut;
@@ -35,6 +35,8 @@ enum Kind {
     /// A rank is started again while its older incarnation is only paused or cut off.
     Usurp,
     BadDisk,
+    /// Ranks crash, and come back on disks that are full for a while.
+    FullRestart,
     /// All ranks crash, and about half of them lose their disks.
     Wipe,
     /// A rank is started several times, and each process is held up soon after its start.
@@ -45,7 +47,8 @@ enum Kind {
 
 const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
 const DOWN: [Kind; 4] = [Kind::Crash, Kind::Crash, Kind::PowerLoss, Kind::LongPause];
-const OTHER: [Kind; 5] = [Kind::Crash, Kind::Partition, Kind::Usurp, Kind::BadDisk, Kind::PowerLoss];
+const OTHER: [Kind; 6] =
+    [Kind::Crash, Kind::Partition, Kind::Usurp, Kind::BadDisk, Kind::FullRestart, Kind::PowerLoss];
 
 #[derive(Debug)]
 enum Step {
@@ -54,6 +57,8 @@ enum Step {
     Strike(Option<Pid>),
     Start(Rank),
     Restart(Pid, Fate),
+    /// Fills the disk of the rank's newest process for so long.
+    Fill(Rank, Duration),
     /// Holds up the rank's newest process, and then starts this many more in turn.
     Feud(Rank, u32),
     Rival(Rank, u32),
@@ -174,6 +179,7 @@ impl Nemesis {
                 job.start(rank, job.scenario.places[rank.index()], disk);
             }
             Step::Restart(pid, fate) => restart(job, pid, fate, true),
+            Step::Fill(rank, lasts) => self.spoil_disk(job, job.newest(rank), Health::Full, lasts),
             Step::Feud(rank, left) => self.feud(job, rank, left),
             Step::Rival(rank, left) => {
                 restart(job, job.newest(rank), Fate::Empty, true);

@@ -60,6 +60,7 @@ const BUGS: &[(&str, coscatter_core::model::Bug)] = {
         ("reused-voter", Bug::ReusedVoter),
         ("uncommitted-read", Bug::UncommittedRead),
         ("inexact-sum", Bug::InexactSum),
+        ("failed-repair", Bug::FailedRepair),
     ]
 };
 

@@ -59,7 +59,9 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
         Durability::Stored => {
             Store::open(place(config, &key), &config.job).map(|(store, found)| (Some(store), found))?
         }
-        Durability::Bare => (None, Found { id: random()?, saved: None, blocks: Vec::new() }),
+        Durability::Bare => {
+            (None, Found { id: random()?, saved: None, blocks: Vec::new(), has_damaged: false })
+        }
     };
     let observer = Observer::new(config, &key)?;
     let net = Net::bind(NetConfig {
@@ -137,6 +139,7 @@ fn boot(
         seeds: config.seeds.clone(),
         saved: found.saved,
         blocks: found.blocks,
+        has_damaged: found.has_damaged,
         entropy: random()?,
     })
 }

@@ -5,12 +5,13 @@
 
 use super::block::{self, Encoder};
 use super::folder::{Folder, unreadable};
+use super::quarantine::Quarantine;
 use bytes::Bytes;
 use coscatter_core::model::BlockId;
 use rustix::fs::OFlags;
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 
 pub(super) const PREFIX: &str = "block-";
 /// A block up to this size takes one write, and its file is used again.
@@ -41,8 +42,12 @@ pub(super) struct Files {
 }
 
 impl Files {
-    /// Gives the intact blocks too, each with its first record. The unsealed and the damaged are removed.
-    pub fn open(folder: &Folder, stamp: u64) -> io::Result<(Files, Vec<(BlockId, Bytes)>)> {
+    /// Gives the intact blocks too, each with its first record. The unsealed and the damaged are set aside.
+    pub fn open(
+        folder: &Folder,
+        quarantine: &mut Quarantine,
+        stamp: u64,
+    ) -> io::Result<(Files, Vec<(BlockId, Bytes)>)> {
         let (mut sealed, mut blocks) = (HashMap::new(), Vec::new());
         for name in folder.names()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
             let mut first = None;
@@ -54,6 +59,8 @@ impl Files {
                     blocks.push((id, first.unwrap_or_default()));
                 }
                 Err(error) if !is_beyond_repair(&error) => return Err(unreadable(&name, &error)),
+                Err(_) if !is_blank(folder, &name) => quarantine.take(folder, &name),
+                // A second writing of a block that has been verified and synced, or no block at all.
                 _ => folder.remove(&name),
             }
         }
@@ -137,6 +144,12 @@ impl Files {
         }
     }
 
+    pub fn set_aside(&mut self, folder: &Folder, quarantine: &mut Quarantine, id: BlockId) {
+        if let Some(sealed) = self.sealed.remove(&id) {
+            quarantine.take(folder, &sealed.name);
+        }
+    }
+
     fn release(&mut self, folder: &Folder, Sealed { name, small }: Sealed) {
         let erase = || folder.open(&name, OFlags::WRONLY)?.write_all(&block::erased());
         if small && self.spares.len() < MAX_SPARES && erase().is_ok() {
@@ -158,6 +171,13 @@ impl Draft {
 fn read(folder: &Folder, name: &str, take: impl FnMut(Bytes)) -> io::Result<(BlockId, File)> {
     let file = folder.open(name, OFlags::RDONLY)?;
     Ok((block::decode(BufReader::with_capacity(SMALL_BYTES, &file), take)?, file))
+}
+
+/// Whether a file is empty, or is a spare.
+fn is_blank(folder: &Folder, name: &str) -> bool {
+    let (erased, mut start) = (block::erased(), Vec::new());
+    let read = |file: File| file.take(erased.len() as u64).read_to_end(&mut start);
+    folder.open(name, OFlags::RDONLY).and_then(read).is_ok() && (start.is_empty() || start == erased)
 }
 
 /// Whether a file is gone, or was read and is wrong. Any other error may pass, and this may be the last copy.

@@ -102,6 +102,10 @@ impl Folder {
         let _ = rustix::fs::unlinkat(&self.directory, name, AtFlags::empty());
     }
 
+    pub fn rename(&self, name: &str, to: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.directory, name, &self.directory, to)?)
+    }
+
     pub fn names(&self) -> io::Result<Vec<String>> {
         Dir::read_from(&self.directory)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))

@@ -8,6 +8,7 @@
 use super::files::{self, is_beyond_repair};
 use super::folder::{Folder, unreadable};
 use super::format::JOB_FORMAT;
+use super::quarantine::Quarantine;
 use super::{block, state};
 use coscatter_core::model::codec::checksum;
 use rustix::fs::OFlags;
@@ -58,7 +59,7 @@ impl JobRecord {
 }
 
 /// Records that the store serves the running job `name`. If it has another job's history, nothing is written.
-pub(super) fn claim(folder: &Folder, name: &str) -> io::Result<JobRecord> {
+pub(super) fn claim(folder: &Folder, quarantine: &mut Quarantine, name: &str) -> io::Result<JobRecord> {
     let found = JobRecord::read(folder.open(FILE, OFlags::RDONLY))?;
     let ours = JobRecord { name: name.to_owned(), is_closed: false };
     match &found {
@@ -74,6 +75,9 @@ pub(super) fn claim(folder: &Folder, name: &str) -> io::Result<JobRecord> {
         }
         // Damage to one disk must not keep a rank from restarting. The other ranks' stores still have the name.
         None => tracing::warn!("the store's record of its job's name is lost, so it is taken for `{name}`"),
+    }
+    if found.is_none() {
+        quarantine.take(folder, FILE);
     }
     if found.as_ref() != Some(&ours) {
         ours.write(folder)?;

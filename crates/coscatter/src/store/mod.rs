@@ -1,6 +1,6 @@
 //! A rank's disk: its saved state and its blocks, in one locked folder, served by one thread.
 //!
-//! A fault of the disk is an error in a reply. What is read at the start and is wrong is not there.
+//! A fault of the disk is an error in a reply. What is read at the start and is wrong is set aside.
 //! A store of another format or of another job is refused untouched.
 //! What cannot be read is never given up, since the error may pass.
 
@@ -10,6 +10,7 @@ mod files;
 mod folder;
 mod format;
 mod job;
+mod quarantine;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ pub(crate) use job::MAX_NAME_BYTES;
 pub use job::holds_unclosed_job;
 
 use crate::error::{Error, Result};
+use crate::logs::Logs;
 use crate::threads;
 use backlog::Backlog;
 use bytes::Bytes;
@@ -26,6 +28,7 @@ use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use files::{Files, is_beyond_repair};
 use folder::Folder;
 use job::JobRecord;
+use quarantine::Quarantine;
 use state::StateFile;
 use std::io;
 use std::sync::Arc;
@@ -39,12 +42,15 @@ pub(crate) struct Found {
     pub saved: Option<Bytes>,
     /// The sealed blocks, each with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
+    /// Other files were damaged, and have been set aside.
+    pub has_damaged: bool,
 }
 
 pub(crate) struct Store {
     job: JobRecord,
     files: Files,
     state: StateFile,
+    quarantine: Quarantine,
     folder: Folder,
 }
 
@@ -57,16 +63,24 @@ impl Store {
             let mut folder = Folder::lock(place)?;
             let is_ours =
                 |name: &str| [folder::STATE, job::FILE].contains(&name) || name.starts_with(files::PREFIX);
-            let claimed = format::check(&folder, is_ours).and_then(|()| job::claim(&folder, job_name));
-            let job = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?));
+            let claimed = format::check(&folder, is_ours).and_then(|()| {
+                let mut quarantine = Quarantine::open(&folder, random()?)?;
+                Ok((job::claim(&folder, &mut quarantine, job_name)?, quarantine))
+            });
+            let (job, mut quarantine) = claimed.inspect_err(|_| folder.leave_untouched())?;
+            let set_aside = |bytes: &[u8]| quarantine.copy(&folder, folder::STATE, bytes);
+            let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?, set_aside));
             if !matches!(opened, Ok((_, None))) {
                 folder.keep_for_restart();
             }
             let (state, saved) = opened?;
-            let (files, blocks) = Files::open(&folder, random()?)?;
-            let found = Found { id: state.id(), saved, blocks };
-            io::Result::Ok((Store { job, files, state, folder }, found))
+            let (files, blocks) = Files::open(&folder, &mut quarantine, random()?)?;
+            // Without a state a new job may begin here, and its later processes must not take these for its own.
+            if saved.is_none() {
+                quarantine.orphan(&folder)?;
+            }
+            let found = Found { id: state.id(), saved, blocks, has_damaged: !quarantine.is_empty() };
+            io::Result::Ok((Store { job, files, state, quarantine, folder }, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
     }
@@ -74,8 +88,9 @@ impl Store {
     /// Starts the store's thread. It reports each reply, or an error if it has died.
     pub fn serve(mut self, report: impl Fn(Result<DiskReply>) + Send + 'static) -> Result<Serving> {
         let ((orders, inbox), backlog) = (channel(), Arc::new(Backlog::default()));
-        let waiting = backlog.clone();
+        let (waiting, subscriber) = (backlog.clone(), tracing::dispatcher::get_default(Clone::clone));
         let thread = threads::spawn("coscatter-store", move || {
+            let _logs = Logs::share(subscriber);
             if let Err(error) =
                 threads::contain(|| self.run(&inbox, &waiting, &mut |reply| report(Ok(reply))))
             {
@@ -110,6 +125,9 @@ impl Store {
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, &record),
                 DiskRequest::Seal(id) => sealed.push((id, self.files.seal(&self.folder, id))),
                 DiskRequest::Remove(id) => self.files.remove(&self.folder, id),
+                DiskRequest::SetAside(id) => self.files.set_aside(&self.folder, &mut self.quarantine, id),
+                DiskRequest::DropDamaged => self.quarantine.delete(&self.folder),
+                DiskRequest::KeepDamaged => self.quarantine.keep(&self.folder),
                 DiskRequest::Save(state) => {
                     self.confirm(&mut sealed, reply);
                     self.folder.keep_for_restart();

@@ -64,8 +64,13 @@ pub(super) struct StateFile {
 }
 
 impl StateFile {
-    /// Reads the newest intact slot. With none, the store is a new one: it gets `new_id`.
-    pub fn open(file: File, new_id: u64) -> io::Result<(StateFile, Option<Bytes>)> {
+    /// Reads the newest intact slot. With none, the store is a new one: it gets `new_id`, and any
+    /// damaged bytes go to `set_aside` before they are overwritten.
+    pub fn open(
+        file: File,
+        new_id: u64,
+        set_aside: impl FnOnce(&[u8]) -> io::Result<()>,
+    ) -> io::Result<(StateFile, Option<Bytes>)> {
         let mut bytes = Vec::new();
         (&file)
             .take(2 * SLOT_BYTES as u64)
@@ -73,12 +78,14 @@ impl StateFile {
             .map_err(|error| unreadable(STATE, &error))?;
         let slots =
             bytes.chunks(SLOT_BYTES).enumerate().filter_map(|(at, slot)| Some((at, Slot::decode(slot)?)));
-        let (newest, slot) = slots.max_by_key(|(_, slot)| slot.saves).unwrap_or_else(|| {
-            if !bytes.is_empty() {
-                tracing::warn!("the store's saved state is damaged, so it counts as a new store");
-            }
-            (0, Slot { id: new_id, saves: 0, state: &[] })
-        });
+        let intact = slots.max_by_key(|(_, slot)| slot.saves);
+        if intact.is_none() && !bytes.is_empty() {
+            tracing::warn!(
+                "the store's saved state is damaged, so it is set aside, and the store counts as new"
+            );
+            set_aside(&bytes)?;
+        }
+        let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: &[] }));
         // Writing both slots in full claims their space and mends a damaged one. It also makes
         // durable what a crashed process had written and not synced, before anything relies on it.
         let mut image = slot.encode();

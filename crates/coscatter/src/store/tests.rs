@@ -2,7 +2,9 @@ use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
 use super::state::Slot;
 use super::*;
-use coscatter_core::model::DiskRequest::{Append, Load, Remove, Save, Seal};
+use coscatter_core::model::DiskRequest::{
+    Append, DropDamaged, KeepDamaged, Load, Remove, Save, Seal, SetAside,
+};
 use coscatter_core::model::{EpochId, Rank, Round};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -93,8 +95,14 @@ fn a_restart_finds_the_id_the_last_state_and_the_sealed_blocks_only() {
     drop(store);
 
     let (mut store, found) = open(folder.path());
-    assert_eq!(found, Found { id: first.id, saved: Some("new".into()), blocks: vec![(id(1), "a".into())] });
-    assert_eq!(ask(&mut store, [Load(id(1)), Load(id(2)), Load(id(3))]), ["a||b", "error", "error"]);
+    assert_eq!(
+        found,
+        Found { saved: Some("new".into()), blocks: vec![(id(1), "a".into())], has_damaged: true, ..first }
+    );
+    assert_eq!(
+        ask(&mut store, [Load(id(1)), Load(id(2)), Load(id(3)), DropDamaged]),
+        ["a||b", "error", "error"]
+    );
     assert_eq!(files(folder.path()), 2);
 }
 
@@ -107,7 +115,9 @@ fn a_sealed_block_stands_until_its_replacement_is_sealed() {
     assert_eq!(ask(&mut store, requests.concat()), ["sealed 1", "old", "sealed 1", "new"]);
     ask(&mut store, [Append(id(1), "unsealed".into())]);
     drop(store);
-    assert_eq!(open(folder.path()).1.blocks, [(id(1), "new".into())]);
+    let (mut store, found) = open(folder.path());
+    assert_eq!(found.blocks, [(id(1), "new".into())]);
+    ask(&mut store, [DropDamaged]);
     assert_eq!(files(folder.path()), 2);
 }
 
@@ -133,8 +143,10 @@ fn one_damaged_slot_loses_nothing_and_two_make_a_new_store() {
     let old_id = open(folder.path()).1.id;
     flip(&state, 9);
     flip(&state, SLOT_BYTES + 9);
+    let damaged = fs::read(&state).unwrap();
     let found = open(folder.path()).1;
-    assert!(found.id != old_id && found.saved.is_none());
+    assert!(found.id != old_id && found.saved.is_none() && found.has_damaged);
+    assert!(has_file(folder.path(), "orphaned-state", &damaged));
 }
 
 #[test]
@@ -149,7 +161,7 @@ fn saving_never_changes_the_size_of_the_file() {
 }
 
 #[test]
-fn a_block_damaged_later_fails_to_load_and_is_gone_after_a_restart() {
+fn a_block_damaged_later_fails_to_load_and_is_no_block_after_a_restart() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
     ask(&mut store, block(1, &["first", "second"]));
@@ -158,7 +170,56 @@ fn a_block_damaged_later_fails_to_load_and_is_gone_after_a_restart() {
     assert_eq!(ask(&mut store, [Load(id(1))]), ["error"]);
     drop(store);
     assert_eq!(open(folder.path()).1.blocks, []);
-    assert_eq!(files(folder.path()), 2);
+    assert_eq!(files(folder.path()), 3);
+}
+
+fn has_file(folder: &Path, prefix: &str, bytes: &[u8]) -> bool {
+    let is_named = |path: &Path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix);
+    contents(folder).iter().any(|(its, path)| its == bytes && is_named(path))
+}
+
+/// A store whose only block has a flipped bit, and the bytes of that file.
+fn with_damage(at: usize, first: Vec<DiskRequest>) -> (tempfile::TempDir, Vec<u8>) {
+    let folder = tempdir().unwrap();
+    ask(&mut open(folder.path()).0, [first, block(1, &["a"])].concat());
+    flip(&names(folder.path())[0], at);
+    let bytes = fs::read(&names(folder.path())[0]).unwrap();
+    (folder, bytes)
+}
+
+#[test]
+fn a_damaged_file_is_set_aside_through_restarts_until_the_core_has_a_good_copy() {
+    // In the magic, the version, their checksum and the title.
+    for at in [5, 8, 12, FORMAT_BYTES] {
+        let (folder, bytes) = with_damage(at, vec![Save("s".into())]);
+        drop(open(folder.path()));
+        let (mut store, found) = open(folder.path());
+        assert!(found.has_damaged && has_file(folder.path(), "damaged-block", &bytes));
+        ask(&mut store, [DropDamaged]);
+        assert_eq!(files(folder.path()), 1);
+    }
+}
+
+#[test]
+fn no_later_process_deletes_a_damaged_file_that_was_kept_or_that_no_state_tied_to_the_job() {
+    for (first, then) in [(vec![Save("s".into())], KeepDamaged), (vec![], Save("new job".into()))] {
+        let (folder, bytes) = with_damage(FORMAT_BYTES, first);
+        ask(&mut open(folder.path()).0, [then]);
+        let (mut store, found) = open(folder.path());
+        ask(&mut store, [DropDamaged]);
+        assert!(!found.has_damaged && has_file(folder.path(), "orphaned-block", &bytes));
+    }
+}
+
+#[test]
+fn a_block_that_is_set_aside_keeps_its_bytes_while_its_replacement_is_written() {
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    ask(&mut store, block(1, &["unusable"]));
+    let bytes = fs::read(&names(folder.path())[0]).unwrap();
+    let requests = [vec![SetAside(id(1)), Load(id(1))], block(1, &["good"]), vec![Load(id(1))]];
+    assert_eq!(ask(&mut store, requests.concat()), ["error", "sealed 1", "good"]);
+    assert!(has_file(folder.path(), "damaged-block", &bytes));
 }
 
 fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {

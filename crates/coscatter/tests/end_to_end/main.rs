@@ -12,6 +12,7 @@ mod formats;
 mod housekeeping;
 mod inputs;
 mod jobs;
+mod repairs;
 mod restarts;
 mod rounds;
 mod statistics;

@@ -154,7 +154,7 @@ impl Council {
     }
 
     pub fn called(&mut self, now: Time) {
-        self.tally.called_at = Some(now);
+        self.tally.called_at.get_or_insert(now);
     }
 
     pub fn vote_yes(&mut self, spec: Spec, balance: u64, (me, first_index): (Rank, u64)) {

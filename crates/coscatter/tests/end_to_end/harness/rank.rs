@@ -38,6 +38,8 @@ pub enum Order {
     ReadAll(Round),
     Outcome(Round),
     LastCommitted,
+    /// Asks the status which ranks are short of copies.
+    Shortage,
     /// Tries the world in a forked child.
     Fork,
     /// Forks a child that does nothing, and lives as long as the job's folder.
@@ -55,6 +57,7 @@ pub enum Got {
     Commit { round: Round, tag: u64 },
     Done,
     Child { pid: i32 },
+    Ranks(Vec<Rank>),
     Failed { round: Round, fault: Fault, host: String },
     InDoubt(Round, Vec<Rank>),
     Lost(Rank),
@@ -142,6 +145,7 @@ impl Caller {
             }
             Order::Outcome(round) => Ok(self.world.outcome(round, None)?.map_or(Got::Done, commit)),
             Order::LastCommitted => Ok(self.world.last_committed().map_or(Got::Done, commit)),
+            Order::Shortage => Ok(Got::Ranks(self.world.status()?.short_of_copies)),
             Order::Fork => Ok(self.fork()),
             Order::ForkIdler => Ok(fork_idler()),
             Order::Subscribe => {

@@ -1,0 +1,81 @@
+//! Damaged files, which are set aside under other names and never read again.
+//!
+//! Invariant: such a file is deleted only when the core says that all which this rank must hold is durable again.
+//! A block that a crash left unfinished can't be told from one that was cut short later, so it goes the same way.
+
+use super::folder::Folder;
+use rustix::fs::OFlags;
+use std::io::{self, Write};
+
+/// Waits for a good copy. The next process on this store waits on.
+const DAMAGED: &str = "damaged-";
+/// May be all that is left of something. No later process deletes it.
+const ORPHANED: &str = "orphaned-";
+
+pub(super) struct Quarantine {
+    /// The files that wait for the core's word.
+    names: Vec<String>,
+    /// Makes new names differ from those of earlier processes.
+    stamp: u64,
+}
+
+impl Quarantine {
+    pub fn open(folder: &Folder, stamp: u64) -> io::Result<Quarantine> {
+        let names = folder.names()?.into_iter().filter(|name| name.starts_with(DAMAGED)).collect();
+        Ok(Quarantine { names, stamp })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    fn new_name(&mut self, name: &str) -> String {
+        self.stamp = self.stamp.wrapping_add(1);
+        format!("{DAMAGED}{name}-{:016x}", self.stamp)
+    }
+
+    /// Sets a file aside. One that can't be renamed stays, and is met again at the next start.
+    pub fn take(&mut self, folder: &Folder, name: &str) {
+        let aside = self.new_name(name);
+        self.names.extend(folder.rename(name, &aside).ok().map(|()| aside));
+    }
+
+    /// Sets aside, durably, the bytes of a file that must keep its name.
+    pub fn copy(&mut self, folder: &Folder, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let aside = self.new_name(name);
+        let mut file = folder.open(&aside, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let copied = file.write_all(bytes).and_then(|()| file.sync_data()).and_then(|()| folder.sync());
+        copied.inspect_err(|_| folder.remove(&aside))?;
+        self.names.push(aside);
+        Ok(())
+    }
+
+    /// Renames the files so that only this process can still delete them.
+    pub fn orphan(&mut self, folder: &Folder) -> io::Result<()> {
+        for name in &mut self.names {
+            if let Some(orphaned) = name.strip_prefix(DAMAGED).map(|rest| format!("{ORPHANED}{rest}")) {
+                folder.rename(name, &orphaned)?;
+                *name = orphaned;
+            }
+        }
+        if self.is_empty() { Ok(()) } else { folder.sync() }
+    }
+
+    pub fn keep(&mut self, folder: &Folder) {
+        let renamed = self.orphan(folder);
+        let (count, path) = (std::mem::take(&mut self.names).len(), folder.path().display());
+        match renamed {
+            _ if count == 0 => {}
+            Ok(()) => tracing::warn!(
+                "{count} damaged file(s) have no good copy, and stay as {path}/{ORPHANED}* until you remove them"
+            ),
+            Err(error) => tracing::warn!(
+                "{count} damaged file(s) have no good copy; to keep them, move {path}/{DAMAGED}* away: {error}"
+            ),
+        }
+    }
+
+    pub fn delete(&mut self, folder: &Folder) {
+        self.names.drain(..).for_each(|name| folder.remove(&name));
+    }
+}
