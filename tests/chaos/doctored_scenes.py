@@ -364,3 +364,27 @@ def buffers_are_over_the_budget(history):
     process = history.processes[0]
     usage = {"is": "usage", "buffers": process.settings["budget"] + 1, "sweeps": 1, "t": history.ended}
     process.all.append(usage)
+
+
+def a_store_is_seen(history, **seen):
+    history.faults[0].update(seen)
+
+
+@breaks("V")
+def a_store_of_another_version_is_taken_up(history):
+    a_store_is_seen(history, foreign={"tried": [history.processes[0].name], "before": [], "after": []})
+
+
+@breaks("V")
+def a_store_of_another_version_is_changed(history):
+    a_store_is_seen(history, foreign={"tried": [], "before": [[["state", "a"]]], "after": [[["state", "b"]]]})
+
+
+@breaks("V")
+def a_damaged_file_goes_before_a_good_copy_comes(history):
+    a_store_is_seen(history, damaged={"files": 2, "left": 1})
+
+
+@breaks("S")
+def a_shortage_of_copies_is_not_shown(history):
+    a_store_is_seen(history, repairing=True, shortage={"listed": [], "warned": list(range(history.size))})

@@ -26,6 +26,7 @@ SCENES = {
     6_000_003: (6, "kill during a cut until named"),
     7_000_000: (4, "launchers ended by out of restarts"),
     9_000_001: (5, "restarts on empty disks"),
+    12_000_001: (8, "repairs on full disks"),
     14_000_000: (3, "kills that a child outlived"),
 }
 # A reused voter shows in 9 of 10 such jobs.
@@ -71,6 +72,12 @@ def a_reused_voter_is_caught(out):
             f"  kept in {out}",
         )
     ]
+
+
+def a_failed_repair_is_caught(out):
+    folder, _, violations = run_job(out, 12_000_000, 1, ["a_repair_meets_a_full_disk"], "failed-repair")
+    found = {promise for promise, _ in violations}
+    return [verdict("planted failed-repair is caught", 9 in found, f"  kept in {folder}")]
 
 
 def is_caught(out, bug):
@@ -119,6 +126,7 @@ def main():
         tests += [testbeds.submit(is_caught, out, bug) for bug in PLANTED]
         if can_play_scenes():
             tests += [testbeds.submit(a_reused_voter_is_caught, out)]
+            tests += [testbeds.submit(a_failed_repair_is_caught, out)]
             tests += [testbeds.submit(scenes_keep_their_promises, out, seed) for seed in SCENES]
         else:
             print("chaos: scenes ... skipped: they need /dev/fuse")

@@ -1,9 +1,10 @@
 """Holds a job's records against the promises of PROMISES.md. It shares no code with the library."""
 
-from . import answers, faults, losses, memory, outcomes, scenes, waiting
+from . import answers, faults, losses, memory, outcomes, scenes, stores, waiting
 from .history import History
 
-CHECKS = [it for part in (outcomes, answers, faults, losses, scenes, waiting, memory) for it in part.CHECKS]
+PARTS = (outcomes, answers, faults, losses, scenes, stores, waiting, memory)
+CHECKS = [it for part in PARTS for it in part.CHECKS]
 
 
 def violations(history: History):

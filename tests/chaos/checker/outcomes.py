@@ -4,6 +4,7 @@ import bisect
 import itertools
 
 from .forgetting import VETOES
+from .stores import was_refused
 
 
 def one_outcome_everywhere(history):
@@ -241,7 +242,7 @@ def all_ends_well(history):
     for process in history.processes:
         for stop in process.events["stop"]:
             superseded = stop.get("superseded") and process.replaced < stop["t"] + history.skew
-            if could_not_join(history, process, stop):
+            if could_not_join(history, process, stop) or was_refused(history, process):
                 continue
             if not superseded and not (lost and stop.get("log lost")):
                 yield "L2", f"{process} stopped at {history.at(stop['t'])}: {stop}"

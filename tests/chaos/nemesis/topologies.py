@@ -158,6 +158,19 @@ FETCHES = [
     Topology("6+1+1-fetches", (6, 1, 1), mbit=20, **FETCHING),
     Topology("6x2-fetches", (2,) * 6, mbit=10, **FETCHING),
 ]
+# Copies are made again on full disks, and stores are damaged or of another version.
+FIRST_REPAIR_SEED = 12_000_000
+MENDING = (
+    "a_repair_meets_a_full_disk",
+    "ranks_meet_stores_of_a_later_version",
+    "damaged_files_wait_for_good_copies",
+)
+REPAIRING = {"mbit": 100, "cells": 30_000, "writes": 30_000, "keep": 8, "scenes": MENDING}
+REPAIRS = [
+    Topology("2x2-repairs", (2, 2), **REPAIRING),
+    Topology("3x1-repairs", (1,) * 3, **REPAIRING),
+    Topology("4x2-repairs", (2,) * 4, **REPAIRING),
+]
 # Ranks fork children, which live on when their parents are killed.
 FIRST_FORK_SEED = 14_000_000
 FORKING = {**LIGHT, "timeout": 10, "forks": True, "scenes": ("kill_a_parent",)}
@@ -181,6 +194,7 @@ RANGES = {
     FIRST_HICCUP_SEED: HICCUPS,
     FIRST_GATE_SEED: GATES,
     FIRST_FETCH_SEED: FETCHES,
+    FIRST_REPAIR_SEED: REPAIRS,
     FIRST_FORK_SEED: FORKS,
 }
 

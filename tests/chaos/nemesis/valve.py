@@ -66,6 +66,7 @@ class Valve:
         self.folder.mkdir()
         self.failing, self.sync_seconds = set(), 0
         self.syncs_left = 0  # before it begins to fail
+        self.room_bytes, self.used_bytes = None, 0  # by which files may still grow, if that is limited
         self.nodes, self.lookups, self.listings = {}, {}, {}
         self.device = mount(self.folder)
         threading.Thread(target=self._serve, daemon=True).start()
@@ -175,6 +176,11 @@ class Valve:
 
     def write(self, node, body):
         handle, offset = struct.unpack_from("QQ", body)
+        if (room := self.room_bytes) is not None:
+            growth = max(0, offset + len(body) - 40 - os.fstat(handle).st_size)
+            if self.used_bytes + growth > room:
+                raise OSError(errno.ENOSPC, "the disk is full")
+            self.used_bytes += growth
         return struct.pack("I4x", os.pwrite(handle, body[40:], offset))
 
     def fallocate(self, node, body):

@@ -127,6 +127,20 @@ class Stage:
                 return
             self.hold(0.3)
 
+    def note_shortage(self, fault):
+        """Asks until `status` lists all victims as short of copies, or that is overdue. Notes who has warned."""
+        until, victims = time.time() + NEWS_SECONDS + 1, set(fault["ranks"])
+        while True:
+            ask = self.ask([])
+            listed = [it["rank"] for it in ask["said"].get("short_of_copies", [])] if not ask["code"] else []
+            if victims <= set(listed) or ask["began"] > until:
+                break
+            self.hold(0.3)
+        log = lambda rank: (RECORDS / f"{self.job.processes[rank].name}.log").read_text(errors="replace")
+        warns = lambda rank: any("warn" in it and "No space" in it for it in log(rank).splitlines())
+        self.hold(NEWS_SECONDS, lambda: all(map(warns, victims)))
+        fault["shortage"] = {"listed": listed, "warned": sorted(filter(warns, victims))}
+
     def note_warnings(self, fault):
         """Waits for a warning that names a victim, which is due once a round has been open for the timeout."""
         logs = [RECORDS / f"{it.name}.log" for it in self.job.processes]
