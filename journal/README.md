@@ -73,6 +73,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |
 | [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |
+| [repairs-and-formats](repairs-and-formats.md) | How did a full disk and an upgrade lose committed rounds, and why did no check see it? |
 | [runtime](runtime.md) | Which thread drives the protocol? |
 
 ## Around the library

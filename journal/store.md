@@ -44,7 +44,7 @@ from passing as part of a torn one. Larger files are removed at once, so that th
 - At the start it verifies every block, a record at a time, and syncs all that it keeps. A crashed
   process can leave a whole file in the page cache that is not yet on the disk.
 - Writing to a deleted file succeeds. So after each sync it checks that its state file still has a name.
-- It deletes only what it has read and found wrong. Any other error fails the start and names the file, or has a load tried again.
+- It [sets aside](repairs-and-formats.md) only what it has read and found wrong. Any other error fails the start and names the file, or has a load tried again.
   At first an I/O error counted as damage too, so that a bad sector would heal by itself. [That lost data](bugs-found.md#io-errors-that-pass).
 
 ## Limits
