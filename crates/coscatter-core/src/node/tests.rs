@@ -46,6 +46,7 @@ impl Alone {
             seeds: Vec::new(),
             saved: store.saved.clone(),
             blocks,
+            has_damaged: false,
             uptime: Default::default(),
             entropy: 1,
         };
