@@ -381,3 +381,27 @@ def a_replaced_neighbours_pool_stays_mapped(history):
     maps(old, "/memfd:pool", "rw-s", old.ended)
     for other in (it[-1] for it in history.by_rank if it[-1].rank != old.rank):
         maps(other, "/memfd:pool", "r--s", history.ended + 5)
+
+
+def a_store_is_seen(history, **seen):
+    history.faults[0].update(seen)
+
+
+@breaks("V")
+def a_store_of_another_version_is_taken_up(history):
+    a_store_is_seen(history, foreign={"tried": [history.processes[0].name], "before": [], "after": []})
+
+
+@breaks("V")
+def a_store_of_another_version_is_changed(history):
+    a_store_is_seen(history, foreign={"tried": [], "before": [[["state", "a"]]], "after": [[["state", "b"]]]})
+
+
+@breaks("V")
+def a_damaged_file_goes_before_a_good_copy_comes(history):
+    a_store_is_seen(history, damaged={"files": 2, "left": 1})
+
+
+@breaks("S")
+def a_shortage_of_copies_is_not_shown(history):
+    a_store_is_seen(history, repairing=True, shortage={"listed": [], "warned": list(range(history.size))})
