@@ -73,6 +73,38 @@ command; one thread drove all ranks).
 Handshake messages carry a checksum beside their tag. Without it a flipped bit would look like another job's
 key, which is a refusal, and the core would take a live rank for dead.
 
+## What a bulk frame costs
+
+**Payload buffers are recycled (`channel/buffers.rs`). Nothing else that was tried paid.** On a fast link a write is ten
+bytes of a message of 100 to 256 KB. glibc gives freed buffers of that size back to the kernel, so the next one
+is faulted in and cleared page by page.
+
+```sh
+cargo test --release -p coscatter --lib net::tests::bulk -- --ignored --nocapture
+```
+
+Eight threads, each with a whole `Net`, send all to all over loopback TCP. A message is copied out of a pool of 32 MiB,
+checksummed at both ends, added into a table and answered. The figures are nanoseconds of processor time for ten bytes, sender and
+receiver together, with 40 messages in flight from each: the medians of two series of five, on a crowded machine. The last
+five rows were edits to the source.
+
+| | ns | page faults beyond the pools', in 28 GB |
+|---|---|---|
+| buffers from malloc | 7.0, 8.0 | 1.2 and 1.9 million |
+| **recycled, up to 4 MiB idle** | **5.8, 6.0** | **0.2 million** |
+| up to 8 MiB idle | 5.7, 6.2 | 0.2 million |
+| a turn of 1 MiB, not 4 | 5.4, 6.3 | |
+| a turn and a link's share of 256 KiB | 5.7, 6.3 | |
+| socket buffers fixed at 1 MiB | 6.0, 5.8 | |
+| no checksums | 6.0, 5.4 | |
+
+- By `perf`, the copy out of the pool, the kernel's two copies and its clearing of new socket pages are nearly half of the
+  work, the adding is a third, and the two checksums a tenth.
+- **The wrong guess was that shorter turns would keep received bytes in the cache.** It made no difference that the noise lets one see.
+- **Checksums stay, also within a host.** They cost about 0.3 ns at each end, writes no longer pass through the rings, and
+  the simulator damages frames on every link.
+- A buffer has one of four sizes for each power of two, so a held payload can take a quarter more than its length.
+
 ## Not tried
 
 `TCP_NOTSENT_LOWAT`. An urgent frame overtakes only what is still in our queue, not what the kernel holds for

@@ -1,5 +1,6 @@
 //! Tests with real sockets. One thread turns all the ranks of a job, so a test decides who runs when.
 
+mod bulk;
 mod confined;
 mod links;
 mod measure;
