@@ -1,5 +1,6 @@
 //! What every part of the network side needs: who this rank is, the time, and the set of watched sockets.
 
+use crate::close_on_fork::CloseOnFork;
 use crate::key::Key;
 use coscatter_core::Node;
 use coscatter_core::channel::Buffers;
@@ -9,7 +10,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use std::cell::Cell;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
@@ -85,7 +86,7 @@ pub(super) struct Context {
     pub terms: Terms,
     pub host: HostName,
     /// What local links pass on. Without it, no other rank has this host name.
-    pub pool_file: Option<OwnedFd>,
+    pub pool_file: Option<CloseOnFork>,
     pub poll: mio::Poll,
     /// Read before and after each wait.
     pub now: Instant,

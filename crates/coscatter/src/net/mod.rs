@@ -100,7 +100,7 @@ impl Net {
         }
         Ok(Net {
             address,
-            pool: pool::map_own(context.pool_file.as_ref(), &config.terms)?,
+            pool: pool::map_own(context.pool_file.as_deref(), &config.terms)?,
             waker: Arc::new(waker),
             events: mio::Events::with_capacity(EVENTS_A_TURN),
             door: Door::new(listeners, places),

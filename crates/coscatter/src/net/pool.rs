@@ -2,6 +2,7 @@
 //!
 //! A pool is a nameless file, so it lasts only while somebody maps it. The handshake of a local link passes it.
 
+use crate::close_on_fork::CloseOnFork;
 use crate::error::Error;
 use coscatter_core::model::{Access, Incarnation, Region, Terms};
 use rustix::fs::{self, FallocateFlags, MemfdFlags, SealFlags};
@@ -11,12 +12,12 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
 
 /// A nameless file of `bytes`. It is sealed: shrinking it would kill whoever touched its end.
-pub(super) fn sealed_file(name: &str, bytes: usize) -> io::Result<OwnedFd> {
+pub(super) fn sealed_file(name: &str, bytes: usize) -> io::Result<CloseOnFork> {
     // Asking for more would raise SIGXFSZ.
     if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < bytes as u64) {
         return Err(io::Error::other(format!("ulimit -f allows no file of {bytes} bytes")));
     }
-    let file = fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    let file = CloseOnFork::open(|| fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING))?;
     fs::ftruncate(&file, bytes as u64)?;
     fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(file)

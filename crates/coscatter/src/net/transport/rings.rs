@@ -7,6 +7,7 @@
 //! checks the other's at every use, and copies bytes out before anybody looks at them.
 
 use super::Transport;
+use crate::close_on_fork::CloseOnFork;
 use crate::net::pool::{sealed_bytes, sealed_file};
 use crate::net::socket::{Socket, if_ready};
 use memmap2::{MmapOptions, MmapRaw};
@@ -49,7 +50,7 @@ pub(in crate::net) struct Rings {
 
 impl Rings {
     /// A file for two rings of `ring_bytes`.
-    pub fn new_file(ring_bytes: usize) -> io::Result<OwnedFd> {
+    pub fn new_file(ring_bytes: usize) -> io::Result<CloseOnFork> {
         sealed_file("coscatter-rings", COUNTERS_BYTES + 2 * ring_bytes)
     }
 
@@ -255,7 +256,7 @@ mod tests {
         let unsealed = fs::memfd_create("test", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING).unwrap();
         fs::ftruncate(&unsealed, (COUNTERS_BYTES + 2 * SIZE) as u64).unwrap();
         let odd = [0, 100, 2 * LARGEST_RING_BYTES].map(|size| Rings::new_file(size).unwrap());
-        for file in odd.iter().chain([&unsealed]) {
+        for file in odd.iter().map(|file| &**file).chain([&unsealed]) {
             assert!(Rings::new(Socket::pair().0, file, true).is_err());
         }
         assert!(fs::ftruncate(Rings::new_file(SIZE).unwrap(), 0).is_err());
