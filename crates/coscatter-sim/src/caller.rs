@@ -142,7 +142,7 @@ impl Caller {
             (Call::Refuse(BadInput::Refused { why: "a null pointer".into() }), Submission::BadInput)
         } else {
             let shape = around.judge.shape(round);
-            let (mut batch, mut spec) = (shape.draw(rng), shape.spec);
+            let (mut batch, mut spec) = (shape.draw(self.rank, rng), shape.spec);
             match blunder {
                 Some(1) => batch.bits.push(0),
                 Some(2) => {

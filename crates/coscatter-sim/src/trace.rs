@@ -8,6 +8,11 @@ pub fn is_control(frame: &Frame) -> bool {
     frame.header[4] == 0 && matches!(frame.payload.first(), Some(0 | 2 | 3))
 }
 
+/// Whether a frame carries a message.
+pub fn is_numbered(frame: &Frame) -> bool {
+    frame.header[4] <= 1
+}
+
 /// A frame, on one line.
 pub fn describe(frame: &Frame) -> String {
     let word = |at: usize| frame.header[at..].first_chunk().map_or(0, |word| i32::from_le_bytes(*word));

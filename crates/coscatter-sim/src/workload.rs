@@ -8,6 +8,17 @@ use fastrand::Rng;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// Where the writes of a prescribed round land.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Pattern {
+    /// Anywhere, evenly.
+    Calm,
+    /// In the rank's own block, but 5% in a neighbour's.
+    Halo,
+    /// Like calm, but 30% on 0.1% of the cells, from so many hundredths of the array on.
+    Storm(u64),
+}
+
 /// What all ranks' calls of one round share.
 #[derive(Clone)]
 pub struct Shape {
@@ -16,20 +27,35 @@ pub struct Shape {
     /// Where some of the writes pile up, and how many in a hundred.
     hot: Range<u64>,
     hot_percent: u32,
+    is_halo: bool,
     /// How many binades the floats span.
     binades: u64,
     writes: Range<usize>,
 }
 
 impl Shape {
+    /// A sum of doubles, with so many writes for each rank.
+    pub fn sum(pattern: Pattern, writes: usize, cells: u64, ranks: usize) -> Shape {
+        let layout = Layout::blocks(cells, ranks);
+        let (start, hot_percent) =
+            if let Pattern::Storm(at) = pattern { (cells * at / 100, 30) } else { (0, 0) };
+        Shape {
+            spec: Spec::new(&layout, Op::Sum, Type::F64, 0, 0),
+            layout,
+            hot: start..start + cells.div_ceil(1000),
+            hot_percent,
+            is_halo: pattern == Pattern::Halo,
+            binades: 4,
+            writes: writes..writes + 1,
+        }
+    }
+
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
         let rng = &mut Rng::with_seed(mix(mix(scenario.seed) ^ round.0));
         let (size, writes) = (scenario.size(), scenario.writes);
         if scenario.inputs == Inputs::Shoreline {
-            let (cells, layout) = (scenario.cells, Layout::blocks(scenario.cells, size));
-            let (spec, hot) =
-                (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), cells / 3..cells / 3 + cells / 1000);
-            return Shape { spec, layout, hot, hot_percent: 30, binades: 4, writes: writes..writes + 1 };
+            let hot = scenario.cells / 3..scenario.cells / 3 + scenario.cells / 1000;
+            return Shape { hot, ..Shape::sum(Pattern::Storm(0), writes, scenario.cells, size) };
         }
         let has_many_lots = scenario.inputs == Inputs::ManyLots;
         let cells = rng.u64(if has_many_lots { scenario.cells * 3 / 4 } else { 1 }..=scenario.cells);
@@ -47,16 +73,23 @@ impl Shape {
             layout,
             hot: start..cells.min(start + 1 + cells / rng.pick(&[4, 20, 1000])),
             hot_percent: rng.pick(if has_many_lots { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
+            is_halo: false,
             binades: rng.pick(&[1, 20, 200, 3000]),
             writes: if has_many_lots { writes / 2 } else { 0 }..writes + 1,
         }
     }
 
     /// One rank's writes.
-    pub fn draw(&self, rng: &mut Rng) -> Batch {
+    pub fn draw(&self, rank: Rank, rng: &mut Rng) -> Batch {
         let count = rng.u64(self.writes.start as u64..self.writes.end as u64) as usize;
         let cell = |_| {
-            let range = if rng.u32(..100) < self.hot_percent { self.hot.clone() } else { 0..self.spec.cells };
+            let (percent, ranks) = (rng.u32(..100), self.layout.ranks());
+            let range = match percent {
+                0..5 if self.is_halo => self.layout.block((rank.index() + rng.pick(&[1, ranks - 1])) % ranks),
+                _ if self.is_halo => self.layout.block(rank.index()),
+                _ if percent < self.hot_percent => self.hot.clone(),
+                _ => 0..self.spec.cells,
+            };
             rng.u64(range)
         };
         let cells = (0..count).map(cell).collect();

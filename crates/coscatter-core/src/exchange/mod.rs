@@ -13,6 +13,7 @@
 
 mod accumulators;
 mod aggregator;
+mod cargo;
 mod context;
 mod loans;
 mod merger;
@@ -27,6 +28,7 @@ mod tests;
 #[cfg(test)]
 mod timing;
 
+pub use cargo::Cargo;
 pub(crate) use context::Trouble;
 pub(crate) use owner::ToStore;
 pub(crate) use source::Findings;

@@ -8,6 +8,7 @@ mod round;
 mod tests;
 mod waiting;
 
+pub use crate::exchange::Cargo;
 pub use crate::model::Stop;
 pub use io::{Action, Answer, Boot, Call, Event, Notice, Request, Status, Ticket};
 pub use overview::{Ended, Neighbour, Overview};

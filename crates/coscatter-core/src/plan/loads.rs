@@ -128,7 +128,7 @@ impl<'a> Loads<'a> {
         self.charge(&copies);
     }
 
-    /// Charges the parents in the tree for the summaries that they have taken in. With little input
+    /// Charges the parents in the tree for the summaries and counts that they take in. With little input
     /// and many hosts, those are a tenth of what the root's link carries.
     pub fn add_summaries(&mut self, summary: &Summary, topology: &Topology) {
         let (mut hosts_below, mut costs) = (vec![1; self.links.len()], vec![0.0; self.links.len()]);

@@ -15,6 +15,8 @@ const ENTRY_BITS: f64 = 61.0;
 const REMAINDER_BITS: f64 = 8.0;
 /// A point is a gap of one or two bytes wherever summaries are a noticeable part of the traffic.
 const POINT_BITS: f64 = 12.0;
+/// What a subtree's counts for one rank take: 3 bytes as a merger and 1 as a relay, before the plan and again under it.
+const COUNTS_BITS: f64 = 64.0;
 
 /// Some entries, all put at one cell near those that they are for.
 #[derive(Clone, Copy, Debug)]
@@ -252,12 +254,12 @@ impl Summary {
         self.least_sent.map_or(0.0, sane)
     }
 
-    /// About what a link takes, in entries, for the summary of `hosts` of those in this one.
+    /// About what a link takes, in entries, for the summary and the tally's counts of `hosts` of those in this one.
     pub(super) fn cost_of_part(&self, hosts: u32, ranks: usize) -> f64 {
         let part = f64::from(hosts) / f64::from(self.hosts.max(hosts));
         let entries = [&self.remote, &self.home, &self.surplus].map(|spread| spread.entries() * part);
         let points = entries.iter().zip(steps(entries, ranks, hosts)).map(|(entries, step)| entries / step);
-        points.sum::<f64>() * POINT_BITS / ENTRY_BITS
+        (points.sum::<f64>() * POINT_BITS + entries[0].min(ranks as f64) * COUNTS_BITS) / ENTRY_BITS
     }
 
     /// Cuts the summary down to a size that is bounded by `ranks`, and small beside the traffic that it

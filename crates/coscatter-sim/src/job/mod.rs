@@ -11,6 +11,7 @@ use crate::disk::Disk;
 use crate::judge::Judge;
 use crate::mangle::Forger;
 use crate::net::{Cards, Life, Net, seed_address};
+use crate::scale::counts::Traffic;
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
 use coscatter_core::Node;
@@ -84,6 +85,8 @@ pub struct Job {
     /// Differs between runs that differ in any frame or its time.
     pub digest: u64,
     pub trace: u8,
+    /// The frames between hosts, while they are counted.
+    pub traffic: Option<Traffic>,
 }
 
 impl Job {
@@ -102,6 +105,7 @@ impl Job {
             orphans: Vec::new(),
             digest: 0,
             trace,
+            traffic: None,
             scenario,
         }
     }
@@ -144,7 +148,7 @@ impl Job {
             rank,
             incarnation: Incarnation(wall_clock.as_nanos() as u64),
             address: self.net.bind(rank, machine, scenario.seed.is_multiple_of(2)),
-            host: HostName { name: String::new(), machine: machine as u64 },
+            host: HostName { name: "host".into(), machine: machine as u64 },
             store: if scenario.is_stored() { disk.image.id } else { rng.u64(..) },
             terms,
         };

@@ -57,6 +57,9 @@ impl Job {
                 Action::Send(to, mut frame, urgency) => {
                     self.cue(pid, if urgency.urgent { Cue::Control } else { Cue::Bulk });
                     self.processes[pid].control_messages += u64::from(is_control(&frame));
+                    if let Some(traffic) = &mut self.traffic {
+                        traffic.note(self.net.ends[pid].machine, self.scenario.places[to.index()], &frame)?;
+                    }
                     let sum = frame.header.last_chunk().map_or(0, |sums| u64::from_le_bytes(*sums));
                     self.digest = mix(self.digest ^ sum ^ self.agenda.now.as_nanos() as u64);
                     self.tamper(&mut frame);

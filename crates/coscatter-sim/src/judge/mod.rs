@@ -117,6 +117,11 @@ impl Judge {
         self.shapes.entry(round).or_insert_with(|| Shape::of(&self.scenario, round).into()).clone()
     }
 
+    /// Gives a round that nobody has called yet another shape than the scenario's.
+    pub fn prescribe(&mut self, round: Round, shape: Shape) {
+        self.shapes.insert(round, shape.into());
+    }
+
     pub fn started(&mut self, rank: Rank, pid: Pid) {
         self.any_restart |= pid >= self.scenario.size();
         self.witnesses[rank.index()] = Witness { pid, is_alive: true, ..Witness::default() };

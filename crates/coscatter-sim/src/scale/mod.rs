@@ -1,5 +1,7 @@
 //! Tidewater's bad step on very many hosts, with small inputs: what it costs each rank and each link.
 
+pub mod counts;
+
 use crate::agenda::{Due, ms, us};
 use crate::disk::{Disk, Fate};
 use crate::job::{Cue, Job};
@@ -11,6 +13,16 @@ use coscatter_core::model::{Bug, Durability, Policy, Rank, Round, Terms, Topolog
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
+
+/// Tidewater's links, of 500 Mbit/s.
+const HARDWARE: Hardware = Hardware {
+    latency: us(50),
+    link_bytes_per_s: 62_500_000,
+    socket_bytes: 256 << 10,
+    turn: us(50),
+    sync: ms(2),
+    skew: ms(0),
+};
 
 /// A job whose hosts have two ranks and three by turns.
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +68,6 @@ impl Trial {
         let places: Vec<usize> = (0..hosts).flat_map(|host| vec![host; 2 + host % 2]).collect();
         let size = places.len() as u32;
         let budget_bytes = Terms::min_budget_bytes(size);
-        let (latency, turn, sync) = (us(50), us(50), ms(2));
         Trial::start(Scenario {
             seed: 1,
             weather: Weather::Single,
@@ -64,14 +75,7 @@ impl Trial {
             seeds: vec![0],
             terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
             timeout: ms(10_000),
-            hardware: Hardware {
-                latency,
-                link_bytes_per_s: 62_500_000,
-                socket_bytes: 256 << 10,
-                turn,
-                sync,
-                skew: ms(0),
-            },
+            hardware: HARDWARE,
             habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
             cells: 50 * writes as u64,
             writes,
@@ -103,14 +107,19 @@ impl Trial {
         self.job.attend(due)
     }
 
+    fn pass_time(&mut self, time: Duration) -> Result<()> {
+        self.job.agenda.after(time, Due::Umpire);
+        while let Some(due) = self.job.agenda.advance().filter(|due| *due != Due::Umpire) {
+            self.job.attend(due)?;
+        }
+        Ok(())
+    }
+
     fn until(&mut self, what: &str, is_done: impl Fn(&Job) -> bool) -> Result<Duration> {
         let start = self.now();
         while !is_done(&self.job) {
             ensure!(self.now() < start + ms(60_000), "waited a minute for {what}");
-            self.job.agenda.after(ms(1), Due::Umpire);
-            while let Some(due) = self.job.agenda.advance().filter(|due| *due != Due::Umpire) {
-                self.job.attend(due).with_context(|| format!("while waiting for {what}"))?;
-            }
+            self.pass_time(ms(1)).with_context(|| format!("while waiting for {what}"))?;
         }
         Ok(self.now() - start)
     }
