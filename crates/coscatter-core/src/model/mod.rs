@@ -1,13 +1,14 @@
 //! The words that every other module shares. Nothing here has behaviour over time.
 
 pub mod codec;
-pub(crate) mod cpu;
+pub mod cpu;
 mod disk;
 mod fault;
 mod ids;
 mod layout;
 mod ledger;
 pub(crate) mod memory;
+mod region;
 mod roster;
 mod settings;
 mod spec;
@@ -21,6 +22,7 @@ pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, mix};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{Ledger, Outcome, Record};
+pub use region::{Access, Region};
 pub use roster::{Card, HostName, Roster, Topology};
 pub use settings::{Bug, Durability, Policy, Settings, Terms};
 pub use spec::{Op, Spec, Type};

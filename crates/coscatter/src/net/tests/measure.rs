@@ -26,7 +26,7 @@ fn pair(way: Way) -> Vec<Peer> {
                 let Net { links, context, .. } = &mut peers[rank as usize].net;
                 let link = links.link(Rank(1 - rank));
                 link.aim_at(Incarnation(10));
-                link.open(context, Box::new(Stream::new(socket)), None).unwrap();
+                link.open(context, Box::new(Stream::new(socket)), None, None).unwrap();
             }
         }
         Way::Tcp => {}
@@ -67,7 +67,7 @@ fn exchange(way: Way, length: usize, count: usize, window: usize, spin: Duration
     start.elapsed().as_secs_f64() / count as f64
 }
 
-fn spread(mut measure: impl FnMut() -> f64) -> String {
+pub(super) fn spread(mut measure: impl FnMut() -> f64) -> String {
     let mut runs: [f64; REPEATS] = std::array::from_fn(|_| measure());
     runs.sort_by(f64::total_cmp);
     format!("{:.1} ({:.1}-{:.1})", runs[REPEATS / 2], runs[0], runs[REPEATS - 1])
@@ -99,7 +99,7 @@ fn an_idle_turn_with_many_links() {
             peer.net
                 .links
                 .link(Rank(rank))
-                .open(&peer.net.context, Box::new(Stream::new(near)), None)
+                .open(&peer.net.context, Box::new(Stream::new(near)), None, None)
                 .unwrap();
             far
         });
