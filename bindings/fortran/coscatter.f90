@@ -8,7 +8,8 @@
 !>
 !> The calls mean what coscatter.h says, with these differences:
 !>
-!> - Cells count from 1. Ranks count from 0, as in MPI.
+!> - Cells count from 1, unless a round is given another `first_index`. Its result then counts from that,
+!>   in reads and in the bounds of coscatter_local, also after coscatter_open. Ranks count from 0, as in MPI.
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
 !>   A table of (n, k) fails the round, and has no room for a read.
@@ -16,7 +17,8 @@
 !> coscatter_scatter(world, layout, op, cells, values, result [, tag, fill, deadline, first_index, stat])
 !> coscatter_begin(world, layout, op, cells, values, pending [, tag, fill, deadline, first_index, stat])
 !>     Collective. Contiguous arrays are not copied. For coscatter_begin they must be contiguous targets,
-!>     and stay as they are until coscatter_wait.
+!>     and stay as they are until coscatter_wait. They are read in place, and nothing can guard them:
+!>     after a change the round may fail, or commit wrong values.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released.

@@ -57,6 +57,7 @@ contains
   end subroutine
 
   ! The arrays are pointers so that the compiler refuses an expression, which would be gone after this call.
+  ! They are read until coscatter_wait. After a change the round may fail, or commit wrong values.
   subroutine begin(world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat)
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
@@ -90,6 +91,6 @@ contains
     type(c_array) :: room
     room = array_of(values, VALUE_CODE)
     if (is_transposed(values, size(cells, kind=c_size_t))) room%count = 0 ! The library makes an error of that.
-    call finish(c_read(result%handle, cells - 1_c_int64_t, size(cells, kind=c_size_t), VALUE_CODE, &
+    call finish(c_read(result%handle, int(cells, c_int64_t), size(cells, kind=c_size_t), VALUE_CODE, &
                        room%data, room%count), stat)
   end subroutine

@@ -20,6 +20,8 @@ CONTRACT = [sys.executable, PROGRAMS / "contract.py"]
         "awkward_arrays_are_read_rightly",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "arrays_go_in_and_out_without_a_copy",
+        "arrays_are_read_only_while_a_round_has_them",
+        "writing_by_another_view_crashes_no_rank",
         "open_rounds_cancel_expire_and_reopen",
     ],
 )
@@ -35,6 +37,11 @@ def test_giving_up(case):
 
 def test_a_killed_rank_is_named_and_resumes_from_what_committed_last():
     assert launch(3, *CONTRACT, "a_killed_rank_resumes", options=["--max-restarts", 1]).count("passed") == 3
+
+
+def test_a_killed_rank_is_restarted_though_its_worker_lives_on():
+    output = launch(3, *CONTRACT, "a_killed_rank_with_a_worker_resumes", options=["--max-restarts", 1])
+    assert output.count("passed") == 3
 
 
 def test_ctrl_c_ends_a_join_that_waits_for_a_missing_rank():
@@ -63,6 +70,19 @@ def test_a_setting_of_none_is_not_taken_for_a_name(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     coscatter.join(store=None, record=None).close()
     assert not list(tmp_path.iterdir())
+
+
+def test_a_store_belongs_to_the_script_and_not_to_the_interpreter(tmp_path):
+    first, second = tmp_path / "first.py", tmp_path / "second.py"
+    for script in first, second:
+        script.write_text(f"""if True:
+            import coscatter
+            with coscatter.join(store={str(tmp_path)!r}) as world:
+                world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1])
+        """)
+    assert "resuming" not in run(sys.executable, first)
+    assert "COSCATTER_JOB=first.py" in run(sys.executable, second, succeeds=False)
+    assert "from round 1" in run("env", "COSCATTER_JOB=first.py", sys.executable, second)
 
 
 def test_the_stubs_match_the_module_and_the_example():

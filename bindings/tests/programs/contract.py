@@ -1,8 +1,10 @@
 """The contract, as a Python program sees it. Each rank runs the one case that the argument names."""
 
+import contextlib
 import gc
 import json
 import math
+import multiprocessing
 import os
 import signal
 import sys
@@ -33,10 +35,11 @@ def all_writes(world, dtype):
     return (np.concatenate(part) for part in zip(*(writes(rank, dtype) for rank in range(world.size))))
 
 
-def expect_cells(result, expected):
-    np.testing.assert_array_equal(result.read(np.arange(len(expected))), expected, strict=True)
+def expect_cells(result, expected, first=0):
+    np.testing.assert_array_equal(result.read(first + np.arange(len(expected))), expected, strict=True)
     mine = result.local_cells
-    np.testing.assert_array_equal(result.local, expected[mine.start : mine.stop], strict=True)
+    np.testing.assert_array_equal(result.local, expected[mine.start - first : mine.stop - first], strict=True)
+    assert result.first_index == first
 
 
 def operations_agree_with_numpy(world, grid):
@@ -68,7 +71,10 @@ def ranges_components_fill_tag_and_first_index_hold(world, _):
     pairs = Layout.ranges([range(0)] * (world.size - 1) + [range(3)], components=2)
     values = np.asfortranarray([[1.0, 2.0], [3.0, 4.0]], "f4")
     result = world.scatter(pairs, "max", [1, 3], values, tag=42, fill=-7, first_index=1)
-    expect_cells(result, np.array([[1, 2], [-7, -7], [3, 4]], "f4"))
+    for same in [result, world.open(world.last_committed(), pairs)]:
+        expect_cells(same, np.array([[1, 2], [-7, -7], [3, 4]], "f4"), first=1)
+        with pytest.raises(coscatter.UsageError, match="counted from 1"):
+            same.read([0])
     assert (result.tag, result.layout, pairs.owner(0)) == (42, pairs, world.size - 1)
     with pytest.raises(RoundFailed, match="shape"):
         world.scatter(pairs, "sum", [0, 1, 2], np.ones((2, 3)))
@@ -127,6 +133,44 @@ def arrays_go_in_and_out_without_a_copy(world, _):
     for _ in range(5):
         world.scatter(grid, "sum", [0], [0.0])
     assert (block == world.size).all()
+
+
+def arrays_are_read_only_while_a_round_has_them(world, grid):
+    cells, table, halves = np.zeros(6, "i4"), np.ones((2, 3)), np.ones(12)
+    flat, front, constant = table.ravel(), halves[:6], np.ones(6)
+    constant.flags.writeable = False
+    first, second, third = (world.begin(grid, "sum", cells, it) for it in (flat, front, constant))
+    for array in (cells, table, flat, front):
+        with pytest.raises(ValueError, match="read-only"):
+            array[:] = 2
+    halves[6:] = 2  # The other half of a double buffer.
+    assert first.wait().read([0]) == 6 * world.size
+    assert [it.flags.writeable for it in (cells, table, flat, front)] == [False, True, True, False]
+    assert second.wait().read([0]) == third.wait().read([0]) == 6 * world.size
+    assert [it.flags.writeable for it in (cells, front, constant)] == [True, True, False]
+
+    subclass = np.ones(6).view(np.recarray)
+    with world.begin(grid, "sum", cells, subclass):
+        assert not subclass.flags.writeable
+    for mistake in [dict(values=flat[:1]), dict(values=flat, tag=-1)]:
+        with pytest.raises(RoundFailed):
+            world.scatter(grid, "sum", cells, **mistake)
+    assert subclass.flags.writeable and cells.flags.writeable and flat.flags.writeable
+    world.begin(grid, "sum", cells, flat)  # Nobody waits for it.
+    while not (cells.flags.writeable and flat.flags.writeable):
+        time.sleep(0.01)
+
+
+def writing_by_another_view_crashes_no_rank(world, _):
+    grid = Layout.blocks(1_000_000, world.size)
+    for wrong in [grid.cells - 1, grid.cells, -1, 2**62]:
+        cells, values = np.zeros(grid.cells + 1, "i8"), np.ones(grid.cells + 1)
+        pending = world.begin(grid, "sum", cells[1:], values[1:])
+        while world.rank == 0 and not pending.ready(0.001):
+            cells[:], values[:] = wrong, np.nan
+        with contextlib.suppress(RoundFailed):
+            pending.wait()
+    assert world.scatter(grid, "sum", [0], [1]).read([0]) == world.size
 
 
 def open_rounds_cancel_expire_and_reopen(world, grid):
@@ -198,7 +242,7 @@ def a_killed_rank_resumes(world, grid):
     if world.restarted:
         assert world.open(world.last_committed(), grid).read([50]) == 7 * world.size
     else:
-        world.scatter(grid, "sum", [50], [7])
+        world.scatter(grid, "sum", [50], [7], first_index=1)
         if world.rank == 1:
             os.kill(os.getpid(), signal.SIGKILL)
     heard_of_restart = world.restarted
@@ -210,6 +254,12 @@ def a_killed_rank_resumes(world, grid):
             assert failure.ranks == (1,)
             heard_of_restart |= failure.is_restart
     assert heard_of_restart
+
+
+def a_killed_rank_with_a_worker_resumes(world, grid):
+    if world.rank == 1 and not world.restarted:
+        multiprocessing.get_context("fork").Process(target=time.sleep, args=[20]).start()
+    a_killed_rank_resumes(world, grid)
 
 
 if __name__ == "__main__":

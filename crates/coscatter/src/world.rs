@@ -3,12 +3,13 @@
 use crate::config::Config;
 use crate::engine::{self, Running};
 use crate::error::{Error, Result};
-use crate::input::{self, Index};
+use crate::input::{self, Index, Owner};
+use crate::logs::Logs;
 use crate::options::Options;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};
 use coscatter_core::combine::Element;
-use coscatter_core::model::{BadInput, Fault, Layout, Op, Rank, Roster, Round, Terms};
+use coscatter_core::model::{BadInput, Durability, Fault, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
 use std::marker::PhantomData;
@@ -41,13 +42,28 @@ impl World {
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
-        let config = config.completed()?;
+        let mut config = config.completed()?;
+        let _logs = Logs::enter(config.rank, config.log);
+        // A Rust program can still choose between `introduce` and here.
+        if config.is_bare_by_default && !config.has_chosen_storage() {
+            config.durability = Durability::Bare;
+            if config.rank == 0 {
+                tracing::warn!(
+                    "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
+                     them, or COSCATTER_DURABILITY=bare to do without this warning"
+                );
+            }
+        }
         let settings = config.settings()?;
         let engine = engine::start(&config, settings)?;
         let Some((first_roster, restarted)) = engine.desk.joined_within(config.join_timeout)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });
         };
-        Ok(World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster })
+        let world = World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster };
+        if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
+            tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);
+        }
+        Ok(world)
     }
 
     /// Which rank this is, from 0.
@@ -153,8 +169,9 @@ impl World {
 
     /// Begins a scatter and returns at once, so that the caller can compute meanwhile. Collective.
     ///
-    /// It takes a `Vec`, an `Arc<[T]>` or the like, and drops it once it has been read. When a
-    /// round fails, whatever was begun behind it before the failure was heard of is cancelled.
+    /// It takes a `Vec`, an `Arc<[T]>` or the like, which [`Pending::wait`] drops. The slices are taken
+    /// here, once. When a round fails, whatever was begun behind it before the failure was heard of
+    /// is cancelled.
     ///
     /// # Errors
     /// [`Error::Usage`] if [`Config::keep`] - 1 rounds are open already. All else comes from
@@ -180,13 +197,21 @@ impl World {
         values: impl AsRef<[T]> + Send + 'static,
         options: Options<T>,
     ) -> Result<Pending<T>> {
-        self.expect_scatter(layout, values.as_ref().len());
-        let input = input::own(cells, values, options.first_index);
+        let (owner, input) = Owner::new(cells, values, options.first_index);
+        self.expect_scatter(layout, input.writes().values.shape().1);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
         let ticket = desk.begin(most_open, |ticket| Request::Begin(ticket, call))?;
         let (layout, deadline) = (layout.clone(), options.deadline);
-        Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, element: PhantomData })
+        Ok(Pending {
+            desk,
+            ticket,
+            rank: self.rank,
+            layout,
+            deadline,
+            input: Some(owner),
+            element: PhantomData,
+        })
     }
 
     /// Takes this rank's place in the next round, and fails it everywhere as bad input. Collective.
@@ -255,6 +280,8 @@ impl World {
 
     /// The result of a kept round, as after a restart. `T` and `layout` must be the round's own.
     ///
+    /// It counts cells from the first index that this rank gave to that round.
+    ///
     /// # Errors
     /// [`Error::Lost`] if this rank's block is. [`Error::Failed`] or [`Error::Expired`] for a round
     /// that is not kept. [`Error::Usage`] for one with no outcome yet, or another type or layout.
@@ -298,5 +325,30 @@ impl fmt::Debug for World {
             .field("rank", &self.rank())
             .field("size", &self.size())
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coscatter_core::model::{Input, Writes};
+
+    #[test]
+    fn a_panic_in_the_engine_is_an_error_for_every_caller() {
+        struct Treacherous;
+        impl Input for Treacherous {
+            fn writes(&self) -> Writes<'_> {
+                panic!("on purpose")
+            }
+        }
+        let (world, layout) = (World::join(Config::default()).unwrap(), Layout::blocks(1, 1));
+        let spec = Options::<f64>::new().spec(&layout, Op::Max);
+        let call = Call::Scatter { spec, layout: layout.clone(), input: Box::new(Treacherous) };
+        let (desk, broken) = (&world.engine.desk, Error::Internal("on purpose".into()));
+        let ticket = desk.begin(1, |ticket| Request::Begin(ticket, call)).unwrap();
+        assert_eq!(world.scatter(&layout, Op::Max, &[0], &[1.0]).unwrap_err(), broken);
+        for error in [desk.take(ticket, None).err(), world.status().err(), world.close().err()] {
+            assert_eq!(error.as_ref(), Some(&broken));
+        }
     }
 }

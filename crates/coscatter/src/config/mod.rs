@@ -6,8 +6,10 @@ mod table;
 mod tests;
 mod text;
 
+use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};
 use crate::key::Key;
+use crate::store::MAX_NAME_BYTES;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
 use std::collections::BTreeMap;
@@ -15,7 +17,6 @@ use std::ffi::OsString;
 use std::fmt;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,7 +56,9 @@ pub struct Config {
     pub ports: Option<RangeInclusive<u16>>,
     /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
     pub store: Option<PathBuf>,
-    /// `COSCATTER_DURABILITY`: what a commit waits for.
+    /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the program's file name.
+    pub job: String,
+    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but see [`Config::introduce`].
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
     pub policy: Policy,
@@ -76,8 +79,12 @@ pub struct Config {
     /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank. Nothing depends on it.
     pub restarts: u32,
     pub(crate) planted: Option<Bug>,
+    /// `COSCATTER_DURABILITY` was set, perhaps to the default.
+    durability_is_set: bool,
+    /// The key is one that never recurs, and no rank chose a store or a durability when it was made.
+    pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
-    pub(crate) held_port: Option<Arc<OwnedFd>>,
+    pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// What `mpirun` or `srun` says about the job.
     launch: Option<Launch>,
 }
@@ -93,6 +100,7 @@ impl Default for Config {
             interface: None,
             ports: None,
             store: None,
+            job: program_name(),
             durability: Durability::default(),
             policy: Policy::default(),
             budget_bytes: 256 << 20,
@@ -104,10 +112,19 @@ impl Default for Config {
             record: None,
             restarts: 0,
             planted: None,
+            durability_is_set: false,
+            is_bare_by_default: false,
             held_port: None,
             launch: None,
         }
     }
+}
+
+/// The name by which this program was started. Unlike `current_exe`, it outlasts a rebuild of a running program.
+fn program_name() -> String {
+    let path = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let name = path.file_name().map_or("unnamed".into(), |name| name.to_string_lossy());
+    name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
 }
 
 impl Config {
@@ -179,6 +196,11 @@ impl Config {
         Ok(config)
     }
 
+    /// Whether the user has chosen a store or a durability.
+    pub(crate) fn has_chosen_storage(&self) -> bool {
+        self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
+    }
+
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
     pub(crate) fn completed(mut self) -> Result<Config> {
         let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
@@ -211,6 +233,8 @@ impl Config {
             refuse("COSCATTER_BUDGET", &problem)
         } else if !(2..=Terms::MAX_KEEP).contains(&keep) {
             refuse("COSCATTER_KEEP", &format!("is {keep}, but must be from 2 to {}", Terms::MAX_KEEP))
+        } else if self.job.len() > MAX_NAME_BYTES {
+            refuse("COSCATTER_JOB", &format!("is too long; give a name of up to {MAX_NAME_BYTES} bytes"))
         } else if !TIMEOUTS.contains(&timeout) {
             refuse("COSCATTER_TIMEOUT", &format!("is {timeout:?}, but must be from 10ms to 720h"))
         } else if self.ports.as_ref().is_some_and(RangeInclusive::is_empty) {
@@ -246,6 +270,7 @@ impl fmt::Debug for Config {
             .field("interface", &self.interface)
             .field("ports", &self.ports)
             .field("store", &self.store)
+            .field("job", &self.job)
             .field("durability", &self.durability)
             .field("policy", &self.policy)
             .field("budget_bytes", &self.budget_bytes)

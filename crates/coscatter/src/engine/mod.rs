@@ -42,7 +42,7 @@ impl Drop for Running {
         if self.desk.is_forked() {
             // The thread does not exist in this process, so it can be neither joined nor detached.
             std::mem::forget(thread);
-        } else if thread.thread().id() != std::thread::current().id() && !helm::is_steering() {
+        } else {
             let _ = thread.join();
         }
     }
@@ -51,13 +51,14 @@ impl Drop for Running {
 /// Opens the store and the sockets, and sets the node going.
 pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     let (rank, level) = (config.rank, config.log);
-    let _logs = Logs::enter(rank, level);
     // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
     let (clock, wall_clock) = (Clock::start(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     let key = config.key.clone().unwrap_or_else(Key::random);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (opened, found) = match settings.terms.durability {
-        Durability::Stored => Store::open(place(config, &key)).map(|(store, found)| (Some(store), found))?,
+        Durability::Stored => {
+            Store::open(place(config, &key), &config.job).map(|(store, found)| (Some(store), found))?
+        }
         Durability::Bare => (None, Found { id: random()?, saved: None, blocks: Vec::new() }),
     };
     let observer = Observer::new(config, &key)?;

@@ -3,6 +3,7 @@
 use super::badge;
 use super::line::{Committed, Line, Place};
 use super::recorder::Recorder;
+use crate::close_on_fork::CloseOnFork;
 use crate::config::Config;
 use crate::error::Result;
 use crate::key::Key;
@@ -16,7 +17,7 @@ pub(crate) struct Observer {
     recorder: Option<Recorder>,
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
-    _badge: Option<std::fs::File>,
+    _badge: Option<CloseOnFork<std::fs::File>>,
 }
 
 impl Observer {
@@ -114,7 +115,7 @@ fn place(rank: Rank, roster: &Roster) -> Place {
 }
 
 fn committed(record: &Record, block: &Block, stats: &Stats) -> Committed {
-    let Record { round, epoch, spec } = *record;
+    let Record { round, epoch, spec, .. } = *record;
     Committed {
         round,
         epoch: epoch.0,
@@ -159,7 +160,10 @@ mod tests {
         let mut config = Config::default();
         config.record = Some(folder.path().into());
         let spec = Spec::new(&Layout::blocks(1, 1), Op::Sum, Type::U64, 0, 0);
-        let (record, mut stats) = (Record { round: Round(1), epoch: EpochId(1), spec }, Stats::default());
+        let (record, mut stats) = (
+            Record { round: Round(1), epoch: EpochId(1), spec, first_indices: Default::default() },
+            Stats::default(),
+        );
         stats.writes = 1;
         for len in [64, 4096, 1 << 20] {
             let (mut observer, block) =

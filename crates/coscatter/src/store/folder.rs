@@ -3,6 +3,7 @@
 //! Files are reached through the open folder and not by path. If another folder takes this one's
 //! name, we don't write into it without its lock.
 
+use crate::close_on_fork::CloseOnFork;
 use rustix::fs::{AtFlags, Dir, FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::{DirBuilder, File};
@@ -35,7 +36,9 @@ impl Place {
 pub(super) struct Folder {
     place: Place,
     directory: File,
-    lock: File,
+    lock: CloseOnFork<File>,
+    /// There was no state file until the lock was taken.
+    made_state: bool,
     remove_at_drop: bool,
 }
 
@@ -44,17 +47,19 @@ impl Folder {
         let start = Instant::now();
         loop {
             let directory = open_directory(&place)?;
+            let made_state =
+                rustix::fs::statat(&directory, STATE, AtFlags::empty()).err() == Some(Errno::NOENT);
             // A predecessor that is closing removes the folder, at any point of this attempt.
-            match open_in(&directory, STATE, OFlags::RDWR | OFlags::CREATE) {
+            match CloseOnFork::open(|| open_in(&directory, STATE, OFlags::RDWR | OFlags::CREATE)) {
                 Ok(lock) if try_lock(&lock)? && lock.metadata()?.nlink() > 0 => {
                     let remove_at_drop = matches!(place, Place::Temporary { .. });
-                    return Ok(Folder { place, directory, lock, remove_at_drop });
+                    return Ok(Folder { place, directory, lock, made_state, remove_at_drop });
                 }
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ if start.elapsed() > LOCK_PATIENCE => {
                     return Err(io::Error::other(
-                        "another process holds its lock; end the older start of this rank and any child \
-                         that it forked, or give this one another COSCATTER_STORE",
+                        "another process holds its lock; end the older start of this rank, \
+                         or give this one another COSCATTER_STORE",
                     ));
                 }
                 _ => std::thread::sleep(Duration::from_millis(10)),
@@ -66,13 +71,22 @@ impl Folder {
         self.place.path()
     }
 
+    /// It is opened anew: a duplicate of the lock's descriptor would carry the lock into a forked child.
     pub fn state_file(&self) -> io::Result<File> {
-        self.lock.try_clone()
+        self.open(STATE, OFlags::RDWR)
     }
 
     /// Says that the store now holds something that a restarted rank would want.
     pub fn keep_for_restart(&mut self) {
         self.remove_at_drop = matches!(self.place, Place::Temporary { awaits_restart: false, .. });
+    }
+
+    /// Leaves the folder as it was found, even a temporary one. Taking the lock may have added an empty file.
+    pub fn leave_untouched(&mut self) {
+        self.remove_at_drop = false;
+        if self.made_state && self.lock.metadata().is_ok_and(|state| state.len() == 0) {
+            self.remove(STATE);
+        }
     }
 
     pub fn discard_if_temporary(&mut self) {
@@ -114,7 +128,7 @@ impl Drop for Folder {
         if self.remove_at_drop && self.check_present().is_ok() {
             let _ = std::fs::remove_dir_all(self.path());
         }
-        // Closing the file would not be enough while a forked child has it open too.
+        // Closing the file would not be enough while a child that is about to `exec` has it open too.
         let _ = rustix::fs::flock(&self.lock, FlockOperation::Unlock);
     }
 }

@@ -4,16 +4,17 @@
 //! leaves the other slot whole. Then it is repeated in the other slot, without a sync, so that
 //! damage to one slot does not bring back an older state. The next save overwrites that repeat.
 //!
-//! A slot is a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
+//! A slot is the format's header, a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
 
-use super::folder::{STATE, unreadable};
+use super::folder::{Folder, STATE, unreadable};
+use super::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
+use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
-pub(super) const SLOT_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 24;
 
 #[derive(Debug, PartialEq)]
@@ -33,15 +34,25 @@ impl Slot<'_> {
         bytes.put_slice(self.state);
         let sum = checksum(&bytes[4..]);
         bytes[..4].copy_from_slice(&sum.to_le_bytes());
-        bytes
+        [&STATE_FORMAT.header()[..], &bytes].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Slot<'_>> {
+        let bytes = STATE_FORMAT.body(bytes)?;
         let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
         let (sum, state) = (header.get_u32_le(), rest.get(..header.get_u32_le() as usize)?);
         let slot = Slot { id: header.get_u64_le(), saves: header.get_u64_le(), state };
         (checksum(&bytes[4..HEADER_BYTES + state.len()]) == sum).then_some(slot)
     }
+}
+
+/// Whether a state has been saved here, and is intact. Unlike [`StateFile::open`], this writes nothing.
+pub(super) fn has_saves(folder: &Folder) -> io::Result<bool> {
+    let mut bytes = Vec::new();
+    let file = folder.open(STATE, OFlags::RDONLY);
+    file.and_then(|file| file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes))
+        .map_err(|error| unreadable(STATE, &error))?;
+    Ok(bytes.chunks(SLOT_BYTES).filter_map(Slot::decode).any(|slot| slot.saves > 0))
 }
 
 pub(super) struct StateFile {
@@ -85,7 +96,7 @@ impl StateFile {
     }
 
     pub fn save(&mut self, state: &[u8]) -> io::Result<()> {
-        if state.len() > SLOT_BYTES - HEADER_BYTES {
+        if state.len() > SLOT_BYTES - FORMAT_BYTES - HEADER_BYTES {
             return Err(io::Error::other(format!("a state of {} bytes is too large to save", state.len())));
         }
         self.saves = self.saves.saturating_add(1);

@@ -1,5 +1,6 @@
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
-use super::state::{SLOT_BYTES, Slot};
+use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
+use super::state::Slot;
 use super::*;
 use coscatter_core::model::DiskRequest::{Append, Load, Remove, Save, Seal};
 use coscatter_core::model::{EpochId, Rank, Round};
@@ -16,7 +17,7 @@ fn id(round: u64) -> BlockId {
 }
 
 fn open(folder: &Path) -> (Store, Found) {
-    Store::open(Place::Given(folder.to_owned())).unwrap()
+    Store::open(Place::Given(folder.to_owned()), "job").unwrap()
 }
 
 /// Each reply in a few words.
@@ -44,8 +45,10 @@ fn flip(file: &Path, at: usize) {
     fs::write(file, bytes).unwrap();
 }
 
+/// The blocks' files, and then the state's.
 fn names(folder: &Path) -> Vec<PathBuf> {
     let mut names: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    names.retain(|path| !path.ends_with(job::FILE));
     names.sort();
     names
 }
@@ -150,12 +153,42 @@ fn a_block_damaged_later_fails_to_load_and_is_gone_after_a_restart() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
     ask(&mut store, block(1, &["first", "second"]));
-    flip(&names(folder.path())[0], TITLE_BYTES + HEADER_BYTES);
+    flip(&names(folder.path())[0], FORMAT_BYTES + TITLE_BYTES + HEADER_BYTES);
     fs::write(folder.path().join("notes.txt"), "not ours").unwrap();
     assert_eq!(ask(&mut store, [Load(id(1))]), ["error"]);
     drop(store);
     assert_eq!(open(folder.path()).1.blocks, []);
     assert_eq!(files(folder.path()), 2);
+}
+
+fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {
+    names(folder).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect()
+}
+
+#[test]
+fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouched() {
+    let next = |format: Format| Format { version: format.version + 1, ..format };
+    let cases = [
+        (folder::STATE, 0, next(STATE_FORMAT)),
+        (folder::STATE, SLOT_BYTES, next(STATE_FORMAT)),
+        ("block-z", 0, next(BLOCK_FORMAT)),
+        ("index", 0, Format { magic: *b"COSCindx", version: 1 }),
+    ];
+    for (name, at, format) in cases {
+        let root = tempdir().unwrap();
+        let (folder, file) = (root.path().join("store"), root.path().join("store").join(name));
+        let place = |awaits_restart| Place::Temporary { folder: folder.clone(), awaits_restart };
+        let requests = [block(1, &["a"]), block(2, &["b"]), vec![Save("s".into()), Remove(id(2))]];
+        ask(&mut Store::open(place(true), "job").unwrap().0, requests.concat());
+        let file = fs::File::options().write(true).create(true).truncate(false).open(file).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &format.header(), at as u64).unwrap();
+        let before = contents(&folder);
+        for place in [Place::Given(folder.clone()), place(false)] {
+            let error = Store::open(place, "job").err().unwrap().to_string();
+            assert!(error.contains("another version") && error.contains(&format!("`{name}`")), "{error}");
+            assert!(contents(&folder) == before);
+        }
+    }
 }
 
 /// Puts a file in the place of `file` whose reads fail with EIO, until the result is called.
@@ -184,7 +217,7 @@ fn a_file_that_cannot_be_read_is_neither_removed_nor_taken_for_damaged() {
     let intact = open(folder.path()).1;
     for file in names(folder.path()) {
         let mend = fail_reads(&file);
-        let error = Store::open(Place::Given(folder.path().to_owned())).err().unwrap().to_string();
+        let error = Store::open(Place::Given(folder.path().to_owned()), "job").err().unwrap().to_string();
         let name = file.file_name().unwrap().to_str().unwrap();
         assert!(error.contains(&format!("`{name}`")) && error.contains("os error 5"), "{error}");
         mend();
@@ -209,7 +242,7 @@ fn nothing_is_called_durable_once_the_folder_has_vanished() {
 fn a_dying_predecessor_is_waited_for_and_a_living_one_is_named() {
     let folder = tempdir().unwrap();
     let (predecessor, before) = open(folder.path());
-    let refusal = Store::open(Place::Given(folder.path().to_owned())).err().unwrap().to_string();
+    let refusal = Store::open(Place::Given(folder.path().to_owned()), "job").err().unwrap().to_string();
     assert!(refusal.contains("another process holds its lock"), "{refusal}");
     std::thread::spawn(move || {
         std::thread::sleep(Duration::from_millis(100));
@@ -223,7 +256,7 @@ fn a_temporary_store_is_private_and_stays_only_for_a_restart() {
     let root = tempdir().unwrap();
     let folder = root.path().join("store");
     let serve = |awaits_restart, requests| {
-        let (store, _) = Store::open(Place::Temporary { folder: folder.clone(), awaits_restart })?;
+        let (store, _) = Store::open(Place::Temporary { folder: folder.clone(), awaits_restart }, "job")?;
         assert_eq!(fs::metadata(&folder).unwrap().permissions().mode() & 0o777, 0o700);
         store.serve(drop).inspect(|serving| serving.request(requests))
     };
@@ -300,8 +333,8 @@ proptest! {
         bits in 1_u8..,
     ) {
         let mut bytes = encoded(1, &records);
-        let (at, second) = (at.index(bytes.len()), TITLE_BYTES + HEADER_BYTES + records[0].len());
-        let without_first = [&bytes[..TITLE_BYTES], &bytes[second..]].concat();
+        let (at, second) = (at.index(bytes.len()), FORMAT_BYTES + TITLE_BYTES + HEADER_BYTES + records[0].len());
+        let without_first = [&bytes[..FORMAT_BYTES + TITLE_BYTES], &bytes[second..]].concat();
         let torn_over_an_earlier_writing = [&bytes[..second], &encoded(2, &records)[second..]].concat();
         for changed in [&bytes[..at], &without_first, &torn_over_an_earlier_writing] {
             prop_assert_eq!(decoded(changed), None);
