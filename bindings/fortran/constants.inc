@@ -22,6 +22,7 @@ integer(c_int32_t), parameter, public :: COSCATTER_JOIN_TIMEOUT = 9
 integer(c_int32_t), parameter, public :: COSCATTER_IO = 10
 integer(c_int32_t), parameter, public :: COSCATTER_STOPPED = 11
 integer(c_int32_t), parameter, public :: COSCATTER_INTERNAL = 12
+integer(c_int32_t), parameter, public :: COSCATTER_NO_MEMORY = 13
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_NONE = 0
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_BAD_INPUT = 301
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_MISMATCH = 302

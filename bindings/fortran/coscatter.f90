@@ -21,7 +21,11 @@
 !>     after a change the round may fail, or commit wrong values.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
-!>     and valid until the result is released.
+!>     and valid until the result is released. A block too large for memory gives COSCATTER_NO_MEMORY.
+!> coscatter_touched(result, cells, values [, stat])
+!>     Allocates cells(n), of 64 bits, and values(n) or values(k, n): this rank's cells that were written to, in order.
+!> coscatter_merge_into(result, values [, stat])
+!>     Folds those cells into the caller's own block, with the round's operation. Not collective.
 !> coscatter_read(result, cells, values [, stat])
 !>     Reads any rank's cells. Not collective.
 !>

@@ -23,7 +23,6 @@ module coscatter_base
   !> An open round. Only coscatter_wait releases it.
   type :: coscatter_pending
     type(c_ptr) :: handle = c_null_ptr
-    integer(c_int32_t) :: type = 0
   end type
 
   !> The result of a committed round.
@@ -202,15 +201,15 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
     status = c_wait(pending%handle, seconds_or_zero(deadline), result%handle)
-    call finish_result(status, pending%type, result, stat)
+    call finish_result(status, result, stat)
   end subroutine
 
-  subroutine finish_result(status, type, result, stat)
-    integer(c_int32_t), value :: status, type
+  subroutine finish_result(status, result, stat)
+    integer(c_int32_t), value :: status
     type(coscatter_result), intent(inout) :: result
     integer, intent(out), optional :: stat
     type(c_block) :: block
-    if (status == COSCATTER_OK) status = c_local(result%handle, type, block)
+    if (status == COSCATTER_OK) status = c_describe(result%handle, block)
     result = coscatter_result(result%handle, block%round, block%tag, block%first_index)
     call finish(status, stat)
   end subroutine
@@ -262,7 +261,7 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
     status = c_open(world%handle, commit%round, layout%handle, commit%type, result%handle)
-    call finish_result(status, commit%type, result, stat)
+    call finish_result(status, result, stat)
   end subroutine
 
   !> One figure of what this rank did in a result's round, such as 'bytes_sent'. Times are in seconds.

@@ -210,6 +210,36 @@ module coscatter_c
       type(c_block), intent(out) :: block
     end function
 
+    integer(c_int32_t) function c_describe(result, block) bind(C, name='coscatter_describe')
+      import
+      type(c_ptr), value :: result
+      type(c_block), intent(inout) :: block
+    end function
+
+    integer(c_int32_t) function c_touched_count(result, count) bind(C, name='coscatter_touched_count')
+      import
+      type(c_ptr), value :: result
+      integer(c_size_t), intent(inout) :: count
+    end function
+
+    integer(c_int32_t) function c_touched(result, cursor, cells, type, values, capacity, count) &
+        bind(C, name='coscatter_touched')
+      import
+      type(c_ptr), value :: result, values
+      integer(c_int64_t), intent(inout) :: cursor
+      integer(c_int64_t), intent(out) :: cells(*)
+      integer(c_int32_t), value :: type
+      integer(c_size_t), value :: capacity
+      integer(c_size_t), intent(out) :: count
+    end function
+
+    integer(c_int32_t) function c_merge_into(result, type, values, count) bind(C, name='coscatter_merge_into')
+      import
+      type(c_ptr), value :: result, values
+      integer(c_int32_t), value :: type
+      integer(c_size_t), value :: count
+    end function
+
     integer(c_int32_t) function c_read(result, cells, count, type, values, capacity) &
         bind(C, name='coscatter_read')
       import

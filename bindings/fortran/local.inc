@@ -2,10 +2,16 @@
   use coscatter_base
   implicit none
   private
-  public :: coscatter_local
+  public :: coscatter_local, coscatter_touched, coscatter_merge_into
 
   interface coscatter_local
     module procedure local_values, local_cells
+  end interface
+  interface coscatter_touched
+    module procedure touched_values, touched_cells
+  end interface
+  interface coscatter_merge_into
+    module procedure merge_into
   end interface
 
 contains
@@ -34,4 +40,59 @@ contains
     if (.not. c_associated(block%values)) return
     call c_f_pointer(block%values, from_one, [int(block%components, c_int64_t), block%end - block%start])
     values(1:, block%start:) => from_one
+  end subroutine
+
+  subroutine touched_values(result, cells, values, stat)
+    type(coscatter_result), intent(in) :: result
+    integer(c_int64_t), allocatable, intent(out) :: cells(:)
+    VALUE_TYPE, allocatable, target, intent(out) :: values(:)
+    integer, intent(out), optional :: stat
+    integer(c_size_t) :: count, components
+    call count_touched(result, count, components)
+    allocate (cells(count), values(components*count))
+    call finish(copy_touched(result, cells, array_of(values, VALUE_CODE)), stat)
+  end subroutine
+
+  subroutine touched_cells(result, cells, values, stat)
+    type(coscatter_result), intent(in) :: result
+    integer(c_int64_t), allocatable, intent(out) :: cells(:)
+    VALUE_TYPE, allocatable, target, intent(out) :: values(:, :)
+    integer, intent(out), optional :: stat
+    integer(c_size_t) :: count, components
+    call count_touched(result, count, components)
+    allocate (cells(count), values(components, count))
+    call finish(copy_touched(result, cells, array_of(values, VALUE_CODE)), stat)
+  end subroutine
+
+  !> Both are 0 for a handle that is no result. The copy then reports it.
+  subroutine count_touched(result, count, components)
+    type(coscatter_result), intent(in) :: result
+    integer(c_size_t), intent(out) :: count, components
+    type(c_block) :: block
+    count = 0
+    if (c_describe(result%handle, block) == COSCATTER_OK) call finish(c_touched_count(result%handle, count))
+    components = block%components
+  end subroutine
+
+  integer(c_int32_t) function copy_touched(result, cells, room) result(status)
+    type(coscatter_result), intent(in) :: result
+    integer(c_int64_t), intent(out), contiguous :: cells(:)
+    type(c_array), intent(in) :: room
+    integer(c_int64_t) :: cursor
+    integer(c_size_t) :: count
+    cursor = 0
+    status = c_touched(result%handle, cursor, cells, room%type, room%data, size(cells, kind=c_size_t), count)
+  end function
+
+  subroutine merge_into(result, values, stat)
+    type(coscatter_result), intent(in) :: result
+    VALUE_TYPE, intent(inout), contiguous, target :: values(..)
+    integer, intent(out), optional :: stat
+    type(c_block) :: block
+    type(c_array) :: mine
+    mine = array_of(values, VALUE_CODE)
+    if (c_describe(result%handle, block) == COSCATTER_OK) then
+      if (is_transposed(values, block%end - block%start)) mine%count = 0 ! The library makes an error of that.
+    end if
+    call finish(c_merge_into(result%handle, VALUE_CODE, mine%data, mine%count), stat)
   end subroutine

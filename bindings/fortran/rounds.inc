@@ -44,7 +44,7 @@ contains
       rank default; status = c_refuse(world%handle, c_text('only arrays of rank 1 or 2 may have strides'))
       end select
     end if
-    call finish_result(status, VALUE_CODE, result, stat)
+    call finish_result(status, result, stat)
 
   contains
 
@@ -79,7 +79,6 @@ contains
     else
       status = c_refuse(world%handle, c_text('coscatter_begin needs contiguous arrays'))
     end if
-    pending%type = VALUE_CODE
     call finish(status, stat)
   end subroutine
 

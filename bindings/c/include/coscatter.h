@@ -209,6 +209,9 @@ typedef struct coscatter_world_info {
 // A bug in coscatter. Please report it.
 #define COSCATTER_INTERNAL 12
 
+// A block is too large to be one dense array. Its result is still usable.
+#define COSCATTER_NO_MEMORY 13
+
 // The error is not that of a failed round.
 #define COSCATTER_FAULT_NONE 0
 
@@ -333,10 +336,35 @@ coscatter_status coscatter_memory_bound(const struct coscatter_world *world,
 // Releases a layout. Rounds and results that use it are not affected.
 void coscatter_layout_free(struct coscatter_layout *layout);
 
-// Gives this rank's block of a result, without a copy. `type` must be the result's.
+// Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
+// If few cells were touched, the first call makes that array, or returns COSCATTER_NO_MEMORY.
 coscatter_status coscatter_local(const struct coscatter_result *result,
                                  coscatter_type type,
                                  struct coscatter_block *block);
+
+// Gives what coscatter_local does, but with NULL for the values. It never makes the dense array.
+coscatter_status coscatter_describe(const struct coscatter_result *result, struct coscatter_block *block);
+
+// Gives the number of this rank's cells that any rank wrote to.
+coscatter_status coscatter_touched_count(const struct coscatter_result *result, size_t *count);
+
+// Walks this rank's cells that any rank wrote to, in order, and counted as in the scatter. Not collective.
+// Set `cursor` to 0, and call until `count` is 0. Each call gives the next `count` cells, at most `capacity`.
+// `values` has room for all components of `capacity` cells, of `type`, which must be the result's.
+coscatter_status coscatter_touched(const struct coscatter_result *result,
+                                   uint64_t *cursor,
+                                   uint64_t *cells,
+                                   coscatter_type type,
+                                   void *values,
+                                   size_t capacity,
+                                   size_t *count);
+
+// Folds the touched cells into the caller's own block with the round's operation, and leaves the others as they
+// are. `values` holds `count` values of `type`, laid out as those of coscatter_local. Not collective.
+coscatter_status coscatter_merge_into(const struct coscatter_result *result,
+                                      coscatter_type type,
+                                      void *values,
+                                      size_t count);
 
 // Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
 // result's, and gets all components of each of the `count` cells. Not collective.

@@ -35,6 +35,8 @@ pub const COSCATTER_IO: Code = 10;
 pub const COSCATTER_STOPPED: Code = 11;
 /// A bug in coscatter. Please report it.
 pub const COSCATTER_INTERNAL: Code = 12;
+/// A block is too large to be one dense array. Its result is still usable.
+pub const COSCATTER_NO_MEMORY: Code = 13;
 
 /// Why a round failed: one of COSCATTER_FAULT_*.
 pub type FaultCode = i32;
@@ -108,6 +110,7 @@ impl From<Error> for Trouble {
             Error::Expired { round } => (COSCATTER_EXPIRED, round.0, &[]),
             Error::Lost { round, owner } => (COSCATTER_LOST, round.0, &[*owner]),
             Error::Unavailable { round, owner, .. } => (COSCATTER_UNAVAILABLE, round.0, &[*owner]),
+            Error::NoMemory { round, .. } => (COSCATTER_NO_MEMORY, round.0, &[]),
             Error::Usage(_) => (COSCATTER_USAGE, 0, &[]),
             Error::Config { .. } => (COSCATTER_BAD_SETTING, 0, &[]),
             Error::JoinTimeout { missing } => (COSCATTER_JOIN_TIMEOUT, 0, missing),

@@ -7,6 +7,7 @@ use crate::world::write_json;
 use coscatter::{Element, Scattered, Stats, Type};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 
 /// The result of a committed round.
 pub struct ResultHandle(Box<dyn AnyResult>);
@@ -48,7 +49,23 @@ impl ResultHandle {
 
 trait AnyResult: Send + Sync {
     fn ty(&self) -> Type;
+    /// Without its values.
     fn block(&self) -> Block;
+    fn local(&self) -> Result<*const c_void, Trouble>;
+    fn touched_count(&self) -> usize;
+    /// Fills `cells` and `values` from the front, and gives the number of cells.
+    ///
+    /// # Safety
+    /// `values` has room for all components of as many cells as `cells` has, of this result's type.
+    unsafe fn touched(
+        &self,
+        cursor: &mut u64,
+        cells: &mut [MaybeUninit<u64>],
+        values: *mut c_void,
+    ) -> Checked<usize>;
+    /// # Safety
+    /// `values` holds `count` values of this result's type, which nothing else uses meanwhile.
+    unsafe fn merge_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble>;
     fn stats(&self) -> &Stats;
     /// # Safety
     /// `values` has room for `capacity` values of this result's type.
@@ -61,16 +78,55 @@ impl<T: Element> AnyResult for Scattered<T> {
     }
 
     fn block(&self) -> Block {
+        let Range { start, end } = self.local_cells();
         Block {
-            values: self.local().as_ptr().cast(),
-            count: self.local().len(),
-            start: self.local_cells().start,
-            end: self.local_cells().end,
+            values: std::ptr::null(),
+            count: (end.wrapping_sub(start) as usize).saturating_mul(self.layout().components() as usize),
+            start,
+            end,
             round: self.round().0,
             tag: self.tag(),
             components: self.layout().components(),
             first_index: self.first_index(),
         }
+    }
+
+    fn local(&self) -> Result<*const c_void, Trouble> {
+        Ok(self.try_local()?.as_ptr().cast())
+    }
+
+    fn touched_count(&self) -> usize {
+        Scattered::touched_count(self)
+    }
+
+    unsafe fn touched(
+        &self,
+        cursor: &mut u64,
+        cells: &mut [MaybeUninit<u64>],
+        values: *mut c_void,
+    ) -> Checked<usize> {
+        let (width, start) = (self.layout().components() as usize, self.local_cells().start);
+        let mut values =
+            args::items(values.cast::<MaybeUninit<T>>(), cells.len().saturating_mul(width), "values")?;
+        // SAFETY: the caller has that much room.
+        let values = unsafe { values.as_mut() };
+        let (mut count, mut component) = (0, 0);
+        for (place, (cell, value)) in values.iter_mut().zip(self.touched_from(*cursor)) {
+            place.write(value);
+            component += 1;
+            if component == width {
+                cells[count].write(cell);
+                (count, component, *cursor) = (count + 1, 0, cell.wrapping_sub(start) + 1);
+            }
+        }
+        Ok(count)
+    }
+
+    unsafe fn merge_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble> {
+        // SAFETY: the values are the caller's, and lent to this call alone.
+        Ok(Scattered::merge_into(self, unsafe {
+            args::items(values.cast::<T>(), count, "values")?.as_mut()
+        })?)
     }
 
     fn stats(&self) -> &Stats {
@@ -89,7 +145,8 @@ impl<T: Element> AnyResult for Scattered<T> {
     }
 }
 
-/// Gives this rank's block of a result, without a copy. `type` must be the result's.
+/// Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
+/// If few cells were touched, the first call makes that array, or returns COSCATTER_NO_MEMORY.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_local(
     result: Option<&ResultHandle>,
@@ -97,9 +154,71 @@ pub extern "C" fn coscatter_local(
     block: Option<&mut MaybeUninit<Block>>,
 ) -> Code {
     guard(|| {
-        given(block, "block")?.write(given(result, "result")?.holding(r#type)?.block());
+        let (block, result) = (given(block, "block")?, given(result, "result")?.holding(r#type)?);
+        block.write(Block { values: result.local()?, ..result.block() });
         Ok(())
     })
+}
+
+/// Gives what coscatter_local does, but with NULL for the values. It never makes the dense array.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_describe(
+    result: Option<&ResultHandle>,
+    block: Option<&mut MaybeUninit<Block>>,
+) -> Code {
+    guard(|| {
+        given(block, "block")?.write(given(result, "result")?.0.block());
+        Ok(())
+    })
+}
+
+/// Gives the number of this rank's cells that any rank wrote to.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_touched_count(
+    result: Option<&ResultHandle>,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Code {
+    guard(|| {
+        given(count, "count")?.write(given(result, "result")?.0.touched_count());
+        Ok(())
+    })
+}
+
+/// Walks this rank's cells that any rank wrote to, in order, and counted as in the scatter. Not collective.
+/// Set `cursor` to 0, and call until `count` is 0. Each call gives the next `count` cells, at most `capacity`.
+/// `values` has room for all components of `capacity` cells, of `type`, which must be the result's.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_touched(
+    result: Option<&ResultHandle>,
+    cursor: Option<&mut u64>,
+    cells: *mut u64,
+    r#type: TypeCode,
+    values: *mut c_void,
+    capacity: usize,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Code {
+    guard(|| {
+        let count = given(count, "count")?.write(0);
+        let (result, cursor) = (given(result, "result")?.holding(r#type)?, given(cursor, "cursor")?);
+        // SAFETY: the caller has room for `capacity` cells, and for their values of the type just checked.
+        *count = unsafe {
+            result.touched(cursor, args::items(cells.cast(), capacity, "cells")?.as_mut(), values)?
+        };
+        Ok(())
+    })
+}
+
+/// Folds the touched cells into the caller's own block with the round's operation, and leaves the others as they
+/// are. `values` holds `count` values of `type`, laid out as those of coscatter_local. Not collective.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_merge_into(
+    result: Option<&ResultHandle>,
+    r#type: TypeCode,
+    values: *mut c_void,
+    count: usize,
+) -> Code {
+    // SAFETY: the caller lends `count` values of the type that is checked first.
+    guard(|| unsafe { given(result, "result")?.holding(r#type)?.merge_into(values, count) })
 }
 
 /// Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the

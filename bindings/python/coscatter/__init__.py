@@ -4,6 +4,7 @@
         grid = coscatter.Layout.blocks(2_000_000_000, world.size)
         mass = world.scatter(grid, "sum", cells, masses)   # committed everywhere, or failed everywhere
         mass.local                                         # my block, as a read-only array
+        mass.merge_into(my_field)                          # or add its touched cells to my own
         mass.read([17, 1_999_999_999])                     # anyone's cells
 
 A float sum is what ``math.fsum`` gives, for any number of ranks.
@@ -17,6 +18,7 @@ from ._errors import (
     InDoubt,
     JoinTimeout,
     Lost,
+    NoMemory,
     RoundFailed,
     Stopped,
     Unavailable,
@@ -34,6 +36,7 @@ __all__ = [
     "JoinTimeout",
     "Layout",
     "Lost",
+    "NoMemory",
     "Pending",
     "RoundFailed",
     "Scattered",

@@ -40,6 +40,10 @@ class Unavailable(Error):
     """A block and its copy are out of reach for now."""
 
 
+class NoMemory(Error, MemoryError):
+    """A block is too large to be one dense array. Its result is still usable."""
+
+
 class UsageError(Error, ValueError):
     """A mistake that concerns this rank alone, and made no round."""
 

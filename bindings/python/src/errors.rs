@@ -20,6 +20,7 @@ fn exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>>
         Error::Expired { round } => ("Expired", Some(round), &[]),
         Error::Lost { round, owner } => ("Lost", Some(round), &[*owner]),
         Error::Unavailable { round, owner, .. } => ("Unavailable", Some(round), &[*owner]),
+        Error::NoMemory { round, .. } => ("NoMemory", Some(round), &[]),
         Error::Usage(_) => ("UsageError", None, &[]),
         Error::Config { .. } => ("ConfigError", None, &[]),
         Error::JoinTimeout { missing } => ("JoinTimeout", None, missing),

@@ -2,13 +2,13 @@
 
 use crate::arrays::{Array, dtype_of};
 use crate::convert;
-use crate::errors::usage;
+use crate::errors::{raise, usage};
 use crate::layout::Layout;
 use crate::waiting;
 use coscatter::{Element, Stats};
 use numpy::ndarray::ArrayView1;
 use numpy::prelude::*;
-use numpy::{PyArray1, PyArrayDescr};
+use numpy::{PyArray1, PyArrayDescr, PyArrayDyn};
 use pyo3::prelude::*;
 use std::ops::Range;
 
@@ -32,18 +32,54 @@ pub(crate) struct Scattered {
 /// A result of any type.
 trait Values: Send + Sync {
     /// `owner` must hold `self`.
-    fn local<'py>(&self, owner: &Bound<'py, Scattered>) -> Bound<'py, PyAny>;
+    fn local<'py>(&self, owner: &Bound<'py, Scattered>) -> PyResult<Bound<'py, PyAny>>;
+    fn touched<'py>(&self, py: Python<'py>) -> (Bound<'py, PyAny>, Bound<'py, PyAny>);
+    fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()>;
     fn read<'py>(&self, py: Python<'py>, cells: Vec<u64>) -> PyResult<Bound<'py, PyAny>>;
     fn stats(&self) -> &Stats;
 }
 
 impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
-    fn local<'py>(&self, owner: &Bound<'py, Scattered>) -> Bound<'py, PyAny> {
-        let block = ArrayView1::from(coscatter::Scattered::local(self));
+    fn local<'py>(&self, owner: &Bound<'py, Scattered>) -> PyResult<Bound<'py, PyAny>> {
+        let block = ArrayView1::from(owner.py().detach(|| self.try_local()).map_err(raise)?);
         // SAFETY: the array keeps its owner alive, which is frozen, so the block neither moves nor goes.
         let array = unsafe { PyArray1::borrow_from_array(&block, owner.clone().into_any()) };
         array.readwrite().make_nonwriteable(); // Other ranks read the same memory.
-        array.into_any()
+        Ok(array.into_any())
+    }
+
+    fn touched<'py>(&self, py: Python<'py>) -> (Bound<'py, PyAny>, Bound<'py, PyAny>) {
+        let (cells, values) = py.detach(|| {
+            let (count, width) = (self.touched_count(), self.layout().components() as usize);
+            let (mut cells, mut values) = (Vec::with_capacity(count), Vec::with_capacity(count * width));
+            coscatter::Scattered::touched(self).for_each(|(cell, value)| {
+                if cells.last() != Some(&cell) {
+                    cells.push(cell);
+                }
+                values.push(value);
+            });
+            (cells, values)
+        });
+        (PyArray1::from_vec(py, cells).into_any(), PyArray1::from_vec(py, values).into_any())
+    }
+
+    fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (py, width) = (block.py(), self.layout().components() as usize);
+        // A copy would take the merge and then be dropped, so nothing is converted.
+        let unfit = || {
+            let dtype = dtype_of(py, T::TYPE);
+            usage(format!("block must be a writeable, aligned, unmasked array of {dtype} in C order"))
+        };
+        let array = block.cast::<PyArrayDyn<T>>().map_err(|_| unfit())?;
+        if !array.is_c_contiguous() || block.hasattr("mask")? {
+            return Err(unfit());
+        }
+        if width > 1 && array.ndim() > 1 && array.shape().last() != Some(&width) {
+            return Err(usage(format!("block has shape {:?}, but a cell has {width} values", array.shape())));
+        }
+        let mut array = array.try_readwrite().map_err(|_| unfit())?;
+        let values = array.as_slice_mut().map_err(|_| unfit())?;
+        py.detach(|| coscatter::Scattered::merge_into(self, values)).map_err(raise)
     }
 
     fn read<'py>(&self, py: Python<'py>, cells: Vec<u64>) -> PyResult<Bound<'py, PyAny>> {
@@ -81,9 +117,26 @@ impl Scattered {
 #[pymethods]
 impl Scattered {
     /// This rank's block, read-only and not copied. With k components, its shape is (cells, k).
+    ///
+    /// If few cells were touched, the first use makes the array, or raises NoMemory.
     #[getter]
     fn local<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        this.get().with_a_row_a_cell(this.get().values.local(this))
+        this.get().with_a_row_a_cell(this.get().values.local(this)?)
+    }
+
+    /// This rank's cells that any rank wrote to, in order and counted as in the scatter, and their values.
+    ///
+    /// Both are new arrays. It needs no dense block, however large that would be.
+    fn touched<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyAny>)> {
+        let (cells, values) = self.values.touched(py);
+        Ok((cells, self.with_a_row_a_cell(values)?))
+    }
+
+    /// Folds the touched cells into `block` in place, with the round's operation. Not collective.
+    ///
+    /// `block` is in C order, with the dtype and size of `local`. Its other cells stay as they are.
+    fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.values.merge_into(block)
     }
 
     /// The cells of this rank's block.

@@ -78,6 +78,51 @@ static void ranges_components_fill_tag_and_first_index_hold(void) {
     EXPECT(!memcmp(block.values, (float[]){n, 2 * n, -7, -7, 3 * n, 4 * n}, block.count * sizeof(float)));
 }
 
+static void touched_cells_are_walked_and_merged(void) {
+    coscatter_layout *pairs;
+    OK(coscatter_layout_blocks(world, 100 * (uint64_t)me.size, 2, &pairs));
+    const uint64_t start = 1 + 100 * (uint64_t)me.rank, next = 1 + 100 * (uint64_t)((me.rank + 1) % me.size);
+    const uint64_t written[] = {next + 99, next, next + 7};
+    const int32_t values[] = {5, 6, 1, 2, -7, -7}, fill = -7;
+    coscatter_options options = {.first_index = 1, .fill = &fill};
+    OK(coscatter_scatter(world, pairs, COSCATTER_SUM, ALL(written), ALL(values), &options, &result));
+    coscatter_block block;
+    OK(coscatter_describe(result, &block));
+    EXPECT(!block.values && block.count == 200 && block.start == start && block.components == 2);
+
+    uint64_t cursor = 0, cells[2];
+    int32_t got[4], mine[200] = {10, 20, 30};
+    size_t count;
+    OK(coscatter_touched_count(result, &count));
+    EXPECT(count == 3);
+    OK(coscatter_touched(result, &cursor, cells, COSCATTER_I32, got, 2, &count));
+    EXPECT(count == 2 && cells[0] == start && cells[1] == start + 7 && !memcmp(got, values + 2, sizeof got));
+    OK(coscatter_touched(result, &cursor, cells, COSCATTER_I32, got, 2, &count));
+    EXPECT(count == 1 && cells[0] == start + 99 && got[0] == 5 && got[1] == 6);
+    OK(coscatter_touched(result, &cursor, cells, COSCATTER_I32, got, 2, &count));
+    EXPECT(count == 0);
+    EXPECT(coscatter_touched(result, &cursor, cells, COSCATTER_F32, got, 2, &count) == COSCATTER_USAGE);
+    EXPECT(coscatter_touched(result, NULL, cells, COSCATTER_I32, got, 2, &count) == COSCATTER_USAGE);
+
+    EXPECT(coscatter_merge_into(result, COSCATTER_I32, mine, 100) == COSCATTER_USAGE);
+    EXPECT(coscatter_merge_into(result, COSCATTER_U32, mine, 200) == COSCATTER_USAGE);
+    EXPECT(coscatter_merge_into(result, COSCATTER_I32, NULL, 200) == COSCATTER_USAGE);
+    OK(coscatter_merge_into(result, COSCATTER_I32, mine, 200));
+    EXPECT(!memcmp(mine, (int32_t[200]){11, 22, 30, [14] = -7, -7, [198] = 5, 6}, sizeof mine));
+}
+
+static void a_huge_array_has_no_dense_block(void) {
+    OK(coscatter_layout_blocks(world, UINT64_C(1) << 50, 1, &grid));
+    OK(scatter_one(NULL));
+    coscatter_block block;
+    size_t count;
+    EXPECT(coscatter_local(result, COSCATTER_F64, &block) == COSCATTER_NO_MEMORY);
+    SAYS("touched cells");
+    OK(coscatter_touched_count(result, &count));
+    EXPECT(count == (me.rank == 0));
+    expect_the_one_cell(result);
+}
+
 static void open_rounds_commit_in_order_and_old_ones_expire(void) {
     coscatter_commit commit, kept[8];
     coscatter_pending *open[3];
@@ -325,6 +370,8 @@ int main(int argc, char **argv) {
     OK(coscatter_layout_blocks(world, 10, 1, &grid));
     CASE(every_operation_type_and_index_gives_the_right_cells)
     CASE(ranges_components_fill_tag_and_first_index_hold)
+    CASE(touched_cells_are_walked_and_merged)
+    CASE(a_huge_array_has_no_dense_block)
     CASE(open_rounds_commit_in_order_and_old_ones_expire)
     CASE(bad_arguments_on_one_rank_fail_the_round_on_all)
     CASE(null_and_nonsense_get_errors)

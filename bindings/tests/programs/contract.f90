@@ -19,6 +19,8 @@ program contract
   select case (name)
   case ('every_kind_counts_from_one'); call every_kind_counts_from_one
   case ('the_pointer_has_global_bounds_and_components'); call the_pointer_has_global_bounds_and_components
+  case ('touched_cells_are_walked_and_merged'); call touched_cells_are_walked_and_merged
+  case ('a_huge_array_has_no_dense_block'); call a_huge_array_has_no_dense_block
   case ('strided_arrays_are_never_misread'); call strided_arrays_are_never_misread
   case ('a_transposed_table_is_never_misread'); call a_transposed_table_is_never_misread
   case ('index_zero_fails_the_round_on_all'); call index_zero_fails_the_round_on_all
@@ -92,6 +94,48 @@ contains
     call expect(all(got(:, 1) == [cells, -cells]), 'read')
     call coscatter_local(result, wrong, stat)
     call expect(stat == COSCATTER_USAGE .and. .not. associated(wrong), 'a pointer of another type')
+  end subroutine
+
+  subroutine touched_cells_are_walked_and_merged
+    type(coscatter_layout) :: pairs
+    integer(int64), allocatable :: cells(:)
+    integer, allocatable :: flat(:), table(:, :)
+    real, allocatable :: reals(:)
+    integer :: mine(2, 5), wide(4, 5), transposed(5, 2), next
+    next = 5*mod(world%rank + 1, world%size)
+    call coscatter_layout_blocks(world, 5*world%size, pairs, components=2)
+    call coscatter_scatter(world, pairs, COSCATTER_MAX, next + [5, 1], reshape([7, 8, 1, 4], [2, 2]), result, fill=9)
+    call coscatter_touched(result, cells, table)
+    call expect(all(shape(table) == 2) .and. all(cells == 5*world%rank + [1, 5]), 'cells count from 1')
+    call coscatter_touched(result, cells, flat)
+    call expect(all(flat == [1, 4, 7, 8]) .and. all([table] == flat), 'values')
+    call coscatter_touched(result, cells, reals, stat)
+    call expect(stat == COSCATTER_USAGE, 'another type')
+    mine = 3
+    wide = 3
+    transposed = 3
+    call coscatter_merge_into(result, mine)
+    call expect(all([mine] == [3, 4, 3, 3, 3, 3, 3, 3, 7, 8]), 'merge')
+    call coscatter_merge_into(result, wide(1::2, :))
+    call expect(all(wide(1::2, :) == mine) .and. all(wide(2::2, :) == 3), 'merge with strides')
+    call coscatter_merge_into(result, transposed, stat)
+    call expect(stat == COSCATTER_USAGE .and. all(transposed == 3), 'a transposed block')
+    call coscatter_scatter(world, grid, COSCATTER_SUM, [integer ::], [real ::], result)
+    call coscatter_touched(result, cells, reals)
+    call expect(size(cells) == 0 .and. size(reals) == 0, 'no writes')
+  end subroutine
+
+  subroutine a_huge_array_has_no_dense_block
+    integer(int64), allocatable :: cells(:)
+    integer, allocatable :: values(:)
+    integer, pointer :: mine(:)
+    call coscatter_layout_blocks(world, 2_int64**50, grid)
+    call coscatter_scatter(world, grid, COSCATTER_SUM, [2_int64**50], [1], result)
+    call coscatter_local(result, mine, stat)
+    call expect(stat == COSCATTER_NO_MEMORY .and. .not. associated(mine), 'no dense block')
+    call coscatter_touched(result, cells, values)
+    call expect(size(cells) == merge(1, 0, world%rank == world%size - 1), 'the last rank has the cell')
+    call expect(all(cells == 2_int64**50) .and. all(values == world%size), 'its value')
   end subroutine
 
   subroutine strided_arrays_are_never_misread

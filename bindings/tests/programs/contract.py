@@ -80,6 +80,35 @@ def ranges_components_fill_tag_and_first_index_hold(world, _):
         world.scatter(pairs, "sum", [0, 1, 2], np.ones((2, 3)))
 
 
+def touched_cells_are_walked_and_merged(world, _):
+    pairs, start = Layout.blocks(5 * world.size, world.size, components=2), 1 + 5 * world.rank
+    written = 1 + 5 * ((world.rank + 1) % world.size) + np.array([4, 0])
+    result = world.scatter(pairs, "max", written, [[7.0, 9.0], [1.0, 4.0]], fill=9, first_index=1)
+    cells, values = result.touched()
+    assert (cells.tolist(), values.tolist()) == ([start, start + 4], [[1, 4], [7, 9]])
+    for mine in [np.full((5, 2), 3.0), np.full(10, 3.0)]:
+        result.merge_into(mine)
+        assert mine.ravel().tolist() == [3, 4, 3, 3, 3, 3, 3, 3, 7, 9]
+    unaligned = np.zeros(81, "u1")[1:].view("f8")
+    shapes = [np.zeros(9), np.zeros((2, 5)), np.zeros((5, 2), order="F"), np.zeros(20)[::2]]
+    for unfit in [*shapes, np.zeros(10, "f4"), np.zeros(10, ">f8"), np.ma.zeros(10), [0.0] * 10, unaligned]:
+        with pytest.raises(coscatter.UsageError):
+            result.merge_into(unfit)
+        assert not np.any(unfit)
+    with pytest.raises(coscatter.UsageError, match="writeable"):
+        result.merge_into(result.local)
+    cells, values = world.scatter(pairs, "sum", [], np.zeros((0, 2))).touched()
+    assert (cells.shape, values.shape) == ((0,), (0, 2))
+
+
+def a_huge_array_has_no_dense_block(world, _):
+    result = world.scatter(Layout.blocks(2**50, world.size), "sum", [2**50 - 1], [1])
+    with pytest.raises(coscatter.NoMemory, match="touched cells"):
+        result.local
+    expected = [[2**50 - 1], [world.size]] if world.rank == world.size - 1 else [[], []]
+    assert [part.tolist() for part in result.touched()] == expected
+
+
 def awkward_arrays_are_read_rightly(world, grid):
     unaligned = np.frombuffer(b"-" + np.array([5.0, 6.0, 7.0]).tobytes(), "f8", offset=1)
     for values in [np.array([7.0, 0, 6, 0, 5])[::-2], unaligned, [5.0, 6.0, 7.0]]:

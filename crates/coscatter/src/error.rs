@@ -68,6 +68,17 @@ pub enum Error {
         /// The owner's host.
         host: String,
     },
+    /// This rank's block of a committed round is too large to be one dense slice.
+    #[error(
+        "this rank's block of round {round} needs {bytes} bytes as a dense array, which the system refused; \
+         walk its touched cells or read some, or use more ranks"
+    )]
+    NoMemory {
+        /// The round.
+        round: Round,
+        /// The size of the slice.
+        bytes: u64,
+    },
     /// A mistake that concerns this rank alone and makes no round: a read out of range, too many
     /// open rounds, a closed world, a forked child.
     #[error("{0}")]

@@ -2,7 +2,7 @@
 
 use crate::desk::Desk;
 use crate::error::{Error, Result};
-use coscatter_core::combine::{Block, Element};
+use coscatter_core::combine::{Block, BlockError, Element};
 use coscatter_core::model::{Layout, Op, Rank, Record, Round, Stats, Type};
 use coscatter_core::node::{Answer, Request};
 use std::fmt;
@@ -47,6 +47,8 @@ impl Commit {
 
 /// A committed result: this rank's block, and the way to everyone else's. Cloning is cheap.
 ///
+/// The block holds only the cells that were touched, so an array may be far larger than any memory.
+///
 /// The block stays valid as long as this is held, also after the round has expired or the world has
 /// gone. A block that is held beyond its round's expiry is outside the memory bound.
 #[derive(Clone)]
@@ -74,9 +76,85 @@ impl<T: Element> Scattered<T> {
         Ok(Scattered { desk, rank, record, layout, block, stats: stats.into(), element: PhantomData })
     }
 
-    /// The values of this rank's cells, a cell's components next to each other.
+    /// The values of all this rank's cells, a cell's components next to each other. Untouched ones hold the fill.
+    ///
+    /// If few were touched, the first call makes the slice. [`touched`](Self::touched) and
+    /// [`merge_into`](Self::merge_into) never need it.
+    ///
+    /// # Panics
+    /// If there is no memory for it. [`try_local`](Self::try_local) returns an error instead.
+    #[track_caller]
     pub fn local(&self) -> &[T] {
-        self.block.values().expect("the dense slice fits")
+        match self.try_local() {
+            Ok(values) => values,
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    /// Like [`local`](Self::local), for an array that may be too large.
+    ///
+    /// # Errors
+    /// [`Error::NoMemory`] if the system refuses the memory. The result stays usable.
+    pub fn try_local(&self) -> Result<&[T]> {
+        self.block.values().map_err(|error| match error {
+            BlockError::NoMemory(bytes) => Error::NoMemory { round: self.round(), bytes: bytes as u64 },
+            BlockError::Malformed(_) => Error::Internal(error.to_string()),
+        })
+    }
+
+    /// This rank's cells that any rank wrote to, in order, with their values. Cells count as in the scatter.
+    ///
+    /// A cell is touched even if its value equals the fill. With k components it comes k times in a row.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let mass = world.scatter(&Layout::blocks(1000, 1), Sum, &[900_u32, 17, 900], &[1.0, 0.5, -1.0])?;
+    /// assert!(mass.touched().eq([(17, 0.5), (900, 0.0)]));
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn touched(&self) -> impl Iterator<Item = (u64, T)> {
+        self.touched_from(0)
+    }
+
+    /// Like [`touched`](Self::touched), but passes over the first `skipped` cells of the block, touched or not.
+    pub fn touched_from(&self, skipped: u64) -> impl Iterator<Item = (u64, T)> {
+        let (start, width) = (self.local_cells().start, u64::from(self.layout.components()));
+        // The test spares most callers a division for each value.
+        let cell = move |at: u64| start.wrapping_add(if width == 1 { at } else { at / width });
+        self.block.touched(skipped.saturating_mul(width)).map(move |(at, value)| (cell(at), value))
+    }
+
+    /// How many of this rank's cells were touched.
+    pub fn touched_count(&self) -> usize {
+        (self.block.touched_count() / u64::from(self.layout.components())) as usize
+    }
+
+    /// Folds the touched cells into `block`, which is laid out as [`local`](Self::local), with the round's
+    /// operation. The other cells stay as they are, whatever the fill. Not collective.
+    ///
+    /// A float sum is rounded once more, by the addition to `block`. It still has the same bits for any ranks.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let mut depth = [1.0; 4];
+    /// world.scatter(&Layout::blocks(4, 1), Sum, &[2_u32, 2], &[0.5, 0.25])?.merge_into(&mut depth)?;
+    /// assert_eq!(depth, [1.0, 1.0, 1.75, 1.0]);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    ///
+    /// # Errors
+    /// [`Error::Usage`] if `block` has another length. It is then unchanged.
+    pub fn merge_into(&self, block: &mut [T]) -> Result<()> {
+        let (round, given, held) = (self.round(), block.len() as u64, self.block.shape().1);
+        if given != held {
+            return Err(Error::Usage(format!(
+                "cannot merge round {round} into {given} values: this rank's block has {held}"
+            )));
+        }
+        self.block.merge_into(self.record.spec.op, block);
+        Ok(())
     }
 
     /// The cells that [`local`](Self::local) holds.
@@ -87,7 +165,8 @@ impl<T: Element> Scattered<T> {
 
     /// The index of the array's first cell, as this rank gave it in [`Options`](crate::Options::first_index).
     ///
-    /// [`read`](Self::read), [`local_cells`](Self::local_cells) and the hot ranges count from it.
+    /// [`read`](Self::read), [`local_cells`](Self::local_cells), [`touched`](Self::touched) and the hot
+    /// ranges count from it.
     pub fn first_index(&self) -> u64 {
         self.record.first_indices.of(self.rank)
     }

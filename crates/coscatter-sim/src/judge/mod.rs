@@ -1,5 +1,6 @@
 //! Holds what callers submit and get back against the promises of docs/guarantees.md, by their numbers.
 
+mod block;
 mod losses;
 mod reference;
 
@@ -62,7 +63,7 @@ pub struct Judge {
     /// The processes that have heard each of those, and those whose writes are in each commit.
     hearers: BTreeMap<Round, BTreeSet<Pid>>,
     writers: BTreeMap<Round, Vec<Pid>>,
-    results: Vec<(Record, Vec<u64>)>,
+    results: Vec<(Record, reference::Expected)>,
     /// By rank: the newest process that has been in an epoch.
     pub enrolled: Vec<Option<Pid>>,
     /// The processes that an older twin has replaced.
@@ -317,7 +318,7 @@ impl Judge {
         })
     }
 
-    fn result(&self, record: &Record) -> Result<&[u64]> {
+    fn result(&self, record: &Record) -> Result<&reference::Expected> {
         let result = self.results.iter().rfind(|(known, _)| known == record);
         Ok(&result.with_context(|| format!("promise 4: {record:?} is in no ledger"))?.1)
     }
@@ -332,19 +333,9 @@ impl Judge {
         };
         let (cells, width) =
             (self.shape(round).layout.block(rank.index()), u64::from(record.spec.components));
-        let expected = &self.result(record)?[(cells.start * width) as usize..(cells.end * width) as usize];
-        ensure!(
-            block.shape() == (record.spec.ty, expected.len() as u64),
-            "promise 1: a block of the wrong shape"
-        );
-        for (at, &bits) in expected.iter().enumerate() {
-            let got = block.raw(at as u64).unwrap_or(0);
-            ensure!(
-                got == bits,
-                "promise 1: round {round}, rank {rank}, value {at}: {got:#x} is not {bits:#x}"
-            );
-        }
-        Ok(())
+        let checked =
+            block::check(block, record, cells.start * width..cells.end * width, self.result(record)?);
+        checked.map_err(|error| anyhow::anyhow!("promise 1: round {round}, rank {rank}: {error}"))
     }
 
     /// Checks what a rank says that it did for a commit.
@@ -375,7 +366,7 @@ impl Judge {
         let (record, round) = (&question.record, question.record.round);
         match answer {
             Answer::Values(values) => {
-                let (result, width) = (self.result(record)?, record.spec.components as usize);
+                let (result, width) = (&self.result(record)?.bits, record.spec.components as usize);
                 let expected =
                     question.cells.iter().flat_map(|&cell| &result[cell as usize * width..][..width]);
                 ensure!(expected.eq(values), "promise 3: a read of round {round} gave other values");

@@ -4,8 +4,15 @@ use crate::workload::Batch;
 use coscatter_core::model::{Op, Spec, Type};
 use num_bigint::{BigInt, Sign};
 
-/// The bits of every value of a result.
-pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Vec<u64> {
+/// What a round must give.
+pub struct Expected {
+    /// The bits of every value.
+    pub bits: Vec<u64>,
+    /// The positions of the values that were written to, in order.
+    pub touched: Vec<u64>,
+}
+
+pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Expected {
     let width = u64::from(spec.components);
     let mut writes: Vec<(u64, u64)> = Vec::new();
     for batch in batches {
@@ -22,7 +29,8 @@ pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Vec
             ty => integers(spec.op, ty, terms),
         };
     }
-    result
+    writes.dedup_by_key(|(at, _)| *at);
+    Expected { bits: result, touched: writes.into_iter().map(|(at, _)| at).collect() }
 }
 
 fn integers(op: Op, ty: Type, terms: impl Iterator<Item = u64>) -> u64 {

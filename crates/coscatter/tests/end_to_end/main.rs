@@ -14,5 +14,6 @@ mod inputs;
 mod jobs;
 mod restarts;
 mod rounds;
+mod sparse;
 mod statistics;
 mod succession;

@@ -33,6 +33,8 @@ pub enum Order {
     StepWithin(u64, Duration),
     /// Makes this many small rounds, and holds none of them.
     Spin(u64),
+    /// Makes a round of 100 writes all over an array of so many cells, and reads them back.
+    Sprinkle(u64),
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
@@ -134,6 +136,17 @@ impl Caller {
                 let layout = Layout::blocks(64, self.world.size());
                 let round = |at| self.world.scatter(&layout, Sum, &[at % 64], &[0.1]).map(drop);
                 (0..rounds).try_for_each(round).map(|()| Got::Done)
+            }
+            Order::Sprinkle(cells) => {
+                let written: Vec<u64> =
+                    (0..100).map(|nth| nth * (cells / 100) + self.world.rank() as u64).collect();
+                let result = self.world.scatter(
+                    &Layout::blocks(cells, self.world.size()),
+                    Sum,
+                    &written,
+                    &[0.1; 100],
+                )?;
+                Ok(Got::Values(Bits(bits(&result.read(&written)?))))
             }
             Order::Open(round) => self.world.open(round, &self.layout).map(|result| self.hold(result)),
             Order::ReadAll(round) => {
