@@ -340,7 +340,8 @@ contains
   type(c_array) function array_of(items, type)
     type(*), intent(in), target :: items(..)
     integer(c_int32_t), intent(in) :: type
-    array_of = c_array(c_null_ptr, size(items, kind=c_size_t), type)
+    ! gfortran gives an empty constructor such as [real ::] a size of -1 here.
+    array_of = c_array(c_null_ptr, max(size(items, kind=c_size_t), 0_c_size_t), type)
     if (array_of%count > 0) array_of%data = c_loc(items)
   end function
 
