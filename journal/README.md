@@ -54,6 +54,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [marks](marks.md) | How can one sifting of the input serve all its passes? |
 | [gates](gates.md) | How do hundreds of hosts exchange small parcels in full packets? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
+| [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
 | [encodings](encodings.md) | How does an entry with its index fit in less than a double? |
 

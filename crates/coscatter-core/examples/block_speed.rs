@@ -5,20 +5,33 @@
 use coscatter_core::combine::{Block, Recycler, Run};
 use coscatter_core::model::{Op, Type, mix};
 use std::hint::black_box;
+use std::process::Command;
 use std::time::Instant;
 
 const TILE_VALUES: u64 = 1 << 15;
 const REPEATS: usize = 9;
 
+/// The sizes of block, each with the shares of it that are touched.
+const CASES: [(u64, &[f64]); 3] = [
+    (TILE_VALUES, &[1.0, 0.26]),
+    (1 << 20, &[1.0, 0.26, 0.07, 0.05, 1e-2, 1e-4]),
+    (30 << 20, &[0.26, 0.03, 3e-3, 3e-6]),
+];
+
 fn main() {
+    if let [len, density] = &std::env::args().skip(1).collect::<Vec<_>>()[..] {
+        return report(len.parse().unwrap(), density.parse().unwrap());
+    }
     println!(
         "| values | touched | first insert | insert | extract | walk | merge | `local` | plain array | MiB | with `local` |"
     );
     println!("|---|---|---|---|---|---|---|---|---|---|---|");
-    for (len, densities) in
-        [(1 << 20, &[1.0, 0.26, 0.07, 0.05, 1e-2, 1e-4][..]), (30 << 20, &[0.26, 0.03, 3e-3, 3e-6])]
-    {
-        densities.iter().for_each(|&density| report(len, density));
+    // A process for each row, or the allocator would hide a block in the memory of the last.
+    for (len, densities) in CASES {
+        for density in densities {
+            let mut row = Command::new(std::env::current_exe().unwrap());
+            assert!(row.args([len.to_string(), density.to_string()]).status().unwrap().success());
+        }
     }
 }
 
@@ -47,7 +60,7 @@ fn report(len: u64, density: f64) {
     }
     let (touched, first) = (tiles.iter().map(|(_, run)| run.entries()).sum::<usize>(), times[0][0]);
     times.iter_mut().for_each(|times| times.sort_by(f64::total_cmp));
-    let medians = times.map(|times| format!("{:.0}", times[REPEATS / 2])).join(" | ");
+    let medians = times.map(|times| format!("{:.1}", times[REPEATS / 2])).join(" | ");
     println!("| {len} | {touched} | {first:.0} | {medians} | {:.2} | {:.2} |", mebibytes[0], mebibytes[1]);
 }
 

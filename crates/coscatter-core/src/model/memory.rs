@@ -40,10 +40,19 @@ impl<T: Pod> Mapping<T> {
 
     /// For an array that will be written all over: small pages would cost a fault each, and keep missing the TLB.
     pub fn prefer_huge_pages(&mut self) {
+        self.advise(Advice::LinuxHugepage);
+    }
+
+    /// For an array of which little will be written: on some systems each write would otherwise take a huge page.
+    pub fn avoid_huge_pages(&mut self) {
+        self.advise(Advice::LinuxNoHugepage);
+    }
+
+    fn advise(&mut self, advice: Advice) {
         let bytes = Self::page_bytes(self.len);
         if bytes >= HUGE_PAGE_BYTES {
-            // SAFETY: the pages are ours, and this advice leaves their contents as they are.
-            _ = unsafe { madvise(self.start.as_ptr().cast(), bytes, Advice::LinuxHugepage) };
+            // SAFETY: the pages are ours, and advice on their size leaves their contents as they are.
+            _ = unsafe { madvise(self.start.as_ptr().cast(), bytes, advice) };
         }
     }
 

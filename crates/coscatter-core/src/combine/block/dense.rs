@@ -1,58 +1,22 @@
-//! A block's dense array: where it comes from, how it is completed, and who gets it next.
+//! A block's dense array: where it comes from, and how it is completed.
 //!
 //! The engine serves reads from a block while the caller's thread asks for its dense slice. They need no lock,
 //! because they use different values: a reader only *set* ones (those of a thick span, and the touched ones of
 //! a thin span), and the caller only the gaps between. This file has all the `unsafe` that relies on it.
 
-use super::{Block, BlockError, Packed, Span};
+use super::{Block, BlockError, Span};
 use crate::combine::element::Element;
 use crate::model::Type;
 use crate::model::memory::{Buffer, Freed, Mapping};
 use std::ops::Range;
 use std::ptr::NonNull;
+use std::sync::PoisonError;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 /// A page fault costs about as much as writing so many bytes.
 const FAULT_BYTES: usize = 32 << 10;
 /// So does making and removing a mapping.
 const MAPPING_BYTES: usize = 256 << 10;
-
-/// Keeps the dense array of one dropped block for the next of its size, so that a steady job takes no page faults.
-#[derive(Clone, Debug, Default)]
-pub struct Recycler(Arc<Mutex<Option<Spare>>>);
-
-/// A result that outlives its world must not keep a spare alive.
-#[derive(Debug)]
-pub(super) struct WeakRecycler(Weak<Mutex<Option<Spare>>>);
-
-#[derive(Debug)]
-struct Spare {
-    words: Buffer<u64>,
-    bits: Vec<u64>,
-}
-
-impl Recycler {
-    pub(super) fn downgrade(&self) -> WeakRecycler {
-        WeakRecycler(Arc::downgrade(&self.0))
-    }
-
-    /// Frees a spare of any other size.
-    pub(super) fn keep_only(&self, words: usize) {
-        self.downgrade().with(|spare| spare.take_if(|spare| spare.words.len() != words));
-    }
-}
-
-impl WeakRecycler {
-    pub fn has_spare(&self) -> bool {
-        self.with(|spare| spare.as_ref().map(|_| ())).is_some()
-    }
-
-    /// It never waits: recycling is optional, and in a forked child the lock's holder may be gone.
-    fn with<R>(&self, work: impl FnOnce(&mut Option<Spare>) -> Option<R>) -> Option<R> {
-        work(&mut *self.0.upgrade()?.try_lock().ok()?)
-    }
-}
 
 /// What an array is backed by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -210,12 +174,17 @@ impl Block {
     /// An array for this block, and an empty vector that may have room for its bitmaps.
     pub(super) fn allocate(&self, pages: Pages) -> Option<(Dense, Vec<u64>)> {
         let (len, count) = (usize::try_from(self.len).ok()?, self.dense_words());
-        let spare = self.recycler.with(|spare| spare.take_if(|_| pages == Pages::Huge));
-        let (mut words, bits, is_zero) = match (spare.filter(|spare| spare.words.len() == count), pages) {
-            (Some(Spare { words, bits }), _) => (words, bits, false),
+        let spare = if pages == Pages::Huge { self.take_spare_array() } else { None };
+        let (mut words, bits, is_zero) = match (spare, pages) {
+            (Some((words, bits)), _) => (words, bits, false),
             (None, Pages::Huge) => (Buffer::zeroed(count, Freed::MayBeCached)?, Vec::new(), true),
-            (None, Pages::Small) => (Buffer::Mapped(Mapping::zeroed(count)?), Vec::new(), true),
+            (None, Pages::Small) => {
+                let mut mapping = Mapping::zeroed(count)?;
+                mapping.avoid_huge_pages();
+                (Buffer::Mapped(mapping), Vec::new(), true)
+            }
         };
+        assert_eq!(words.len(), count);
         let (start, is_complete) = (NonNull::from(&mut words[..]).cast(), (is_zero && self.fill == 0).into());
         Some((Dense { words, start, ty: self.ty, len, pages, is_complete }, bits))
     }
@@ -237,8 +206,7 @@ impl Block {
         }
         debug_assert!(self.dense.get().is_none());
         let dense = self.dense.get_or_init(|| dense);
-        let packed: Packed = std::mem::take(&mut self.packed.write().unwrap_or_else(PoisonError::into_inner));
-        drop(packed);
+        self.give_up_packed();
         dense
     }
 
@@ -265,9 +233,8 @@ impl Block {
 impl Drop for Block {
     fn drop(&mut self) {
         if let Some(Dense { words, pages: Pages::Huge, .. }) = self.dense.take() {
-            let mut bits = std::mem::take(&mut self.bits);
-            bits.clear();
-            self.recycler.with(|spare| spare.replace(Spare { words, bits }));
+            self.give_up_array(words);
         }
+        self.give_up_packed();
     }
 }

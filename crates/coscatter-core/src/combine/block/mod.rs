@@ -13,14 +13,16 @@
 mod dense;
 mod merge;
 mod read;
+mod recycler;
 
-pub use dense::Recycler;
+pub use recycler::Recycler;
 
 use super::element::Element;
 use super::run::Run;
 use crate::model::cpu::at_full_speed;
 use crate::model::{Malformed, Type};
-use dense::{Dense, Pages, WeakRecycler};
+use dense::{Dense, Pages};
+use recycler::WeakRecycler;
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock, PoisonError, RwLock};
 
@@ -100,7 +102,7 @@ struct Packed {
 impl Block {
     /// A block of `len` untouched values, whose bits are `fill`. It allocates nothing.
     pub fn new(ty: Type, len: u64, fill: u64, recycler: &Recycler) -> Block {
-        let block = Block {
+        let mut block = Block {
             ty,
             len,
             fill,
@@ -113,7 +115,7 @@ impl Block {
             densifying: Mutex::new(()),
             recycler: recycler.downgrade(),
         };
-        recycler.keep_only(block.dense_words());
+        block.adopt_spares();
         block
     }
 
@@ -228,7 +230,7 @@ impl Block {
         width: usize,
     ) -> Result<(&mut [T], &mut [u64]), BlockError> {
         // A spare array is resident already, so packing would save nothing.
-        if self.dense.get().is_none() && (self.outgrows_packing(width) || self.recycler.has_spare()) {
+        if self.dense.get().is_none() && (self.outgrows_packing(width) || self.has_spare_array()) {
             self.move_to_dense::<T>();
         }
         let (first, words) = (self.bits.len(), width.div_ceil(64));

@@ -1,0 +1,82 @@
+//! A pool of one block's memory. A page fault costs several times as much as writing the page.
+
+use super::{Block, Packed};
+use crate::model::memory::Buffer;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+/// Keeps the memory of one dropped block for the next of its size, so that a steady job takes no page faults.
+///
+/// That is at most a dense array with its bitmaps, and room for packed values of a sixteenth of that.
+#[derive(Clone, Debug, Default)]
+pub struct Recycler(Arc<Mutex<Spares>>);
+
+/// A result that outlives its world must not keep spares alive.
+#[derive(Debug)]
+pub(super) struct WeakRecycler(Weak<Mutex<Spares>>);
+
+#[derive(Debug, Default)]
+struct Spares {
+    /// The size of the dense array of the blocks that the rest is for.
+    block_words: usize,
+    /// With an empty vector for bitmaps.
+    array: Option<(Buffer<u64>, Vec<u64>)>,
+    /// Empty.
+    thin: Vec<u64>,
+}
+
+impl Recycler {
+    pub(super) fn downgrade(&self) -> WeakRecycler {
+        WeakRecycler(Arc::downgrade(&self.0))
+    }
+}
+
+impl Block {
+    /// Frees the spares of any other size, and takes the room for packed values.
+    pub(super) fn adopt_spares(&mut self) {
+        let block_words = self.dense_words();
+        let other = |spares: &mut Spares| {
+            let is_other = spares.block_words != block_words;
+            is_other.then(|| std::mem::replace(spares, Spares { block_words, ..Spares::default() }))
+        };
+        drop(self.recycler.with(other));
+        let thin = self.with_spares(|spares| Some(std::mem::take(&mut spares.thin)));
+        self.packed = Packed { thin: thin.unwrap_or_default(), ..Packed::default() }.into();
+    }
+
+    pub(super) fn has_spare_array(&self) -> bool {
+        self.with_spares(|spares| spares.array.is_some().then_some(())).is_some()
+    }
+
+    /// Does nothing if the job has gone on to another size of block.
+    fn with_spares<R>(&self, work: impl FnOnce(&mut Spares) -> Option<R>) -> Option<R> {
+        self.recycler.with(|spares| work(Some(spares).filter(|it| it.block_words == self.dense_words())?))
+    }
+
+    pub(super) fn take_spare_array(&self) -> Option<(Buffer<u64>, Vec<u64>)> {
+        self.with_spares(|spares| spares.array.take())
+    }
+
+    pub(super) fn give_up_array(&mut self, words: Buffer<u64>) {
+        let mut bits = std::mem::take(&mut self.bits);
+        bits.clear();
+        self.with_spares(|spares| spares.array.replace((words, bits)));
+    }
+
+    pub(super) fn give_up_packed(&self) {
+        let Packed { mut thin, .. } =
+            std::mem::take(&mut *self.packed.write().unwrap_or_else(PoisonError::into_inner));
+        thin.clear();
+        if thin.capacity() > 0 {
+            self.with_spares(|spares| Some(std::mem::replace(&mut spares.thin, thin)));
+        }
+    }
+}
+
+impl WeakRecycler {
+    /// It never waits: recycling is optional, and in a forked child the lock's holder may be gone.
+    ///
+    /// `work` returns what it displaces, so that the lock is not held while that is freed.
+    fn with<R>(&self, work: impl FnOnce(&mut Spares) -> Option<R>) -> Option<R> {
+        work(&mut *self.0.upgrade()?.try_lock().ok()?)
+    }
+}
