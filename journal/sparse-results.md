@@ -58,7 +58,7 @@ microseconds for the whole block, the median of nine blocks in a row, on a machi
 | 31457280 | 94598 | 1248 | 296.5 | 404.6 | 293.4 | 3151.7 | 10562.4 | 12511.1 | 1.09 | 241.09 |
 | 31457280 | 105 | 31 | 30.0 | 27.3 | 10.8 | 29.5 | 365.5 | 16820.9 | 0.00 | 0.42 |
 
-- A dense result costs 1 to 1.6 times the plain array (2.5 times when it is full and in cache), for checking the run and recording the touches. Its `local` is free.
+- A dense result costs 1 to 1.7 times the plain array (2.5 times when it is full and in cache), for checking the run and recording the touches. Its `local` is free.
 - A thin one costs 1 to 3 ns a value, and 0.3 µs and under 100 bytes for a span with one value. With `local` it costs what the plain array does.
 - With very few values and a fill of zero, `local` takes fresh small pages and writes only the touched ones: 0.4 MiB for 3e7 cells.
   With any other fill it must write the whole slice.
