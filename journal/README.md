@@ -63,6 +63,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | page | question |
 |---|---|
 | [transport](transport.md) | Rings or sockets within a host? |
+| [shared-pages](shared-pages.md) | How do the ranks of a host read each other's memory, when any of them may die? |
 | [channels](channels.md) | How does each message arrive once, over broken links? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
@@ -70,8 +71,11 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
+| [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
+| [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |
 | [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |
+| [repairs-and-formats](repairs-and-formats.md) | How did a full disk and an upgrade lose committed rounds, and why did no check see it? |
 | [runtime](runtime.md) | Which thread drives the protocol? |
 
 ## Around the library

@@ -158,14 +158,18 @@ FETCHES = [
     Topology("6+1+1-fetches", (6, 1, 1), mbit=20, **FETCHING),
     Topology("6x2-fetches", (2,) * 6, mbit=10, **FETCHING),
 ]
-# Ranks are killed, paused and restarted while the others of their host are in mid-round with them.
-FIRST_NEIGHBOUR_SEED = 12_000_000
-AMID = {"scenes": ("kill_a_neighbour", "replace_the_neighbour_of_a_paused_rank", "pause_a_neighbour")}
-NEIGHBOURS = [
-    Topology("2x3-neighbours", (3, 3), mbit=100, cells=40_000, writes=40_000, **AMID),
-    Topology("one-host-neighbours", (4,), cells=200_000, writes=200_000, keep=2, **AMID),
-    Topology("3x2-tight-neighbours", (2,) * 3, mbit=200, timeout=4, **SWEPT, **AMID),
-    Topology("2x4-bare-neighbours", (4, 4), mbit=100, cells=40_000, writes=40_000, durability="bare", **AMID),
+# Copies are made again on full disks, and stores are damaged or of another version.
+FIRST_REPAIR_SEED = 12_000_000
+MENDING = (
+    "a_repair_meets_a_full_disk",
+    "ranks_meet_stores_of_a_later_version",
+    "damaged_files_wait_for_good_copies",
+)
+REPAIRING = {"mbit": 100, "cells": 30_000, "writes": 30_000, "keep": 8, "scenes": MENDING}
+REPAIRS = [
+    Topology("2x2-repairs", (2, 2), **REPAIRING),
+    Topology("3x1-repairs", (1,) * 3, **REPAIRING),
+    Topology("4x2-repairs", (2,) * 4, **REPAIRING),
 ]
 # Ranks fork children, which live on when their parents are killed.
 FIRST_FORK_SEED = 14_000_000
@@ -174,6 +178,15 @@ FORKS = [
     Topology("4x2-forks", (2,) * 4, **FORKING),
     Topology("one-host-forks", (6,), **FORKING),
     Topology("5x1-bare-forks", (1,) * 5, durability="bare", **FORKING),
+]
+# Ranks are killed, paused and restarted while the others of their host are in mid-round with them.
+FIRST_NEIGHBOUR_SEED = 15_000_000
+AMID = {"scenes": ("kill_a_neighbour", "replace_the_neighbour_of_a_paused_rank", "pause_a_neighbour")}
+NEIGHBOURS = [
+    Topology("2x3-neighbours", (3, 3), mbit=100, cells=40_000, writes=40_000, **AMID),
+    Topology("one-host-neighbours", (4,), cells=200_000, writes=200_000, keep=2, **AMID),
+    Topology("3x2-tight-neighbours", (2,) * 3, mbit=200, timeout=4, **SWEPT, **AMID),
+    Topology("2x4-bare-neighbours", (4, 4), mbit=100, cells=40_000, writes=40_000, durability="bare", **AMID),
 ]
 RANGES = {
     0: TOPOLOGIES,
@@ -190,8 +203,9 @@ RANGES = {
     FIRST_HICCUP_SEED: HICCUPS,
     FIRST_GATE_SEED: GATES,
     FIRST_FETCH_SEED: FETCHES,
-    FIRST_NEIGHBOUR_SEED: NEIGHBOURS,
+    FIRST_REPAIR_SEED: REPAIRS,
     FIRST_FORK_SEED: FORKS,
+    FIRST_NEIGHBOUR_SEED: NEIGHBOURS,
 }
 
 

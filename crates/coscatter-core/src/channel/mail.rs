@@ -3,7 +3,7 @@
 use super::Channels;
 use super::peer::Lane;
 use crate::model::codec::{decode_prefix, encode};
-use crate::model::{EpochId, Malformed, Rank, Round, Spec, Time};
+use crate::model::{EpochId, Malformed, Rank, Round, Time};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -15,9 +15,8 @@ pub(crate) enum Topic {
     Results,
     Council(EpochId),
     Survey(EpochId, Round),
-    Exchange(EpochId, Round),
-    /// An exchange that began without a plan, among ranks that have made this call.
-    HeadStart(EpochId, Round, Spec),
+    /// The last part is a digest of the call and the routes.
+    Exchange(EpochId, Round, [u8; 8]),
 }
 
 impl Topic {

@@ -269,7 +269,6 @@ impl Channels {
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
         }
-        let was_quiet = peer.is_half_silent(now, &self.patience);
         let freed = peer.acknowledge(now, header.acks);
         if freed > 0 {
             self.pacer.delivered(now, freed);
@@ -299,7 +298,7 @@ impl Channels {
                 }
             }
         }
-        self.note_answer(now, from, was_quiet);
+        self.note_answer(now, from);
         message
     }
 

@@ -1,82 +1,98 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
-use crate::model::codec::decode_prefix;
-use crate::model::{Malformed, Rank};
+use crate::model::Malformed;
+use crate::model::codec::{append, decode_prefix};
+use bytemuck::{Pod, Zeroable};
 use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// Source to speaker, first of all: the turns for which it has entries, in order, and the credit it uses.
-    Manifest { turns: Vec<u32>, credit: u32 },
-    /// Source to speaker: [`Segment`]s follow.
-    Batch,
-    /// Speaker to source: this many bytes of batches have been merged.
-    BatchCredit(u32),
-    /// Speaker to the merger in this seat, or to its gate: entries follow, perhaps none.
-    Parcel { seat: u32, slip: Slip },
-    /// Merger or gate to speaker: this many bytes of parcels have been merged, or passed on.
-    ParcelCredit(u32),
-    /// Gate to merger: a parcel from this host follows.
-    Passed { host: u32, slip: Slip },
-    /// Merger to gate: this many bytes have been merged, and the sweeps before `horizon` are open or finished.
-    GateCredit { bytes: u32, horizon: u32 },
-    /// Merger to this owner, and to its partner: a finished piece of its block follows.
-    Piece(Rank),
+    /// Source to a rank of its host: [`Span`]s follow.
+    Handoff(Handoff),
+    /// The answer: [`Extent`]s follow that have been read, and can be used again.
+    Return,
+    /// Aggregator to merger: records follow, each with a [`Header`]. With `is_last`, its host has no more.
+    Data {
+        is_last: bool,
+    },
+    /// Aggregator to relay: the same, for mergers further on.
+    Relay,
+    /// Merger to aggregator: this many bytes of records have been merged.
+    Credit(u32),
+    /// Merger to an owner or its partner: records follow, each the owner's rank with a finished piece of its block.
+    Results,
+    /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
+    Sent {
+        until: u32,
+        counts: Vec<(u64, u64)>,
+    },
+    Expected {
+        until: u32,
+        counts: Vec<(u64, u64)>,
+    },
 }
 
-/// What a merger must know of a parcel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Slip {
-    pub sweep: u32,
-    /// The first sweep for which more will come from its host, or the number of sweeps if no more will.
-    pub next: u32,
-    pub form: Form,
+pub(super) struct Handoff {
+    pub spans: u32,
+    /// With the message that `is_last` of its lot, the source has handed over all of the sweeps before this.
+    pub until: u32,
+    pub is_last: bool,
+    pub is_relayed: bool,
+    /// The entries follow the spans, and are not to be looked for in the pool.
+    pub is_copy: bool,
 }
 
-/// How the entries of a parcel are written.
+/// Consecutive entries of one page, by their places in the pool.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Extent {
+    pub start: u32,
+    pub len: u32,
+}
+
+impl Extent {
+    /// Takes `len` entries off the front.
+    pub fn split_off(&mut self, len: u32) -> Extent {
+        (self.start, self.len) = (self.start + len, self.len - len);
+        Extent { start: self.start - len, len }
+    }
+}
+
+/// Entries of the tile or bucket that begins at `position`.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Span {
+    pub position: u64,
+    pub extent: Extent,
+}
+
+/// What a merger must know of a record of entries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Header {
+    /// Where its bucket begins.
+    pub position: u64,
+    /// How many of the entries that the sources counted are delivered with it. Merging leaves fewer.
+    pub counted: u64,
+    pub form: Form,
+    /// Its source is streaming, so it must be merged as soon as its band is open.
+    pub is_streamed: bool,
+}
+
+/// How the entries of a record are written.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Form {
     /// Merged, sorted and encoded: the fewest bytes.
     Run,
-    /// As they were staged: the least work.
-    Packed,
+    /// As they lay in their pages: the least work.
+    Raw,
 }
 
-/// Packed entries for one lot.
-pub(super) struct Segment {
-    pub turn: u32,
-    /// The source has no more for this lot.
-    pub last: bool,
-    pub packed: Bytes,
-}
-
-impl Segment {
-    pub const HEADER_BYTES: usize = 8;
-
-    /// Has `entries` append the entries and say whether they are the last. Gives their bytes.
-    pub fn write<E>(
-        out: &mut Vec<u8>,
-        turn: u32,
-        entries: impl FnOnce(&mut Vec<u8>) -> Result<bool, E>,
-    ) -> Result<usize, E> {
-        out.extend(u64::from(turn).to_le_bytes());
-        let start = out.len();
-        let (last, bytes) = (entries(out)?, out.len() - start);
-        out[start - 4..start].copy_from_slice(&((bytes as u32) << 1 | u32::from(last)).to_le_bytes());
-        Ok(bytes)
-    }
-
-    /// Takes the first segment off a batch.
-    pub fn read(batch: &mut Bytes) -> Result<Segment, Malformed> {
-        let short = Malformed("a batch ends inside a segment");
-        let (turn, length) =
-            (batch.try_get_u32_le().map_err(|_| short)?, batch.try_get_u32_le().map_err(|_| short)?);
-        if length as usize >> 1 > batch.len() {
-            return Err(short);
-        }
-        Ok(Segment { turn, last: length & 1 == 1, packed: batch.split_to(length as usize >> 1) })
-    }
+impl Header {
+    /// The most that it takes, with its record's length.
+    pub const MOST_BYTES: usize = 32;
 }
 
 impl Message {
@@ -84,4 +100,29 @@ impl Message {
         let (message, data) = decode_prefix(bytes)?;
         Ok((message, bytes.slice(bytes.len() - data.len()..)))
     }
+}
+
+/// Begins a record, whose `bytes` of data must follow.
+pub(super) fn begin_record(out: &mut Vec<u8>, header: &impl Serialize, bytes: usize) {
+    append(&(header, bytes as u32), out);
+}
+
+/// Takes the first record off `bytes`. Gives its header, its data and its whole length.
+pub(super) fn take_record<H: DeserializeOwned>(bytes: &mut Bytes) -> Result<(H, Bytes, usize), Malformed> {
+    let (before, ((header, length), rest)) = (bytes.len(), decode_prefix::<(H, u32)>(bytes)?);
+    if length as usize > rest.len() {
+        return Err(Malformed("a message ends inside a record"));
+    }
+    bytes.advance(before - rest.len());
+    let data = bytes.split_to(length as usize);
+    Ok((header, data, before - bytes.len()))
+}
+
+/// The values that are all of `bytes`, however those are aligned.
+pub(super) fn list<T: Pod>(bytes: &[u8]) -> Result<impl Iterator<Item = T>, Malformed> {
+    let items = bytes.chunks_exact(size_of::<T>());
+    if !items.remainder().is_empty() {
+        return Err(Malformed("a list ends inside an item"));
+    }
+    Ok(items.map(bytemuck::pod_read_unaligned))
 }

@@ -1,11 +1,23 @@
-//! The last stage: finished pieces reach their owner's block, its disk, and its partner's.
+//! The last stage: finished buckets reach their owner's block, its disk, and its partner's.
+//!
+//! Invariant: the pieces of a block cover it exactly once. A stretch that nobody wrote is one empty piece, however long.
 
-use super::outbox::Outbox;
-use super::schedule::Schedule;
-use crate::combine::{Block, Piece, Run};
-use crate::model::{Durability, Layout, Malformed, Rank};
+use super::context::{Context, Trouble};
+use super::message::{begin_record, take_record};
+use super::outbox::{Kind, Outbox};
+use crate::combine::{Accumulator, Block, Piece, Recycler, Run};
+use crate::model::{Durability, Malformed, Rank};
+use crate::plan::Bucket;
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+/// The most values in a piece. Control waits behind a message, and a slow link takes a while over a long one.
+const PIECE_ENTRIES: usize = 7 << 10;
+/// From one entry for so many slots on, it is quicker to write a whole bucket than to look for the touched slots.
+const SLOTS_A_DENSE_ENTRY: usize = 4;
+/// What stands for a piece in the conservation check, where entries have their sweep.
+const PIECES: u64 = u64::MAX;
 
 /// What must be stored: by this rank, of its own block or of a ward's.
 pub(crate) enum ToStore {
@@ -15,69 +27,167 @@ pub(crate) enum ToStore {
 }
 
 pub(super) struct Owner {
-    block: Block,
+    block: Option<Block>,
     /// For this rank and each ward: how many values of its block have not come yet.
     lacking: BTreeMap<Rank, u64>,
-    stored: bool,
+    /// What this rank's merger has yet to deliver, in order.
+    undelivered: Vec<(Rank, Range<u64>)>,
+    is_stored: bool,
     run: Run,
+    part: Run,
     encoded: Vec<u8>,
     pub to_store: VecDeque<ToStore>,
 }
 
 impl Owner {
-    pub fn new(schedule: &Schedule, layout: &Layout, block: Block) -> Owner {
-        let stored = schedule.settings.terms.durability == Durability::Stored;
-        let wards = if stored { schedule.topology().wards(schedule.me()) } else { Vec::new() };
-        let sizes = wards.into_iter().chain([schedule.me()]).map(|rank| (rank, layout.values_of(rank)));
-        let lacking: BTreeMap<Rank, u64> = sizes.collect();
-        let empty = lacking.iter().filter(|(_, values)| stored && **values == 0);
-        let to_store = empty.map(|(rank, _)| ToStore::Whole(*rank)).collect();
-        Owner { block, lacking, stored, run: Run::default(), encoded: Vec::new(), to_store }
+    pub fn new(context: &Context, recycler: &Recycler) -> Owner {
+        let (me, layout) = (context.me(), context.routes.tiling.layout());
+        let is_stored = context.settings.terms.durability == Durability::Stored;
+        let wards = if is_stored { context.topology().wards(me) } else { Vec::new() };
+        Owner {
+            block: Some(Block::new(context.spec.ty, layout.values_of(me), context.spec.fill, recycler)),
+            lacking: wards.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
+            undelivered: context.routes.ranges_of(me),
+            is_stored,
+            run: Run::default(),
+            part: Run::default(),
+            encoded: Vec::new(),
+            to_store: VecDeque::new(),
+        }
     }
 
-    /// Takes finished values from this rank's merger, for `width` values from `offset` on of `to`'s block.
+    /// The plan has moved something. Nothing can have been finished without it.
+    pub fn reroute(&mut self, context: &Context) {
+        self.undelivered = context.routes.ranges_of(context.me());
+    }
+
+    fn block(&mut self) -> Result<(&mut Block, &mut Run), Malformed> {
+        Ok((self.block.as_mut().ok_or(Malformed("a piece of a block that is whole"))?, &mut self.run))
+    }
+
+    /// Rounds and empties the table of a bucket, which has had so many entries. A range's buckets come in order.
     pub fn deliver(
         &mut self,
-        schedule: &Schedule,
+        context: &Context,
         outbox: &mut Outbox,
-        to: Rank,
-        (offset, width): (u64, u32),
-        run: &Run,
+        (bucket, entries): (&Bucket, usize),
+        table: &mut Accumulator,
+    ) -> Result<(), Trouble> {
+        let (&Bucket { owner, offset, width, .. }, is_stored) = (bucket, self.is_stored);
+        let at = self.undelivered.partition_point(|(rank, offsets)| (*rank, offsets.end) <= (owner, offset));
+        let untouched = std::mem::replace(&mut self.undelivered[at].1.start, offset + width as u64)..offset;
+        self.send_untouched(context, outbox, owner, untouched)?;
+        let (block, run) = self.block()?;
+        if owner == context.me() && entries >= width / SLOTS_A_DENSE_ENTRY {
+            block.insert_dense(offset, width, |values, touched| {
+                table.finish_dense(values, context.spec.fill, touched)
+            })?;
+            if is_stored { block.extract(offset, width, run) } else { run.clear() }
+        } else {
+            table.finish(run);
+            match owner == context.me() {
+                true => block.insert(offset, width as u64, run)?,
+                false => outbox.stats.entries_forwarded += run.entries() as u64,
+            }
+        }
+        if owner == context.me() && !is_stored {
+            return Ok(self.arrived(owner, width as u64, Bytes::new())?);
+        }
+        let (mut done, mut start) = (0, 0);
+        loop {
+            let (run, part) = (&self.run, &mut self.part);
+            let until = run.slots.len().min(done + PIECE_ENTRIES);
+            let end = run.slots.get(until).map_or(width as u32, |&next| next.min(width as u32));
+            part.clear();
+            part.slots.extend(run.slots[done..until].iter().map(|slot| slot - start));
+            part.words.extend_from_slice(&run.words[done..until]);
+            self.send(
+                context,
+                outbox,
+                owner,
+                Piece { offset: offset + u64::from(start), width: (end - start).into() },
+            )?;
+            (done, start) = (until, end);
+            if end == width as u32 {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The merger has finished. So every rank has made this call, and even an empty block can be stored.
+    pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Malformed> {
+        for (owner, offsets) in std::mem::take(&mut self.undelivered) {
+            self.send_untouched(context, outbox, owner, offsets)?;
+        }
+        let is_empty = |rank: &&Rank| self.is_stored && context.routes.tiling.layout().values_of(**rank) == 0;
+        self.to_store.extend(self.lacking.keys().filter(is_empty).map(|&rank| ToStore::Whole(rank)));
+        Ok(())
+    }
+
+    fn send_untouched(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        owner: Rank,
+        offsets: Range<u64>,
     ) -> Result<(), Malformed> {
-        let (piece, is_ours) = (Piece { offset, width: width.into() }, to == schedule.me());
+        self.part.clear();
+        let piece = Piece { offset: offsets.start, width: offsets.end - offsets.start };
+        if offsets.is_empty() { Ok(()) } else { self.send(context, outbox, owner, piece) }
+    }
+
+    /// Sends a piece with the values of `part`. It needs no credit: it is used at once, and the bound has room for a block of them.
+    fn send(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        owner: Rank,
+        piece: Piece,
+    ) -> Result<(), Malformed> {
         self.encoded.clear();
-        if !is_ours || self.stored {
-            piece.encode(schedule.spec.ty, run, &mut self.encoded);
-        }
+        piece.encode(context.spec.ty, &self.part, &mut self.encoded);
         // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
-        let partner = schedule.topology().partner(to).filter(|_| self.stored);
-        let keepers = Some(to).filter(|_| !is_ours).into_iter().chain(partner);
-        let bytes = outbox.piece(schedule, to, keepers, &self.encoded);
-        if !is_ours {
-            outbox.stats.entries_forwarded += run.entries() as u64;
-            return Ok(());
+        let partner = context.topology().partner(owner).filter(|_| self.is_stored);
+        for keeper in partner.into_iter().chain([owner]) {
+            if keeper == context.me() {
+                self.arrived(owner, piece.width, Bytes::copy_from_slice(&self.encoded))?;
+                continue;
+            }
+            outbox.count_sent(keeper, PIECES, piece.width);
+            outbox.add((keeper, Kind::Results), 16 + self.encoded.len(), |out| {
+                begin_record(out, &owner, self.encoded.len());
+                out.extend_from_slice(&self.encoded);
+            });
         }
-        self.block.insert(offset, piece.width, run).map_err(|_| Malformed("a piece does not fit"))?;
-        self.arrived(to, &piece, bytes)
+        Ok(())
     }
 
-    /// Takes a piece from a merger: of this rank's block, or of a ward's.
-    pub fn piece(&mut self, schedule: &Schedule, owner: Rank, bytes: Bytes) -> Result<(), Malformed> {
-        if owner != schedule.me() {
-            return self.arrived(owner, &Piece::peek(&bytes)?, bytes);
+    /// Takes pieces from a merger: of this rank's block, or of a ward's.
+    pub fn received(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        mut records: Bytes,
+    ) -> Result<(), Trouble> {
+        while !records.is_empty() {
+            let (owner, bytes, _) = take_record::<Rank>(&mut records)?;
+            let piece = Piece::peek(&bytes)?;
+            if owner == context.me() {
+                let (block, run) = self.block()?;
+                Piece::decode(context.spec.ty, &bytes, run)?;
+                block.insert(piece.offset, piece.width, run)?;
+            }
+            outbox.count_merged(PIECES, piece.width);
+            self.arrived(owner, piece.width, bytes)?;
         }
-        let piece = Piece::decode(schedule.spec.ty, &bytes, &mut self.run)?;
-        self.block
-            .insert(piece.offset, piece.width, &self.run)
-            .map_err(|_| Malformed("a piece does not fit"))?;
-        self.arrived(owner, &piece, bytes)
+        Ok(())
     }
 
-    fn arrived(&mut self, owner: Rank, piece: &Piece, bytes: Bytes) -> Result<(), Malformed> {
+    fn arrived(&mut self, owner: Rank, width: u64, bytes: Bytes) -> Result<(), Malformed> {
         let lacking = self.lacking.get_mut(&owner).filter(|lacking| **lacking > 0);
         let lacking = lacking.ok_or(Malformed("a piece of a block that is not awaited"))?;
-        *lacking = lacking.checked_sub(piece.width).ok_or(Malformed("more pieces than a block holds"))?;
-        if self.stored {
+        *lacking = lacking.checked_sub(width).ok_or(Malformed("more pieces than a block holds"))?;
+        if self.is_stored {
             self.to_store.push_back(ToStore::Piece(owner, bytes));
             self.to_store.extend((*lacking == 0).then_some(ToStore::Whole(owner)));
         }
@@ -88,7 +198,7 @@ impl Owner {
         self.lacking.values().all(|&values| values == 0)
     }
 
-    pub fn take_block(&mut self) -> Block {
-        std::mem::take(&mut self.block)
+    pub fn take_block(&mut self) -> Option<Block> {
+        self.block.take()
     }
 }

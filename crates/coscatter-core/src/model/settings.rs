@@ -45,8 +45,7 @@ pub struct Terms {
 /// A defect that tests switch on, to show that they can fail. Release builds ignore it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// Senders don't wait for credit or for room in their outbox. Nor does a speaker fetch from its own rank,
-    /// which is another way of waiting and would hide the bug: that rank sends to it as the others do.
+    /// Senders don't wait for credit or for room in their outbox.
     NoCredit,
     /// Every host reports straight to rank 0.
     FlatTree,
@@ -60,6 +59,8 @@ pub enum Bug {
     UncommittedRead,
     /// Float sums round at each step.
     InexactSum,
+    /// A fetched block that the disk refuses counts as stored.
+    FailedRepair,
 }
 
 /// The settings of one rank.
@@ -85,19 +86,27 @@ impl Settings {
     }
 }
 
-/// The budget, in 32nds. Every holder of memory has its share here, and the shares add up to 32:
-///
-/// | holder | 32nds |
-/// |---|---|
-/// | staged writes | 12 |
-/// | accumulators, at their widest; staging borrows what its own cannot need | 6 |
-/// | outbox | 1 |
-/// | frames in flight, and their image in socket buffers | 1 + 1 |
-/// | parcels from other hosts, in socket buffers, waiting for their sweep, or on their way from a gate | 4 |
-/// | batches from this host, at the sender and at the speaker | 1 + 1 |
-/// | shared-memory rings | 1 |
-/// | frames relayed for others | 1 |
-/// | reads, tables, samples, a head start, the log and slack | 3 |
+// The budget, in 32nds. Every holder of memory has its share here.
+/// The pool of pages.
+const STAGING: u64 = 16;
+/// Write-combining buffers, or entries being sorted and their spans.
+const PARTITIONS: u64 = 1;
+/// Accumulators at their widest, beside two blocks.
+const ACCUMULATORS: u64 = 4;
+const OUTBOX: u64 = 1;
+/// Frames in flight. Their image in socket buffers takes as much again.
+const FLIGHT: u64 = 1;
+/// Entries from other hosts, in socket buffers or waiting for their sweep.
+const CREDIT: u64 = 3;
+const RINGS: u64 = 1;
+/// Frames and entries that are relayed for others.
+const RELAYS: u64 = 1;
+/// Reads, routes, samples, counts, scratch space, spare accumulators and the log.
+const SLACK: u64 = 3;
+const _: () = assert!(
+    STAGING + PARTITIONS + ACCUMULATORS + OUTBOX + 2 * FLIGHT + CREDIT + RINGS + RELAYS + SLACK == 32
+);
+
 impl Terms {
     /// The most rounds that can be kept.
     pub const MAX_KEEP: u32 = 64;
@@ -123,45 +132,49 @@ impl Terms {
         (8 << 20) + u64::from(size) * (4 << 10)
     }
 
-    /// Room for a rank's own writes, grouped by lot.
+    /// The size of the pool, where a rank's writes are partitioned.
     pub fn staging_bytes(&self) -> usize {
-        self.share(12)
+        self.share(STAGING)
+    }
+
+    /// Room for what partitioning needs beside the pool.
+    pub fn partition_bytes(&self) -> usize {
+        self.share(PARTITIONS)
     }
 
     /// Room for accumulators, when blocks hold up to `block_values` values.
     pub fn accumulator_bytes(&self, block_values: u64) -> u64 {
-        (self.share(6) as u64).saturating_add(block_values.saturating_mul(2 * 8))
+        (self.share(ACCUMULATORS) as u64).saturating_add(block_values.saturating_mul(2 * 8))
     }
 
-    /// Room for parcels that are encoded, but not yet sent.
+    /// Room for empty accumulators of sizes that are not in demand.
+    pub fn spare_bytes(&self) -> usize {
+        self.share(SLACK) / 6
+    }
+
+    /// The most entries that a source holds outside its pages while it combines or cuts a tile. Each takes up to 32 bytes.
+    pub fn scratch_entries(&self) -> usize {
+        (self.share(SLACK) / 3 / 32).max(256)
+    }
+
+    /// Room for entries that are encoded, but not yet sent.
     pub fn outbox_bytes(&self) -> usize {
-        self.share(1)
+        self.share(OUTBOX)
     }
 
     /// Room for frames that are sent to other hosts, but not yet acknowledged.
     pub fn flight_bytes(&self) -> usize {
-        self.share(1)
+        self.share(FLIGHT)
     }
 
-    /// How much a speaker may have sent to a merger and not seen merged, or to one of so many `gates` and not seen passed on.
-    pub fn remote_credit_bytes(&self, hosts: usize, gates: Option<usize>) -> usize {
-        let pool = self.share(4);
-        gates.map_or(pool / hosts, |gates| pool / 8 * 7 / hosts.div_ceil(gates)).clamp(4 << 10, 8 << 20)
-    }
-
-    /// How much a gate may have passed on to a merger and not seen merged. Both hold it, in the last eighth of that pool.
-    pub fn gate_credit_bytes(&self, ranks_on_host: usize) -> usize {
-        (self.share(4) / 16 / ranks_on_host).clamp(4 << 10, 2 << 20)
-    }
-
-    /// How much a rank may have sent to a speaker of its host and not seen merged.
-    pub fn local_credit_bytes(&self, ranks_on_host: usize) -> usize {
-        (self.share(1) / ranks_on_host).clamp(4 << 10, 2 << 20)
+    /// How much an aggregator may have sent to a merger and not seen merged.
+    pub fn credit_bytes(&self, hosts: usize) -> usize {
+        (self.share(CREDIT) / hosts).clamp(4 << 10, 8 << 20)
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.
     pub fn ring_bytes(&self, ranks_on_host: usize) -> usize {
-        1 << (self.share(1) / (2 * ranks_on_host.max(1))).clamp(4 << 10, 1 << 20).ilog2()
+        1 << (self.share(RINGS) / (2 * ranks_on_host.max(1))).clamp(4 << 10, 1 << 20).ilog2()
     }
 
     /// Room for payload buffers that wait to be used again. It comes out of the slack.
@@ -171,10 +184,10 @@ impl Terms {
 
     /// Room for frames that a rank may drop: those relayed for others, and probes.
     pub fn relay_bytes(&self) -> usize {
-        self.share(1)
+        self.share(RELAYS)
     }
 
-    /// The most values that all ranks together write in a small round, and the most in one of its blocks.
+    /// The most values that all ranks together write in a small round.
     ///
     /// A small round has no plan, so all of them may cross one link. See journal/small-rounds.md.
     pub fn small_values(&self) -> u64 {

@@ -1,7 +1,6 @@
 //! One rank, as a state machine. It joins the other modules together, and has no protocol of its own.
 
 mod calls;
-mod head_start;
 mod io;
 mod overview;
 mod round;
@@ -15,7 +14,7 @@ pub use overview::{Ended, Neighbour, Overview};
 
 use crate::channel::{self, Buffers, Channels, Mail, Topic};
 use crate::commit::{self, Commit};
-use crate::exchange::Legacy;
+use crate::exchange::Workspace;
 use crate::model::codec::decode;
 use crate::model::{
     Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Region, Roster, Round, Settings, Time,
@@ -23,7 +22,7 @@ use crate::model::{
 use crate::results::{Holders, Label, Reading, Results, Shelf};
 use bytes::Bytes;
 use calls::Calls;
-use round::{Current, Parts};
+use round::{Current, Letter, Parts};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +35,6 @@ const ABSENCE: Duration = Duration::from_millis(200);
 /// carry out what [`poll`](Node::poll) gives, and sleep until [`wake_at`](Node::wake_at) if there was no work.
 pub struct Node {
     settings: Settings,
-    pool: Arc<Region>,
     mail: Mail,
     commit: Commit,
     results: Results,
@@ -45,9 +43,11 @@ pub struct Node {
     ledger: Arc<Ledger>,
     /// The first undecided round, while this rank serves an epoch.
     current: Option<Current>,
-    legacy: Legacy,
+    workspace: Workspace,
     /// Whether the job had a history, until the caller is told that it has joined.
     joining: Option<bool>,
+    /// Whether the store had a saved state, which ties its other files to this job.
+    had_state: bool,
     /// The round that was last warned of, and how long it had been open.
     warned: (Round, Duration),
     /// When a cause for a warning was last looked for.
@@ -60,8 +60,12 @@ impl Node {
     /// A rank at time zero.
     pub fn new(settings: Settings, boot: Boot) -> Node {
         let labels = boot.blocks.iter().filter_map(|(_, label)| decode::<Label>(label).ok());
+        let had_state = boot.saved.is_some();
         let memories: Vec<Bytes> = boot.saved.into_iter().chain(labels.map(|label| label.memory)).collect();
         let channels = Channels::new(&settings, boot.card.incarnation);
+        let workspace = Workspace::new(boot.pool, channels.buffers.clone());
+        let mut shelf = Shelf::new(boot.blocks.iter().map(|(id, _)| *id));
+        shelf.has_damaged = boot.has_damaged;
         Node {
             mail: Mail {
                 me: settings.rank,
@@ -70,15 +74,15 @@ impl Node {
                 own: VecDeque::new(),
                 council_messages: 0,
             },
-            commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, &memories),
-            results: Results::new(&settings, Shelf::new(boot.blocks.iter().map(|(id, _)| *id))),
+            commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, boot.uptime, &memories),
+            results: Results::new(&settings, shelf),
             settings,
-            pool: boot.pool,
             calls: None,
             ledger: Arc::default(),
             current: None,
-            legacy: Legacy::default(),
+            workspace,
             joining: None,
+            had_state,
             warned: Default::default(),
             looked_at: Time::ZERO,
             stopped: false,
@@ -127,8 +131,8 @@ impl Node {
     }
 
     fn with_round<T: Default>(&mut self, act: impl FnOnce(&mut Current, &mut Parts) -> T) -> T {
-        let (mail, commit, legacy) = (&mut self.mail, &mut self.commit, &mut self.legacy);
-        let mut parts = Parts { mail, commit, shelf: &mut self.results.shelf, legacy };
+        let (mail, commit, workspace) = (&mut self.mail, &mut self.commit, &mut self.workspace);
+        let mut parts = Parts { mail, commit, shelf: &mut self.results.shelf, workspace };
         self.current.as_mut().map(|round| act(round, &mut parts)).unwrap_or_default()
     }
 
@@ -141,7 +145,7 @@ impl Node {
     fn dispatch(&mut self, from: Rank, message: &Bytes) -> Result<(), Malformed> {
         let (topic, body) = Topic::read(message)?;
         self.mail.council_messages += u64::from(matches!(topic, Topic::Council(_)));
-        if let Topic::Council(epoch) | Topic::Survey(epoch, _) = topic {
+        if let Topic::Council(epoch) | Topic::Survey(epoch, _) | Topic::Exchange(epoch, ..) = topic {
             self.commit.note_epoch(&mut self.mail, epoch);
             self.hear_commit();
         }
@@ -150,19 +154,19 @@ impl Node {
             Topic::Founding => self.commit.founding_message(&mut self.mail, from, &body)?,
             Topic::Results => self.results.handle(&mut self.mail, from, &body)?,
             Topic::Council(epoch) => self.commit.council_message(&mut self.mail, epoch, from, &body)?,
-            Topic::HeadStart(epoch, round, _)
-                if current.is_some_and(|it| (it.0, it.1.next()) == (epoch, round)) =>
-            {
-                self.with_round(|round, _| round.for_next.push((from, topic, body)))
+            Topic::Survey(epoch, round) if current == Some((epoch, round)) => {
+                self.with_round(|round, parts| round.survey_message(parts, from, &body))
             }
-            Topic::Survey(epoch, round)
-            | Topic::Exchange(epoch, round)
-            | Topic::HeadStart(epoch, round, _)
-                if current != Some((epoch, round)) => {}
-            Topic::Survey(..) => self.with_round(|round, parts| round.survey_message(parts, from, &body)),
-            Topic::Exchange(..) | Topic::HeadStart(..) => {
-                self.with_round(|round, parts| round.exchange_message(parts, (from, topic, body)))
+            Topic::Exchange(epoch, round, _) => {
+                let letter = Letter { from: (from, self.mail.channels.pool(from).cloned()), topic, body };
+                if current == Some((epoch, round)) {
+                    self.with_round(|round, parts| round.exchange_message(parts, letter));
+                } else if current.is_some_and(|it| (it.0, it.1.next()) == (epoch, round)) {
+                    self.with_round(|round, _| round.for_next.push(letter));
+                }
             }
+            // Its round is over.
+            Topic::Survey(..) => {}
         }
         Ok(())
     }
@@ -235,6 +239,10 @@ impl Node {
         if self.calls.is_none() {
             self.calls = Some(Calls::new(self.settings.rank, next));
             self.joining = Some(ledger.decided() > Round(0));
+            // This may be a new job, begun only because all stores of an older one are damaged.
+            if !self.had_state && ledger.kept().is_empty() {
+                self.results.shelf.keep_damaged();
+            }
         }
         self.out.push_back(Action::Notice(Notice::Roster(roster.clone())));
         self.current = Some(Current::new(&self.settings, &self.mail, roster.clone(), epoch, next));
@@ -255,7 +263,7 @@ impl Node {
         let Some(current) = self.current.take() else { return };
         let open = self.calls.as_mut().and_then(|calls| calls.open.front_mut());
         if let Some(open) = open.filter(|open| open.round == current.round) {
-            open.stats = current.end(&self.mail, open.began, &mut self.legacy);
+            open.stats = current.end(&self.mail, open.began, &mut self.workspace);
         }
     }
 
@@ -273,11 +281,13 @@ impl Node {
         }
         let round = self.ledger.decided();
         self.mail.channels.tick(now);
-        self.results.tick(&mut self.mail);
+        self.results.tick(&mut self.mail, self.current.as_ref().is_some_and(|round| !round.is_uncalled()));
+        self.refuse_for_disk();
         let is_saving = self.commit.awaits_disk();
         self.commit
             .tick(&mut self.mail, || own_news(&self.settings, &self.results, &self.current, is_saving));
         self.hear_commit();
+        self.results.settle_damaged(!self.commit.is_installing() && !self.commit.cannot_save());
         let has_joined = self.results.has_caught_up() && !self.commit.is_installing();
         if let Some(restarted) = self.joining.take_if(|_| has_joined) {
             self.out.push_back(Action::Notice(Notice::Joined { restarted }));
@@ -289,12 +299,17 @@ impl Node {
 
     /// A rank takes part in rounds only once it has caught up.
     fn start_call(&mut self) {
-        let uncalled =
-            self.current.as_ref().filter(|current| current.is_uncalled() && self.results.has_caught_up());
+        let uncalled = self.current.as_ref().filter(|current| current.is_uncalled());
         let open = self.calls.as_mut().and_then(|calls| calls.open.front_mut());
-        if let Some((_, open)) = uncalled.zip(open).filter(|(current, open)| current.round == open.round) {
+        let Some((_, open)) = uncalled.zip(open).filter(|(current, open)| current.round == open.round) else {
+            return;
+        };
+        if self.results.has_caught_up() {
             let call = open.call.take();
             self.with_round(|round, parts| round.start(parts, call));
+        } else {
+            // The round must still fail if the holder that this rank is fetching from is away.
+            self.commit.called(self.mail.now);
         }
     }
 
@@ -341,7 +356,7 @@ impl Node {
 
     /// This rank's own pool, or that of the process on the roster, once a frame from it has come.
     pub fn pool(&self, rank: Rank) -> Option<&Arc<Region>> {
-        if rank == self.settings.rank { Some(&self.pool) } else { self.mail.channels.pool(rank) }
+        if rank == self.settings.rank { Some(&self.workspace.pool) } else { self.mail.channels.pool(rank) }
     }
 
     /// The number of ranks on this host, as far as it is known.

@@ -1,5 +1,6 @@
 //! The plan, as it travels down the tree.
 
+use super::exponents::Exponents;
 use super::summary::Summary;
 use super::{adaptive, dealt};
 use crate::model::{HotRange, Layout, Malformed, Policy, Rank, Terms, Topology};
@@ -9,8 +10,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     form: Form,
-    /// The most entries that a host sends, if gates would share the work of each host evenly.
-    pub(crate) suits_gates: Option<u64>,
+    /// Those of all the round's values, which bound the memory of a sum.
+    pub(crate) exponents: Exponents,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,12 +42,9 @@ impl Plan {
             Policy::Direct => Plan::default(),
             Policy::Dealt => {
                 let runs_per_block = dealt::runs_per_block(layout, terms.budget_bytes);
-                Plan { form: Form::Dealt { runs_per_block }, suits_gates: None }
+                Plan { form: Form::Dealt { runs_per_block }, ..Plan::default() }
             }
-            Policy::Adaptive => Plan {
-                suits_gates: summary.gates.entries_if_suited(topology),
-                ..Plan::listing(&adaptive::moves(summary, layout, topology, terms.durability))
-            },
+            Policy::Adaptive => Plan::listing(&adaptive::moves(summary, layout, topology, terms.durability)),
         }
     }
 
@@ -59,7 +57,7 @@ impl Plan {
             merger: range.merger,
         });
         let form = if ranges.is_empty() { Form::Direct } else { Form::Listed(moves.collect()) };
-        Plan { form, suits_gates: None }
+        Plan { form, ..Plan::default() }
     }
 
     /// The moved ranges in order, each within one block and with a merger that is not its owner.

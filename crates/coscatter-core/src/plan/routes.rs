@@ -1,329 +1,178 @@
-//! A plan, expanded so that a cell's merger and slot are quick to find.
+//! A plan, laid over the tiles. A *bucket* is a tile, or a part of one that a moved range cuts off, and has one merger.
 //!
-//! The plan cuts the cells into ranges: the moved ones, and what is left of each block. Every range is
-//! cut into as many equal buckets as there are sweeps, and sweep `w` takes the `w`-th bucket of each.
-//! A merger's *lot* is its buckets of one sweep, end to end. So every sweep loads the links as evenly as
-//! the whole round does, and a merger needs accumulators for one lot at a time.
+//! Invariant: in any one sweep, the buckets that a merger takes from others fit its allowance of slots.
 
-use super::even::Even;
 use super::moves::Plan;
-use super::sieve::Sieve;
-use super::tiles::Tiles;
-use crate::model::cpu::{at_full_speed, fuses_multiply_and_add};
-use crate::model::{HotRange, Layout, Malformed, Rank};
+use super::tiling::Tiling;
+use crate::model::{HotRange, Malformed, Rank};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// How many cells are located together where some blocks have moves.
-const BATCH: usize = 256;
-/// How many of them show whether most are in such blocks.
-const GLANCE: usize = 12;
+/// The smallest table of accumulators.
+const FEWEST_SLOTS: u64 = 64;
 
-/// Consecutive cells of one block that one merger merges in one sweep.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Consecutive values of one tile that one rank merges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bucket {
-    /// The owner of the cells.
+    /// The position of its first value, from which its slots count.
+    pub position: u64,
+    /// The number of its values.
+    pub width: usize,
+    /// The owner of the values.
     pub owner: Rank,
-    /// Where their values are in the lot.
-    pub slots: Range<u32>,
-    /// Where the first of them is in the owner's block, counted in values.
+    /// Where the first of them is in the owner's block.
     pub offset: u64,
+    /// The rank where their writes meet.
+    pub merger: Rank,
 }
 
-/// Divides by multiplying.
-#[derive(Clone, Copy, Debug)]
-struct Divisor {
-    by: u64,
-    reciprocal: u64,
-}
-
-impl Divisor {
-    fn new(by: u64) -> Divisor {
-        Divisor { by, reciprocal: u64::MAX / by }
-    }
-
-    /// The quotient and the remainder. The reciprocal is rounded down, so the first guess may be one short.
-    #[inline]
-    fn divide(self, number: u64) -> (u64, u64) {
-        let guess = ((u128::from(number) * u128::from(self.reciprocal)) >> 64) as u64;
-        let rest = number - guess * self.by;
-        (guess + u64::from(rest >= self.by), rest.min(rest.wrapping_sub(self.by)))
+impl Bucket {
+    /// The size of its table of accumulators.
+    pub fn slots(&self) -> usize {
+        table_slots(self.width as u64) as usize
     }
 }
 
-/// The way of one range.
-#[derive(Clone, Copy, Debug)]
-struct Route {
-    start: u64,
-    /// The number of cells in each bucket. The last buckets may be shorter, or empty.
-    width: Divisor,
-    merger: u32,
-    first_slot: u32,
+fn table_slots(width: u64) -> u64 {
+    width.next_power_of_two().max(FEWEST_SLOTS)
 }
 
-/// Every cell's merger, sweep and slot. The same on all ranks.
+/// Values of one block that another rank merges.
+#[derive(Clone, Debug)]
+struct Move {
+    owner: Rank,
+    offsets: Range<u64>,
+    merger: Rank,
+}
+
+/// Every position's bucket. The same on all ranks.
 #[derive(Clone, Debug)]
 pub struct Routes {
-    layout: Layout,
-    ranks: u32,
-    components: u32,
-    sweeps: usize,
-    even: Option<Even>,
-    /// By owner: whether `even` is wrong about its block. Empty if it is right about all.
-    irregular: Vec<bool>,
-    routes: Vec<Route>,
-    /// Where each route ends.
-    ends: Vec<u64>,
-    tiles: Tiles,
-    /// The numbers of the routes, by merger and then by slot.
-    by_merger: Vec<u32>,
-    lot_slots: Vec<u32>,
+    /// The tiles.
+    pub tiling: Tiling,
+    /// In the order of their cells.
+    moves: Vec<Move>,
+    most_moved_slots: u64,
 }
 
 impl Routes {
-    /// The routes of `plan`, with enough sweeps that no lot has over `widest_lot` slots.
-    ///
-    /// A lot holds a cell of each of its merger's ranges. If those alone take over half of `widest_lot`,
-    /// it may have them and that half.
-    pub fn new(plan: &Plan, layout: &Layout, widest_lot: u64) -> Result<Routes, Malformed> {
-        const TOO_LARGE: Malformed = Malformed("the layout is too large to route");
-        let ranges = with_the_rest(plan.ranges(layout)?, layout);
-        let components = u64::from(layout.components());
-        let widest_cells = widest_lot.min(u32::MAX.into()).checked_div(components);
-        let sweeps = sweeps(&ranges, layout.ranks(), widest_cells.ok_or(Malformed("cells hold nothing"))?);
-        u32::try_from(sweeps.saturating_mul(layout.ranks() as u64)).map_err(|_| TOO_LARGE)?;
+    /// Every tile is merged by its owner.
+    pub fn direct(tiling: Tiling) -> Routes {
+        Routes { tiling, moves: Vec::new(), most_moved_slots: 0 }
+    }
 
-        let (even, irregular) = arithmetic(&ranges, layout, sweeps);
-        let is_regular = |range: &HotRange| {
-            even.is_some()
-                && (irregular.is_empty() || !irregular[(range.start / layout.largest_block()) as usize])
+    /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
+    pub fn new(tiling: Tiling, plan: &Plan, allowed_slots: u64) -> Result<Routes, Malformed> {
+        let (layout, sweep_values) = (tiling.layout(), tiling.sweep_values());
+        let (mut moves, mut taken) = (Vec::<Move>::new(), BTreeMap::<(Rank, u64), u64>::new());
+        for HotRange { start, end, merger } in plan.ranges(layout)? {
+            let owner = layout.owner(start).ok_or(Malformed("a moved range is outside the layout"))?;
+            let offset = |cell: u64| (cell - layout.block(owner).start) * u64::from(layout.components());
+            let (owner, mut from) = (Rank(owner as u32), offset(start));
+            while from < offset(end) {
+                let sweep = from / sweep_values;
+                let offsets = from..offset(end).min((sweep + 1) * sweep_values);
+                let (taken, slots) = (taken.entry((merger, sweep)).or_default(), slots_of(&tiling, &offsets));
+                from = offsets.end;
+                if *taken + slots > allowed_slots {
+                    continue;
+                }
+                *taken += slots;
+                match moves.last_mut() {
+                    Some(last)
+                        if (last.owner, last.offsets.end, last.merger) == (owner, offsets.start, merger) =>
+                    {
+                        last.offsets.end = offsets.end
+                    }
+                    _ => moves.push(Move { owner, offsets, merger }),
+                }
+            }
+        }
+        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0) })
+    }
+
+    /// Whether every tile is merged by its owner.
+    pub fn is_direct(&self) -> bool {
+        self.moves.is_empty()
+    }
+
+    /// The most slots that any merger needs for one sweep.
+    pub fn sweep_slots(&self) -> u64 {
+        self.tiling.sweep_values() + self.most_moved_slots
+    }
+
+    /// The bucket that holds `position`, if the layout has a value there.
+    pub fn bucket(&self, position: u64) -> Option<Bucket> {
+        let ((owner, offset), slots) = (self.tiling.place(position), self.tiling.slots() as u64);
+        let values = Some(self.tiling.layout().values_of(owner)).filter(|&values| offset < values)?;
+        let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offset));
+        let of_owner = |at: usize| self.moves.get(at).filter(|it| it.owner == owner);
+        let (offsets, merger) = match of_owner(at) {
+            Some(moved) if moved.offsets.contains(&offset) => (moved.offsets.clone(), moved.merger),
+            next => {
+                let start = of_owner(at.wrapping_sub(1)).map_or(0, |before| before.offsets.end);
+                (start..next.map_or(values, |next| next.offsets.start), owner)
+            }
         };
-        let width = layout.largest_block().div_ceil(sweeps);
-        let (mut lot_slots, mut routes) = (vec![0u32; layout.ranks()], Vec::with_capacity(ranges.len()));
-        // A regular block comes first in its owner's lots.
-        for range in ranges.iter().filter(|range| is_regular(range)) {
-            lot_slots[range.merger.index()] =
-                u32::try_from(width.saturating_mul(components)).map_err(|_| TOO_LARGE)?;
-        }
-        for range @ &HotRange { start, end, merger } in &ranges {
-            let (mut width, mut first_slot) = (width, 0);
-            if !is_regular(range) {
-                (width, first_slot) = ((end - start).div_ceil(sweeps), lot_slots[merger.index()]);
-                let slots = width.saturating_mul(components).saturating_add(first_slot.into());
-                lot_slots[merger.index()] = u32::try_from(slots).map_err(|_| TOO_LARGE)?;
-            }
-            routes.push(Route { start, width: Divisor::new(width), merger: merger.0, first_slot });
-        }
-        let even = even.filter(|_| fuses_multiply_and_add());
-        let mut by_merger: Vec<u32> = (0..routes.len() as u32).collect();
-        by_merger.sort_by_key(|&route| (routes[route as usize].merger, routes[route as usize].first_slot));
-        let ends: Vec<u64> = ranges.iter().map(|range| range.end).collect();
-        let (ranks, sweeps, tiles) = (layout.ranks() as u32, sweeps as usize, Tiles::new(&ends));
-        let (layout, components) = (layout.clone(), layout.components());
-        Ok(Routes {
-            layout,
-            ranks,
-            components,
-            sweeps,
-            even,
-            irregular,
-            routes,
-            ends,
-            tiles,
-            by_merger,
-            lot_slots,
+        let tile_start = offset & !(slots - 1);
+        let (start, end) = (offsets.start.max(tile_start), offsets.end.min(tile_start + slots));
+        let position = position - (offset - start);
+        Some(Bucket { position, width: (end - start) as usize, owner, offset: start, merger })
+    }
+
+    /// The buckets of the tile that begins at `position`, in order.
+    pub fn buckets(&self, position: u64) -> impl Iterator<Item = Bucket> + '_ {
+        let end = position + self.tiling.slots() as u64;
+        std::iter::successors(self.bucket(position), move |last| {
+            Some(last.position + last.width as u64)
+                .filter(|&next| next < end)
+                .and_then(|next| self.bucket(next))
         })
     }
 
-    /// The number of sweeps: at least one.
-    pub fn sweeps(&self) -> usize {
-        self.sweeps
-    }
-
-    /// The number of slots in each lot of `merger`: 0 if it merges nothing.
-    pub fn lot_slots(&self, merger: Rank) -> usize {
-        self.lot_slots.get(merger.index()).map_or(0, |&slots| slots as usize)
-    }
-
-    /// For each cell: its lot, as `sweep * ranks + merger`, and the slot there of its first component.
-    ///
-    /// The layout must have cells. One that is beyond them gets the place of some cell that is not.
-    pub fn locate(&self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
-        at_full_speed(
-            #[inline(always)]
-            || self.find(cells, lots, slots),
-        );
-    }
-
-    /// Like [`locate`](Self::locate), and quicker for leaving out the slots.
-    pub fn lots<const N: usize>(&self, cells: &[u64], lots: &mut [u32; N]) {
-        at_full_speed(
-            #[inline(always)]
-            || self.find(cells, lots, &mut [0; N]),
-        );
-    }
-
-    #[inline(always)]
-    fn find(&self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
-        match self.even {
-            None => self.look_up(cells, lots, slots),
-            Some(even) if self.irregular.is_empty() => {
-                for ((&cell, lot), slot) in cells.iter().zip(lots).zip(slots) {
-                    (_, *lot, *slot) = even.locate(cell);
-                }
-            }
-            Some(even) => {
-                for ((cells, lots), slots) in
-                    cells.chunks(BATCH).zip(lots.chunks_mut(BATCH)).zip(slots.chunks_mut(BATCH))
-                {
-                    self.calculate_most(even, cells, lots, slots);
-                }
-            }
+    /// All that `merger` merges, as ranges of their owners' blocks, in the order of their cells.
+    pub fn ranges_of(&self, merger: Rank) -> Vec<(Rank, Range<u64>)> {
+        let taken = self.moves.iter().filter(|it| it.merger == merger);
+        let mut ranges: Vec<_> = taken.map(|it| (it.owner, it.offsets.clone())).collect();
+        let mut start = 0;
+        for moved in self.moves_from(merger) {
+            ranges.push((merger, start..moved.offsets.start));
+            start = moved.offsets.end;
         }
+        ranges.push((merger, start..self.tiling.layout().values_of(merger)));
+        ranges.retain(|(_, offsets)| !offsets.is_empty());
+        ranges.sort_by_key(|(owner, offsets)| (*owner, offsets.start));
+        ranges
     }
 
-    /// Calculates all places, and looks up those in irregular blocks again. Most of the tables then stay cold.
-    /// But if nearly all cells are in such blocks, picking them out would cost more than it saves.
-    #[inline(always)]
-    fn calculate_most(&self, even: Even, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
-        let mut owners = [0; BATCH];
-        for (((&cell, owner), lot), slot) in cells.iter().zip(&mut owners).zip(&mut *lots).zip(&mut *slots) {
-            (*owner, *lot, *slot) = even.locate(cell);
-        }
-        let glanced = owners[..cells.len().min(GLANCE)].iter();
-        if glanced.filter(|&&owner| self.irregular[owner as usize]).count() > GLANCE * 3 / 4 {
-            return self.look_up(cells, lots, slots);
-        }
-        let (irregular, mut again, mut places, mut count) =
-            (&self.irregular[..], [0; BATCH], [0u8; BATCH], 0);
-        for (at, (&cell, &owner)) in cells.iter().zip(&owners).enumerate() {
-            (again[count % BATCH], places[count % BATCH]) = (cell, at as u8);
-            count += usize::from(irregular[owner as usize]);
-        }
-        let (true_lots, mut true_slots) = (&mut owners, [0; BATCH]);
-        self.look_up(&again[..count], true_lots, &mut true_slots);
-        for ((&at, &lot), &slot) in places[..count].iter().zip(&*true_lots).zip(&true_slots) {
-            (lots[usize::from(at)], slots[usize::from(at)]) = (lot, slot);
-        }
+    fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {
+        let first = self.moves.partition_point(|it| it.owner < owner);
+        self.moves[first..].iter().take_while(move |it| it.owner == owner)
     }
 
-    /// A sieve with up to eight layers. Each has the cells of some lots: those of each merger in its sweeps.
-    pub fn sieve(&self, layers: &[impl Fn(Rank) -> Range<usize>]) -> Sieve {
-        let layers = layers.iter().map(|sweeps| {
-            let ranges = self.routes.iter().zip(&self.ends).map(move |(route, &end)| {
-                let cell =
-                    |sweep| route.start.saturating_add(route.width.by.saturating_mul(sweep as u64)).min(end);
-                let sweeps = sweeps(Rank(route.merger));
-                cell(sweeps.start)..cell(sweeps.end)
-            });
-            ranges.filter(|range| !range.is_empty())
-        });
-        Sieve::new(self.layout.cells(), layers)
-    }
-
-    /// In two loops, because each is short enough for the processor to run many cells at once.
-    #[inline(always)]
-    fn look_up(&self, cells: &[u64], lots: &mut [u32], slots: &mut [u32]) {
-        let (ends, routes, last) = (&self.ends[..], &self.routes[..], self.layout.cells() - 1);
-        let (ranks, components, at_or_before) = (self.ranks, self.components, self.tiles.at_or_before());
-        for (&cell, route) in cells.iter().zip(&mut *lots) {
-            let cell = cell.min(last);
-            let mut at = at_or_before(cell);
-            at += usize::from(cell >= ends[at]);
-            *route = if cell < ends[at] { at } else { self.search(cell) } as u32;
-        }
-        for ((&cell, lot), slot) in cells.iter().zip(lots).zip(slots) {
-            let route = &routes[*lot as usize];
-            let (sweep, within) = route.width.divide(cell.min(last) - route.start);
-            (*lot, *slot) =
-                (sweep as u32 * ranks + route.merger, route.first_slot + within as u32 * components);
-        }
-    }
-
-    /// The first route that ends after `cell`.
-    #[cold]
-    fn search(&self, cell: u64) -> usize {
-        self.ends.partition_point(|&end| end <= cell)
-    }
-
-    /// The buckets of one lot that have any cells, by slot. There may be unused slots between them.
-    pub fn buckets(&self, merger: Rank, sweep: usize) -> impl Iterator<Item = Bucket> + '_ {
-        let merger_of = |route: &u32| self.routes[*route as usize].merger;
-        let first = self.by_merger.partition_point(|route| merger_of(route) < merger.0);
-        let own = self.by_merger[first..].iter().take_while(move |route| merger_of(route) == merger.0);
-        own.filter_map(move |&route| self.bucket(route as usize, sweep as u64))
-    }
-
-    fn bucket(&self, at: usize, sweep: u64) -> Option<Bucket> {
-        let (route, components) = (&self.routes[at], self.components);
-        let start = route.start.checked_add(route.width.by.checked_mul(sweep)?)?;
-        let cells = self.ends[at].saturating_sub(start).min(route.width.by);
-        let owner = self.layout.owner(start).filter(|_| cells > 0)?;
-        Some(Bucket {
-            owner: Rank(owner as u32),
-            slots: route.first_slot..route.first_slot + cells as u32 * components,
-            offset: (start - self.layout.block(owner).start).saturating_mul(components.into()),
-        })
-    }
-
-    /// The ranges of `owner`'s block that others merge, in order.
+    /// The cells of `owner`'s block that others merge, in order.
     pub fn moved_from(&self, owner: Rank) -> Vec<HotRange> {
-        let block = self.layout.block(owner.index());
-        let within = self.search(block.start)..self.search(block.end);
-        let routes = self.routes[within.clone()].iter().zip(&self.ends[within]);
-        let moved = routes.filter(|(route, _)| route.merger != owner.0);
-        moved.map(|(route, &end)| HotRange { start: route.start, end, merger: Rank(route.merger) }).collect()
+        let layout = self.tiling.layout();
+        let cell = |offset: u64| layout.block(owner.index()).start + offset / u64::from(layout.components());
+        let range = |it: &Move| HotRange {
+            start: cell(it.offsets.start),
+            end: cell(it.offsets.end),
+            merger: it.merger,
+        };
+        self.moves_from(owner).map(range).collect()
     }
 
-    /// The memory that the tables take.
+    /// The memory that the table takes.
     pub fn bytes(&self) -> usize {
-        let per_route = size_of::<Route>() + size_of::<u64>() + size_of::<u32>();
-        self.routes.len() * per_route
-            + size_of_val(&self.lot_slots[..])
-            + self.irregular.len()
-            + self.tiles.bytes()
+        size_of_val(&self.moves[..])
     }
 }
 
-/// All the cells, in order: the moved ranges, and between them those that their owners merge.
-fn with_the_rest(moved: Vec<HotRange>, layout: &Layout) -> Vec<HotRange> {
-    let mut ranges = Vec::with_capacity(moved.len() + layout.ranks());
-    let mut moved = moved.into_iter().peekable();
-    for owner in 0..layout.ranks() {
-        let (Range { mut start, end }, merger) = (layout.block(owner), Rank(owner as u32));
-        while start < end {
-            let next_move = moved.peek().map_or(end, |range| range.start.min(end));
-            let stays = HotRange { start, end: next_move, merger };
-            let range = moved.next_if(|range| range.start == start).unwrap_or(stays);
-            start = range.end;
-            ranges.push(range);
-        }
-    }
-    ranges
-}
-
-/// The arithmetic that locates most cells, if there is any, and the blocks for which it is wrong.
-fn arithmetic(ranges: &[HotRange], layout: &Layout, sweeps: u64) -> (Option<Even>, Vec<bool>) {
-    let Some(even) = Even::new(layout, sweeps) else { return (None, Vec::new()) };
-    let (block, mut irregular) = (layout.largest_block(), vec![false; layout.ranks()]);
-    let stays = |range: &HotRange| Some(range.start) == block.checked_mul(range.merger.0.into());
-    if ranges.iter().all(stays) {
-        return (Some(even), Vec::new());
-    }
-    // A short last block has no slots to spare for wide buckets, now that it may take others' ranges.
-    for range in ranges.iter().filter(|range| !stays(range) || range.end - range.start < block) {
-        irregular[(range.start / block) as usize] = true;
-    }
-    let are_few = 4 * irregular.iter().filter(|&&it| it).count() <= layout.ranks();
-    if are_few { (Some(even), irregular) } else { (None, Vec::new()) }
-}
-
-fn sweeps(ranges: &[HotRange], ranks: usize, widest_cells: u64) -> u64 {
-    let mut mergers = vec![(0u64, 0u64); ranks];
-    for range in ranges {
-        let (cells, count) = &mut mergers[range.merger.index()];
-        (*cells, *count) = (*cells + (range.end - range.start), *count + 1);
-    }
-    // Each range after the first can waste a cell, since its buckets' width is rounded up.
-    let room = |count: u64| (widest_cells + 1).saturating_sub(count).max(widest_cells / 2).max(1);
-    mergers.into_iter().map(|(cells, count)| cells.div_ceil(room(count))).fold(1, u64::max)
+/// The slots of the tables for a range: a part of a tile at each end, and whole ones between them.
+fn slots_of(tiling: &Tiling, offsets: &Range<u64>) -> u64 {
+    let tile = tiling.slots() as u64;
+    let head_end = offsets.start.next_multiple_of(tile).min(offsets.end);
+    let tail_start = (offsets.end / tile * tile).max(head_end);
+    let parts = [head_end - offsets.start, offsets.end - tail_start].into_iter().filter(|&width| width > 0);
+    parts.map(table_slots).sum::<u64>() + (tail_start - head_end)
 }

@@ -3,12 +3,13 @@
 mod aftershock;
 mod bounds;
 mod faults;
+mod partition;
 mod victims;
 
 pub use faults::restart;
 
 use crate::agenda::{Draw, Due, Pid, ms};
-use crate::disk::{Disk, Fate};
+use crate::disk::{Disk, Fate, Health};
 use crate::job::{Cue, Job};
 use crate::mangle::Forger;
 use crate::net::Cut;
@@ -34,6 +35,8 @@ enum Kind {
     /// A rank is started again while its older incarnation is only paused or cut off.
     Usurp,
     BadDisk,
+    /// Ranks crash, and come back on disks that are full for a while.
+    FullRestart,
     /// All ranks crash, and about half of them lose their disks.
     Wipe,
     /// A rank is started several times, and each process is held up soon after its start.
@@ -44,7 +47,8 @@ enum Kind {
 
 const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
 const DOWN: [Kind; 4] = [Kind::Crash, Kind::Crash, Kind::PowerLoss, Kind::LongPause];
-const OTHER: [Kind; 5] = [Kind::Crash, Kind::Partition, Kind::Usurp, Kind::BadDisk, Kind::PowerLoss];
+const OTHER: [Kind; 6] =
+    [Kind::Crash, Kind::Partition, Kind::Usurp, Kind::BadDisk, Kind::FullRestart, Kind::PowerLoss];
 
 #[derive(Debug)]
 enum Step {
@@ -53,6 +57,8 @@ enum Step {
     Strike(Option<Pid>),
     Start(Rank),
     Restart(Pid, Fate),
+    /// Fills the disk of the rank's newest process for so long.
+    Fill(Rank, Duration),
     /// Holds up the rank's newest process, and then starts this many more in turn.
     Feud(Rank, u32),
     Rival(Rank, u32),
@@ -67,6 +73,8 @@ enum Step {
     ExpectNamed(Chain, Round),
     /// The count of failed rounds must have passed this one.
     ExpectFailure(u64),
+    /// Waits until a round has committed after this one, which ends a partition's excuse.
+    Reunite(Round),
     /// The count of recoveries must have passed this one.
     ExpectCommit(u64),
 }
@@ -88,6 +96,7 @@ impl Nemesis {
         let (scenario, rng) = (job.scenario.clone(), &mut job.agenda.rng);
         let all = match scenario.weather {
             Weather::Mild => MILD.to_vec(),
+            Weather::Partition => vec![Kind::Partition],
             Weather::Disaster => vec![Kind::Wipe],
             Weather::Feud => {
                 [&[Kind::Feud; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
@@ -163,12 +172,14 @@ impl Nemesis {
             Step::Aim if self.left == 0 || job.judge.is_closed => {}
             Step::Aim => self.aim(job),
             Step::Strike(cued_by) if job.scenario.weather == Weather::Aftershock => self.shake(job, cued_by),
+            Step::Strike(_) if job.scenario.weather == Weather::Partition => self.partition(job),
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {
                 let disk = Disk::empty(&mut job.agenda.rng);
                 job.start(rank, job.scenario.places[rank.index()], disk);
             }
             Step::Restart(pid, fate) => restart(job, pid, fate, true),
+            Step::Fill(rank, lasts) => self.spoil_disk(job, job.newest(rank), Health::Full, lasts),
             Step::Feud(rank, left) => self.feud(job, rank, left),
             Step::Rival(rank, left) => {
                 restart(job, job.newest(rank), Fate::Empty, true);
@@ -189,6 +200,7 @@ impl Nemesis {
             Step::ExpectFailure(before) => {
                 ensure!(job.judge.failures > before, "a full disk has failed no round")
             }
+            Step::Reunite(after) => self.reunite(job, after),
             Step::ExpectCommit(before) => {
                 ensure!(job.judge.recoveries > before, "promise 9: no commit within {RESTART_BOUND:?}");
             }

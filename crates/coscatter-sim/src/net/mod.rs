@@ -8,7 +8,7 @@ mod pipe;
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::scenario::{Hardware, Scenario};
 use bytes::Bytes;
-use coscatter_core::model::{Card, Rank, Region, Terms, Time};
+use coscatter_core::model::{Card, Rank, Region, Terms, Time, Uptime};
 use coscatter_core::node::Event;
 use link::Link;
 use pipe::Pipe;
@@ -56,6 +56,8 @@ pub struct Machine {
     /// The living processes, oldest first. The oldest holds the seed address from `seed_at` on.
     pub residents: Vec<Pid>,
     seed_at: Time,
+    /// How often its power has come back.
+    boots: u32,
 }
 
 /// Nothing passes from the machines of one side to those of the other.
@@ -124,7 +126,7 @@ impl Net {
         if host.residents.is_empty() {
             host.seed_at = Time::ZERO;
         }
-        host.is_down = false;
+        host.boots += u32::from(std::mem::take(&mut host.is_down));
         host.residents.push(self.ends.len());
         let (life, pool, links) = (Life::Running, Weak::new(), BTreeMap::new());
         self.ends.push(End {
@@ -138,6 +140,10 @@ impl Net {
             expendable_bytes: 0,
         });
         address
+    }
+
+    pub fn uptime(&self, now: Time, machine: usize) -> Uptime {
+        Uptime { boot: (machine as u64) << 32 | u64::from(self.machines[machine].boots), elapsed: now }
     }
 
     /// A process has died. Its kernel closes its connections, unless the power is gone.

@@ -1,35 +1,46 @@
-//! Takes one rank through the first undecided round: intake, survey, plan, exchange, storing, vote.
+//! Takes one rank through the first undecided round. The survey and the exchange run side by side, and end in a vote.
 
 mod exchanging;
 mod meter;
 mod planning;
 
-use super::head_start::HeadStart;
 use super::io::Call;
 use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
-use crate::exchange::{Deposit, Exchange, Intake, Intent, Legacy, Report, Trouble};
-use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Roster, Round, Settings, Spec, Stats, Time};
+use crate::exchange::{Conditions, Deposit, Exchange, Findings, Intent, Report, Trouble, Workspace};
+use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
 use crate::results::Shelf;
 use bytes::Bytes;
 use meter::Meter;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A message of an exchange: its sender, its address and the rest.
-type Letter = (Rank, Topic, Bytes);
+/// A message of an exchange.
+pub(super) struct Letter {
+    /// Its sender, and the pool that the sender had when it came.
+    pub from: (Rank, Option<Arc<Region>>),
+    pub topic: Topic,
+    pub body: Bytes,
+}
 
 enum Stage {
     Uncalled,
-    Sampling(Box<Intake>),
-    /// Waiting for the children's reports. Without a deposit, the call moves no data.
-    Surveying(Option<Deposit>),
-    Planning(Deposit),
-    Exchanging(Box<Exchange>, Spec),
-    /// This rank has voted yes, but may still have messages to send.
+    Exchanging(Box<Exchange>),
+    /// This rank has voted yes, but may still have messages to pass on.
     Voted(Box<Exchange>),
-    /// There is nothing left but to hear the outcome.
+    /// There is no data to move: the call is a close, or the round is going to fail.
     Waiting,
+}
+
+/// How far this rank's report is.
+#[derive(PartialEq)]
+enum Survey {
+    /// The input has not been read once.
+    Reading,
+    /// It waits for the children's.
+    Gathering,
+    /// It has been sent, or never will be.
+    Over,
 }
 
 /// The parts of a rank that a round works with.
@@ -37,7 +48,7 @@ pub(super) struct Parts<'a> {
     pub mail: &'a mut Mail,
     pub commit: &'a mut Commit,
     pub shelf: &'a mut Shelf,
-    pub legacy: &'a mut Legacy,
+    pub workspace: &'a mut Workspace,
 }
 
 pub(super) struct Current {
@@ -46,22 +57,21 @@ pub(super) struct Current {
     pub epoch: EpochId,
     pub round: Round,
     stage: Stage,
+    survey: Survey,
     /// The caller's, which outlasts its input.
     first_index: u64,
     report: Report,
     /// The children that have not reported.
     awaited: BTreeSet<Rank>,
-    /// Whether this round may have a head start. Once the call is known: whether this rank takes one.
-    goes_ahead: bool,
-    /// It runs beside the survey, until it is done or a plan comes.
-    head_start: Option<HeadStart>,
-    /// The address of the exchange that is running, or ran last.
-    topic: Option<Topic>,
-    /// Data that came before the call or the plan did. Credit bounds it.
+    /// Only right after a commit of the same epoch may data leave before the plan. Then nobody is more than
+    /// one round behind, and retries can't pile up data for a rank that is away.
+    may_start_early: bool,
+    /// Messages that came before the call or the plan did. Credit bounds them.
     early: Vec<Letter>,
-    /// Data from the head starts of ranks that have heard this round's outcome.
+    /// Messages from ranks that have heard this round's outcome, and have started the next early.
     pub for_next: Vec<Letter>,
-    unsealed: BTreeSet<BlockId>,
+    /// The blocks that are not yet on the disk, from the first piece of any on.
+    unsealed: Option<BTreeSet<BlockId>>,
     meter: Meter,
 }
 
@@ -80,14 +90,13 @@ impl Current {
             epoch,
             round,
             stage: Stage::Uncalled,
+            survey: Survey::Reading,
             first_index: 0,
             report: Report::default(),
-            goes_ahead: false,
-            head_start: None,
-            topic: None,
+            may_start_early: false,
             early: Vec::new(),
             for_next: Vec::new(),
-            unsealed: BTreeSet::new(),
+            unsealed: None,
             meter: Meter::new(mail),
         }
     }
@@ -98,7 +107,7 @@ impl Current {
             Current::new(&self.settings, mail, self.roster.clone(), self.epoch, ledger.decided().next());
         if ledger.decided() == self.round && ledger.kept().last().is_some_and(|last| last.round == self.round)
         {
-            (next.goes_ahead, next.early) = (true, std::mem::take(&mut self.for_next));
+            (next.may_start_early, next.early) = (true, std::mem::take(&mut self.for_next));
         }
         next
     }
@@ -107,129 +116,125 @@ impl Current {
         matches!(self.stage, Stage::Uncalled)
     }
 
+    fn exchange(&self) -> Option<&Exchange> {
+        if let Stage::Exchanging(exchange) | Stage::Voted(exchange) = &self.stage {
+            Some(exchange)
+        } else {
+            None
+        }
+    }
+
+    fn exchange_mut(&mut self) -> Option<&mut Exchange> {
+        if let Stage::Exchanging(exchange) | Stage::Voted(exchange) = &mut self.stage {
+            Some(exchange)
+        } else {
+            None
+        }
+    }
+
     /// Takes the caller's call, or the lack of one that was withdrawn.
     pub fn start(&mut self, parts: &mut Parts, call: Option<Call>) {
         let rank = self.settings.rank;
         parts.commit.called(parts.mail.now);
         self.meter.start(parts.mail);
+        self.stage = Stage::Waiting;
         match call {
             None => self.refuse(parts, Fault::GaveUp { rank }),
-            Some(Call::Close) => self.survey(Report::called(rank, Intent::Close, None), None),
-            Some(Call::Refuse(what)) => self.survey(Report::faulty(Fault::BadInput { rank, what }), None),
+            Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
+            Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
             Some(Call::Scatter { spec, layout, input }) => {
                 self.first_index = input.writes().first_index;
-                let (topology, host) = (self.roster.topology(), self.roster.topology().host(rank));
-                match Intake::new(&self.settings, (host, self.round), spec, layout, input) {
-                    Ok(mut intake) => {
-                        self.goes_ahead = self.goes_ahead
-                            && intake.deposit().is_small(&self.settings.terms, host, topology);
-                        if self.goes_ahead {
-                            intake.skip_sample();
-                        }
-                        self.stage = Stage::Sampling(Box::new(intake));
-                    }
-                    Err(fault) => self.survey(Report::faulty(fault), None),
+                let (job, call) = (
+                    (&self.settings, self.roster.clone()),
+                    (Deposit { spec, layout, input }, self.may_start_early),
+                );
+                match Exchange::new(job, (self.epoch, self.round), call, parts.workspace) {
+                    Ok(exchange) => self.stage = Stage::Exchanging(Box::new(exchange)),
+                    Err(trouble) => self.trouble(parts, trouble),
                 }
             }
         }
+        self.read_early(parts);
     }
 
-    fn survey(&mut self, own: Report, deposit: Option<Deposit>) {
+    fn report_own(&mut self, own: Report) {
         self.report.merge(own);
-        self.stage = Stage::Surveying(deposit);
+        self.survey = Survey::Gathering;
     }
 
     fn refuse(&mut self, parts: &mut Parts, fault: Fault) {
-        (self.stage, self.head_start, self.early) = (Stage::Waiting, None, Vec::new());
+        (self.stage, self.survey, self.early) = (Stage::Waiting, Survey::Over, Vec::new());
         parts.commit.vote_no(fault);
     }
 
-    /// The caller wants its input back. If it is still needed, the round must fail.
+    /// The caller wants its input back. If that is still needed, or others have yet to call, the round fails.
     pub fn give_up(&mut self, parts: &mut Parts) {
-        let holds_input = match &self.stage {
-            Stage::Sampling(_) | Stage::Surveying(Some(_)) | Stage::Planning(_) => true,
-            Stage::Exchanging(exchange, _) => exchange.holds_input(),
-            _ => false,
-        };
-        if holds_input {
+        if matches!(&self.stage, Stage::Exchanging(it) if it.holds_input() || !it.is_planned()) {
             self.refuse(parts, Fault::GaveUp { rank: self.settings.rank });
         }
     }
 
+    /// What is wrong with the call itself goes with the report, so that the lowest rank at fault is named.
     fn trouble(&mut self, parts: &mut Parts, trouble: Trouble) {
-        self.refuse(parts, trouble.fault(self.settings.rank));
+        let is_of_call = !matches!(trouble, Trouble::Malformed(_)) && self.survey == Survey::Reading;
+        let fault = trouble.fault(self.settings.rank);
+        if is_of_call {
+            self.stage = Stage::Waiting;
+            self.report_own(Report::faulty(fault));
+        } else {
+            self.refuse(parts, fault);
+        }
     }
 
     /// Does one quantum of work. True if there may be more.
     pub fn work(&mut self, parts: &mut Parts) -> bool {
-        self.work_ahead(parts) | self.work_on_stage(parts)
-    }
-
-    fn work_on_stage(&mut self, parts: &mut Parts) -> bool {
-        // The clock stands still during a quantum, so only the next one can say when sampling ended.
-        if matches!(self.stage, Stage::Surveying(_)) {
+        // The clock stands still during a quantum, so only the next one can say when the first pass ended.
+        if self.survey != Survey::Reading {
             self.meter.sampled.get_or_insert(parts.mail.now);
         }
-        match &mut self.stage {
-            Stage::Sampling(intake) => match intake.work() {
-                Ok(false) => {}
-                Ok(true) => self.finish_intake(parts),
-                Err(fault) => self.survey(Report::faulty(fault), None),
-            },
-            Stage::Surveying(_) if self.awaited.is_empty() && parts.commit.can_report(parts.mail) => {
-                self.conclude(parts)
+        let (rank, can_report) = (self.settings.rank, parts.commit.can_report(parts.mail));
+        let conditions = Conditions { link_is_fast: parts.mail.channels.is_fast(), can_report };
+        let mut worked = false;
+        if let Some(exchange) = self.exchange_mut() {
+            let outcome = exchange.work(parts.workspace, conditions);
+            let findings = outcome.is_ok().then(|| exchange.take_findings()).flatten();
+            if let Some(findings) = findings {
+                let intent = Intent::Scatter(exchange.call().0);
+                self.report_own(Report::called(rank, intent, findings));
             }
-            Stage::Exchanging(exchange, _) | Stage::Voted(exchange) => {
-                match exchange.work(parts.mail.channels.is_fast()) {
-                    Ok(worked) => return self.drive(parts) | worked,
-                    Err(trouble) => self.trouble(parts, trouble),
-                }
-            }
-            _ => return false,
+            worked = outcome.unwrap_or_else(|trouble| (self.trouble(parts, trouble), true).1);
         }
-        true
-    }
-
-    fn finish_intake(&mut self, parts: &mut Parts) {
-        let Stage::Sampling(intake) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
-        let (deposit, sample) = intake.finish();
-        if self.goes_ahead {
-            let topic = Topic::HeadStart(self.epoch, self.round, deposit.spec);
-            self.head_start =
-                HeadStart::new(&self.settings, self.roster.clone(), &deposit, (topic, parts.legacy));
-            self.topic = Some(topic);
+        if self.survey == Survey::Gathering && self.awaited.is_empty() && can_report {
+            self.conclude(parts);
+            worked = true;
         }
-        self.report.needs_plan |= self.head_start.is_none();
-        self.survey(Report::called(self.settings.rank, Intent::Scatter(deposit.spec), sample), Some(deposit));
-        self.read_early(parts);
+        self.drive(parts) | worked
     }
 
     /// What this rank is doing, in a word or two.
     pub fn stage(&self) -> &'static str {
-        match self.stage {
+        match &self.stage {
             Stage::Uncalled => "idle",
-            Stage::Sampling(_) => "sampling",
-            Stage::Surveying(_) | Stage::Planning(_) => "waiting for calls",
-            Stage::Exchanging(..) if self.meter.whole.is_some() => "storing",
-            Stage::Exchanging(..) => "exchanging",
+            Stage::Exchanging(_) if self.meter.whole.is_some() => "storing",
+            Stage::Exchanging(exchange) if exchange.is_planned() => "exchanging",
+            Stage::Exchanging(_) if self.survey == Survey::Reading => "sampling",
+            Stage::Exchanging(_) => "waiting for calls",
+            Stage::Waiting if self.survey == Survey::Gathering => "waiting for calls",
             Stage::Voted(_) | Stage::Waiting => "committing",
         }
     }
 
     /// Some ranks whose credit this rank is waiting for.
     pub fn debtors(&self) -> Vec<Rank> {
-        let (Stage::Exchanging(exchange, _) | Stage::Voted(exchange)) = &self.stage else {
-            return Vec::new();
-        };
-        exchange.debtors().take(Fault::MAX_LISTED).collect()
+        self.exchange().into_iter().flat_map(Exchange::debtors).take(Fault::MAX_LISTED).collect()
     }
 
     /// Ends the round, whose call was made at `called`.
-    pub fn end(self, mail: &Mail, called: Time, legacy: &mut Legacy) -> Stats {
-        let mut stats = Stats::default();
-        if let Stage::Exchanging(exchange, _) | Stage::Voted(exchange) = self.stage {
-            (stats, *legacy) = exchange.end();
-        }
+    pub fn end(self, mail: &Mail, called: Time, workspace: &mut Workspace) -> Stats {
+        let stats = match self.stage {
+            Stage::Exchanging(exchange) | Stage::Voted(exchange) => exchange.end(workspace),
+            Stage::Uncalled | Stage::Waiting => Stats::default(),
+        };
         self.meter.complete(mail, called, stats)
     }
 }

@@ -1,6 +1,6 @@
 //! The first half of a round: reports go up the tree, and the plan comes down.
 
-use super::{Current, Parts, Stage};
+use super::{Current, Parts, Survey};
 use crate::channel::{HEADER_BYTES, Mail, Topic};
 use crate::exchange::Report;
 use crate::model::codec::decode;
@@ -26,15 +26,14 @@ impl Current {
 
     /// The whole subtree has called: reports to the parent or, on rank 0, makes the plan.
     pub(super) fn conclude(&mut self, parts: &mut Parts) {
-        let Stage::Surveying(deposit) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
+        self.survey = Survey::Over;
         let (me, roster, mut report) =
             (self.settings.rank, self.roster.clone(), std::mem::take(&mut self.report));
-        let layout = deposit.as_ref().map(|deposit| deposit.layout.clone());
+        let layout = self.exchange().map(|exchange| exchange.call().1.clone());
         let estimated = layout.as_ref().filter(|_| self.settings.estimates);
         self.meter.estimates.remote_cells =
             estimated.and_then(|it| report.remote_cells(me, it, roster.topology()));
         report.conclude(me, self.round, layout.as_ref(), roster.topology());
-        self.stage = deposit.map_or(Stage::Waiting, Stage::Planning);
         if let Some(parent) = roster.topology().parent(me) {
             return self.send(parts.mail, parent, &Message::Report(Box::new(report)));
         }
@@ -42,13 +41,20 @@ impl Current {
             (Err(fault), _) => self.refuse(parts, fault),
             (Ok(_), None) => parts.commit.close(),
             (Ok(_), Some(layout)) => {
-                let (needs_plan, summary) = (report.needs_plan, report.into_summary());
+                let (needs_plan, exponents, summary) =
+                    (report.needs_plan, report.exponents, report.into_summary());
                 if self.meter.estimates.remote_cells.is_some() {
                     self.meter.estimates.direct_entries = summary.direct_entries(&layout, roster.topology());
                     self.meter.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);
                 }
-                if needs_plan {
-                    self.follow(parts, Plan::new(&self.settings.terms, &summary, &layout, roster.topology()));
+                let mut plan = match needs_plan {
+                    true => Plan::new(&self.settings.terms, &summary, &layout, roster.topology()),
+                    false => Plan::default(),
+                };
+                plan.exponents = exponents;
+                // On a lone host, ranks that have all set off need no word from the tally either.
+                if needs_plan || roster.topology().hosts() > 1 {
+                    self.follow(parts, plan);
                 }
             }
         }
@@ -63,11 +69,18 @@ impl Current {
     }
 
     fn follow(&mut self, parts: &mut Parts, plan: Plan) {
-        let Stage::Planning(deposit) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
+        if self.survey != Survey::Over || self.exchange().is_none_or(|exchange| exchange.is_planned()) {
+            return;
+        }
         let message = Message::Plan(plan.clone());
         for child in self.roster.topology().children(self.settings.rank) {
             self.send(parts.mail, child, &message);
         }
-        self.begin_exchange(parts, deposit, &plan);
+        self.meter.sampled.get_or_insert(parts.mail.now);
+        self.meter.planned.get_or_insert(parts.mail.now);
+        if let Some(Err(trouble)) = self.exchange_mut().map(|exchange| exchange.follow(&plan)) {
+            self.trouble(parts, trouble);
+        }
+        self.read_early(parts);
     }
 }

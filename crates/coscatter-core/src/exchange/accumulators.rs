@@ -1,0 +1,63 @@
+//! Empty tables of accumulators, kept from bucket to bucket and from round to round, so that a steady job maps no memory.
+
+use super::context::{COMBINING_SLOT_BYTES, Context, Trouble};
+use crate::combine::Accumulator;
+use crate::model::{Bug, Op, Type};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Use {
+    /// Before the merger, where it can stop at any time.
+    Combining,
+    Merging,
+}
+
+#[derive(Default)]
+pub(super) struct Accumulators {
+    /// What they are for: an operation, a type, and the slots of a tile and a sweep.
+    purpose: Option<(Op, Type, usize, u64)>,
+    spare: BTreeMap<(Use, usize), Vec<Accumulator>>,
+    spare_bytes: usize,
+}
+
+impl Accumulators {
+    /// Drops those that a round with this context has no use for.
+    pub fn prepare(&mut self, context: &Context) {
+        let (spec, tiling) = (&context.spec, &context.routes.tiling);
+        let purpose = Some((spec.op, spec.ty, tiling.slots(), tiling.layout().largest_block()));
+        if purpose != self.purpose {
+            *self = Accumulators { purpose, ..Accumulators::default() };
+        }
+    }
+
+    pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
+        if let Some(table) = self.spare.get_mut(&(usage, slots)).and_then(Vec::pop) {
+            self.spare_bytes -= table.bytes();
+            return Ok(table);
+        }
+        // Spares stand for tables in use. They must not add to those of other sizes.
+        while self.spare_bytes > context.settings.terms.spare_bytes()
+            && let Some((_, tables)) = self.spare.pop_last()
+        {
+            self.spare_bytes -= tables.iter().map(Accumulator::bytes).sum::<usize>();
+        }
+        let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
+        let is_inexact = context.settings.has(Bug::InexactSum);
+        Ok(Accumulator::new(context.spec.op, context.spec.ty, slots, most_slot_bytes, is_inexact)?)
+    }
+
+    /// Takes back an empty table.
+    pub fn put(&mut self, table: Accumulator, usage: Use) {
+        self.spare_bytes += table.bytes();
+        self.spare.entry((usage, table.slots())).or_default().push(table);
+    }
+
+    /// Whether a table for combining must be drained before more is added.
+    pub fn is_crowded(table: &Accumulator) -> bool {
+        table.bytes() > table.slots() * COMBINING_SLOT_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.spare_bytes
+    }
+}

@@ -1,0 +1,142 @@
+//! The reader's side of shared pages: the entries that the sources of this host have lent to this rank.
+//!
+//! A source keeps lent entries unchanged while the round can commit. A dead or restarted one may leave anything in
+//! them, so only their bounds matter to safety, and those are checked against a mapping that we keep alive.
+
+use super::context::Context;
+use super::message::{Extent, Handoff, Message, Span, list};
+use super::outbox::Outbox;
+use crate::combine::Entry;
+use crate::model::{Malformed, Region};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// Some entries of one bucket.
+pub(super) enum Entries {
+    /// In the pool of the source in this seat.
+    Lent(u32, Extent),
+    Copied(Bytes),
+}
+
+impl Entries {
+    pub fn copied(bytes: Bytes) -> Result<Entries, Malformed> {
+        let is_whole = bytes.len().is_multiple_of(size_of::<Entry>());
+        is_whole.then_some(Entries::Copied(bytes)).ok_or(Malformed("entries end in the middle of one"))
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Entries::Lent(_, extent) => extent.len as usize,
+            Entries::Copied(bytes) => bytes.len() / size_of::<Entry>(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Lender {
+    pool: Option<Arc<Region>>,
+    /// It has handed over all of the sweeps before this. None until its first lot has come.
+    until: Option<u32>,
+    read: Vec<Extent>,
+}
+
+pub(super) struct Loans {
+    /// By seat.
+    lenders: Vec<Lender>,
+    /// The least of their `until`.
+    until: Option<u32>,
+    sweeps: u32,
+    has_returns: bool,
+}
+
+impl Loans {
+    pub fn new(context: &Context) -> Loans {
+        let lenders = context.neighbours().iter().map(|_| Lender::default()).collect();
+        Loans { lenders, until: None, sweeps: context.sweeps(), has_returns: false }
+    }
+
+    /// Checks a handoff from the source in `seat`, and gives `each` the position and the entries of each span.
+    pub fn accept(
+        &mut self,
+        (seat, pool): (usize, Option<Arc<Region>>),
+        (handoff, mut bytes): (Handoff, Bytes),
+        mut each: impl FnMut(u64, Entries) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        const OUTSIDE: Malformed = Malformed("a span lies outside its pool or message");
+        let lender = &mut self.lenders[seat];
+        if !(lender.until.unwrap_or(0)..=self.sweeps).contains(&handoff.until)
+            || lender.until == Some(self.sweeps)
+        {
+            return Err(Malformed("sweeps out of order"));
+        }
+        lender.pool = lender.pool.take().or(pool);
+        let room = lender.pool.as_ref().map_or(0, |pool| pool.bytes() / size_of::<Entry>());
+        let mut take = |length: usize| (length <= bytes.len()).then(|| bytes.split_to(length)).ok_or(OUTSIDE);
+        for Span { position, extent } in list(&take(handoff.spans as usize * size_of::<Span>())?)? {
+            let entries = match handoff.is_copy {
+                true => Entries::copied(take(extent.len as usize * size_of::<Entry>())?)?,
+                false if extent.len > 0 && extent.start as usize + extent.len as usize <= room => {
+                    Entries::Lent(seat as u32, extent)
+                }
+                false => return Err(OUTSIDE),
+            };
+            each(position, entries)?;
+        }
+        if handoff.is_last {
+            lender.until = Some(handoff.until);
+            self.until = self.lenders.iter().map(|lender| lender.until).min().flatten();
+        }
+        Ok(())
+    }
+
+    /// Whether every source has handed over its first lot.
+    pub fn has_heard_all(&self) -> bool {
+        self.until.is_some()
+    }
+
+    /// All sources have handed over all of the sweeps before this.
+    pub fn until(&self) -> u32 {
+        self.until.unwrap_or(0)
+    }
+
+    pub fn get<'a>(&'a self, entries: &'a Entries) -> &'a [Entry] {
+        match entries {
+            Entries::Copied(bytes) => bytemuck::cast_slice(bytes),
+            Entries::Lent(seat, Extent { start, len }) => {
+                let pool =
+                    self.lenders[*seat as usize].pool.as_ref().expect("the extent was checked against it");
+                // SAFETY: `accept` has checked the extent against this mapping, which is never replaced and cannot shrink.
+                // Any bytes are entries. Should they change while we read, no index is taken from them unmasked.
+                unsafe {
+                    std::slice::from_raw_parts(
+                        pool.as_ptr().cast::<Entry>().add(*start as usize),
+                        *len as usize,
+                    )
+                }
+            }
+        }
+    }
+
+    /// These entries are not needed any more. A source that has read all its input has no use for them either.
+    pub fn finish(&mut self, entries: Entries) {
+        if let Entries::Lent(seat, extent) = entries
+            && self.lenders[seat as usize].until < Some(self.sweeps)
+        {
+            self.lenders[seat as usize].read.push(extent);
+            self.has_returns = true;
+        }
+    }
+
+    pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {
+        if !std::mem::take(&mut self.has_returns) {
+            return;
+        }
+        for (lender, &rank) in
+            self.lenders.iter_mut().zip(context.neighbours()).filter(|(it, _)| !it.read.is_empty())
+        {
+            let mut bytes = outbox.begin(&Message::Return);
+            bytes.extend_from_slice(bytemuck::cast_slice(&std::mem::take(&mut lender.read)));
+            outbox.send_now(rank, bytes);
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! The first stage: a rank partitions its writes by tile, combines where that pays, and lends the pages to its host.
+//!
+//! Partitioning needs no plan, so the first pass also checks and samples the input. Each lot of pages is then routed:
+//! sorted into buckets, and counted for the [`Tally`]. Until the plan comes, that is done as if it moved nothing.
+//!
+//! Invariant: every entry that is handed over for another host has been counted, under the same routes.
+
+mod buckets;
+mod input;
+mod passes;
+mod pool;
+mod radix;
+mod sorter;
+
+pub(super) use input::MOST_COMPONENTS;
+pub(super) use radix::Buffer;
+
+use super::accumulators::Accumulators;
+use super::context::{Context, QUANTUM, Trouble};
+use super::message::{Extent, Handoff, Message, Span};
+use super::outbox::Outbox;
+use super::tally::{Step, Tally};
+use crate::model::{Input, Malformed, Op, Policy, Rank, Region, Round};
+use crate::plan::{Bucket, Exponents, Sample, Sampler};
+use buckets::Cutter;
+use input::Observer;
+use passes::{Passes, Staged};
+use pool::Pool;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The spans in one message.
+const MOST_SPANS: usize = 4096;
+/// The entries that a link of a gigabit takes in about the time that it takes to get a plan.
+const CROWD_ENTRIES: usize = 8 << 10;
+/// With more entries than this for each merger, a second hop costs more in bytes than it saves in messages.
+const MOST_RELAYED_ENTRIES: usize = 32;
+
+/// What the first pass found out.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// None if the rank has set off without a plan.
+    pub sample: Option<Sample>,
+    pub exponents: Exponents,
+    pub needs_plan: bool,
+}
+
+/// Pages on their way from the partitioner to their readers.
+struct Lot {
+    /// By tile: those that are not yet routed.
+    staged: Staged,
+    next: usize,
+    /// By bucket, each with its merger.
+    routed: Vec<(Span, Rank)>,
+    /// The relays that it uses, once it is counted.
+    relays: Option<BTreeSet<Rank>>,
+    is_copied: bool,
+}
+
+pub(super) struct Source {
+    input: Option<Box<dyn Input>>,
+    observer: Option<Observer>,
+    binades: u16,
+    /// Whether it may hand over before there is a plan.
+    is_early: bool,
+    passes: Passes,
+    pool: Pool,
+    cutter: Cutter,
+    lot: Option<Lot>,
+    /// Whether a pass has ended, and whether any lot has left.
+    has_read_once: bool,
+    has_handed_over: bool,
+}
+
+impl Source {
+    pub fn new(
+        context: &Context,
+        (round, input, may_start_early): (Round, Box<dyn Input>, bool),
+        (region, buffers): (Arc<Region>, &mut Vec<Buffer>),
+    ) -> Source {
+        let (terms, spec) = (&context.settings.terms, &context.spec);
+        let (indices, values) = (input.writes().cells.count(), input.writes().values.shape().1);
+        let is_adaptive = terms.policy == Policy::Adaptive;
+        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers);
+        let observer = Observer {
+            sampler: (is_adaptive && terms.size > 1).then(|| Sampler::new(context.host, round, indices)),
+            exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
+        };
+        Source {
+            binades: input::binades(input.writes().values),
+            input: Some(input),
+            observer: Some(observer),
+            is_early: may_start_early
+                && is_adaptive
+                && values as u64 <= terms.small_values() / u64::from(terms.size),
+            passes,
+            pool: Pool::new(region, page_entries),
+            cutter: Cutter::default(),
+            lot: None,
+            has_read_once: false,
+            has_handed_over: false,
+        }
+    }
+
+    /// Does one quantum of work, if there is any.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
+    ) -> Result<bool, Trouble> {
+        let mut worked = false;
+        if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
+            let (writes, observer) = (input.writes(), self.observer.as_mut().filter(|_| !self.has_read_once));
+            let staged;
+            (worked, staged) = self.passes.work(context, (&writes, observer), &mut self.pool)?;
+            (outbox.stats.writes, outbox.stats.passes) = (writes.values.shape().1 as u64, self.passes.count);
+            let Some(staged) = staged else { return Ok(worked) };
+            self.input.take_if(|_| staged.until == context.sweeps());
+            self.is_early &= self.input.is_none();
+            self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), relays: None, is_copied: false });
+            // The plan is on the critical path, so the findings go before the routing.
+            if !std::mem::replace(&mut self.has_read_once, true) && !self.is_early {
+                return Ok(true);
+            }
+        }
+        let Some(mut lot) = self.lot.take() else { return Ok(worked) };
+        if lot.relays.is_none() {
+            worked = true;
+            self.route(context, accumulators, &mut lot)?;
+            if lot.next == lot.staged.spans.len() {
+                self.is_early = self.is_early && !crowds_a_link(context, &lot.routed);
+                self.count(context, outbox, tally, &mut lot);
+            }
+        }
+        if lot.relays.is_some() && !lot.is_copied && (context.is_planned || self.is_early) {
+            (worked, lot.is_copied) = (true, !context.is_planned);
+            self.hand_over(context, outbox, &lot);
+        }
+        // A copy that left early is all that is needed, unless the plan turns out to move something.
+        self.has_handed_over |= lot.relays.is_some() && context.is_planned;
+        self.lot = Some(lot).filter(|lot| lot.relays.is_none() || !context.is_planned);
+        Ok(worked)
+    }
+
+    /// What the first pass found, once.
+    pub fn take_findings(&mut self) -> Option<Findings> {
+        let is_routed = self.lot.as_ref().is_some_and(|lot| lot.relays.is_some());
+        let Observer { sampler, exponents } =
+            self.observer.take_if(|_| self.has_read_once && (is_routed || !self.is_early))?;
+        let mut sample = sampler.filter(|_| !self.is_early).map(Sampler::finish);
+        sample.iter_mut().for_each(|sample| sample.binades = self.binades);
+        Some(Findings { sample, exponents: exponents.unwrap_or_default(), needs_plan: !self.is_early })
+    }
+
+    /// The plan has moved something, so the first lot is routed again.
+    pub fn reroute(&mut self) {
+        if let Some(lot) = &mut self.lot {
+            lot.staged.spans.splice(..lot.next, lot.routed.drain(..).map(|(span, _)| span));
+            (lot.next, lot.relays, lot.is_copied) = (0, None, false);
+        }
+    }
+
+    /// Routes one quantum of tiles.
+    fn route(
+        &mut self,
+        context: &Context,
+        accumulators: &mut Accumulators,
+        lot: &mut Lot,
+    ) -> Result<(), Trouble> {
+        let (mut effort, mut buckets, mut combined, mut cut) =
+            (0, Vec::<Bucket>::new(), Vec::new(), Vec::new());
+        while let Some(first) = lot.staged.spans.get(lot.next).filter(|_| effort < QUANTUM) {
+            // A scalding tile is combined a part at a time, so that heartbeats are answered meanwhile.
+            let rest =
+                lot.staged.spans[lot.next..].iter().take(16 * QUANTUM / self.pool.page_entries() as usize);
+            let count = rest.take_while(|span| span.position == first.position).count();
+            let mut spans = &lot.staged.spans[lot.next..][..count];
+            let entries = spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
+            (lot.next, effort) = (lot.next + count, effort + 64);
+            buckets.clear();
+            buckets.extend(context.routes.buckets(spans[0].position));
+            let width = buckets.iter().map(|bucket| bucket.width).sum();
+            let stays = matches!(buckets[..], [only] if only.merger == context.me());
+            if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
+                combined.clear();
+                self.cutter.combine(context, (&mut self.pool, accumulators), spans, &mut combined)?;
+                (spans, effort) = (&combined, effort + entries);
+            }
+            if let [only] = buckets[..] {
+                lot.routed.extend(spans.iter().map(|&span| (span, only.merger)));
+            } else {
+                self.cutter.cut(context, &mut self.pool, &buckets, spans, &mut cut);
+                let merger =
+                    |span: &Span| buckets[buckets.partition_point(|it| it.position < span.position)].merger;
+                lot.routed.extend(cut.drain(..).map(|span| (span, merger(&span))));
+                effort += entries;
+            }
+        }
+        Ok(())
+    }
+
+    /// Chooses the relays, and tells the tally what each of them and each merger has to expect.
+    fn count(&mut self, context: &Context, outbox: &mut Outbox, tally: &mut Tally, lot: &mut Lot) {
+        let is_everything = !self.has_handed_over && self.input.is_none();
+        let relays = if is_everything { relays(context, &lot.routed) } else { BTreeSet::new() };
+        for same in lot.routed.chunk_by(|a, b| a.0.position == b.0.position) {
+            let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
+            let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
+            outbox.stats.entries_combined += entries;
+            outbox.count_sent(merger, sweep.into(), entries);
+            if !context.is_near(merger) {
+                tally.add(Step::Sweep(sweep), merger, entries);
+            }
+            if let Some(relay) = context.relay(merger).filter(|relay| relays.contains(relay)) {
+                tally.add(Step::Relay, relay, entries);
+            }
+        }
+        tally.close(lot.staged.until);
+        lot.relays = Some(relays);
+    }
+
+    /// Gives each rank of the host the spans that it merges or aggregates, and says how far this source has come.
+    fn hand_over(&mut self, context: &Context, outbox: &mut Outbox, lot: &Lot) {
+        let mut lists = vec![[Vec::new(), Vec::new()]; context.neighbours().len()];
+        for &(span, merger) in &lot.routed {
+            let is_relayed =
+                context.relay(merger).is_some_and(|it| lot.relays.iter().any(|relays| relays.contains(&it)));
+            lists[context.topology().seat(context.aggregator(context.host, merger))][usize::from(is_relayed)]
+                .push(span);
+        }
+        let (until, is_copy) = (lot.staged.until, lot.is_copied);
+        for ([direct, relayed], &reader) in lists.iter().zip(context.neighbours()) {
+            let parts = [(relayed, true), (direct, false)];
+            let mut parts: Vec<(&[Span], bool)> = parts
+                .iter()
+                .flat_map(|&(spans, is)| spans.chunks(MOST_SPANS).map(move |some| (some, is)))
+                .collect();
+            parts.resize(parts.len().max(1), (&[], false));
+            for (at, &(spans, is_relayed)) in parts.iter().enumerate() {
+                let is_last = at + 1 == parts.len();
+                let handoff = Handoff { spans: spans.len() as u32, until, is_last, is_relayed, is_copy };
+                let mut bytes = outbox.begin(&Message::Handoff(handoff));
+                bytes.extend_from_slice(bytemuck::cast_slice(spans));
+                for span in spans {
+                    match is_copy {
+                        true => bytes.extend_from_slice(bytemuck::cast_slice(self.pool.entries(span.extent))),
+                        false => self.pool.lend(span.extent),
+                    }
+                }
+                outbox.send_now(reader, bytes);
+            }
+        }
+    }
+
+    pub fn take_back(&mut self, extents: impl Iterator<Item = Extent>) -> Result<(), Malformed> {
+        extents.into_iter().try_for_each(|extent| self.pool.take_back(extent))
+    }
+
+    pub fn holds_input(&self) -> bool {
+        self.input.is_some()
+    }
+
+    /// Whether everything has been handed over.
+    pub fn is_done(&self) -> bool {
+        self.input.is_none() && self.lot.as_ref().is_none_or(|lot| lot.is_copied)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pool.bytes()
+    }
+
+    /// The write-combining buffers, if it had them.
+    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
+        self.passes.into_buffers()
+    }
+}
+
+/// Whether a plan would pay if all ranks wrote as this one does.
+fn crowds_a_link(context: &Context, routed: &[(Span, Rank)]) -> bool {
+    let (topology, mut by_host) = (context.topology(), BTreeMap::<_, usize>::new());
+    for (span, merger) in routed {
+        *by_host.entry(topology.host(*merger)).or_default() += span.extent.len as usize;
+    }
+    let all: usize = by_host.values().sum();
+    by_host.remove(&context.host);
+    let most = by_host.into_values().max().unwrap_or(0);
+    most * topology.size() > CROWD_ENTRIES && most * topology.hosts() > 2 * all
+}
+
+/// The relays that would spare this rank messages: each stands for several mergers, and for few entries.
+fn relays(context: &Context, routed: &[(Span, Rank)]) -> BTreeSet<Rank> {
+    let mut behind = BTreeMap::<Rank, (BTreeSet<Rank>, usize)>::new();
+    if routed.iter().map(|(span, _)| span.extent.len as usize).sum::<usize>()
+        > 4 * MOST_RELAYED_ENTRIES * context.topology().size()
+    {
+        return BTreeSet::new();
+    }
+    for &(span, merger) in routed {
+        if let Some(relay) = context.relay(merger) {
+            let (mergers, entries) = behind.entry(relay).or_default();
+            mergers.insert(merger);
+            *entries += span.extent.len as usize;
+        }
+    }
+    let pays = |mergers: usize, entries: usize| {
+        mergers > 1 && entries <= (MOST_RELAYED_ENTRIES * mergers).min(context.most_relayed_entries())
+    };
+    behind
+        .into_iter()
+        .filter(|(_, (mergers, entries))| pays(mergers.len(), *entries))
+        .map(|(relay, _)| relay)
+        .collect()
+}

@@ -1,0 +1,242 @@
+//! Partitions an input of any size within a fixed pool, in passes that each take a window of sweeps.
+//!
+//! A pass that fits the pool gives all of a rank's writes to a tile at once, so its host can merge them all. A pass
+//! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
+//! up its pages as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
+//!
+//! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
+//! streams, since nothing may leave before there is a plan.
+
+use super::input::{Batch, Observer};
+use super::pool::Pool;
+use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
+use super::sorter::Sorter;
+use crate::exchange::context::{Context, QUANTUM};
+use crate::exchange::message::Span;
+use crate::model::cpu::at_full_speed;
+use crate::model::{BadInput, Writes};
+use std::ops::Range;
+
+/// Each pass reads all of the input, for about a tenth of what a write costs otherwise.
+const MOST_PASSES: usize = 6;
+/// Longer pages would only waste more of the last of each partition.
+const MOST_PAGE_ENTRIES: usize = 2048;
+/// What a span takes at its source and its reader.
+const SPAN_BYTES: usize = 128;
+/// The pages of an input of up to so many values are still in the cache when they are read.
+const CACHED_VALUES: usize = 256 << 10;
+
+enum Partitioner {
+    Radix(Radix),
+    Sorter(Sorter),
+}
+
+/// Partitioned entries, for the next stage.
+pub(super) struct Staged {
+    /// In the order of their tiles.
+    pub spans: Vec<Span>,
+    /// No more will come for the sweeps before this one.
+    pub until: u32,
+}
+
+struct Pass {
+    window: Range<u32>,
+    streams: bool,
+    /// The writes that have been read, and the entries that have been put since pages were last given up.
+    read: usize,
+    held: usize,
+}
+
+pub(super) struct Passes {
+    partitioner: Partitioner,
+    batch: Box<Batch>,
+    /// The most entries that a pass should expect, and the most sweeps that it can take.
+    capacity: usize,
+    widest: u32,
+    /// The entries that no pass has given up yet, of so many.
+    left: usize,
+    values: usize,
+    pass: Option<Pass>,
+    until: u32,
+    pub count: u64,
+}
+
+impl Passes {
+    /// For an input of so many `values`. Also gives the size that the pool's pages should have.
+    pub fn new(
+        context: &Context,
+        values: usize,
+        pool_entries: usize,
+        buffers: &mut Vec<Buffer>,
+    ) -> (Passes, usize) {
+        let (tiling, table_bytes) = (&context.routes.tiling, context.settings.terms.partition_bytes());
+        let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
+        let widest =
+            ((table_bytes / PARTITION_BYTES) as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
+        // The rest of the pool is for pages that are not full, and for the next pass to begin in.
+        let mut capacity = pool_entries / 5 * 4;
+        let suits_radix =
+            widest as usize * MOST_PASSES >= sweeps as usize && tiles <= 4 * values as u64 + 256;
+        let (partitioner, widest, page_entries) = if suits_radix {
+            let radix = Radix::new(std::mem::take(buffers), tiling.shift(), values > CACHED_VALUES);
+            let share = (values as u64 / tiles)
+                .min(pool_entries as u64 / (u64::from(widest) * tiling.tiles_a_sweep()) * 2);
+            (Partitioner::Radix(radix), widest, share as usize / 4)
+        } else {
+            let most_spans = (table_bytes / SPAN_BYTES).max(BUFFER_ENTRIES);
+            capacity = capacity.min(most_spans / 2);
+            (Partitioner::Sorter(Sorter::new(tiling.shift(), most_spans)), sweeps, 0)
+        };
+        let (batch, pass, left) = (Batch::new(), None, values);
+        let passes = Passes { partitioner, batch, capacity, widest, left, values, pass, until: 0, count: 0 };
+        (passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
+    }
+
+    fn begin(&mut self, context: &Context) -> Pass {
+        let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
+        let is_long = self.values > MOST_PASSES * self.capacity;
+        let width = match is_long {
+            false => sweeps_left.div_ceil(self.left.div_ceil(self.capacity).max(1) as u32),
+            true if self.count == 0 => 0,
+            true => context.band_end(start) - start,
+        };
+        let window = start..start + width.min(self.widest);
+        if let Partitioner::Radix(radix) = &mut self.partitioner {
+            radix.begin(&context.routes.tiling.positions(&window));
+        }
+        self.count += 1;
+        Pass { window, streams: is_long && self.count > 1, read: 0, held: 0 }
+    }
+
+    /// Does one quantum. Says whether it could, and gives pages if any are ready.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (writes, observer): (&Writes, Option<&mut Observer>),
+        pool: &mut Pool,
+    ) -> Result<(bool, Option<Staged>), BadInput> {
+        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context));
+        let before = (pass.read, pass.held);
+        let has_room = at_full_speed(
+            #[inline(always)]
+            || self.read(context, (writes, observer), pool, &mut pass),
+        );
+        radix::finish_writing();
+        let has_read_all = has_room? && pass.read == writes.cells.count();
+        if has_read_all && self.close(pool) {
+            let spans = self.give_up(pool);
+            self.until = if self.left == 0 { context.sweeps() } else { pass.window.end };
+            return Ok((true, Some(Staged { spans, until: self.until })));
+        }
+        // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
+        let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
+        let mut staged = None;
+        if pass.streams && (overflows || pass.held >= self.capacity / 2) {
+            (staged, pass.held) = (Some(Staged { spans: self.give_up(pool), until: self.until }), 0);
+        } else if overflows {
+            self.narrow(context, writes, pool, &mut pass);
+        }
+        let worked = overflows || before != (pass.read, pass.held);
+        self.pass = Some(pass);
+        Ok((worked, staged))
+    }
+
+    /// False if it stopped for want of room.
+    #[inline(always)]
+    fn read(
+        &mut self,
+        context: &Context,
+        (writes, mut observer): (&Writes, Option<&mut Observer>),
+        pool: &mut Pool,
+        pass: &mut Pass,
+    ) -> Result<bool, BadInput> {
+        let tiling = &context.routes.tiling;
+        let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
+        let quantum =
+            if matches!(self.partitioner, Partitioner::Radix(_)) { 2 * QUANTUM } else { QUANTUM / 4 };
+        let end =
+            writes.cells.count().min(pass.read + quantum.div_ceil(tiling.layout().components() as usize));
+        loop {
+            self.batch.offer(
+                #[inline(always)]
+                |positions, words| {
+                    let taken = match &mut self.partitioner {
+                        Partitioner::Radix(radix) => radix.put(pool, positions, words),
+                        Partitioner::Sorter(sorter) => sorter.put(pool, positions, words),
+                    };
+                    pass.held += taken;
+                    taken
+                },
+            );
+            if !self.batch.is_empty() || pass.read >= end {
+                return Ok(self.batch.is_empty());
+            }
+            pass.read += self.batch.read((writes, pass.read), tiling, observer.as_deref_mut())?;
+            if !takes_all {
+                self.batch.retain(&window);
+            }
+        }
+    }
+
+    /// Keeps the first sweeps of the window, as many as should fit if the rest of the input is like what has been read.
+    fn narrow(&mut self, context: &Context, writes: &Writes, pool: &mut Pool, pass: &mut Pass) {
+        let (tiling, start) = (&context.routes.tiling, pass.window.start);
+        let mut counts = vec![0; pass.window.len()];
+        let mut count =
+            |(position, entries): (u64, usize)| counts[(tiling.sweep(position) - start) as usize] += entries;
+        match &self.partitioner {
+            Partitioner::Radix(radix) => radix.counts().for_each(&mut count),
+            Partitioner::Sorter(sorter) => sorter.counts().for_each(&mut count),
+        }
+        let held = counts.iter().sum::<usize>() as f64;
+        let mut room = held * 0.8 * pass.read as f64 / writes.cells.count() as f64;
+        let fit = counts[..counts.len() - 1].iter().take_while(|&&entries| {
+            room -= entries as f64;
+            room >= 0.0
+        });
+        pass.window.end = match fit.count() as u32 {
+            0 if self.count > 1 => {
+                pass.streams = true;
+                pass.window.end.min(context.band_end(start))
+            }
+            fit => start + fit,
+        };
+        let window = tiling.positions(&pass.window);
+        for span in self.take(pool, window.end) {
+            pool.release(span.extent);
+        }
+        match &mut self.partitioner {
+            Partitioner::Radix(radix) => radix.truncate(window.end),
+            Partitioner::Sorter(sorter) => sorter.truncate(window.end),
+        }
+        self.batch.retain(&window);
+    }
+
+    fn close(&mut self, pool: &mut Pool) -> bool {
+        match &mut self.partitioner {
+            Partitioner::Radix(radix) => radix.close(pool),
+            Partitioner::Sorter(sorter) => sorter.close(pool),
+        }
+    }
+
+    fn take(&mut self, pool: &mut Pool, from: u64) -> Vec<Span> {
+        let mut spans = Vec::new();
+        match &mut self.partitioner {
+            Partitioner::Radix(radix) => radix.take(pool, from, &mut spans),
+            Partitioner::Sorter(sorter) => sorter.take(from, &mut spans),
+        }
+        spans
+    }
+
+    fn give_up(&mut self, pool: &mut Pool) -> Vec<Span> {
+        let spans = self.take(pool, 0);
+        // A caller who changes the input between passes can make them find more than there is.
+        self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());
+        spans
+    }
+
+    /// The write-combining buffers, for the next round.
+    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
+        if let Partitioner::Radix(radix) = self.partitioner { Some(radix.buffers) } else { None }
+    }
+}

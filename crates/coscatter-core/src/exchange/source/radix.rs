@@ -1,0 +1,165 @@
+//! One-pass radix partitioning with software write-combining (Balkesen et al., ICDE 2013).
+//!
+//! Entries go to a small buffer for each tile. A full buffer is written to the tile's chain of pages as whole cache
+//! lines, which the processor need not read first.
+
+use super::pool::Pool;
+use crate::combine::Entry;
+use crate::exchange::message::{Extent, Span};
+use bytemuck::{Pod, Zeroable};
+use std::ops::Range;
+
+/// So many entries are five cache lines exactly.
+pub(super) const BUFFER_ENTRIES: usize = 32;
+/// What a partition takes beside its pages.
+pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + size_of::<u32>() + size_of::<Chain>();
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(in crate::exchange) struct Buffer([Entry; BUFFER_ENTRIES]);
+
+/// The pages of a partition. Each links to the end of the one before, and all but the last are full.
+#[derive(Clone, Copy, Default)]
+struct Chain {
+    end: u32,
+    entries: u32,
+}
+
+pub(super) struct Radix {
+    shift: u32,
+    first_tile: u64,
+    pub buffers: Vec<Buffer>,
+    /// By partition: where its next entry goes, among the entries of all buffers.
+    cursors: Vec<u32>,
+    chains: Vec<Chain>,
+    /// Whether pages are written past the cache, since they would leave it before they are read.
+    bypasses_cache: bool,
+}
+
+impl Radix {
+    pub fn new(buffers: Vec<Buffer>, shift: u32, bypasses_cache: bool) -> Radix {
+        Radix { shift, first_tile: 0, buffers, cursors: Vec::new(), chains: Vec::new(), bypasses_cache }
+    }
+
+    /// Begins a pass with a partition for each tile of `window`.
+    pub fn begin(&mut self, window: &Range<u64>) {
+        let partitions = ((window.end - window.start) >> self.shift) as usize;
+        self.first_tile = window.start >> self.shift;
+        self.buffers.reserve_exact(partitions.saturating_sub(self.buffers.len()));
+        self.buffers.resize(self.buffers.len().max(partitions), Buffer::zeroed());
+        self.cursors = (0..partitions).map(|partition| (partition * BUFFER_ENTRIES) as u32).collect();
+        self.chains = vec![Chain::default(); partitions];
+    }
+
+    /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
+    #[inline(always)]
+    pub fn put(&mut self, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+        let (shift, first_tile, cursors) = (self.shift & 31, self.first_tile, &mut self.cursors[..]);
+        let (buffers, chains, mask) = (self.buffers.as_mut_ptr(), &mut self.chains[..], (1 << shift) - 1);
+        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
+            let partition = ((position >> shift) - first_tile) as usize;
+            let cursor = &mut cursors[partition];
+            let entry = Entry { slot: (position & mask) as u16, word };
+            // SAFETY: a partition's cursor never leaves its buffer, and there is a buffer for each cursor.
+            unsafe { buffers.cast::<Entry>().add(*cursor as usize).write(entry) };
+            *cursor += 1;
+            if (*cursor as usize).is_multiple_of(BUFFER_ENTRIES) {
+                std::hint::cold_path();
+                let Some(to) = chains[partition].extend(pool, BUFFER_ENTRIES as u32) else {
+                    *cursor -= 1;
+                    return at;
+                };
+                *cursor -= BUFFER_ENTRIES as u32;
+                // SAFETY: as above.
+                write_lines(unsafe { &*buffers.add(partition) }, pool.entries(to), self.bypasses_cache);
+            }
+        }
+        positions.len()
+    }
+
+    /// Empties the buffers into the pages. False if the pool ran out first.
+    pub fn close(&mut self, pool: &mut Pool) -> bool {
+        for ((cursor, chain), Buffer(buffer)) in
+            self.cursors.iter_mut().zip(&mut self.chains).zip(&self.buffers)
+        {
+            let count = *cursor % BUFFER_ENTRIES as u32;
+            if count > 0 {
+                let Some(to) = chain.extend(pool, count) else { return false };
+                pool.entries(to).copy_from_slice(&buffer[..count as usize]);
+                *cursor -= count;
+            }
+        }
+        true
+    }
+
+    /// The position of each tile, and its entries in pages.
+    pub fn counts(&self) -> impl Iterator<Item = (u64, usize)> {
+        (self.first_tile..)
+            .zip(&self.chains)
+            .map(|(tile, chain)| (tile << self.shift, chain.entries as usize))
+    }
+
+    /// Gives up the pages of the tiles from position `from` on, in order.
+    pub fn take(&mut self, pool: &mut Pool, from: u64, spans: &mut Vec<Span>) {
+        finish_writing();
+        for (tile, chain) in (self.first_tile..).zip(&mut self.chains) {
+            if tile << self.shift >= from {
+                chain.take(pool, |extent| spans.push(Span { position: tile << self.shift, extent }));
+            }
+        }
+    }
+
+    /// Ends the window at position `end`. The pages beyond it must have been taken.
+    pub fn truncate(&mut self, end: u64) {
+        let partitions = ((end >> self.shift) - self.first_tile) as usize;
+        self.cursors.truncate(partitions);
+        self.chains.truncate(partitions);
+    }
+}
+
+impl Chain {
+    /// Room for `len` more entries. Only the last call may ask for less than a whole buffer.
+    #[inline(always)]
+    fn extend(&mut self, pool: &mut Pool, len: u32) -> Option<Extent> {
+        if self.end & (pool.page_entries() - 1) == 0 {
+            self.end = pool.allocate(self.end)?.start;
+        }
+        (self.end, self.entries) = (self.end + len, self.entries + len);
+        Some(Extent { start: self.end - len, len })
+    }
+
+    fn take(&mut self, pool: &mut Pool, mut each: impl FnMut(Extent)) {
+        let (Chain { mut end, mut entries }, page) = (std::mem::take(self), pool.page_entries());
+        pool.release(Extent { start: end, len: end.next_multiple_of(page) - end });
+        while entries > 0 {
+            let start = (end - 1) & !(page - 1);
+            each(Extent { start, len: end - start });
+            (entries, end) = (entries - (end - start), pool.link(start));
+        }
+    }
+}
+
+#[inline(always)]
+fn write_lines(Buffer(from): &Buffer, to: &mut [Entry], bypasses_cache: bool) {
+    #[cfg(target_arch = "x86_64")]
+    if bypasses_cache {
+        use std::arch::x86_64::{__m128i, _mm_stream_si128};
+        let to: &mut [__m128i] = bytemuck::cast_slice_mut(to);
+        for (to, &from) in to.iter_mut().zip(bytemuck::cast_slice::<Entry, __m128i>(from)) {
+            // SAFETY: every x86-64 processor has the instruction, and `finish_writing` comes before any other access.
+            unsafe { _mm_stream_si128(to, from) };
+        }
+        return;
+    }
+    _ = bypasses_cache;
+    to.copy_from_slice(from);
+}
+
+/// Orders the stores that bypass the cache, which no fence of the language does. It ends every quantum, too.
+pub(super) fn finish_writing() {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_sfence()
+    };
+}
