@@ -17,7 +17,7 @@ def contract():
         "every_operation_type_and_index_gives_the_right_cells",
         "ranges_components_fill_tag_and_first_index_hold",
         "touched_cells_are_walked_and_merged",
-        pytest.param("a_huge_array_has_no_dense_block", marks=pytest.mark.skip("the exchange still visits every tile")),
+        "a_huge_array_has_no_dense_block",
         "open_rounds_commit_in_order_and_old_ones_expire",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "null_and_nonsense_get_errors",

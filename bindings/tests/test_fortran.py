@@ -15,7 +15,7 @@ def contract():
         "every_kind_counts_from_one",
         "the_pointer_has_global_bounds_and_components",
         "touched_cells_are_walked_and_merged",
-        pytest.param("a_huge_array_has_no_dense_block", marks=pytest.mark.skip("the exchange still visits every tile")),
+        "a_huge_array_has_no_dense_block",
         "strided_arrays_are_never_misread",
         "a_transposed_table_is_never_misread",
         "index_zero_fails_the_round_on_all",

@@ -18,7 +18,7 @@ CONTRACT = [sys.executable, PROGRAMS / "contract.py"]
         "float_sums_are_those_of_fsum",
         "ranges_components_fill_tag_and_first_index_hold",
         "touched_cells_are_walked_and_merged",
-        pytest.param("a_huge_array_has_no_dense_block", marks=pytest.mark.skip("the exchange still visits every tile")),
+        "a_huge_array_has_no_dense_block",
         "awkward_arrays_are_read_rightly",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "arrays_go_in_and_out_without_a_copy",

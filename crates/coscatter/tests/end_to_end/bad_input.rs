@@ -106,18 +106,6 @@ fn a_call_that_differs_from_the_others_is_named_with_its_field() {
 }
 
 #[test]
-fn a_block_too_large_to_allocate_is_named() {
-    for cells in [1 << 50, u64::MAX] {
-        let layout = Layout::ranges([0..1, 1..2, 2..3, 3..cells]).unwrap();
-        let fault = fault_when_all(|world| world.scatter(&layout, Sum, &[0, cells - 1], &[1.0; 2]).err());
-        assert!(
-            matches!(fault, Fault::OutOfMemory { rank: CULPRIT, bytes } if bytes >= 1 << 52),
-            "{fault:?}"
-        );
-    }
-}
-
-#[test]
 fn join_checks_settings_that_did_not_come_from_the_environment() {
     let config = configs(&[1], |config| config.budget_bytes = 4096).remove(0);
     assert!(

@@ -41,7 +41,6 @@ fn a_merge_adds_to_the_touched_cells_of_the_caller_s_block_and_refuses_another_l
 }
 
 #[test]
-#[ignore = "the exchange still visits every tile"]
 fn an_array_of_2_to_the_50_cells_is_scattered_walked_and_read_also_after_a_restart() {
     let (store, layout) = (tempfile::tempdir().unwrap(), Layout::blocks(1 << 50, 4));
     // In each block: the first cell, a thick stretch, and the last cell.
@@ -67,7 +66,6 @@ fn an_array_of_2_to_the_50_cells_is_scattered_walked_and_read_also_after_a_resta
 }
 
 #[test]
-#[ignore = "the exchange still visits every tile"]
 fn a_hundred_writes_into_480_million_cells_take_hardly_more_memory_or_disk_than_into_50_000() {
     let peak_and_stored_kib = |cells| {
         let job = Job::start(&[2, 2], &[]);
@@ -94,4 +92,18 @@ fn a_hundred_writes_into_480_million_cells_take_hardly_more_memory_or_disk_than_
         // At most 14 files, each of 100 touched tiles and the stretches between them, at 40 bytes a piece.
         assert!(large.1 < small.1 + 112, "the store went from {} to {} KiB", small.1, large.1);
     }
+}
+
+#[test]
+fn a_block_too_large_to_allocate_commits_and_only_its_owner_lacks_a_dense_slice() {
+    job(&[2, 2], |world| {
+        for cells in [1 << 50, u64::MAX] {
+            let layout = Layout::ranges([0..1, 1..2, 2..3, 3..cells]).unwrap();
+            let result = world.scatter(&layout, Sum, &[0, cells - 1], &[1.0; 2]).unwrap();
+            assert_eq!(result.read(&[0, cells - 2, cells - 1]).unwrap(), [4.0, 0.0, 4.0]);
+            let is_refused =
+                matches!(result.try_local(), Err(Error::NoMemory { bytes, .. }) if bytes >= 1 << 52);
+            assert_eq!(is_refused, world.rank() == 3);
+        }
+    });
 }
