@@ -52,6 +52,7 @@ mod world;
 pub use config::Config;
 pub use coscatter_core::combine::Element;
 pub use coscatter_core::model::Op::{Max, Min, Or, Sum};
+pub use coscatter_core::model::cpu::Simd;
 pub use coscatter_core::model::{
     BadInput, Durability, Estimates, Fault, Field, HotRange, Layout, LayoutError, Op, Policy, Rank, Round,
     Stats, Type,

@@ -55,6 +55,7 @@ impl World {
             }
         }
         let settings = config.settings()?;
+        config.force_simd()?;
         let engine = engine::start(&config, settings)?;
         let Some((first_roster, restarted)) = engine.desk.joined_within(config.join_timeout)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });

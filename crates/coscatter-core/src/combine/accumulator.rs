@@ -1,37 +1,93 @@
-//! Merges the writes to one tile.
+//! Merges the writes to one tile, under any operation.
 
-use super::legacy::{OldAccumulator, accumulator, widest_slot_bytes};
-use super::{Element, Entry, Run};
+use super::element::Element;
+use super::fold::{Add, Extreme, Folded, Or};
+use super::run::{Entry, Run};
+use super::sum::{self, ExactSum};
+use super::{fold, writes::Writes};
+use crate::model::cpu::at_full_speed;
+use crate::model::memory::{Buffer, Freed};
 use crate::model::{Op, Type};
+use bytemuck::Pod;
 
-/// The allocator refused so many bytes.
+/// There was no memory for so many more bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoMemory(pub usize);
 
-/// Merges the writes to one tile. It is meant to be reused.
+/// Merges the writes to one tile. It is meant to be reused: emptying it costs only what was added.
+///
+/// After an error it holds some of the refused writes, and must be cleared.
 pub struct Accumulator {
     ty: Type,
     slots: usize,
-    old: Box<dyn OldAccumulator>,
-    run: Run,
+    table: AnyTable,
 }
 
-/// The most bytes a slot when the bits of all finite terms lie within `span_bits` binary places.
+/// What each operation provides. [`Accumulator`] documents the methods.
+pub(super) trait Table {
+    fn add(&mut self, writes: impl Writes) -> Result<(), NoMemory>;
+    fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool;
+    fn finish(&mut self, run: &mut Run);
+    /// Gives `out` all slots, in order.
+    fn finish_dense<T: Element>(&mut self, out: &mut Dense<T>);
+    fn clear(&mut self);
+    fn bytes(&self) -> usize;
+}
+
+enum AnyTable {
+    Exact(Box<ExactSum>),
+    Inexact(Folded<Add<true>>),
+    Wrapping(Folded<Add<false>>),
+    FloatExtreme(Folded<Extreme<true>>),
+    Extreme(Folded<Extreme<false>>),
+    Or(Folded<Or>),
+}
+
+macro_rules! with_table {
+    ($any:expr, $table:ident => $work:expr) => {
+        match $any {
+            AnyTable::Exact($table) => $work,
+            AnyTable::Inexact($table) => $work,
+            AnyTable::Wrapping($table) => $work,
+            AnyTable::FloatExtreme($table) => $work,
+            AnyTable::Extreme($table) => $work,
+            AnyTable::Or($table) => $work,
+        }
+    };
+}
+
+/// The most bytes that an accumulator holds for each slot, at any moment, when the bits of all finite
+/// terms lie within `span_bits` binary places. Those of any doubles lie within 2,098.
 pub fn slot_bytes(op: Op, ty: Type, span_bits: u32) -> usize {
-    widest_slot_bytes(op, ty).min(if span_bits <= 130 { 64 } else { usize::MAX })
+    if op == Op::Sum && ty.is_float() { sum::slot_bytes(span_bits) } else { fold::SLOT_BYTES }
 }
 
 impl Accumulator {
-    /// `slots` is a power of two from 64 to 65,536.
+    /// An empty accumulator. `slots` is a power of two from 64 to 65,536.
+    ///
+    /// The tables of a float sum start at 20 bytes a slot, and grow to no more than `most_slot_bytes`. Terms
+    /// that would need more wait in a list, which counts in [`bytes`](Self::bytes). The sums stay exact.
+    ///
+    /// `inexact` plants a bug for the checkers to find: float sums that depend on their order. Only
+    /// builds with debug assertions honour it.
     pub fn new(
         op: Op,
         ty: Type,
         slots: usize,
-        _most_slot_bytes: usize,
+        most_slot_bytes: usize,
         inexact: bool,
     ) -> Result<Accumulator, NoMemory> {
-        let old = accumulator(op, ty, slots, inexact).ok_or(NoMemory(16 * slots))?;
-        Ok(Accumulator { ty, slots, old, run: Run::default() })
+        assert!(slots.is_power_of_two() && (64..=1 << 16).contains(&slots), "a tile of {slots} slots");
+        let inexact = inexact && cfg!(debug_assertions);
+        let table = match (op, ty.is_float()) {
+            (Op::Sum, true) if inexact => AnyTable::Inexact(Folded::new(Add(ty), slots)?),
+            (Op::Sum, true) => AnyTable::Exact(Box::new(ExactSum::new(ty, slots, most_slot_bytes)?)),
+            (Op::Sum, false) => AnyTable::Wrapping(Folded::new(Add(ty), slots)?),
+            (Op::Max | Op::Min, true) => AnyTable::FloatExtreme(Folded::new(Extreme::new(op, ty), slots)?),
+            (Op::Max | Op::Min, false) => AnyTable::Extreme(Folded::new(Extreme::new(op, ty), slots)?),
+            (Op::Or, _) => AnyTable::Or(Folded::new(Or, slots)?),
+        };
+        Ok(Accumulator { ty, slots, table })
     }
 
     /// The number of slots.
@@ -39,64 +95,94 @@ impl Accumulator {
         self.slots
     }
 
-    /// Adds entries, in any order.
+    /// Adds entries, in any order. Slots are taken modulo [`slots`](Self::slots).
+    ///
+    /// A slot is masked at every use, and any word is safe. So the entries may lie in shared memory.
     pub fn add(&mut self, entries: &[Entry]) -> Result<(), NoMemory> {
-        self.add_all(entries.iter().map(|entry| (entry.slot.into(), entry.word)))
+        with_table!(&mut self.table, table => table.add(entries))
     }
 
-    /// Adds a run, extras included.
+    /// Adds a run, extras included. Slots are taken modulo [`slots`](Self::slots).
     pub fn add_run(&mut self, run: &Run) -> Result<(), NoMemory> {
-        self.add_all(run.slots.iter().copied().zip(run.words.iter().copied()))?;
-        self.add_all(run.extra_slots.iter().copied().zip(run.extra_words.iter().copied()))
+        let parts = [(&run.slots[..], &run.words[..]), (&run.extra_slots[..], &run.extra_words[..])];
+        with_table!(&mut self.table, table => parts.into_iter().try_for_each(|part| table.add(part)))
     }
 
-    fn add_all(&mut self, writes: impl Iterator<Item = (u32, u64)>) -> Result<(), NoMemory> {
-        self.run.clear();
-        for (slot, word) in writes {
-            self.run.slots.push(slot % self.slots as u32);
-            self.run.words.push(word);
-        }
-        self.old.add_run(&self.run).map_err(|_| NoMemory(288))
-    }
-
-    /// Replaces `run` with the lowest touched slots, unrounded, and clears them. Returns whether nothing is left.
+    /// Replaces `run` with the lowest touched slots, and clears them. Returns whether nothing is left.
+    ///
+    /// The entries are merged but not rounded: adding them elsewhere preserves the exact sum. There are
+    /// at most `max_entries`, which must be 64 or more so that any one slot fits. A slot that was
+    /// written once gives one entry.
     pub fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
-        self.old.drain(max_entries, run)
+        run.clear_words();
+        with_table!(&mut self.table, table => table.drain(max_entries, run))
     }
 
-    /// Replaces `run` with the final words of the touched slots, and clears all.
+    /// Replaces `run` with the final words of the touched slots, and clears them. The run has no extras.
     pub fn finish(&mut self, run: &mut Run) {
-        self.old.finish(0..self.slots as u32, run);
+        run.clear_words();
+        with_table!(&mut self.table, table => table.finish(run));
     }
 
-    /// Rounds into `values`, and clears all.
+    /// Writes the final values, and clears all slots. Those beyond `values` are dropped.
+    ///
+    /// `values` holds up to [`slots`](Self::slots) values of the round's type, and is aligned for it. Untouched ones
+    /// get the raw bits `fill`. `touched` gets a word for each 64 values or part of them, with a bit for each value.
     pub fn finish_dense(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
-        fn set<T: Element>(run: &Run, values: &mut [u8], fill: u64, touched: &mut [u64]) {
-            let values: &mut [T] = bytemuck::cast_slice_mut(values);
-            values.fill(T::from_raw(fill));
-            touched[..values.len().div_ceil(64)].fill(0);
-            for (&slot, &word) in run.slots.iter().zip(&run.words) {
-                if let Some(value) = values.get_mut(slot as usize) {
-                    *value = T::from_word(word);
-                    touched[slot as usize / 64] |= 1 << (slot % 64);
-                }
-            }
-        }
-        self.old.finish(0..self.slots as u32, &mut self.run);
+        assert!(values.len() <= self.slots * self.ty.bytes(), "more values than slots");
         match self.ty {
-            Type::F32 => set::<f32>(&self.run, values, fill, touched),
-            Type::I32 | Type::U32 => set::<u32>(&self.run, values, fill, touched),
-            _ => set::<u64>(&self.run, values, fill, touched),
+            _ if values.is_empty() => self.clear(),
+            Type::F32 => self.finish_as::<f32>(values, fill, touched),
+            Type::I32 | Type::U32 => self.finish_as::<u32>(values, fill, touched),
+            Type::F64 | Type::I64 | Type::U64 => self.finish_as::<u64>(values, fill, touched),
         }
     }
 
-    /// Forgets everything.
+    fn finish_as<T: Element>(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
+        let out = &mut Dense { values: bytemuck::cast_slice_mut(values), fill: T::from_raw(fill), touched };
+        with_table!(&mut self.table, table => at_full_speed(#[inline(always)] || table.finish_dense(out)));
+    }
+
+    /// Forgets all writes.
     pub fn clear(&mut self) {
-        self.old.finish(0..self.slots as u32, &mut self.run);
+        with_table!(&mut self.table, table => table.clear());
     }
 
     /// The memory held now.
     pub fn bytes(&self) -> usize {
-        self.old.bytes()
+        with_table!(&self.table, table => table.bytes())
     }
+}
+
+/// Where a dense tile goes.
+pub(super) struct Dense<'a, T> {
+    values: &'a mut [T],
+    fill: T,
+    touched: &'a mut [u64],
+}
+
+impl<T: Element> Dense<'_, T> {
+    /// Sets the `nth` 64 values: to the `word` of their states where `touched` has a one, and to the fill elsewhere.
+    #[inline(always)]
+    pub fn set<S: Copy>(&mut self, nth: usize, touched: u64, states: &[S; 64], word: impl Fn(S) -> u64) {
+        let Some(values) = self.values.get_mut(64 * nth..).filter(|values| !values.is_empty()) else {
+            return;
+        };
+        let count = values.len().min(64);
+        for (at, (value, &state)) in values[..count].iter_mut().zip(states).enumerate() {
+            let finished = T::from_word(word(state));
+            *value = if touched >> at & 1 == 1 { finished } else { self.fill };
+        }
+        self.touched[nth] = touched & u64::MAX >> (64 - count);
+    }
+}
+
+/// A table of zeros. A large one is a mapping, whose pages cost nothing until they are written.
+pub(super) fn table<T: Pod>(len: usize) -> Result<Buffer<T>, NoMemory> {
+    Buffer::zeroed(len, Freed::GoesToKernel).ok_or(NoMemory(len * size_of::<T>()))
+}
+
+/// A few zeros, on the heap.
+pub(super) fn zeroed<T: Pod>(len: usize) -> Result<Vec<T>, NoMemory> {
+    bytemuck::allocation::try_zeroed_vec(len).map_err(|()| NoMemory(len * size_of::<T>()))
 }

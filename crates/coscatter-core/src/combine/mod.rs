@@ -8,10 +8,14 @@ mod accumulator;
 mod block;
 mod element;
 mod encoding;
+mod fold;
 mod legacy;
 mod packing;
 mod piece;
 mod run;
+mod sum;
+mod touched;
+mod writes;
 
 pub use accumulator::{Accumulator, NoMemory, slot_bytes};
 pub use block::{Block, BlockError, Recycler};

@@ -1,8 +1,8 @@
 //! The hard cases by name, and what accumulators promise about entries, memory and bad input.
 
 use crate::any_route::scatter;
-use crate::values::{OPS, TYPES, config, drained, loaded, packed, terms};
-use coscatter_core::combine::{Element, Packing, Run, accumulator, widest_slot_bytes};
+use crate::values::{OPS, TYPES, config, drained, entries, loaded, terms, with_each_simd};
+use coscatter_core::combine::{Accumulator, Element, Run, slot_bytes};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -62,13 +62,13 @@ fn a_partial_sum_of_2_to_the_60_largest_values_still_cancels() {
     for term in [f64::MAX, f64::MIN] {
         let mut part = loaded(Op::Sum, Type::F64, 1, &[(0, term.to_word())]);
         for _ in 0..60 {
-            let run = drained(&mut *part, 64).remove(0);
+            let run = drained(&mut part, 64).remove(0);
             (0..2).for_each(|_| part.add_run(&run).unwrap());
         }
-        total.add_run(&drained(&mut *part, 64)[0]).unwrap();
+        total.add_run(&drained(&mut part, 64)[0]).unwrap();
     }
     assert_eq!(
-        drained(&mut *total, 64),
+        drained(&mut total, 64),
         [Run { slots: vec![0], words: vec![1.5f64.to_word()], ..Run::default() }]
     );
 }
@@ -105,14 +105,14 @@ proptest! {
         (ty, words) in select(&TYPES[..]).prop_flat_map(|ty| (Just(ty), terms(ty)))
     ) {
         let writes: Vec<_> = (0..).zip(words).collect();
-        let runs = drained(&mut *loaded(Op::Sum, ty, writes.len(), &writes), 64);
+        let runs = drained(&mut loaded(Op::Sum, ty, writes.len(), &writes), 64);
         prop_assert_eq!(runs.iter().map(Run::entries).sum::<usize>(), writes.len());
     }
 
     #[test]
     fn the_main_word_of_an_f32_sum_is_as_short_as_an_f32(words in terms(Type::F32)) {
         let writes: Vec<_> = words.into_iter().map(|word| (0, word)).collect();
-        let runs = drained(&mut *loaded(Op::Sum, Type::F32, 1, &writes), 64);
+        let runs = drained(&mut loaded(Op::Sum, Type::F32, 1, &writes), 64);
         prop_assert!(runs[0].words[0].trailing_zeros() >= 29);
     }
 
@@ -121,78 +121,116 @@ proptest! {
         op in select(&OPS[..3]),
         ty in select(&TYPES[..]),
         words in prop::collection::vec(any::<u64>().prop_map(|word| word | 0x7ff << (word % 53)), 0..200),
-        nans in prop::collection::vec(any::<u64>().prop_map(|word| word | 0x7ff << 52), 0..4),
+        nans in prop::collection::vec(any::<u64>().prop_map(|word| word | 0x7ff << 52), 0..40),
     ) {
         let writes: Vec<_> = words.into_iter().chain(nans).map(|word| (0, word)).collect();
-        drained(&mut *loaded(op, ty, 1, &writes), 64);
-        loaded(op, ty, 1, &writes).finish(0..u32::MAX, &mut Run::default());
+        with_each_simd(|| drained(&mut loaded(op, ty, 1, &writes), 64).len());
+        loaded(op, ty, 1, &writes).finish_dense(bytemuck::cast_slice_mut(&mut [0u64; 9]), 0, &mut [0]);
+        loaded(op, ty, 1, &writes).finish(&mut Run::default());
     }
 }
 
+/// So many writes to each of `SLOTS`, of positive values from `lowest` up through so many binades.
+fn spread(writes_a_slot: u64, lowest: u64, binades: u64) -> Vec<(u32, u64)> {
+    let write = |i: u64| ((i as usize % SLOTS) as u32, (lowest << 52) + mix(i) % (binades << 52));
+    (0..writes_a_slot * SLOTS as u64).map(write).collect()
+}
+
+const SLOTS: usize = 1024;
+
 #[test]
-fn memory_stays_within_its_claim_and_returns_after_a_drain() {
-    const SLOTS: usize = 1000;
-    let over_all_binades = |i: u64| ((i as usize % SLOTS) as u32, mix(i) % f64::MAX.to_bits());
-    let writes: Vec<_> = (0..200 * SLOTS as u64).map(over_all_binades).collect();
+fn memory_stays_within_its_claim_and_a_second_tile_takes_no_more() {
+    let writes = spread(200, 0, 2047);
     for (op, ty) in [(Op::Sum, Type::F64), (Op::Max, Type::F64), (Op::Sum, Type::U64)] {
-        let (mut accumulator, claim) = (loaded(op, ty, SLOTS, &writes), widest_slot_bytes(op, ty));
-        assert!(claim <= 320);
-        assert!(((claim - 1) * SLOTS..=claim * SLOTS).contains(&accumulator.bytes()));
-        let runs = drained(&mut *accumulator, 64);
+        let (mut accumulator, claim) = (loaded(op, ty, SLOTS, &writes), slot_bytes(op, ty, 2098));
+        let bytes = accumulator.bytes();
+        assert!(claim <= 340 && (claim * SLOTS * 9 / 10..=claim * SLOTS).contains(&bytes));
+        let runs = drained(&mut accumulator, 64);
         assert!(runs.iter().flat_map(|run| run.slots.iter().copied()).eq(0..SLOTS as u32));
-        assert!(accumulator.bytes() <= 25 * SLOTS);
+        accumulator.add(&entries(&writes)).unwrap();
+        assert_eq!(accumulator.bytes(), bytes);
     }
 }
 
 #[test]
-fn few_sums_of_12000_ordinary_masses_outgrow_a_pair() {
+fn terms_within_a_span_fit_its_claim_wherever_it_lies_and_among_any_infinities() {
+    let claim = slot_bytes(Op::Sum, Type::F64, 130);
+    assert!(claim <= 64);
+    for lowest in (1000..1056).chain([1, 2047 - 78]) {
+        let mut accumulator = Accumulator::new(Op::Sum, Type::F64, SLOTS, claim, false).unwrap();
+        let finite = entries(&spread(100, lowest, 78));
+        let hot: Vec<_> = spread(100, lowest + 77, 1).into_iter().map(|(_, word)| (3, word)).collect();
+        for part in [finite, entries(&hot), entries(&[(5, f64::INFINITY.to_word()); 9000])] {
+            accumulator.add(&part).unwrap();
+            assert!(accumulator.bytes() <= claim * SLOTS);
+        }
+    }
+}
+
+#[test]
+fn terms_beyond_the_limit_wait_in_a_list_that_is_counted_and_given_back() {
+    let (writes, mut runs) = (spread(20, 0, 2047), [Run::default(), Run::default()]);
+    let mut limited = Accumulator::new(Op::Sum, Type::F64, SLOTS, 64, false).unwrap();
+    limited.add(&entries(&writes)).unwrap();
+    assert!((5 * writes.len()..=64 * SLOTS + 15 * writes.len()).contains(&limited.bytes()));
+    limited.finish(&mut runs[0]);
+    loaded(Op::Sum, Type::F64, SLOTS, &writes).finish(&mut runs[1]);
+    assert!(runs[0] == runs[1] && limited.bytes() <= 64 * SLOTS);
+}
+
+#[test]
+fn sums_of_12000_ordinary_masses_need_no_limbs() {
     let mass = |i| 1025.0 * (mix(i) as f64 / u64::MAX as f64).powi(2);
     let writes: Vec<_> = (0..1_200_000).map(|i| (i as u32 % 100, mass(i).to_word())).collect();
-    let (narrow, wide) = (25, widest_slot_bytes(Op::Sum, Type::F64));
-    assert!(loaded(Op::Sum, Type::F64, 100, &writes).bytes() <= 95 * narrow + 5 * wide);
+    assert!(loaded(Op::Sum, Type::F64, SLOTS, &writes).bytes() <= 20 * SLOTS);
 }
 
 #[test]
 fn a_reused_accumulator_remembers_nothing() {
-    let spread = [1e300, 1.0, 1e-300, f64::NAN].map(f64::to_word);
-    let first = [(3, spread[0]), (3, spread[1]), (3, spread[2]), (70, spread[3]), (99, spread[0])];
-    let second = [3, 70, 99].map(|slot| (slot, 2f64.to_word()));
-    for (op, by_finishing) in OPS[..3].iter().flat_map(|&op| [(op, false), (op, true)]) {
-        let mut accumulator = loaded(op, Type::F64, 100, &first);
-        if by_finishing {
-            accumulator.finish(0..100, &mut Run::default());
+    let ways: [fn(&mut Accumulator); 6] = [
+        |used| used.clear(),
+        |used| used.finish(&mut Run::default()),
+        |used| _ = drained(used, 64),
+        |used| (used.drain(64, &mut Run::default()), used.clear()).1,
+        |used| (used.drain(64, &mut Run::default()), used.finish(&mut Run::default())).1,
+        |used| used.finish_dense(bytemuck::cast_slice_mut(&mut [0u64; 70]), 0, &mut [0; 2]),
+    ];
+    let far = [1e300, 1.0, 1e-300].map(|term| (99, term.to_word()));
+    let few = [&far[..], &[(70, f64::NAN.to_word())], &spread(1, 900, 9)[..200]].concat();
+    let inputs = [few, spread(2, 900, 9), spread(9, 900, 200)];
+    for (op, empty) in OPS[..3].iter().flat_map(|&op| ways.map(|way| (op, way))) {
+        for (first, second) in
+            inputs.iter().flat_map(|first| inputs.iter().map(move |second| (first, second)))
+        {
+            let mut accumulator = loaded(op, Type::F64, SLOTS, first);
+            empty(&mut accumulator);
+            accumulator.add(&entries(second)).unwrap();
+            assert!(drained(&mut accumulator, 64) == drained(&mut loaded(op, Type::F64, SLOTS, second), 64));
         }
-        drained(&mut *accumulator, 64);
-        accumulator.add_packed(Packing::Wide, &packed(&second)).unwrap();
-        assert_eq!(drained(&mut *accumulator, 64), drained(&mut *loaded(op, Type::F64, 100, &second), 64));
     }
 }
 
 #[test]
-fn entries_outside_the_lot_or_cut_short_are_refused() {
-    for ty in TYPES {
-        let mut accumulator = loaded(Op::Sum, ty, 10, &[]);
-        assert!(accumulator.add_packed(Packing::Wide, &packed(&[(10, 0)])).is_err());
-        assert!(accumulator.add_packed(Packing::Wide, &[0; 13]).is_err());
-        assert!(accumulator.add_run(&Run { slots: vec![10], words: vec![0], ..Run::default() }).is_err());
-        assert!(accumulator.add_run(&Run { slots: vec![1], ..Run::default() }).is_err());
+fn slots_beyond_the_tile_wrap_around() {
+    for (ty, count) in TYPES.into_iter().flat_map(|ty| [(ty, 9), (ty, 300)]) {
+        let writes: Vec<_> = (0..count).map(|i| (mix(i) as u32, mix(!i) >> 2)).collect();
+        let within: Vec<_> = writes.iter().map(|&(slot, word)| (slot % 64, word)).collect();
+        let (mut from_run, (slots, mut words)) =
+            (loaded(Op::Sum, ty, 64, &[]), writes.iter().copied().unzip());
+        Vec::push(&mut words, 1);
+        from_run.add_run(&Run { slots, words, ..Run::default() }).unwrap();
+        let expected = drained(&mut loaded(Op::Sum, ty, 64, &within), 64);
+        assert_eq!(drained(&mut loaded(Op::Sum, ty, 64, &writes), 64), expected);
+        assert_eq!(drained(&mut from_run, 64), expected);
     }
-}
-
-#[test]
-fn an_impossible_accumulator_is_none() {
-    assert!(accumulator(Op::Or, Type::F64, 1, false).is_none());
-    assert!(accumulator(Op::Sum, Type::F64, usize::MAX, false).is_none());
 }
 
 #[test]
 fn the_planted_bug_loses_a_term_in_debug_builds_only() {
-    let mut accumulator = accumulator(Op::Sum, Type::F64, 1, true).unwrap();
-    accumulator
-        .add_packed(Packing::Wide, &packed(&[1e20, 1.0, -1e20].map(|term: f64| (0, term.to_word()))))
-        .unwrap();
+    let mut accumulator = Accumulator::new(Op::Sum, Type::F64, 64, usize::MAX, true).unwrap();
+    accumulator.add(&entries(&[1e20, 1.0, -1e20].map(|term: f64| (0, term.to_word())))).unwrap();
     let expected: f64 = if cfg!(debug_assertions) { 0.0 } else { 1.0 };
-    assert_eq!(drained(&mut *accumulator, 64)[0].words, [expected.to_word()]);
+    assert_eq!(drained(&mut accumulator, 64)[0].words, [expected.to_word()]);
 }
 
 proptest! {
@@ -207,10 +245,10 @@ proptest! {
         let term = |at: usize| (at as u32 % 4, cells[at % 4].get(at / 4).copied().unwrap_or(0));
         let writes: Vec<_> = (0..4 * longest).map(term).collect();
         let mut singly = loaded(Op::Sum, Type::F64, 4, &[]);
-        writes.chunks(1).for_each(|one| singly.add_packed(Packing::Wide, &packed(one)).unwrap());
+        writes.chunks(1).for_each(|one| singly.add(&entries(one)).unwrap());
         let [together, singly] = [loaded(Op::Sum, Type::F64, 4, &writes), singly].map(|mut sums| {
             let mut run = Run::default();
-            sums.finish(0..4, &mut run);
+            sums.finish(&mut run);
             run
         });
         prop_assert_eq!(together, singly);

@@ -1,8 +1,8 @@
 //! One answer, whatever the route: writes are merged through random trees of accumulators.
 
 use crate::reference;
-use crate::values::{OPS, TYPES, config, drained, loaded, packed, terms};
-use coscatter_core::combine::{OldAccumulator, Packing, Run};
+use crate::values::{OPS, TYPES, config, drained, entries, terms, with_each_simd};
+use coscatter_core::combine::{Accumulator, Element, Run};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
 use proptest::test_runner::TestRunner;
@@ -10,48 +10,87 @@ use std::collections::BTreeMap;
 
 const SLOTS: u32 = 150;
 
-/// Moves everything in `from` to `to`, over a link or within a host.
-fn forward(ty: Type, from: &mut dyn OldAccumulator, to: &mut dyn OldAccumulator, dice: u64) {
-    for run in drained(from, 64 + dice as usize % 50) {
-        let (mut bytes, mut received) = (Vec::new(), Run::default());
-        if dice >> 63 == 0 {
-            let packing = if dice >> 62 == 0 { Packing::Narrow } else { Packing::Wide };
-            run.pack(packing, &mut bytes);
-            to.add_packed(packing, &bytes).unwrap();
-        } else {
-            run.encode(ty, &mut bytes);
-            received.decode(ty, &bytes).unwrap();
-            assert_eq!(received, run);
-            to.add_run(&received).unwrap();
-        }
+/// Moves a run to `to`, as entries or encoded.
+fn forward(ty: Type, run: &Run, to: &mut Accumulator, dice: u64) {
+    let (mut entries, mut bytes, mut received) = (Vec::new(), Vec::new(), Run::default());
+    if dice >> 63 == 0 {
+        run.append_to(&mut entries);
+        to.add(&entries).unwrap();
+    } else {
+        run.encode(ty, &mut bytes);
+        received.decode(ty, &bytes).unwrap();
+        assert_eq!(received, *run);
+        to.add_run(&received).unwrap();
     }
 }
 
+/// The touched values of a dense finish, once the others have been seen to hold the fill.
+fn finish_dense<T: Element>(accumulator: &mut Accumulator, len: usize) -> BTreeMap<u32, u64> {
+    let (mut values, mut touched) = (vec![T::from_raw(1); len], vec![!0; len.div_ceil(64)]);
+    accumulator.finish_dense(bytemuck::cast_slice_mut(&mut values), 77, &mut touched);
+    let is_touched = |at: &usize| touched[at / 64] >> (at % 64) & 1 == 1;
+    assert!((0..len).all(|at| is_touched(&at) || values[at].to_raw() == 77));
+    let word = |at: usize| {
+        assert_eq!(T::from_word(values[at].to_word()).to_raw(), values[at].to_raw(), "there is one NaN");
+        (at as u32, values[at].to_word())
+    };
+    (0..64 * touched.len()).filter(is_touched).map(word).collect()
+}
+
 /// The final word of each written slot, by the route that `seed` picks.
+///
+/// The sizes of the tiles, and the limits on their memory, decide which stages their sums go through.
 pub fn scatter(op: Op, ty: Type, cells: &BTreeMap<u32, Vec<u64>>, seed: u64) -> BTreeMap<u32, u64> {
     let mut rolls = (0..).map(|i| mix(mix(seed).wrapping_add(i)));
     let mut roll = || rolls.next().unwrap();
     let mut writes: Vec<_> =
         cells.iter().flat_map(|(&at, words)| words.iter().map(move |&w| (at, w))).collect();
-    writes.sort_by_cached_key(|_| roll());
-    let mut nodes: Vec<_> = (0..=roll() % 8).map(|_| loaded(op, ty, SLOTS as usize, &[])).collect();
-    for write in writes {
+    if roll() % 4 != 0 {
+        writes.sort_by_cached_key(|_| roll());
+    }
+    let least_slots = cells.keys().last().map_or(0, |&last| last as usize + 1);
+    let node = |dice: u64| {
+        let slots = least_slots.next_power_of_two().max(64) << [0, 0, 1, 4][dice as usize % 4];
+        let most_slot_bytes = [usize::MAX, usize::MAX, 64, 0][dice as usize / 4 % 4];
+        Accumulator::new(op, ty, slots, most_slot_bytes, false).unwrap()
+    };
+    let mut nodes: Vec<_> = (0..=roll() % 8).map(|_| node(roll())).collect();
+    let mut run = Run::default();
+    for page in writes.chunks(1 << (roll() % 8)) {
         let node = roll() as usize % nodes.len();
-        nodes[node].add_packed(Packing::Wide, &packed(&[write])).unwrap();
+        nodes[node].add(&entries(page)).unwrap();
+        if roll() % 32 == 0 {
+            nodes[node].drain(64, &mut run);
+            let other = roll() as usize % nodes.len();
+            forward(ty, &run, &mut nodes[other], roll());
+        }
     }
     let mut owner = nodes.pop().unwrap();
     while !nodes.is_empty() {
         let parent = roll() as usize % nodes.len();
-        forward(ty, &mut *owner, &mut *nodes[parent], roll());
+        for run in drained(&mut owner, 64 + roll() as usize % 50) {
+            forward(ty, &run, &mut nodes[parent], roll());
+        }
         owner = nodes.pop().unwrap();
     }
-    let (cut, mut run, mut result) = (roll() as u32 % SLOTS, Run::default(), BTreeMap::new());
-    for span in [cut..SLOTS, 0..cut] {
-        owner.finish(span.clone(), &mut run);
-        assert!(run.extra_slots.is_empty() && run.slots.iter().all(|&slot| (slot as usize) < span.len()));
-        result.extend(run.slots.iter().map(|slot| slot + span.start).zip(run.words.iter().copied()));
+    // Some slots leave and come back, so that the rest is finished from the middle of a drain.
+    if roll() % 4 == 0 {
+        owner.drain(64, &mut run);
+        forward(ty, &run, &mut owner, roll());
     }
-    assert_eq!(drained(&mut *owner, 64), [Run::default()]);
+    let result = match (roll() % 2, ty) {
+        (0, _) => {
+            owner.finish(&mut run);
+            assert!(run.extra_slots.is_empty() && run.slots.is_sorted_by(|a, b| a < b));
+            run.slots.into_iter().zip(run.words).collect()
+        }
+        (_, Type::F32) => finish_dense::<f32>(&mut owner, least_slots),
+        (_, Type::F64) => finish_dense::<f64>(&mut owner, least_slots),
+        (_, Type::I32) => finish_dense::<i32>(&mut owner, least_slots),
+        (_, Type::U32) => finish_dense::<u32>(&mut owner, least_slots),
+        (_, Type::I64 | Type::U64) => finish_dense::<u64>(&mut owner, least_slots),
+    };
+    assert_eq!(drained(&mut owner, 64), [Run::default()]);
     result
 }
 
@@ -59,7 +98,7 @@ fn check(op: Op, ty: Type, cases: u32) {
     let inputs = (prop::collection::btree_map(0..SLOTS, terms(ty), 0..40), any::<u64>());
     let outcome = TestRunner::new(config(cases)).run(&inputs, |(cells, seed)| {
         let expected = cells.iter().map(|(&slot, words)| (slot, reference::combine(op, ty, words))).collect();
-        prop_assert_eq!(scatter(op, ty, &cells, seed), expected);
+        prop_assert_eq!(with_each_simd(|| scatter(op, ty, &cells, seed)), expected);
         Ok(())
     });
     outcome.unwrap_or_else(|failure| panic!("{op:?} of {ty:?}: {failure}"));
@@ -80,6 +119,30 @@ fn every_operation_on_every_type_gives_the_sequential_combine() {
     for (op, ty) in OPS.into_iter().flat_map(|op| TYPES.map(|ty| (op, ty))) {
         if op != Op::Or || !ty.is_float() {
             check(op, ty, 100);
+        }
+    }
+}
+
+/// Enough terms that streaks form, limbs carry, and the bitmap is read in each of its ways.
+#[test]
+fn long_sums_and_full_tiles_are_exact_too() {
+    let shapes = [(2, 3000, 1), (3, 3000, 150), (3, 3000, 2046), (400, 1, 1), (400, 3, 150), (150, 8, 60)];
+    for (slots, terms, binades) in shapes {
+        for sign in [0, 1 << 63] {
+            let word = |dice: u64| (2046 - mix(dice) % binades) << 52 | dice >> 12 | dice << 63 & sign;
+            // The first two slots overflow.
+            let cell = |slot: u32| {
+                let shift = if slot < 2 || binades > 1000 { 0 } else { 900 << 52 };
+                (0..terms).map(|i| word(mix(u64::from(slot) << 32 | i)) - shift).collect::<Vec<_>>()
+            };
+            let cells: BTreeMap<_, _> = (0..slots).map(|slot| (slot + slot / 2, cell(slot))).collect();
+            let expected: BTreeMap<_, _> = cells
+                .iter()
+                .map(|(&slot, words)| (slot, reference::combine(Op::Sum, Type::F64, words)))
+                .collect();
+            for seed in 0..40 {
+                assert_eq!(with_each_simd(|| scatter(Op::Sum, Type::F64, &cells, seed)), expected);
+            }
         }
     }
 }

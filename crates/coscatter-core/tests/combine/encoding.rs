@@ -1,6 +1,6 @@
 //! Runs survive their encoding, in few bits, and no bytes can hurt the decoder.
 
-use crate::values::{TYPES, config, drained, loaded};
+use crate::values::{TYPES, config, drained, loaded, with_each_simd};
 use coscatter_core::combine::{Element, Run};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
@@ -77,7 +77,7 @@ proptest! {
 
     #[test]
     fn any_run_survives_in_14_bytes_an_entry_plus_64(ty in select(&TYPES[..]), run in runs()) {
-        prop_assert!(encoded(ty, &run).len() <= 14 * run.entries() + 64);
+        prop_assert!(with_each_simd(|| encoded(ty, &run)).len() <= 14 * run.entries() + 64);
     }
 
     #[test]
@@ -115,7 +115,7 @@ fn mass(random: u64) -> f64 {
 /// The sums of `count` writes to random slots, not yet rounded.
 fn sums(ty: Type, count: u64, word: impl Fn(u64) -> u64) -> Run {
     let writes: Vec<_> = (1..=count).map(mix).map(|r| ((r % SLOTS as u64) as u32, word(mix(r)))).collect();
-    drained(&mut *loaded(Op::Sum, ty, SLOTS, &writes), usize::MAX).remove(0)
+    drained(&mut loaded(Op::Sum, ty, SLOTS, &writes), usize::MAX).remove(0)
 }
 
 fn without_extras(run: &Run) -> Run {
@@ -175,7 +175,7 @@ fn a_few_flags_cost_a_byte_each_wherever_they_lie_in_the_word() {
     let flags = |writes: u64| {
         let writes: Vec<_> =
             (1..=writes).map(mix).map(|r| ((r % SLOTS as u64) as u32, 1 << (r >> 58))).collect();
-        drained(&mut *loaded(Op::Or, Type::U64, SLOTS, &writes), usize::MAX).remove(0)
+        drained(&mut loaded(Op::Or, Type::U64, SLOTS, &writes), usize::MAX).remove(0)
     };
     assert_bits_an_entry(Type::U64, &flags(3400), 5.9 + 7.3);
     assert_bits_an_entry(Type::U64, &flags(230_000), 25.0);

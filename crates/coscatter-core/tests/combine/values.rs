@@ -1,10 +1,12 @@
 //! Values chosen to break sums, and other things that the tests share.
 
-use coscatter_core::combine::{Element, OldAccumulator, Packing, Run, accumulator};
+use coscatter_core::combine::{Accumulator, Element, Entry, Run};
+use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Op, Type};
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::RngSeed;
+use std::sync::{Mutex, PoisonError};
 
 pub const TYPES: [Type; 6] = [Type::F32, Type::F64, Type::I32, Type::I64, Type::U32, Type::U64];
 pub const OPS: [Op; 4] = [Op::Sum, Op::Max, Op::Min, Op::Or];
@@ -18,19 +20,29 @@ pub fn config(cases: u32) -> ProptestConfig {
     config
 }
 
-pub fn packed(writes: &[(u32, u64)]) -> Vec<u8> {
-    writes.iter().flat_map(|(slot, word)| [&slot.to_le_bytes()[..], &word.to_le_bytes()].concat()).collect()
+pub fn entries(writes: &[(u32, u64)]) -> Vec<Entry> {
+    writes.iter().map(|&(slot, word)| Entry { slot: slot as u16, word }).collect()
 }
 
-/// An accumulator that has been given `writes`.
-pub fn loaded(op: Op, ty: Type, slots: usize, writes: &[(u32, u64)]) -> Box<dyn OldAccumulator> {
-    let mut accumulator = accumulator(op, ty, slots, false).unwrap();
-    accumulator.add_packed(Packing::Wide, &packed(writes)).unwrap();
+/// An accumulator of at least so many slots that has been given `writes`.
+pub fn loaded(op: Op, ty: Type, slots: usize, writes: &[(u32, u64)]) -> Accumulator {
+    let mut accumulator =
+        Accumulator::new(op, ty, slots.next_power_of_two().max(64), usize::MAX, false).unwrap();
+    accumulator.add(&entries(writes)).unwrap();
     accumulator
 }
 
+/// What `work` gives, once that has been seen to be the same with each set of instructions that the processor has.
+pub fn with_each_simd<R: PartialEq + std::fmt::Debug>(work: impl Fn() -> R) -> R {
+    // The choice is the whole process's. Other tests may run meanwhile, but none may change it.
+    static CHOICE: Mutex<()> = Mutex::new(());
+    let _choice = CHOICE.lock().unwrap_or_else(PoisonError::into_inner);
+    let results = Simd::ALL.into_iter().filter(|simd| simd.force().is_ok()).map(|_| work());
+    results.reduce(|plain, wider| (assert_eq!(plain, wider), plain).1).unwrap()
+}
+
 /// Everything that an accumulator holds, in runs of at most `max_entries`.
-pub fn drained(accumulator: &mut dyn OldAccumulator, max_entries: usize) -> Vec<Run> {
+pub fn drained(accumulator: &mut Accumulator, max_entries: usize) -> Vec<Run> {
     let mut runs = Vec::new();
     loop {
         let mut run = Run::default();

@@ -10,6 +10,7 @@ use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::store::MAX_NAME_BYTES;
+use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
 use std::collections::BTreeMap;
@@ -66,6 +67,8 @@ pub struct Config {
     pub budget_bytes: u64,
     /// `COSCATTER_KEEP`: how many committed rounds stay readable. One fewer may be open. Default: 4.
     pub keep: u32,
+    /// `COSCATTER_SIMD`: the vector instructions that the whole process uses from the join on. Default: the best.
+    pub simd: Option<Simd>,
     /// `COSCATTER_TIMEOUT`: how long a rank may be silent before a round is refused. Default: 10 s.
     pub timeout: Duration,
     /// `COSCATTER_JOIN_TIMEOUT`: how long joining may take. Default: 300 s.
@@ -105,6 +108,7 @@ impl Default for Config {
             policy: Policy::default(),
             budget_bytes: 256 << 20,
             keep: 4,
+            simd: None,
             timeout: Duration::from_secs(10),
             join_timeout: Duration::from_secs(300),
             deadline: None,
@@ -216,6 +220,17 @@ impl Config {
         Ok(self)
     }
 
+    /// Makes the whole process use the vector instructions that were asked for, if any were.
+    pub(crate) fn force_simd(&self) -> Result<()> {
+        self.simd.map_or(Ok(()), Simd::force).map_err(|best| {
+            let best = format!("{best:?}").to_lowercase();
+            Error::bad_setting(
+                "COSCATTER_SIMD",
+                format!("asks for more than this processor has; its best is {best}"),
+            )
+        })
+    }
+
     /// What the protocol needs, if the settings can work together.
     pub(crate) fn settings(&self) -> Result<Settings> {
         let Config { rank, size, budget_bytes, durability, keep, policy, timeout, planted, .. } = *self;
@@ -275,6 +290,7 @@ impl fmt::Debug for Config {
             .field("policy", &self.policy)
             .field("budget_bytes", &self.budget_bytes)
             .field("keep", &self.keep)
+            .field("simd", &self.simd)
             .field("timeout", &self.timeout)
             .field("join_timeout", &self.join_timeout)
             .field("deadline", &self.deadline)

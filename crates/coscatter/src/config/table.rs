@@ -3,6 +3,7 @@
 use super::Config;
 use super::text::{self, Parsed, choice, duration, number};
 use crate::error::{Error, Result};
+use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Durability, Policy};
 use tracing::level_filters::LevelFilter;
 
@@ -25,6 +26,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),
     ("COSCATTER_KEEP", |config, text| number(text).map(|keep| config.keep = keep)),
+    ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_TIMEOUT", |config, text| duration(text).map(|time| config.timeout = time)),
     ("COSCATTER_JOIN_TIMEOUT", |config, text| duration(text).map(|time| config.join_timeout = time)),
     ("COSCATTER_DEADLINE", |config, text| text::duration_or_none(text).map(|time| config.deadline = time)),
@@ -39,6 +41,13 @@ const DURABILITIES: &[(&str, Durability)] = &[("stored", Durability::Stored), ("
 
 const POLICIES: &[(&str, Policy)] =
     &[("adaptive", Policy::Adaptive), ("direct", Policy::Direct), ("dealt", Policy::Dealt)];
+
+const SIMDS: &[(&str, Option<Simd>)] = &[
+    ("best", None),
+    ("avx512", Some(Simd::Avx512)),
+    ("avx2", Some(Simd::Avx2)),
+    ("plain", Some(Simd::Plain)),
+];
 
 const LEVELS: &[(&str, LevelFilter)] = &[
     ("off", LevelFilter::OFF),

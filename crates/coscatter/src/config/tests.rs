@@ -87,6 +87,15 @@ fn each_mistake_names_its_setting_and_the_cure() {
 }
 
 #[test]
+fn vector_instructions_can_be_forced_up_to_what_the_processor_has() {
+    for (name, simd) in ["plain", "avx2", "avx512"].into_iter().zip(Simd::ALL) {
+        let forced = parse(&format!("COSCATTER_SIMD={name}")).unwrap().force_simd();
+        assert_eq!(forced.is_ok(), simd <= Simd::best());
+        assert_eq!(Simd::current(), simd.min(Simd::best()));
+    }
+}
+
+#[test]
 fn secrets_and_seeds_are_never_shown() {
     assert!(!complaint("COSCATTER_KYE=hunter2").contains("hunter2"));
     let shown = format!("{:?}", parse("COSCATTER_KEY=hunter2 COSCATTER_SEEDS=127.0.0.9:7000").unwrap());

@@ -1,0 +1,323 @@
+//! Exact float sums. journal/exact-sums.md says why they are kept this way.
+//!
+//! Invariant: a slot's sum is exactly its pair, plus its limbs, plus its terms in the list.
+//! A tile passes through up to three stages as writes come, and returns to the first when it is emptied.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+mod limbs;
+mod output;
+mod pair;
+mod wide;
+
+use super::accumulator::{Dense, NoMemory, Table, table, zeroed};
+use super::element::Element;
+use super::run::{Entry, Run};
+use super::touched::{Touched, mark, ones};
+use super::writes::{Writes, slot_mask};
+use crate::model::Type;
+#[cfg(target_arch = "x86_64")]
+use crate::model::cpu::Simd;
+use crate::model::cpu::at_full_speed;
+use crate::model::memory::Buffer;
+use limbs::Limbs;
+use pair::Pair;
+use wide::{DIGIT_BITS, DIGITS, Wide, is_special};
+
+/// The list has room for an entry for so many slots. With more writes than that, a scan of all pairs is cheap.
+const SLOTS_A_LISTED_ENTRY: usize = 4;
+/// A leftover for so many slots sends the tile to limbs. Until then, sorting the leftovers is cheaper.
+const SLOTS_A_LEFTOVER: usize = 32;
+/// A pair, the list's share, a bit to mark the slot and its share of the ranks, rounded up.
+const BASE_SLOT_BYTES: usize = 20;
+const _: () =
+    assert!(size_of::<Pair>() + size_of::<Entry>().div_ceil(SLOTS_A_LISTED_ENTRY) < BASE_SLOT_BYTES);
+
+pub(super) fn slot_bytes(span_bits: u32) -> usize {
+    // The span may start anywhere in a digit, and one more digit takes the carries.
+    let planes = (span_bits as usize + DIGIT_BITS - 1).div_ceil(DIGIT_BITS) + 1;
+    BASE_SLOT_BYTES + planes.min(DIGITS) * size_of::<i64>()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// Few writes. All are in the list, with their slots not yet masked.
+    Listed,
+    /// Those few are on their way out. `touched` has the slots that are left, and their pairs lie side by side
+    /// in `first..end`, where they stay in the cache. The list names pairs, not slots.
+    Ranked { first: usize, end: usize },
+    /// Each slot has its own pair, and the list has the leftovers. `touched` is complete only if `marked`.
+    Pairs { marked: bool },
+    /// The terms were too far apart for pairs, which now hold only infinities and NaNs. `touched` is complete.
+    Limbs,
+}
+
+/// The table of `f32` and `f64` sums.
+pub(super) struct ExactSum {
+    ty: Type,
+    stage: Stage,
+    pairs: Buffer<Pair>,
+    limbs: Limbs,
+    list: Vec<Entry>,
+    touched: Touched,
+    /// For each word of `touched`, the ones in the words before it.
+    ranks: Vec<u16>,
+    /// Scratch, for one slot at a time.
+    wide: Wide,
+}
+
+impl ExactSum {
+    pub fn new(ty: Type, slots: usize, most_slot_bytes: usize) -> Result<ExactSum, NoMemory> {
+        let mut list = Vec::new();
+        reserve(&mut list, slots / SLOTS_A_LISTED_ENTRY)?;
+        Ok(ExactSum {
+            ty,
+            stage: Stage::Listed,
+            pairs: table(slots)?,
+            limbs: Limbs::new(slots, most_slot_bytes.saturating_sub(BASE_SLOT_BYTES) / size_of::<i64>()),
+            list,
+            touched: Touched::new(slots)?,
+            ranks: zeroed(slots / 64)?,
+            wide: Wide::ZERO,
+        })
+    }
+
+    /// Adds the listed writes to the pairs that `place` names, and leaves the leftovers in the list.
+    #[inline(always)]
+    fn add_listed(pairs: &mut [Pair], list: &mut Vec<Entry>, place: impl Fn(usize) -> usize) {
+        const BATCH: usize = 256;
+        let (mut places, mut words, mut kept) = ([0; BATCH], [0; BATCH], 0);
+        for start in (0..list.len()).step_by(BATCH) {
+            let count = BATCH.min(list.len() - start);
+            for ((entry, to), word) in list[start..start + count].iter().zip(&mut places).zip(&mut words) {
+                (*to, *word) = (place(entry.slot.into()) as u32, entry.word);
+            }
+            pair::add_all(pairs, (&places[..count], &words[..count]), &mut |leftover| {
+                list[kept] = leftover;
+                kept += 1;
+            });
+        }
+        list.truncate(kept);
+    }
+
+    /// From `Listed` to `Ranked`: a counting sort, in which a slot's place is the number of touched slots below it.
+    fn rank(&mut self) {
+        let (mask, touched) = (slot_mask(&self.pairs), self.touched.words());
+        let (pairs, list, ranks) = (&mut self.pairs[..], &mut self.list, &mut self.ranks[..]);
+        let end = at_full_speed(
+            #[inline(always)]
+            move || {
+                list.iter().for_each(|entry| mark(touched, usize::from(entry.slot) & mask));
+                let mut count = 0;
+                for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
+                    if words.iter().fold(0, |any, word| any | word) != 0 {
+                        for (word, rank) in words.iter().zip(ranks) {
+                            (*rank, count) = (count as u16, count + word.count_ones() as usize);
+                        }
+                    }
+                }
+                Self::add_listed(
+                    pairs,
+                    list,
+                    #[inline(always)]
+                    |slot| {
+                        let (at, below) = ((slot & mask) / 64, (1 << (slot % 64)) - 1);
+                        usize::from(ranks[at]) + (touched[at] & below).count_ones() as usize
+                    },
+                );
+                count
+            },
+        );
+        self.stage = Stage::Ranked { first: 0, end };
+    }
+
+    /// From `Listed` or `Ranked` to `Pairs`.
+    fn spread(&mut self) {
+        match self.stage {
+            Stage::Listed => Self::add_listed(&mut self.pairs, &mut self.list, |slot| slot),
+            Stage::Ranked { mut end, .. } => {
+                // From the top down, since a pair's slot is never below its rank.
+                self.sort_list();
+                let mut leftovers = self.list.iter_mut().peekable();
+                for (at, word) in self.touched.words().iter().enumerate().rev() {
+                    for slot in ones(word.reverse_bits()).map(|bit| 64 * at + 63 - bit) {
+                        end -= 1;
+                        self.pairs.swap(end, slot);
+                        while let Some(leftover) = leftovers.next_if(|entry| usize::from(entry.slot) == end) {
+                            leftover.slot = slot as u16;
+                        }
+                    }
+                }
+            }
+            Stage::Pairs { .. } | Stage::Limbs => return,
+        }
+        self.stage = Stage::Pairs { marked: false };
+    }
+
+    /// From `Pairs` to `Limbs`.
+    fn widen(&mut self) -> Result<(), NoMemory> {
+        self.mark_pairs();
+        self.stage = Stage::Limbs;
+        let (pairs, limbs, list, touched) =
+            (&mut self.pairs[..], &mut self.limbs, &mut self.list, self.touched.words());
+        list.retain(|entry| !limbs.add(entry.slot.into(), entry.word));
+        at_full_speed(
+            #[inline(always)]
+            move || {
+                for (at, &word) in touched.iter().enumerate() {
+                    for slot in ones(word).map(|bit| 64 * at + bit) {
+                        if pairs[slot].high.is_finite() {
+                            let Pair { high, minus_low } = std::mem::take(&mut pairs[slot]);
+                            // A zero would ask for the lowest planes. Whether there is one is a coin toss.
+                            let (parts, count) = ([high, -minus_low], 1 + usize::from(minus_low != 0.0));
+                            for part in &parts[..count] {
+                                add_to_limbs(limbs, list, slot, part.to_bits())?;
+                            }
+                        }
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    fn add_wide(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
+        let (pairs, limbs, list, touched) =
+            (&mut self.pairs[..], &mut self.limbs, &mut self.list, self.touched.words());
+        at_full_speed(
+            #[inline(always)]
+            move || {
+                let mask = slot_mask(pairs);
+                writes.fetch_start();
+                while let Some([(slot, word)]) = writes.take() {
+                    mark(touched, slot & mask);
+                    if is_special(word) {
+                        pairs[slot & mask].add(word);
+                    } else {
+                        add_to_limbs(limbs, list, slot & mask, word)?;
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Completes `touched`, in the stage `Pairs`.
+    fn mark_pairs(&mut self) {
+        if self.stage == (Stage::Pairs { marked: false }) {
+            let all = self.pairs.as_chunks().0.iter().zip(self.touched.words());
+            at_full_speed(
+                #[inline(always)]
+                || {
+                    for (pairs, touched) in all {
+                        *touched = pair::touched(pairs);
+                    }
+                },
+            );
+            self.stage = Stage::Pairs { marked: true };
+        }
+    }
+
+    /// Highest first, so that the next to leave is the last.
+    fn sort_list(&mut self) {
+        self.list.sort_unstable_by_key(|entry| !entry.slot);
+    }
+
+    /// Returns to `Listed`, once every pair, limb and mark is zero.
+    fn reset(&mut self) {
+        self.limbs.close();
+        self.list.clear();
+        self.list.shrink_to(self.pairs.len() / SLOTS_A_LISTED_ENTRY);
+        self.stage = Stage::Listed;
+    }
+}
+
+#[inline(always)]
+fn add_to_limbs(limbs: &mut Limbs, list: &mut Vec<Entry>, slot: usize, word: u64) -> Result<(), NoMemory> {
+    if !limbs.add(slot, word) {
+        make_room(list)?;
+        list.push(Entry { slot: slot as u16, word });
+    }
+    Ok(())
+}
+
+/// Grows a full list. That happens only when the limbs may have too few planes.
+fn make_room(list: &mut Vec<Entry>) -> Result<(), NoMemory> {
+    if list.len() == list.capacity() { reserve(list, list.len() / 2) } else { Ok(()) }
+}
+
+fn reserve(list: &mut Vec<Entry>, more: usize) -> Result<(), NoMemory> {
+    list.try_reserve_exact(more).map_err(|_| NoMemory(more * size_of::<Entry>()))
+}
+
+impl Table for ExactSum {
+    fn add(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
+        let slots = self.pairs.len();
+        if self.stage == Stage::Listed && self.list.len() + writes.len() <= slots / SLOTS_A_LISTED_ENTRY {
+            writes.append_to(&mut self.list);
+            return Ok(());
+        }
+        while writes.len() > 0 {
+            self.spread();
+            if self.stage != Stage::Limbs
+                && self.list.len() > slots / SLOTS_A_LEFTOVER
+                && self.limbs.open()?
+            {
+                self.widen()?;
+            }
+            if self.stage == Stage::Limbs {
+                return self.add_wide(writes);
+            }
+            // No more writes at a time than the list has room for leftovers.
+            make_room(&mut self.list)?;
+            let (now, later) = writes.split_at(writes.len().min(self.list.capacity() - self.list.len()));
+            pair::add_all(&mut self.pairs, now, &mut |leftover| self.list.push(leftover));
+            (self.stage, writes) = (Stage::Pairs { marked: false }, later);
+        }
+        Ok(())
+    }
+
+    fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
+        self.drain_lowest(max_entries.max(wide::MOST_WORDS), run)
+    }
+
+    fn finish(&mut self, run: &mut Run) {
+        self.finish_touched(run);
+    }
+
+    #[inline(always)]
+    fn finish_dense<T: Element>(&mut self, out: &mut Dense<T>) {
+        self.spread();
+        self.round_into_pairs();
+        for (nth, pairs) in self.pairs.as_chunks_mut().0.iter_mut().enumerate() {
+            out.set(
+                nth,
+                pair::touched(pairs),
+                pairs,
+                #[inline(always)]
+                |pair| pair.round(T::TYPE),
+            );
+            pairs.fill(Pair::default());
+        }
+        self.touched.words().fill(0);
+        self.reset();
+    }
+
+    fn clear(&mut self) {
+        match self.stage {
+            Stage::Listed => return self.reset(),
+            Stage::Ranked { first, end } => self.pairs[first..end].fill(Pair::default()),
+            Stage::Pairs { .. } | Stage::Limbs => self.pairs.fill(Pair::default()),
+        }
+        if self.stage == Stage::Limbs {
+            (0..self.pairs.len()).for_each(|slot| self.limbs.clear(slot));
+        }
+        self.touched.words().fill(0);
+        self.reset();
+    }
+
+    fn bytes(&self) -> usize {
+        let tables = size_of_val(&self.pairs[..]) + size_of_val(&self.ranks[..]) + self.touched.bytes();
+        tables + self.limbs.bytes() + self.list.capacity() * size_of::<Entry>()
+    }
+}

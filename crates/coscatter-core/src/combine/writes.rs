@@ -1,0 +1,106 @@
+//! The two forms in which writes reach an accumulator, behind one trait, so that each loop is written once.
+
+use super::run::Entry;
+use crate::model::cpu::{SOON, prefetch};
+
+/// A slot, which may be any number until it is masked, and a word.
+pub(super) type Write = (usize, u64);
+
+/// How many writes ahead the input is fetched. It usually comes from DRAM.
+const INPUT_AHEAD: usize = 192;
+
+pub(super) trait Writes: Copy {
+    fn len(self) -> usize;
+    fn split_at(self, count: usize) -> (Self, Self);
+    fn get(self, at: usize) -> Write;
+    /// Starts to fetch the write at `at`, which may lie beyond the end: the next page often follows.
+    fn fetch(self, at: usize);
+
+    /// Starts to fetch the first writes, which no earlier step of a loop can.
+    #[inline(always)]
+    fn fetch_start(self) {
+        (0..self.len().min(INPUT_AHEAD)).step_by(6).for_each(|at| self.fetch(at));
+    }
+
+    /// Removes the first `N` writes, if there are so many, and fetches ahead.
+    #[inline(always)]
+    fn take<const N: usize>(&mut self) -> Option<[Write; N]> {
+        if self.len() < N {
+            return None;
+        }
+        self.fetch(INPUT_AHEAD);
+        let (first, rest) = self.split_at(N);
+        *self = rest;
+        let mut writes = [(0, 0); N];
+        writes.iter_mut().enumerate().for_each(|(at, write)| *write = first.get(at));
+        Some(writes)
+    }
+
+    #[inline(always)]
+    fn iter(self) -> impl Iterator<Item = Write> {
+        (0..self.len()).map(move |at| self.get(at))
+    }
+
+    /// Appends them to a list, which has the room.
+    #[inline(always)]
+    fn append_to(self, list: &mut Vec<Entry>) {
+        list.extend(self.iter().map(|(slot, word)| Entry { slot: slot as u16, word }));
+    }
+}
+
+impl Writes for &[Entry] {
+    #[inline(always)]
+    fn len(self) -> usize {
+        <[Entry]>::len(self)
+    }
+
+    #[inline(always)]
+    fn split_at(self, count: usize) -> (Self, Self) {
+        <[Entry]>::split_at(self, count)
+    }
+
+    #[inline(always)]
+    fn get(self, at: usize) -> Write {
+        (self[at].slot.into(), self[at].word)
+    }
+
+    #[inline(always)]
+    fn fetch(self, at: usize) {
+        prefetch::<SOON, _>(self.as_ptr(), at);
+    }
+
+    #[inline(always)]
+    fn append_to(self, list: &mut Vec<Entry>) {
+        list.extend_from_slice(self);
+    }
+}
+
+/// A run's slots and words. What one has beyond the other's length is ignored.
+impl Writes for (&[u32], &[u64]) {
+    #[inline(always)]
+    fn len(self) -> usize {
+        self.0.len().min(self.1.len())
+    }
+
+    #[inline(always)]
+    fn split_at(self, count: usize) -> (Self, Self) {
+        let (slots, words) = (self.0.split_at(count), self.1.split_at(count));
+        ((slots.0, words.0), (slots.1, words.1))
+    }
+
+    #[inline(always)]
+    fn get(self, at: usize) -> Write {
+        (self.0[at] as usize, self.1[at])
+    }
+
+    /// A run has just been decoded, and is in the cache.
+    #[inline(always)]
+    fn fetch(self, _: usize) {}
+}
+
+/// The mask that takes a slot modulo the length of `table`. It also shows the compiler that the index is in bounds.
+#[inline(always)]
+pub(super) fn slot_mask<T>(table: &[T]) -> usize {
+    assert!(!table.is_empty());
+    table.len() - 1
+}
