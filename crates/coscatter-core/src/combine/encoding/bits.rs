@@ -1,23 +1,11 @@
 //! Streams of bits, lowest first.
 
 use crate::model::Malformed;
-use crate::model::cpu::at_full_speed;
 
 /// The most bits that one unaligned 8-byte access can move, wherever they start.
 pub(super) const STEP: u32 = 56;
 
-const CUT_SHORT: Malformed = Malformed("a run is cut short");
-
-/// For each byte, how far each of its ones reaches: one more than its position.
-static REACHES: [[u32; 8]; 256] = {
-    let (mut table, mut i) = ([[0; 8]; 256], 0);
-    while i < 256 * 8 {
-        let (byte, bit) = (i / 8, i % 8);
-        table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u32 + 1;
-        i += 1;
-    }
-    table
-};
+pub(super) const CUT_SHORT: Malformed = Malformed("a run is cut short");
 
 /// The number of bits up to the highest one set.
 #[inline(always)]
@@ -113,6 +101,28 @@ impl Burst<'_> {
         }
     }
 
+    /// Writes the low `bits` of each number, from 8 to [`STEP`]. `words` is scratch, and as long.
+    ///
+    /// A number fills a byte at least, so each store needs only its own number and the one before. Vectors
+    /// prepare them all, and no store waits for another.
+    #[inline(always)]
+    pub fn put_all(&mut self, numbers: &[u64], bits: u32, words: &mut [u64]) {
+        let ([first, later @ ..], [first_word, later_words @ ..]) = (numbers, &mut *words) else { return };
+        let (mask, bits, mut bit) = (mask(bits), u64::from(bits), u64::from(self.used));
+        *first_word = self.pending | (first & mask) << bit;
+        for ((word, number), before) in later_words.iter_mut().zip(later).zip(numbers) {
+            bit += bits;
+            *word = (number & mask) << (bit % 8) | (before & mask) >> (bits - bit % 8);
+        }
+        let (bytes, mut bit) = (&mut self.bytes[self.at..], self.used as usize);
+        for word in &words[..numbers.len()] {
+            bytes[bit / 8..bit / 8 + 8].copy_from_slice(&word.to_le_bytes());
+            bit += bits as usize;
+        }
+        (self.at, self.used) = (self.at + bit / 8, bit as u32 % 8);
+        self.pending = (numbers[numbers.len() - 1] & mask) >> (bits - u64::from(self.used));
+    }
+
     /// Writes that many zeros, then a one.
     #[inline(always)]
     pub fn unary(&mut self, mut zeros: u64) {
@@ -175,33 +185,10 @@ impl<'a> Reader<'a> {
         word & mask(bits)
     }
 
-    /// Reads `count` unary codes. Returns the bit at which the first starts, then the bit after each one.
-    ///
-    /// A table takes a byte at a time, which avoids both a step and a branch for each code.
-    pub fn unary_ends(&mut self, count: usize) -> Result<Vec<u32>, Malformed> {
-        let (first, start) = ((self.at_bit / 8) as usize, (self.at_bit % 8) as u32);
-        let bytes = self.bytes.get(first..).ok_or(CUT_SHORT)?;
-        let mut ends = vec![0; count + 9];
-        ends[0] = start;
-        let list = &mut ends[1..];
-        at_full_speed(
-            #[inline(always)]
-            move || {
-                let (mut found, mut unread) = (0, u8::MAX << start);
-                for (bit, &byte) in (0..u32::MAX - 8).step_by(8).zip(bytes) {
-                    let byte = usize::from(byte & std::mem::replace(&mut unread, u8::MAX));
-                    list[found..found + 8].copy_from_slice(&REACHES[byte].map(|reach| bit + reach));
-                    found += byte.count_ones() as usize;
-                    if found >= count {
-                        return Ok(());
-                    }
-                }
-                Err(CUT_SHORT)
-            },
-        )?;
-        ends.truncate(count + 1);
-        self.skip((ends[count] - start).into());
-        Ok(ends)
+    /// The bytes from the one that holds the next bit, and how many bits of that have been read.
+    #[inline(always)]
+    pub fn rest(&self) -> (&'a [u8], u32) {
+        (self.bytes.get((self.at_bit / 8) as usize..).unwrap_or_default(), (self.at_bit % 8) as u32)
     }
 
     /// Reads what [`Writer::number`] wrote, if it is at most `most`.

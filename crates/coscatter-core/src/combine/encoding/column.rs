@@ -4,9 +4,11 @@
 //! Kept apart like that, neither part makes the decoder wait for the number before. The width follows
 //! from the mean, which bounds the unary part as a whole, so an outlier needs no escape code.
 
-use super::bits::{Burst, Reader, STEP, Writer, mask, unzigzag, width, zigzag};
+use super::batch::{self, BATCH, UnaryReader};
+use super::bits::{Reader, Writer, mask, unzigzag, width, zigzag};
 use crate::model::Malformed;
-use crate::model::cpu::at_full_speed;
+use crate::model::cpu::{at_full_speed, with_simd};
+use std::ops::Range;
 
 /// How a column is written.
 struct Shape {
@@ -38,41 +40,65 @@ fn fraction_lost(mean: f64, shift: u32) -> f64 {
     (0.5 - 1.0 / (12.0 * mean + 2.0)) * (1.0 - 1.0 / (1u64 << shift) as f64)
 }
 
-/// Writes the numbers, but not how many they are.
+/// Writes `count` numbers, but not how many they are. `numbers` gives any range of them.
+///
+/// It is asked three times for each, a batch at a time. That is cheaper than keeping them all.
 #[inline(always)]
-pub(super) fn write(out: &mut Writer, numbers: impl ExactSizeIterator<Item = u64>) {
-    let mut column = vec![0; numbers.len()];
-    // Summing the halves apart is exact, and unlike a 128-bit sum it vectorises.
-    let (mut low_sum, mut high_sum, mut any) = (0, 0, 0);
-    for (place, number) in column.iter_mut().zip(numbers) {
-        *place = number;
-        low_sum += number & mask(32);
-        high_sum += number >> 32;
-        any |= number;
+pub(super) fn write<I: Iterator<Item = u64>>(
+    out: &mut Writer,
+    count: usize,
+    numbers: impl Fn(Range<usize>) -> I,
+) {
+    if count == 0 {
+        return;
     }
-    if !column.is_empty() {
-        let sum = (u128::from(high_sum) << 32) + u128::from(low_sum);
-        write_as(out, &column, Shape::choose(column.len() as u64, sum, width(any)));
-    }
+    let (low_sum, high_sum, any) = at_full_speed(
+        #[inline(always)]
+        || {
+            // Summing the halves apart is exact, and unlike a 128-bit sum it vectorises.
+            let (mut low_sum, mut high_sum, mut any) = (0, 0, 0);
+            for number in numbers(0..count) {
+                (low_sum, high_sum, any) =
+                    (low_sum + (number & mask(32)), high_sum + (number >> 32), any | number);
+            }
+            (low_sum, high_sum, any)
+        },
+    );
+    let shape = Shape::choose(count as u64, (u128::from(high_sum) << 32) + u128::from(low_sum), width(any));
+    write_as(out, count, shape, &|start, batch| {
+        at_full_speed(
+            #[inline(always)]
+            || {
+                let numbers = numbers(start..start + batch.len());
+                batch.iter_mut().zip(numbers).for_each(|(place, number)| *place = number);
+            },
+        );
+    });
 }
 
-fn write_as(out: &mut Writer, numbers: &[u64], Shape { low_bits, unary_bits }: Shape) {
+fn write_as(
+    out: &mut Writer,
+    count: usize,
+    Shape { low_bits, unary_bits }: Shape,
+    fill: &dyn Fn(usize, &mut [u64]),
+) {
     out.put(u64::from(low_bits) << 1 | u64::from(unary_bits != 0), 8);
+    let (mut numbers, mut scratch) = ([0; BATCH], batch::Scratch::EMPTY);
+    let batches = || (0..count).step_by(BATCH).map(|start| (start, BATCH.min(count - start)));
     at_full_speed(
         #[inline(always)]
         || {
             out.burst(
-                numbers.len() as u64 * u64::from(low_bits) + unary_bits,
+                count as u64 * u64::from(low_bits) + unary_bits,
                 #[inline(always)]
                 |burst| {
-                    match low_bits {
-                        0 => {}
-                        1..=7 => write_lows::<8>(burst, numbers, low_bits),
-                        8..=28 => write_lows::<2>(burst, numbers, low_bits),
-                        _ => write_lows::<1>(burst, numbers, low_bits),
+                    for (start, len) in batches().filter(|_| low_bits != 0) {
+                        fill(start, &mut numbers[..len]);
+                        batch::write_lows(burst, &numbers[..len], low_bits, &mut scratch);
                     }
-                    if unary_bits != 0 {
-                        write_unary(burst, numbers, low_bits);
+                    for (start, len) in batches().filter(|_| unary_bits != 0) {
+                        fill(start, &mut numbers[..len]);
+                        batch::write_unary(burst, &numbers[..len], low_bits, &mut scratch);
                     }
                 },
             )
@@ -80,99 +106,68 @@ fn write_as(out: &mut Writer, numbers: &[u64], Shape { low_bits, unary_bits }: S
     );
 }
 
-/// Joins `GROUP` numbers in a register before it troubles the writer.
-#[inline(always)]
-fn write_lows<const GROUP: usize>(burst: &mut Burst, numbers: &[u64], bits: u32) {
-    let ((groups, rest), mask) = (numbers.as_chunks::<GROUP>(), mask(bits));
-    for group in groups {
-        let joined =
-            group.iter().rev().fold(0u64, |joined, number| joined.wrapping_shl(bits) | number & mask);
-        burst.put(joined, GROUP as u32 * bits);
-    }
-    for number in rest {
-        burst.put(number & mask, bits);
-    }
-}
-
-#[inline(always)]
-fn write_unary(burst: &mut Burst, numbers: &[u64], low_bits: u32) {
-    let (groups, rest) = numbers.as_chunks::<8>();
-    for group in groups {
-        let (mut joined, mut bits) = (0, 0);
-        for number in group {
-            bits += (number >> low_bits) + 1;
-            joined |= 1u64.wrapping_shl(bits as u32);
-        }
-        if bits <= STEP.into() {
-            burst.put_short(joined >> 1, bits as u32);
-        } else {
-            group.iter().for_each(|number| burst.unary(number >> low_bits));
-        }
-    }
-    rest.iter().for_each(|number| burst.unary(number >> low_bits));
-}
-
 /// Reads one number for each of `places`, and has `store` put it there.
 #[inline(always)]
 pub(super) fn read<T>(
     input: &mut Reader,
     places: &mut [T],
-    store: impl FnMut(&mut T, u64),
+    mut store: impl FnMut(&mut T, u64) + Copy,
 ) -> Result<(), Malformed> {
-    if places.is_empty() {
+    read_batches(input, places.len(), &mut |start, numbers| {
+        let places = &mut places[start..];
+        store = at_full_speed(
+            #[inline(always)]
+            move || {
+                // A copy of its own, so that what it carries from number to number stays in a register.
+                let mut store = store;
+                places.iter_mut().zip(numbers).for_each(|(place, &number)| store(place, number));
+                store
+            },
+        );
+    })
+}
+
+/// Gives `each` the numbers a batch at a time, with the index of the first.
+fn read_batches(
+    input: &mut Reader,
+    count: usize,
+    each: &mut dyn FnMut(usize, &[u64]),
+) -> Result<(), Malformed> {
+    if count == 0 {
         return Ok(());
     }
     let (has_unary, low_bits) = (input.get(1) == 1, input.get(7) as u32);
     if low_bits + u32::from(has_unary) > 64 {
         return Err(Malformed("a column is wider than a word"));
     }
-    let lows = *input;
-    input.skip(places.len() as u64 * u64::from(low_bits));
+    let mut lows = *input;
+    input.skip(count as u64 * u64::from(low_bits));
     input.check()?;
-    // Each number's high part is the distance between the ends of two unary codes.
-    let ends = if has_unary { input.unary_ends(places.len())? } else { (0..=places.len() as u32).collect() };
-    at_full_speed(
+    let (mut numbers, mut highs) = ([0; BATCH], UnaryReader::new(input));
+    with_simd(
         #[inline(always)]
-        || match low_bits {
-            0..=7 => join::<T, 8>(lows, low_bits, &ends, places, store),
-            _ => join::<T, 1>(lows, low_bits, &ends, places, store),
+        |simd| {
+            for start in (0..count).step_by(BATCH) {
+                let numbers = &mut numbers[..BATCH.min(count - start)];
+                batch::read_lows(simd, &mut lows, numbers, low_bits);
+                if has_unary {
+                    input.skip(highs.add_to(numbers, low_bits)?);
+                }
+                each(start, numbers);
+            }
+            Ok(())
         },
-    );
-    Ok(())
+    )
 }
 
-/// Puts the low and high parts together, fetching the low bits of `GROUP` numbers at a time.
+/// Writes a signed number for each item, as its distance from the least.
 #[inline(always)]
-fn join<T, const GROUP: usize>(
-    mut lows: Reader,
-    low_bits: u32,
-    ends: &[u32],
-    places: &mut [T],
-    mut store: impl FnMut(&mut T, u64),
-) {
-    let high =
-        |start: u32, end: u32| u64::from(end.wrapping_sub(start).wrapping_sub(1)).wrapping_shl(low_bits);
-    let (groups, rest) = places.as_chunks_mut::<GROUP>();
-    let (starts, last_starts) = ends[..ends.len() - 1].as_chunks::<GROUP>();
-    let (ends, last_ends) = ends[1..].as_chunks::<GROUP>();
-    let mask = mask(low_bits);
-    for ((group, starts), ends) in groups.iter_mut().zip(starts).zip(ends) {
-        let joined = lows.get(GROUP as u32 * low_bits);
-        for i in 0..GROUP {
-            store(&mut group[i], high(starts[i], ends[i]) | joined >> (i as u32 * low_bits) & mask);
-        }
-    }
-    for ((place, &start), &end) in rest.iter_mut().zip(last_starts).zip(last_ends) {
-        store(place, high(start, end) | lows.get(low_bits));
-    }
-}
-
-/// Writes signed numbers as their distances from the least.
-#[inline(always)]
-pub(super) fn write_signed(out: &mut Writer, numbers: impl ExactSizeIterator<Item = i64> + Clone) {
-    let least = numbers.clone().min().unwrap_or(0);
+pub(super) fn write_signed<T>(out: &mut Writer, items: &[T], number: impl Fn(&T) -> i64 + Copy) {
+    let least = items.iter().map(number).fold(if items.is_empty() { 0 } else { i64::MAX }, i64::min);
     out.number(zigzag(least));
-    write(out, numbers.map(move |number| number.wrapping_sub(least) as u64));
+    write(out, items.len(), |range| {
+        items[range].iter().map(move |item| number(item).wrapping_sub(least) as u64)
+    });
 }
 
 /// Reads what [`write_signed`] wrote.
@@ -180,7 +175,7 @@ pub(super) fn write_signed(out: &mut Writer, numbers: impl ExactSizeIterator<Ite
 pub(super) fn read_signed<T>(
     input: &mut Reader,
     places: &mut [T],
-    mut store: impl FnMut(&mut T, i64),
+    mut store: impl FnMut(&mut T, i64) + Copy,
 ) -> Result<(), Malformed> {
     let least = unzigzag(input.number(u64::MAX)?);
     read(input, places, move |place, number| store(place, least.wrapping_add(number as i64)))

@@ -27,16 +27,20 @@ pub(super) fn write(out: &mut Writer, run: &Run) {
         steps.push(step as u64);
         depths.push(exponent(run.words[index]) - exponent(word));
     }
-    column::write(out, steps.iter().copied());
-    column::write_signed(out, depths.iter().copied());
-    column::write(out, run.extra_words.iter().map(|&word| digits(word).into()));
-    out.burst(52 * run.extra_words.len() as u64, |burst| {
-        for &word in &run.extra_words {
-            // The last digit is a one, and goes without saying.
-            let sent = digits(word).saturating_sub(1);
-            burst.put_short((word & FRACTION) >> (52 - sent), sent);
-        }
-    });
+    column::write(out, count, |range| steps[range].iter().copied());
+    column::write_signed(out, &depths, |&depth| depth);
+    column::write(out, count, |range| run.extra_words[range].iter().map(|&word| digits(word).into()));
+    out.burst(
+        52 * run.extra_words.len() as u64,
+        #[inline(always)]
+        |burst| {
+            for &word in &run.extra_words {
+                // The last digit is a one, and goes without saying.
+                let sent = digits(word).saturating_sub(1);
+                burst.put_short((word & FRACTION) >> (52 - sent), sent);
+            }
+        },
+    );
     floats::write_signs(out, &run.extra_words);
 }
 
@@ -54,11 +58,11 @@ fn count_below(slots: &[u32], slot: u32) -> usize {
 #[inline(always)]
 pub(super) fn read(input: &mut Reader, run: &mut Run) -> Result<(), Malformed> {
     let mut index = 0u64;
-    column::read(input, &mut run.extra_words, |place, step| {
+    column::read(input, &mut run.extra_words, move |place, step| {
         index = index.saturating_add(step);
         *place = index;
     })?;
-    if index >= run.slots.len() as u64 {
+    if run.extra_words.last().is_some_and(|&last| last >= run.slots.len() as u64) {
         return Err(Malformed("a remainder belongs to no slot"));
     }
     for (slot, word) in run.extra_slots.iter_mut().zip(&mut run.extra_words) {

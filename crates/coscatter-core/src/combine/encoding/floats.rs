@@ -8,6 +8,7 @@ use super::bits::{Reader, Writer, mask, unzigzag, width, zigzag};
 use super::{column, positions};
 use crate::combine::element::SIGN;
 use crate::model::Malformed;
+use std::ops::Range;
 
 /// A pivot is sent to this many bits of the magnitudes' spread. More would not shorten the column.
 const PIVOT_DIGITS: u32 = 8;
@@ -107,11 +108,13 @@ fn write_magnitudes(out: &mut Writer, survey: &Survey, words: &[u64]) {
     let pivot = pivot >> shift | mask(coarse);
     out.put(u64::from(median.is_some()) << 12 | u64::from(coarse << 6 | shift), 13);
     out.put(pivot >> coarse, 63 - shift - coarse);
-    let distances = words.iter().map(move |word| pivot.wrapping_sub((word & !SIGN) >> shift));
+    let distances = |range: Range<usize>| {
+        words[range].iter().map(move |word| pivot.wrapping_sub((word & !SIGN) >> shift))
+    };
     if median.is_some() {
-        column::write(out, distances.map(|distance| zigzag(distance as i64)));
+        column::write(out, words.len(), |range| distances(range).map(|distance| zigzag(distance as i64)));
     } else {
-        column::write(out, distances);
+        column::write(out, words.len(), distances);
     }
 }
 
@@ -120,23 +123,27 @@ fn read_magnitudes(input: &mut Reader, words: &mut [u64]) -> Result<(), Malforme
     let (shift, coarse, either_way) = (input.get(6) as u32, input.get(6) as u32, input.get(1) == 1);
     let digits = 63u32.checked_sub(shift + coarse).ok_or(Malformed("a magnitude is wider than a word"))?;
     let pivot = input.get(digits) << coarse | mask(coarse);
-    column::read(input, words, |word, number| *word = number)?;
-    for word in words {
-        let distance = if either_way { unzigzag(*word) as u64 } else { *word };
+    column::read(input, words, move |word, number| {
+        let distance = if either_way { unzigzag(number) as u64 } else { number };
         *word = pivot.wrapping_sub(distance) << shift;
-    }
-    Ok(())
+    })
 }
 
+#[inline(always)]
 pub(super) fn write_signs(out: &mut Writer, words: &[u64]) {
-    out.burst(words.len() as u64, |burst| {
-        for chunk in words.chunks(32) {
-            let signs = chunk.iter().rev().fold(0, |signs, word| signs << 1 | word >> 63);
-            burst.put_short(signs, chunk.len() as u32);
-        }
-    });
+    out.burst(
+        words.len() as u64,
+        #[inline(always)]
+        |burst| {
+            for chunk in words.chunks(32) {
+                let signs = chunk.iter().enumerate().fold(0, |signs, (at, word)| signs | word >> 63 << at);
+                burst.put_short(signs, chunk.len() as u32);
+            }
+        },
+    );
 }
 
+#[inline(always)]
 pub(super) fn read_signs(input: &mut Reader, words: &mut [u64]) {
     for chunk in words.chunks_mut(32) {
         let signs = input.get(chunk.len() as u32);

@@ -3,6 +3,7 @@
 //! It is one stream of bits: the numbers of main entries and of extras, the slots, the main words, and
 //! the extras. Any words survive under any type; the type only says what they are likely to be.
 
+mod batch;
 mod bits;
 mod column;
 mod extras;

@@ -3,6 +3,7 @@
 use super::bits::{Reader, Writer};
 use super::column;
 use crate::model::Malformed;
+use std::ops::Range;
 
 const OUT_OF_RANGE: Malformed = Malformed("a position in a run is out of range");
 
@@ -10,24 +11,27 @@ const OUT_OF_RANGE: Malformed = Malformed("a position in a run is out of range")
 #[inline(always)]
 pub(super) fn write(out: &mut Writer, positions: &[u32]) {
     let (Some(&first), Some(&last)) = (positions.first(), positions.last()) else { return };
-    let gaps = positions.iter().zip(&positions[1..]).map(|(a, b)| u64::from(b - a - 1));
-    let holes = (last - first) as usize - gaps.len();
+    let count = positions.len() - 1;
+    let gaps = |range: Range<usize>| {
+        positions[range.clone()].iter().zip(&positions[1..][range]).map(|(a, b)| u64::from(b - a - 1))
+    };
+    let holes = (last - first) as usize - count;
     let dense = holes < positions.len() / 2;
     out.number(first.into());
     out.put(dense.into(), 1);
     if !dense {
-        return column::write(out, gaps);
+        return column::write(out, count, gaps);
     }
     // For each hole, the number of positions between it and the hole before.
     let (mut stretches, mut stretch) = (Vec::with_capacity(holes), 1);
-    for gap in gaps {
+    for gap in gaps(0..count) {
         for _ in 0..gap {
             stretches.push(std::mem::take(&mut stretch));
         }
         stretch += 1;
     }
     out.number(holes as u64);
-    column::write(out, stretches.iter().copied());
+    column::write(out, holes, |range| stretches[range].iter().copied());
 }
 
 /// Fills `positions`. Whatever the input, they are strictly increasing or there is an error.
@@ -42,7 +46,7 @@ pub(super) fn read(input: &mut Reader, positions: &mut [u32]) -> Result<(), Malf
     }
     positions[0] = at as u32;
     column::read(input, &mut positions[1..], move |position, gap| {
-        at = at.wrapping_add(gap).wrapping_add(1);
+        at = at.wrapping_add(gap.wrapping_add(1));
         *position = at as u32;
     })?;
     let increasing = positions.iter().zip(&positions[1..]).fold(true, |so_far, (a, b)| so_far & (a < b));
