@@ -110,10 +110,11 @@ fn measure(case: Case, start: &Barrier) -> String {
     }
     let mut sums = Accumulator::new(op, ty, slots, usize::MAX, false).expect("there is memory for a tile");
     let add = |sums: &mut Accumulator, pages: &[usize]| {
-        pages
-            .iter()
-            .try_for_each(|page| sums.add(&pool[page * page_entries..][..page_entries]))
-            .expect("memory");
+        let page = |page: &usize| &pool[page * page_entries..][..page_entries];
+        for (at, entries) in pages.iter().map(page).enumerate() {
+            pages.get(at + 1 + 128 / page_entries).map(page).into_iter().for_each(Accumulator::prefetch);
+            sums.add(entries).expect("memory");
+        }
     };
     let (mut run, mut bytes, mut counts) = (Run::default(), Vec::new(), [0; 3]);
     start.wait();

@@ -5,10 +5,14 @@ use super::fold::{Add, Extreme, Folded, Or};
 use super::run::{Entry, Run};
 use super::sum::{self, ExactSum};
 use super::{fold, writes::Writes};
-use crate::model::cpu::at_full_speed;
+use crate::model::cpu::{SOON, at_full_speed, prefetch};
 use crate::model::memory::{Buffer, Freed};
 use crate::model::{Op, Type};
 use bytemuck::Pod;
+use std::hint::select_unpredictable;
+
+/// How far ahead a dense tile is fetched before it is written.
+const OUTPUT_AHEAD_BYTES: usize = 4096;
 
 /// There was no memory for so many more bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,11 @@ impl Accumulator {
         with_table!(&mut self.table, table => table.add(entries))
     }
 
+    /// Starts to fetch the first of some entries. Call it a page ahead, or each [`add`](Self::add) begins by waiting for DRAM.
+    pub fn prefetch(entries: &[Entry]) {
+        entries.fetch_start();
+    }
+
     /// Adds a run, extras included. Slots are taken modulo [`slots`](Self::slots).
     pub fn add_run(&mut self, run: &Run) -> Result<(), NoMemory> {
         let parts = [(&run.slots[..], &run.words[..]), (&run.extra_slots[..], &run.extra_words[..])];
@@ -168,10 +177,15 @@ impl<T: Element> Dense<'_, T> {
         let Some(values) = self.values.get_mut(64 * nth..).filter(|values| !values.is_empty()) else {
             return;
         };
-        let count = values.len().min(64);
-        for (at, (value, &state)) in values[..count].iter_mut().zip(states).enumerate() {
-            let finished = T::from_word(word(state));
-            *value = if touched >> at & 1 == 1 { finished } else { self.fill };
+        let (count, mut finished) = (values.len().min(64), [self.fill; 64]);
+        for (at, (value, &state)) in finished.iter_mut().zip(states).enumerate() {
+            *value = select_unpredictable(touched >> at & 1 == 1, T::from_word(word(state)), self.fill);
+        }
+        (0..size_of_val(&finished) / 64)
+            .for_each(|line| prefetch::<SOON, u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line));
+        match values.first_chunk_mut() {
+            Some(whole) => *whole = finished,
+            None => values.copy_from_slice(&finished[..count]),
         }
         self.touched[nth] = touched & u64::MAX >> (64 - count);
     }

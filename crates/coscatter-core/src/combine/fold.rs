@@ -103,21 +103,20 @@ impl<F: Fold> Folded<F> {
 }
 
 impl<F: Fold> Table for Folded<F> {
-    fn add(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
+    fn add(&mut self, writes: impl Writes) -> Result<(), NoMemory> {
         let (fold, states, touched) = (self.fold, &mut self.states[..], self.touched.words());
         at_full_speed(
             #[inline(always)]
             move || {
                 let mask = slot_mask(states);
-                let mut add = |(slot, word): (usize, u64)| {
-                    states[slot & mask] = fold.add(states[slot & mask], word);
-                    mark(touched, slot & mask);
-                };
                 writes.fetch_start();
-                while let Some(four) = writes.take::<4>() {
-                    four.into_iter().for_each(&mut add);
-                }
-                writes.iter().for_each(add);
+                writes.for_each(
+                    #[inline(always)]
+                    |(slot, word)| {
+                        states[slot & mask] = fold.add(states[slot & mask], word);
+                        mark(touched, slot & mask);
+                    },
+                );
             },
         );
         Ok(())

@@ -86,7 +86,7 @@ fn list_ones(simd: Simd, words: &mut [u64], ones: usize, first_slot: u32, slots:
         _ if ones < words.len() * 3 / 2 => list_in_strides::<3>(words, first_slot, slots),
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `with_simd` names only a set that the processor has.
-        Simd::Avx512 if ones > words.len() * 4 => unsafe { list_by_compress(words, first_slot, slots) },
+        Simd::Avx512 if ones > words.len() * 2 => unsafe { list_by_compress(words, first_slot, slots) },
         _ if ones < words.len() * 5 => list_in_strides::<7>(words, first_slot, slots),
         _ => list_in_strides::<12>(words, first_slot, slots),
     }
@@ -102,7 +102,7 @@ fn list_in_strides<const STRIDE: usize>(words: &mut [u64], first_slot: u32, slot
         count += word.count_ones() as usize;
         loop {
             for slot in &mut slots[next..next + STRIDE] {
-                *slot = first_slot + 64 * at + word.trailing_zeros();
+                *slot = (first_slot + 64 * at) | word.trailing_zeros();
                 word &= word.wrapping_sub(1);
             }
             next += STRIDE;

@@ -3,11 +3,16 @@
 //! A *plane* holds one digit of all slots, uncarried. Planes are handed out as terms ask for them, so a new
 //! exponent moves nothing, and one stray value costs two planes however far away it lies.
 
-use super::wide::{self, DIGIT_BITS, DIGIT_MASK, DIGITS, Wide, digits_of};
+use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Rounding, Wide, digits_of};
 use crate::combine::accumulator::NoMemory;
+use crate::combine::touched::mark;
+use crate::combine::writes::Writes;
 use crate::model::Type;
+use crate::model::cpu::{SOON, prefetch};
 use crate::model::memory::Mapping;
 use std::ops::Range;
+
+pub(super) const BATCH: usize = 64;
 
 /// The start of a plane that does not exist. It lies beyond any memory, so a bounds check finds it.
 const ABSENT: usize = usize::MAX / 2;
@@ -20,7 +25,7 @@ pub(super) struct Limbs {
     resident_planes: usize,
     planes: usize,
     /// Where each digit's plane starts in `memory`.
-    starts: [usize; DIGITS + 1],
+    starts: [usize; DIGITS + 2],
     /// From the lowest digit that has a plane to the highest.
     places: Range<usize>,
 }
@@ -49,22 +54,42 @@ impl Limbs {
         (self.planes, self.starts, self.places) = (0, [ABSENT; _], 0..0);
     }
 
-    /// Adds a term that is not special, unless it needs a plane too many. Says whether it did.
+    /// Adds and marks up to [`BATCH`] writes. Returns a bit for each that it left for [`add`](Self::add).
+    ///
+    /// The planes outgrow the second-level cache, so all places are found and fetched before any is added to.
     #[inline(always)]
-    pub fn add(&mut self, slot: usize, word: u64) -> bool {
-        let (place, digits) = digits_of(word);
-        let (lower, upper) = (self.starts[place] + slot, self.starts[place + 1] + slot);
-        if let (Some(a), Some(b)) = (self.memory.get(lower), self.memory.get(upper))
-            && let (Some(a), Some(b)) = (a.checked_add(digits[0]), b.checked_add(digits[1]))
-        {
-            (self.memory[lower], self.memory[upper]) = (a, b);
-            return true;
+    pub fn add_batch(&mut self, writes: impl Writes, touched: &mut [u64]) -> u64 {
+        let (count, mask, memory) = (writes.len().min(BATCH), self.slots - 1, &mut self.memory[..]);
+        let (mut words, mut slots, mut places, mut digits) =
+            ([0; BATCH], [0; BATCH], [0; BATCH], [[0; BATCH]; 2]);
+        for at in 0..count {
+            (slots[at], words[at]) = (writes.get(at).0 & mask, writes.get(at).1);
         }
-        self.add_with_care(slot, word)
+        for at in 0..BATCH {
+            (places[at], [digits[0][at], digits[1][at]]) = digits_of(words[at]);
+            places[at] = if f64::from_bits(words[at]).is_finite() { places[at] } else { DIGITS };
+        }
+        let mut indices = [[0; 2]; BATCH];
+        for at in 0..count {
+            indices[at] = [self.starts[places[at]] + slots[at], self.starts[places[at] + 1] + slots[at]];
+            indices[at].iter().for_each(|&index| prefetch::<SOON, _>(memory.as_ptr(), index));
+            mark(touched, slots[at]);
+        }
+        let mut left = 0;
+        for (at, &[lower, upper]) in indices[..count].iter().enumerate() {
+            if let (Some(a), Some(b)) = (memory.get(lower), memory.get(upper))
+                && let (Some(a), Some(b)) = (a.checked_add(digits[0][at]), b.checked_add(digits[1][at]))
+            {
+                (memory[lower], memory[upper]) = (a, b);
+            } else {
+                left |= 1 << at;
+            }
+        }
+        left
     }
 
-    #[cold]
-    fn add_with_care(&mut self, slot: usize, word: u64) -> bool {
+    /// Adds a term that is not special, unless it needs a plane too many. Says whether it did.
+    pub fn add(&mut self, slot: usize, word: u64) -> bool {
         let (place, digits) = digits_of(word);
         let needed =
             [(place, digits[0]), (place + 1, digits[1])].into_iter().filter(|&(_, digit)| digit != 0);
@@ -108,11 +133,15 @@ impl Limbs {
         }
     }
 
-    /// Clears a slot, and returns the word of its sum, rounded once.
+    /// Clears the `nth` 64 slots, and returns the words of their sums, rounded once.
     #[inline(always)]
-    pub fn take_rounded(&mut self, slot: usize, ty: Type) -> u64 {
-        let digit = |start: &usize| self.memory.get_mut(start + slot).map_or(0, std::mem::take);
-        wide::round(self.places.start, self.starts[self.places.clone()].iter().map(digit), ty)
+    pub fn take_rounded(&mut self, nth: usize, ty: Type) -> [u64; 64] {
+        let mut rounding = Rounding::<64>::from(self.places.start);
+        for start in &self.starts[self.places.clone()] {
+            let digits = self.memory.get_mut(start + 64 * nth..).and_then(<[i64]>::first_chunk_mut);
+            rounding.push(&digits.map_or([0; 64], |digits| std::mem::replace(digits, [0; 64])));
+        }
+        rounding.words(ty)
     }
 
     #[inline(always)]

@@ -3,12 +3,12 @@
 //! Invariant: a slot's sum is exactly its pair, plus its limbs, plus its terms in the list.
 //! A tile passes through up to three stages as writes come, and returns to the first when it is emptied.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2;
 mod limbs;
 mod output;
 mod pair;
 mod wide;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use super::accumulator::{Dense, NoMemory, Table, table, zeroed};
 use super::element::Element;
@@ -16,8 +16,7 @@ use super::run::{Entry, Run};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
 use crate::model::Type;
-#[cfg(target_arch = "x86_64")]
-use crate::model::cpu::Simd;
+
 use crate::model::cpu::at_full_speed;
 use crate::model::memory::Buffer;
 use limbs::Limbs;
@@ -107,7 +106,10 @@ impl ExactSum {
         let end = at_full_speed(
             #[inline(always)]
             move || {
-                list.iter().for_each(|entry| mark(touched, usize::from(entry.slot) & mask));
+                list[..].for_each(
+                    #[inline(always)]
+                    |(slot, _)| mark(touched, slot & mask),
+                );
                 let mut count = 0;
                 for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
                     if words.iter().fold(0, |any, word| any | word) != 0 {
@@ -158,27 +160,23 @@ impl ExactSum {
     fn widen(&mut self) -> Result<(), NoMemory> {
         self.mark_pairs();
         self.stage = Stage::Limbs;
-        let (pairs, limbs, list, touched) =
-            (&mut self.pairs[..], &mut self.limbs, &mut self.list, self.touched.words());
-        list.retain(|entry| !limbs.add(entry.slot.into(), entry.word));
-        at_full_speed(
-            #[inline(always)]
-            move || {
-                for (at, &word) in touched.iter().enumerate() {
-                    for slot in ones(word).map(|bit| 64 * at + bit) {
-                        if pairs[slot].high.is_finite() {
-                            let Pair { high, minus_low } = std::mem::take(&mut pairs[slot]);
-                            // A zero would ask for the lowest planes. Whether there is one is a coin toss.
-                            let (parts, count) = ([high, -minus_low], 1 + usize::from(minus_low != 0.0));
-                            for part in &parts[..count] {
-                                add_to_limbs(limbs, list, slot, part.to_bits())?;
-                            }
-                        }
+        self.list.retain(|entry| !self.limbs.add(entry.slot.into(), entry.word));
+        let mut parts = [Entry::default(); 2 * 64];
+        for at in 0..self.pairs.len() / 64 {
+            let mut count = 0;
+            for slot in ones(self.touched.words()[at]).map(|bit| 64 * at + bit) {
+                if self.pairs[slot].high.is_finite() {
+                    let Pair { high, minus_low } = std::mem::take(&mut self.pairs[slot]);
+                    // Whether a part is zero is a coin toss, so write it anyway and count it or not.
+                    for part in [high, -minus_low] {
+                        parts[count] = Entry { slot: slot as u16, word: part.to_bits() };
+                        count += usize::from(part != 0.0);
                     }
                 }
-                Ok(())
-            },
-        )
+            }
+            self.add_wide(&parts[..count])?;
+        }
+        Ok(())
     }
 
     fn add_wide(&mut self, mut writes: impl Writes) -> Result<(), NoMemory> {
@@ -189,13 +187,18 @@ impl ExactSum {
             move || {
                 let mask = slot_mask(pairs);
                 writes.fetch_start();
-                while let Some([(slot, word)]) = writes.take() {
-                    mark(touched, slot & mask);
-                    if is_special(word) {
-                        pairs[slot & mask].add(word);
-                    } else {
-                        add_to_limbs(limbs, list, slot & mask, word)?;
+                while writes.len() > 0 {
+                    let (batch, later) = writes.split_at(writes.len().min(limbs::BATCH));
+                    (0..limbs::BATCH).step_by(6).for_each(|at| later.fetch(2 * limbs::BATCH + at));
+                    for (slot, word) in ones(limbs.add_batch(batch, touched)).map(|at| batch.get(at)) {
+                        if is_special(word) {
+                            pairs[slot & mask].add(word);
+                        } else {
+                            add_to_limbs(limbs, list, slot & mask, word)?;
+                        }
+                        mark(touched, slot & mask);
                     }
+                    writes = later;
                 }
                 Ok(())
             },

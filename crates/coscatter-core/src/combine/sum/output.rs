@@ -189,11 +189,11 @@ impl ExactSum {
             at_full_speed(
                 #[inline(always)]
                 move || {
-                    for (at, &word) in touched.iter().enumerate() {
-                        for slot in ones(word).map(|bit| 64 * at + bit) {
-                            let rounded = limbs.take_rounded(slot, ty);
-                            if !pairs[slot].is_touched() {
-                                pairs[slot] = Pair::of(rounded);
+                    for (nth, &word) in touched.iter().enumerate().filter(|&(_, &word)| word != 0) {
+                        let rounded = limbs.take_rounded(nth, ty);
+                        for at in ones(word) {
+                            if !pairs[64 * nth + at].is_touched() {
+                                pairs[64 * nth + at] = Pair::of(rounded[at]);
                             }
                         }
                     }
@@ -212,10 +212,13 @@ impl ExactSum {
         at_full_speed(
             #[inline(always)]
             move || match first {
-                Some(first) => words
-                    .iter_mut()
-                    .zip(&mut pairs[first..])
-                    .for_each(|(word, pair)| *word = take(pair).round(ty)),
+                Some(first) => {
+                    let pairs = &mut pairs[first..][..words.len()];
+                    for (word, pair) in words.iter_mut().zip(&*pairs) {
+                        *word = pair.round(ty);
+                    }
+                    pairs.fill(Pair::default());
+                }
                 None => words
                     .iter_mut()
                     .zip(slots)

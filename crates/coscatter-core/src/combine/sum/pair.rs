@@ -5,7 +5,7 @@ use crate::combine::element::{Element, SIGN};
 use crate::combine::run::Entry;
 use crate::combine::writes::{Write, Writes, slot_mask};
 use crate::model::Type;
-use crate::model::cpu::with_simd;
+use crate::model::cpu::Simd;
 use bytemuck::{Pod, Zeroable};
 
 /// The rounded sum, and exactly what the rounding lost. The latter is NaN if anything is not finite.
@@ -85,28 +85,28 @@ impl Pair {
 /// A bit for each pair that is touched.
 #[inline(always)]
 pub(super) fn touched(pairs: &[Pair; 64]) -> u64 {
-    (0..64).fold(0, |bits, at| bits | u64::from(pairs[at].is_touched()) << at)
+    let mut bits = 0;
+    for (at, pair) in pairs.iter().enumerate() {
+        bits |= u64::from(pair.is_touched()) << at;
+    }
+    bits
 }
 
 /// Adds `writes` to `pairs`, whose number is a power of two. There is at most one leftover for each write.
 pub(super) fn add_all(pairs: &mut [Pair], writes: impl Writes, leftover: &mut dyn FnMut(Entry)) {
     writes.fetch_start();
-    with_simd(
+    let done = match Simd::current() {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: the processor has the current set.
+        Simd::Avx512 => unsafe { super::x86::add_eights(pairs, writes, leftover) },
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: likewise.
+        Simd::Avx2 => unsafe { super::x86::add_fours(pairs, writes, leftover) },
+        _ => 0,
+    };
+    writes.split_at(done).1.for_each(
         #[inline(always)]
-        move |simd| {
-            let mut writes = match simd {
-                #[cfg(target_arch = "x86_64")]
-                // SAFETY: `with_simd` names only a set that the processor has, and both include AVX2.
-                super::Simd::Avx2 | super::Simd::Avx512 => unsafe {
-                    super::avx2::add_fours(pairs, writes, leftover)
-                },
-                _ => writes,
-            };
-            while let Some(four) = writes.take::<4>() {
-                four.into_iter().for_each(|write| add_one(pairs, write, leftover));
-            }
-            writes.iter().for_each(|write| add_one(pairs, write, leftover));
-        },
+        |write| add_one(pairs, write, leftover),
     );
 }
 

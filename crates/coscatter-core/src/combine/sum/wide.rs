@@ -42,50 +42,79 @@ pub(super) fn digits_of(word: u64) -> (usize, [i64; 2]) {
     (place as usize, digits.map(|digit| (digit ^ sign) - sign))
 }
 
-/// The word of the value of `ty` nearest to a number, whose uncarried digits start at the place `lowest`.
+/// Rounds `N` numbers side by side, without branches. It is given their uncarried digits, lowest first.
 ///
 /// Carrying makes each digit at most half the base in size. Then the highest two that count have 55 bits
-/// or more, and all below them matter only by their sign.
-#[inline(always)]
-pub(super) fn round(lowest: usize, digits: impl Iterator<Item = i64>, ty: Type) -> u64 {
-    const HALF: i64 = 1 << (DIGIT_BITS - 1);
-    let (mut carry, mut previous, mut below, mut place) = (0, 0, 0, lowest as i64);
-    let mut top = (0, 0, 0, 0);
-    let mut step = |uncarried: i64| {
-        let biased = (uncarried & DIGIT_MASK) + carry + HALF;
-        let digit = (biased & DIGIT_MASK) - HALF;
-        carry = (uncarried >> DIGIT_BITS) + (biased >> DIGIT_BITS);
-        let counts = digit != 0;
-        top = (
-            select(counts, digit, top.0),
-            select(counts, previous, top.1),
-            select(counts, below, top.2),
-            select(counts, place, top.3),
-        );
-        (below, previous, place) = (select(previous != 0, previous, below), digit, place + 1);
-    };
-    digits.for_each(&mut step);
-    step(0);
-    let (first, second, below, place) = top;
-    if first == 0 {
-        return 0;
+/// or more, and all below them matter only by their sign, which is that of the highest that is not zero.
+pub(super) struct Rounding<const N: usize> {
+    place: i64,
+    carry: [i64; N],
+    /// Twice the last digit, plus the sign of what lies below it.
+    tail: [i64; N],
+    /// The highest digit that is not zero, its place, and the tail below it.
+    top: [i64; N],
+    top_place: [i64; N],
+    top_tail: [i64; N],
+}
+
+impl<const N: usize> Rounding<N> {
+    #[inline(always)]
+    pub fn from(lowest_place: usize) -> Self {
+        let zero = [0; N];
+        Rounding {
+            place: lowest_place as i64,
+            carry: zero,
+            tail: zero,
+            top: zero,
+            top_place: zero,
+            top_tail: zero,
+        }
     }
-    let doubled = (i128::from(first) << (DIGIT_BITS + 1)) + i128::from(2 * second + below.signum());
-    let (sign, zeros) = (first as u64 & SIGN, doubled.unsigned_abs().leading_zeros());
-    let aligned = doubled.unsigned_abs() << zeros;
-    let leading = (aligned >> 64) as u64 | u64::from(aligned as u64 != 0);
-    // The bit at which the leading 53 end.
-    let bit = (place - 1) * DIGIT_BITS as i64 - 1 + (128 - 53 - i64::from(zeros));
-    let (toward_zero, rest) = match bit {
-        ..0 => (leading >> 11 >> -bit, 0),
-        0..=2045 => (double(leading >> 11, bit as usize), leading & 0x7ff),
-        _ => return sign | f64::INFINITY.to_bits(),
-    };
-    if ty == Type::F32 {
-        return round_to_f32(sign | toward_zero, rest != 0);
+
+    #[inline(always)]
+    pub fn push(&mut self, uncarried: &[i64; N]) {
+        const HALF: i64 = 1 << (DIGIT_BITS - 1);
+        for (at, uncarried) in uncarried.iter().enumerate() {
+            let biased = (uncarried & DIGIT_MASK) + self.carry[at] + HALF;
+            let (digit, tail) = ((biased & DIGIT_MASK) - HALF, self.tail[at]);
+            self.carry[at] = (uncarried >> DIGIT_BITS) + (biased >> DIGIT_BITS);
+            self.top[at] = select(digit != 0, digit, self.top[at]);
+            self.top_place[at] = select(digit != 0, self.place, self.top_place[at]);
+            self.top_tail[at] = select(digit != 0, tail, self.top_tail[at]);
+            self.tail[at] = 2 * digit + tail.signum();
+        }
+        self.place += 1;
     }
-    // A carry out of the fraction raises the exponent, up to infinity, just as it should.
-    sign | (toward_zero + u64::from(rest + (toward_zero & 1) > 0x400))
+
+    /// The words of the nearest values of `ty`.
+    #[inline(always)]
+    pub fn words(mut self, ty: Type) -> [u64; N] {
+        const TAIL_BITS: u64 = DIGIT_BITS as u64 + 1;
+        self.push(&[0; N]);
+        let mut words = [0; N];
+        for (at, word) in words.iter_mut().enumerate() {
+            let (top, sign) = (self.top[at], self.top[at] as u64 & SIGN);
+            let tail = select(top < 0, -self.top_tail[at], self.top_tail[at]);
+            // The magnitude is `high * 2^57 + low`. If `high` is zero, `low` still has 56 bits.
+            let (high, low) =
+                ((top.abs() + (tail >> TAIL_BITS)) as u64, tail as u64 & ((1 << TAIL_BITS) - 1));
+            let dropped = u64::from(64 - high.leading_zeros());
+            let leading = high << (TAIL_BITS - dropped) << 7 | (low << 7) >> dropped;
+            let sticky = u64::from((low << 7) & ((1 << dropped) - 1) != 0);
+            let zeros = u64::from((leading | 1).leading_zeros());
+            let leading = leading << zeros | sticky;
+            // The bit at which the leading 53 end. Below zero, the sum is a subnormal and exact.
+            let bit = (self.top_place[at] - 1) * DIGIT_BITS as i64 + 3 + dropped as i64 - zeros as i64;
+            let toward_zero = double(leading >> 11 >> (-bit).clamp(0, 63), bit.clamp(0, 2046) as usize);
+            let toward_zero = select(bit > 2045, f64::INFINITY.to_bits(), toward_zero);
+            let rest = select(bit > 2045, 0, leading & 0x7ff);
+            // A carry out of the fraction raises the exponent, up to infinity, just as it should.
+            let nearest = sign | (toward_zero + u64::from(rest + (toward_zero & 1) > 0x400));
+            let nearest = if ty == Type::F32 { round_to_f32(sign | toward_zero, rest != 0) } else { nearest };
+            *word = select(top == 0, 0, nearest);
+        }
+        words
+    }
 }
 
 /// The word of the `f32` nearest to a sum, from the double next to it on zero's side.
@@ -132,7 +161,9 @@ impl Wide {
     pub fn round(&mut self, ty: Type) -> u64 {
         let (sign, places, magnitude) = self.take();
         let signed = |&digit: &u64| if sign == 0 { digit as i64 } else { -(digit as i64) };
-        round(places.start, magnitude[places].iter().map(signed), ty)
+        let mut rounding = Rounding::from(places.start);
+        magnitude[places].iter().for_each(|digit| rounding.push(&[signed(digit)]));
+        rounding.words(ty)[0]
     }
 
     /// Gives `each` at least one word and at most [`MOST_WORDS`], largest first, which add up to the sum.
