@@ -166,7 +166,9 @@ fn main() {
     }
     println!("              writes |    ns a write |       ns an entry of a run  | ns/slot|  a touched slot");
     println!("case          a slot |    add  drain | encode decode  merge finish |  dense |   bits extras");
-    for &case in CASES.iter().filter(|case| args.get(2).is_none_or(|name| case.name == name)) {
+    for &case in CASES.iter().filter(|case| {
+        args.get(2).is_none_or(|name| format!("{} {}", case.name, case.writes_a_slot).starts_with(name))
+    }) {
         let start = Barrier::new(threads);
         std::thread::scope(|scope| {
             (1..threads).for_each(|_| _ = scope.spawn(|| measure(case, &start)));

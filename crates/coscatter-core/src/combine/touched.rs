@@ -85,8 +85,10 @@ fn list_ones(simd: Simd, words: &mut [u64], ones: usize, first_slot: u32, slots:
     match simd {
         _ if ones < words.len() * 3 / 2 => list_in_strides::<3>(words, first_slot, slots),
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: `with_simd` names only a set that the processor has.
-        Simd::Avx512 if ones > words.len() * 2 => unsafe { list_by_compress(words, first_slot, slots) },
+        // SAFETY: `with_simd` names only a set that the processor has, and it has just been asked for the rest.
+        Simd::Avx512 if is_x86_feature_detected!("avx512vbmi2") => unsafe {
+            list_by_compress(words, first_slot, slots)
+        },
         _ if ones < words.len() * 5 => list_in_strides::<7>(words, first_slot, slots),
         _ => list_in_strides::<12>(words, first_slot, slots),
     }
@@ -114,17 +116,22 @@ fn list_in_strides<const STRIDE: usize>(words: &mut [u64], first_slot: u32, slot
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f,popcnt")]
-#[inline]
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
 fn list_by_compress(words: &mut [u64], first_slot: u32, slots: &mut [u32]) {
-    use std::arch::x86_64::{_mm512_add_epi32, _mm512_maskz_compress_epi32, _mm512_set1_epi32};
-    let mut places = bytemuck::cast(std::array::from_fn::<u32, 16, _>(|lane| first_slot + lane as u32));
-    let mut count = 0;
-    for quarter in bytemuck::cast_slice::<u64, u16>(words) {
-        let listed: [u32; 16] = bytemuck::cast(_mm512_maskz_compress_epi32(*quarter, places));
-        slots[count..count + 16].copy_from_slice(&listed);
-        count += quarter.count_ones() as usize;
-        places = _mm512_add_epi32(places, _mm512_set1_epi32(16));
+    use std::arch::x86_64::*;
+    let (places, mut count) = (bytemuck::cast(std::array::from_fn::<u8, 64, _>(|place| place as u8)), 0);
+    for (at, word) in (0..).zip(words) {
+        let (word, first_slot) = (std::mem::take(word), _mm512_set1_epi32(first_slot as i32 + 64 * at));
+        let (mut listed, mut next) = (_mm512_maskz_compress_epi8(word, places), count);
+        count += word.count_ones() as usize;
+        loop {
+            let sixteen = _mm512_add_epi32(_mm512_cvtepu8_epi32(_mm512_castsi512_si128(listed)), first_slot);
+            slots[next..next + 16].copy_from_slice(&bytemuck::cast::<_, [u32; 16]>(sixteen));
+            next += 16;
+            if next >= count {
+                break;
+            }
+            listed = _mm512_alignr_epi32::<4>(listed, listed);
+        }
     }
-    words.fill(0);
 }

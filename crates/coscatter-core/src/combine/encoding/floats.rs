@@ -7,6 +7,7 @@
 use super::bits::{Reader, Writer, mask, unzigzag, width, zigzag};
 use super::{column, positions};
 use crate::combine::element::SIGN;
+use crate::combine::touched::ones;
 use crate::model::Malformed;
 use std::ops::Range;
 
@@ -23,9 +24,17 @@ pub(super) fn write(out: &mut Writer, words: &[u64]) {
         write_magnitudes(out, &survey, words);
     } else {
         // A zero lies a thousand binades below its neighbours, and would drag the mean with it.
-        let zeros: Vec<u32> =
-            (0..).zip(words).filter(|(_, word)| *word << 1 == 0).map(|(at, _)| at).collect();
-        let others: Vec<u64> = words.iter().copied().filter(|word| word << 1 != 0).collect();
+        let (mut zeros, mut others) = (Vec::new(), Vec::with_capacity(words.len()));
+        for (first, chunk) in (0..).step_by(64).zip(words.chunks(64)) {
+            let found =
+                chunk.iter().enumerate().fold(0, |found, (at, word)| found | u64::from(word << 1 == 0) << at);
+            let mut from = 0;
+            for at in ones(found) {
+                zeros.push(first + at as u32);
+                others.extend_from_slice(&chunk[std::mem::replace(&mut from, at + 1)..at]);
+            }
+            others.extend_from_slice(&chunk[from..]);
+        }
         out.number(zeros.len() as u64);
         positions::write(out, &zeros);
         write_magnitudes(out, &Survey::of(&others), &others);

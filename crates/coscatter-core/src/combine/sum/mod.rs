@@ -27,10 +27,12 @@ use wide::{DIGIT_BITS, DIGITS, Wide, is_special};
 const SLOTS_A_LISTED_ENTRY: usize = 4;
 /// A leftover for so many slots sends the tile to limbs. Until then, sorting the leftovers is cheaper.
 const SLOTS_A_LEFTOVER: usize = 32;
-/// A pair, the list's share, a bit to mark the slot and its share of the ranks, rounded up.
+/// A pair, its shares of the list and the ranks, and a bit to mark the slot, rounded up.
 const BASE_SLOT_BYTES: usize = 20;
-const _: () =
-    assert!(size_of::<Pair>() + size_of::<Entry>().div_ceil(SLOTS_A_LISTED_ENTRY) < BASE_SLOT_BYTES);
+const _: () = assert!(
+    size_of::<Pair>() + (size_of::<Entry>() + size_of::<u16>()).div_ceil(SLOTS_A_LISTED_ENTRY)
+        < BASE_SLOT_BYTES
+);
 
 pub(super) fn slot_bytes(span_bits: u32) -> usize {
     // The span may start anywhere in a digit, and one more digit takes the carries.
@@ -42,7 +44,7 @@ pub(super) fn slot_bytes(span_bits: u32) -> usize {
 enum Stage {
     /// Few writes. All are in the list, with their slots not yet masked.
     Listed,
-    /// Those few are on their way out. `touched` has the slots that are left, and their pairs lie side by side
+    /// Those few are on their way out. The pairs that are left lie side by side
     /// in `first..end`, where they stay in the cache. The list names pairs, not slots.
     Ranked { first: usize, end: usize },
     /// Each slot has its own pair, and the list has the leftovers. `touched` is complete only if `marked`.
@@ -61,6 +63,8 @@ pub(super) struct ExactSum {
     touched: Touched,
     /// For each word of `touched`, the ones in the words before it.
     ranks: Vec<u16>,
+    /// The slot of each pair, while they are ranked.
+    ranked_slots: Vec<u16>,
     /// Scratch, for one slot at a time.
     wide: Wide,
 }
@@ -77,40 +81,23 @@ impl ExactSum {
             list,
             touched: Touched::new(slots)?,
             ranks: zeroed(slots / 64)?,
+            ranked_slots: zeroed(slots / SLOTS_A_LISTED_ENTRY)?,
             wide: Wide::ZERO,
         })
     }
 
-    /// Adds the listed writes to the pairs that `place` names, and leaves the leftovers in the list.
-    #[inline(always)]
-    fn add_listed(pairs: &mut [Pair], list: &mut Vec<Entry>, place: impl Fn(usize) -> usize) {
-        const BATCH: usize = 256;
-        let (mut places, mut words, mut kept) = ([0; BATCH], [0; BATCH], 0);
-        for start in (0..list.len()).step_by(BATCH) {
-            let count = BATCH.min(list.len() - start);
-            for ((entry, to), word) in list[start..start + count].iter().zip(&mut places).zip(&mut words) {
-                (*to, *word) = (place(entry.slot.into()) as u32, entry.word);
-            }
-            pair::add_all(pairs, (&places[..count], &words[..count]), &mut |leftover| {
-                list[kept] = leftover;
-                kept += 1;
-            });
-        }
-        list.truncate(kept);
-    }
-
     /// From `Listed` to `Ranked`: a counting sort, in which a slot's place is the number of touched slots below it.
     fn rank(&mut self) {
-        let (mask, touched) = (slot_mask(&self.pairs), self.touched.words());
-        let (pairs, list, ranks) = (&mut self.pairs[..], &mut self.list, &mut self.ranks[..]);
-        let end = at_full_speed(
+        let (pairs, list, touched) = (&mut self.pairs[..], &mut self.list[..], self.touched.words());
+        let (ranks, slots) = (&mut self.ranks[..touched.len()], &mut self.ranked_slots[..]);
+        let (end, leftovers) = at_full_speed(
             #[inline(always)]
             move || {
-                list[..].for_each(
+                let (mask, mut count, mut leftovers) = (slot_mask(pairs), 0, 0);
+                list.for_each(
                     #[inline(always)]
                     |(slot, _)| mark(touched, slot & mask),
                 );
-                let mut count = 0;
                 for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
                     if words.iter().fold(0, |any, word| any | word) != 0 {
                         for (word, rank) in words.iter().zip(ranks) {
@@ -118,38 +105,53 @@ impl ExactSum {
                         }
                     }
                 }
-                Self::add_listed(
-                    pairs,
-                    list,
-                    #[inline(always)]
-                    |slot| {
-                        let (at, below) = ((slot & mask) / 64, (1 << (slot % 64)) - 1);
-                        usize::from(ranks[at]) + (touched[at] & below).count_ones() as usize
-                    },
-                );
-                count
+                // Ranks come first, a batch at a time. In one loop each read waited for the address of the last store.
+                let mut places = [0; 256];
+                for start in (0..list.len()).step_by(places.len()) {
+                    for (place, entry) in places.iter_mut().zip(&list[start..]) {
+                        let slot = usize::from(entry.slot) & mask;
+                        let below = touched[slot / 64] & ((1 << (slot % 64)) - 1);
+                        *place = ranks[slot / 64] + below.count_ones() as u16;
+                    }
+                    for (at, &rank) in (start..list.len()).zip(&places) {
+                        let Entry { slot, word } = list[at];
+                        slots[usize::from(rank)] = slot & mask as u16;
+                        if let Some(word) = pairs[usize::from(rank)].add_likely_first(word) {
+                            list[leftovers] = Entry { slot: rank, word };
+                            leftovers += 1;
+                        }
+                    }
+                }
+                touched.fill(0);
+                (count, leftovers)
             },
         );
+        self.list.truncate(leftovers);
         self.stage = Stage::Ranked { first: 0, end };
     }
 
     /// From `Listed` or `Ranked` to `Pairs`.
     fn spread(&mut self) {
         match self.stage {
-            Stage::Listed => Self::add_listed(&mut self.pairs, &mut self.list, |slot| slot),
-            Stage::Ranked { mut end, .. } => {
-                // From the top down, since a pair's slot is never below its rank.
-                self.sort_list();
-                let mut leftovers = self.list.iter_mut().peekable();
-                for (at, word) in self.touched.words().iter().enumerate().rev() {
-                    for slot in ones(word.reverse_bits()).map(|bit| 64 * at + 63 - bit) {
-                        end -= 1;
-                        self.pairs.swap(end, slot);
-                        while let Some(leftover) = leftovers.next_if(|entry| usize::from(entry.slot) == end) {
-                            leftover.slot = slot as u16;
-                        }
-                    }
+            Stage::Listed => {
+                // The leftovers take the place of writes that have been read.
+                let (mut batch, mut leftovers) = ([Entry::default(); 256], 0);
+                for start in (0..self.list.len()).step_by(batch.len()) {
+                    let count = batch.len().min(self.list.len() - start);
+                    batch[..count].copy_from_slice(&self.list[start..start + count]);
+                    pair::add_all(&mut self.pairs, &batch[..count], &mut |leftover| {
+                        self.list[leftovers] = leftover;
+                        leftovers += 1;
+                    });
                 }
+                self.list.truncate(leftovers);
+            }
+            Stage::Ranked { first, end } => {
+                // From the top down, since a pair's slot is never below its rank.
+                (first..end).rev().for_each(|rank| self.pairs.swap(rank, self.ranked_slots[rank].into()));
+                self.list
+                    .iter_mut()
+                    .for_each(|entry| entry.slot = self.ranked_slots[usize::from(entry.slot)]);
             }
             Stage::Pairs { .. } | Stage::Limbs => return,
         }
@@ -321,6 +323,9 @@ impl Table for ExactSum {
 
     fn bytes(&self) -> usize {
         let tables = size_of_val(&self.pairs[..]) + size_of_val(&self.ranks[..]) + self.touched.bytes();
-        tables + self.limbs.bytes() + self.list.capacity() * size_of::<Entry>()
+        tables
+            + size_of_val(&self.ranked_slots[..])
+            + self.limbs.bytes()
+            + self.list.capacity() * size_of::<Entry>()
     }
 }

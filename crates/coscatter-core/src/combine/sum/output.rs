@@ -14,19 +14,24 @@ use std::mem::take;
 const BATCH: usize = 256;
 
 impl ExactSum {
-    /// Completes `touched`, and says where the first pair is if the pairs are ranked.
-    fn prepare(&mut self) -> Option<usize> {
-        if self.stage == Stage::Listed {
-            self.rank();
+    /// Replaces `slots` with the lowest touched ones, and says where the first one's pair is if the pairs are ranked.
+    fn take_slots(&mut self, limit: usize, slots: &mut Vec<u32>) -> Option<usize> {
+        if let Stage::Ranked { first, end } = self.stage {
+            slots.clear();
+            slots.extend(self.ranked_slots[first..end].iter().take(limit).map(|&slot| u32::from(slot)));
+            return Some(first);
         }
         self.mark_pairs();
-        if let Stage::Ranked { first, .. } = self.stage { Some(first) } else { None }
+        self.touched.take(limit, slots);
+        None
     }
 
     pub(super) fn drain_lowest(&mut self, max_entries: usize, run: &mut Run) -> bool {
-        let first = self.prepare();
+        if self.stage == Stage::Listed {
+            self.rank();
+        }
+        let first = self.take_slots(max_entries, &mut run.slots);
         self.sort_list();
-        self.touched.take(max_entries, &mut run.slots);
         at_full_speed(
             #[inline(always)]
             || {
@@ -42,12 +47,14 @@ impl ExactSum {
                 }
             },
         );
-        self.touched.put_back(&run.slots[run.words.len()..]);
+        let empty = if let Stage::Ranked { first, end } = &mut self.stage {
+            *first += run.words.len();
+            first == end
+        } else {
+            self.touched.put_back(&run.slots[run.words.len()..]);
+            self.touched.is_empty()
+        };
         run.slots.truncate(run.words.len());
-        if let Stage::Ranked { first, .. } = &mut self.stage {
-            *first += run.slots.len();
-        }
-        let empty = self.touched.is_empty();
         if empty {
             debug_assert!(self.list.is_empty(), "a leftover belongs to no touched slot");
             self.reset();
@@ -203,9 +210,11 @@ impl ExactSum {
     }
 
     pub(super) fn finish_touched(&mut self, run: &mut Run) {
-        let first = self.prepare();
+        if self.stage == Stage::Listed {
+            self.rank();
+        }
         self.round_into_pairs();
-        self.touched.take(usize::MAX, &mut run.slots);
+        let first = self.take_slots(usize::MAX, &mut run.slots);
         let (ty, pairs) = (self.ty, &mut self.pairs[..]);
         run.words.resize(run.slots.len(), 0);
         let (slots, words) = (&run.slots[..], &mut run.words[..]);
