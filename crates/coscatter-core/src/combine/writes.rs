@@ -2,8 +2,6 @@
 
 use super::run::Entry;
 use crate::model::cpu::{SOON, prefetch};
-#[cfg(target_arch = "x86_64")]
-use std::arch::x86_64::{__m256i, __m512d, _mm512_castsi512_si256, _mm512_permutex2var_epi16};
 
 /// A slot, which may be any number until it is masked, and a word.
 pub(super) type Write = (usize, u64);
@@ -26,25 +24,18 @@ pub(super) trait Writes: Copy {
 
     /// Removes the first `N` writes, if there are so many, and fetches ahead.
     #[inline(always)]
-    fn take_part<const N: usize>(&mut self) -> Option<Self> {
+    fn take<const N: usize>(&mut self) -> Option<[Write; N]> {
         if self.len() < N {
             return None;
         }
-        (0..N).step_by(4).for_each(|at| self.fetch(INPUT_AHEAD + at));
-        let (first, rest) = self.split_at(N);
+        self.fetch(INPUT_AHEAD);
+        let ((first, rest), mut writes) = (self.split_at(N), [(0, 0); N]);
         *self = rest;
-        Some(first)
-    }
-
-    /// Like [`take_part`](Self::take_part), and reads them.
-    #[inline(always)]
-    fn take<const N: usize>(&mut self) -> Option<[Write; N]> {
-        let (first, mut writes) = (self.take_part::<N>()?, [(0, 0); N]);
         writes.iter_mut().enumerate().for_each(|(at, write)| *write = first.get(at));
         Some(writes)
     }
 
-    /// Reads several writes before `each` stores anything, or the next read may wait for that store's address.
+    /// Visits them all, and fetches ahead once a cache line.
     #[inline(always)]
     fn for_each(mut self, mut each: impl FnMut(Write)) {
         while let Some([a, b, c, d, e, f]) = self.take() {
@@ -62,13 +53,6 @@ pub(super) trait Writes: Copy {
 
     /// Appends them to a list, which has the room.
     fn append_to(self, list: &mut Vec<Entry>);
-
-    /// The slots and the words of the first eight.
-    ///
-    /// # Safety
-    /// The processor must have AVX-512 F and BW.
-    #[cfg(target_arch = "x86_64")]
-    unsafe fn vectors(self) -> (__m256i, __m512d);
 }
 
 impl Writes for &[Entry] {
@@ -97,31 +81,6 @@ impl Writes for &[Entry] {
         self.fetch_start();
         list.extend_from_slice(self);
     }
-
-    #[cfg(target_arch = "x86_64")]
-    #[target_feature(enable = "avx512f,avx512bw")]
-    #[inline]
-    unsafe fn vectors(self) -> (__m256i, __m512d) {
-        use bytemuck::{cast, pod_read_unaligned as read};
-        /// Picks `width` of each entry's five 16-bit parts, from `first` on. The second load starts at part 8.
-        const fn picks(first: u16, width: u16, lane_width: u16) -> [u16; 32] {
-            let (mut picks, mut at) = ([0; 32], 0);
-            while at < 8 * lane_width {
-                let part = 5 * (at / lane_width) + first + at % width;
-                picks[at as usize] = if part < 32 { part } else { part + 24 };
-                at += 1;
-            }
-            picks
-        }
-        let bytes: &[u8] = bytemuck::cast_slice(&self[..8]);
-        let (front, back) = (read(&bytes[..64]), read(&bytes[16..]));
-        // A slot fills both halves of its lane, until it is masked.
-        let slots = _mm512_permutex2var_epi16(front, cast(const { picks(0, 1, 2) }), back);
-        (
-            _mm512_castsi512_si256(slots),
-            cast(_mm512_permutex2var_epi16(front, cast(const { picks(1, 4, 4) }), back)),
-        )
-    }
 }
 
 /// A run's slots and words. What one has beyond the other's length is ignored.
@@ -148,13 +107,6 @@ impl Writes for (&[u32], &[u64]) {
 
     fn append_to(self, list: &mut Vec<Entry>) {
         list.extend(self.0.iter().zip(self.1).map(|(&slot, &word)| Entry { slot: slot as u16, word }));
-    }
-
-    #[cfg(target_arch = "x86_64")]
-    #[inline(always)]
-    unsafe fn vectors(self) -> (__m256i, __m512d) {
-        use bytemuck::{cast_slice, pod_read_unaligned as read};
-        (read(cast_slice(&self.0[..8])), read(cast_slice(&self.1[..8])))
     }
 }
 

@@ -195,3 +195,21 @@ fn a_tiny_run_has_a_tiny_header() {
         assert!(bytes <= 9 * count as usize + 8, "{bytes} bytes for {count} entries");
     }
 }
+
+/// Stored blocks are encoded runs, so the bytes may change only with the version of the store's format.
+#[test]
+fn the_format_stays_as_it_is() {
+    let mut digest = 0;
+    for (count, gap, bits) in (0..200).map(|i| (i * i / 9, 1 << (i % 12), i % 64)) {
+        let dice = |i: u64| mix(i ^ count << 32);
+        let slots: Vec<_> = (0..count).map(|i| (i * gap + i / 9 + dice(i) % gap) as u32).collect();
+        let extra_slots: Vec<_> = slots.iter().copied().filter(|slot| slot % 7 == 0).collect();
+        let extra_words = extra_slots.iter().map(|&slot| dice(slot.into()) << 45).collect();
+        let words = (0..count).map(|i| (dice(!i) >> bits) / (1 + dice(i) % 9)).collect();
+        let run = Run { slots, words, extra_slots, extra_words };
+        for ty in [Type::F64, Type::U64] {
+            digest = encoded(ty, &run).iter().fold(digest, |digest, &byte| mix(digest ^ u64::from(byte)));
+        }
+    }
+    assert_eq!(digest, 12_477_960_303_823_587_246);
+}

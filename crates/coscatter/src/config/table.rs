@@ -26,12 +26,12 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),
     ("COSCATTER_KEEP", |config, text| number(text).map(|keep| config.keep = keep)),
-    ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_TIMEOUT", |config, text| duration(text).map(|time| config.timeout = time)),
     ("COSCATTER_JOIN_TIMEOUT", |config, text| duration(text).map(|time| config.join_timeout = time)),
     ("COSCATTER_DEADLINE", |config, text| text::duration_or_none(text).map(|time| config.deadline = time)),
     ("COSCATTER_LOG", |config, text| choice(text, LEVELS).map(|level| config.log = level)),
     ("COSCATTER_RECORD", |config, text| text::name(text).map(|path| config.record = Some(path.into()))),
+    ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_RESTARTS", |config, text| number(text).map(|count| config.restarts = count)),
     #[cfg(debug_assertions)]
     ("COSCATTER_PLANTED", |config, text| choice(text, BUGS).map(|bug| config.planted = Some(bug))),

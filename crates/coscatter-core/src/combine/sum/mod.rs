@@ -105,21 +105,14 @@ impl ExactSum {
                         }
                     }
                 }
-                // Ranks come first, a batch at a time. In one loop each read waited for the address of the last store.
-                let mut places = [0; 256];
-                for start in (0..list.len()).step_by(places.len()) {
-                    for (place, entry) in places.iter_mut().zip(&list[start..]) {
-                        let slot = usize::from(entry.slot) & mask;
-                        let below = touched[slot / 64] & ((1 << (slot % 64)) - 1);
-                        *place = ranks[slot / 64] + below.count_ones() as u16;
-                    }
-                    for (at, &rank) in (start..list.len()).zip(&places) {
-                        let Entry { slot, word } = list[at];
-                        slots[usize::from(rank)] = slot & mask as u16;
-                        if let Some(word) = pairs[usize::from(rank)].add_likely_first(word) {
-                            list[leftovers] = Entry { slot: rank, word };
-                            leftovers += 1;
-                        }
+                for at in 0..list.len() {
+                    let (slot, word) = (usize::from(list[at].slot) & mask, list[at].word);
+                    let below = touched[slot / 64] & ((1 << (slot % 64)) - 1);
+                    let rank = usize::from(ranks[slot / 64]) + below.count_ones() as usize;
+                    slots[rank] = slot as u16;
+                    if let Some(word) = pairs[rank].add_likely_first(word) {
+                        list[leftovers] = Entry { slot: rank as u16, word };
+                        leftovers += 1;
                     }
                 }
                 touched.fill(0);

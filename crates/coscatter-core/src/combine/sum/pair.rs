@@ -108,11 +108,8 @@ pub(super) fn add_all(pairs: &mut [Pair], writes: impl Writes, leftover: &mut dy
     writes.fetch_start();
     let done = match Simd::current() {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has the current set.
-        Simd::Avx512 => unsafe { super::x86::add_eights(pairs, writes, leftover) },
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: likewise.
-        Simd::Avx2 => unsafe { super::x86::add_fours(pairs, writes, leftover) },
+        // SAFETY: the processor has the current set, and both include AVX2.
+        Simd::Avx2 | Simd::Avx512 => unsafe { super::x86::add_fours(pairs, writes, leftover) },
         _ => 0,
     };
     writes.split_at(done).1.for_each(

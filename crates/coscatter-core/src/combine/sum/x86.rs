@@ -1,4 +1,4 @@
-//! [`Pair::add`] in four and eight lanes. The compiler does not find this by itself.
+//! [`Pair::add`] in four lanes. The compiler does not find this by itself, and eight lanes were slower.
 //!
 //! A group with a repeated slot or a leftover changes nothing, and is then added one by one.
 
@@ -28,52 +28,15 @@ pub(super) fn add_fours(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn
             }
         }
         let done = all.len() - writes.len() - 4;
-        writes = all.split_at(done + add_slowly::<4>(pairs, all.split_at(done).1, leftover)).1;
+        writes = all.split_at(done + add_slowly(pairs, all.split_at(done).1, leftover)).1;
     }
     all.len() - writes.len()
 }
 
-/// Adds the writes eight at a time, and returns how many it added.
-#[target_feature(enable = "avx2,bmi1,bmi2,avx512f,avx512bw,avx512cd,avx512dq,avx512vl")]
-pub(super) fn add_eights(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn FnMut(Entry)) -> usize {
-    let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
-    while let Some(eight) = writes.take_part::<8>() {
-        // SAFETY: this function has the features.
-        let (slots, terms) = unsafe { eight.vectors() };
-        let repeats = _mm256_conflict_epi32(_mm256_and_si256(slots, _mm256_set1_epi32(mask as i32)));
-        let [a, b, c, d, e, f, g, h] = [0, 1, 2, 3, 4, 5, 6, 7].map(|at| eight.get(at).0 & mask);
-        let (evens, odds) =
-            (cast([pairs[a], pairs[c], pairs[e], pairs[g]]), cast([pairs[b], pairs[d], pairs[f], pairs[h]]));
-        let (old_high, minus_low) = (_mm512_unpacklo_pd(evens, odds), _mm512_unpackhi_pd(evens, odds));
-        let high = _mm512_add_pd(old_high, terms);
-        let term_part = _mm512_sub_pd(high, old_high);
-        let remainder = _mm512_add_pd(
-            _mm512_sub_pd(old_high, _mm512_sub_pd(high, term_part)),
-            _mm512_sub_pd(terms, term_part),
-        );
-        let low = _mm512_sub_pd(remainder, minus_low);
-        let fits = _mm512_cmpeq_pd_mask(_mm512_add_pd(low, minus_low), remainder)
-            & _mm512_cmpeq_pd_mask(_mm512_sub_pd(remainder, low), minus_low);
-        if _mm256_testz_si256(repeats, repeats) == 1 && fits == u8::MAX {
-            let minus_low = _mm512_xor_pd(low, _mm512_set1_pd(-0.0));
-            [pairs[a], pairs[c], pairs[e], pairs[g]] = cast(_mm512_unpacklo_pd(high, minus_low));
-            [pairs[b], pairs[d], pairs[f], pairs[h]] = cast(_mm512_unpackhi_pd(high, minus_low));
-        } else {
-            let done = all.len() - writes.len() - 8;
-            writes = all.split_at(done + add_slowly::<8>(pairs, all.split_at(done).1, leftover)).1;
-        }
-    }
-    all.len() - writes.len()
-}
-
-/// Adds the first `N` writes one by one, or a longer streak to one slot. Returns how many it added.
+/// Adds the first four writes one by one, or a longer streak to one slot. Returns how many it added.
 #[target_feature(enable = "avx2,bmi1,bmi2")]
 #[inline(never)]
-fn add_slowly<const N: usize>(
-    pairs: &mut [Pair],
-    all: impl Writes,
-    leftover: &mut dyn FnMut(Entry),
-) -> usize {
+fn add_slowly(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn FnMut(Entry)) -> usize {
     let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
     let slot = all.get(0).0;
     if all.len() >= STREAK && ((slot ^ all.get(1).0) | (slot ^ all.get(STREAK - 1).0)) & mask == 0 {
@@ -95,7 +58,7 @@ fn add_slowly<const N: usize>(
             pairs[slot & mask].add(0);
         }
     }
-    if let Some(group) = writes.take::<N>() {
+    if let Some(group) = writes.take::<4>() {
         for write in group {
             add_one(pairs, write, leftover);
         }
