@@ -54,7 +54,8 @@ A dial to a rank of the same host used to fall back on TCP whenever the local so
 A page is resident in every process that has read it, but promise 15 counts it once, at its owner. The chaos client adds
 up `smaps` without the read-only pools. `coscatter bench` needs the kernel's *peak*, which can't be had by mapping. Taking off
 the views at the end of a step would hide an early peak. So it restarts the peak whenever the views have changed, and
-takes off the smaller of their sizes at the two ends: exact in a steady job, and otherwise too high.
+takes off the smaller of their sizes at the two ends: exact in a steady job, and otherwise too high. Rings count at their
+full size. Reading `smaps` after each step to be exact about them took 2.6% of the benchmark's processor time.
 
 ## How it is tested
 

@@ -101,6 +101,7 @@ five rows were edits to the source.
 - By `perf`, the copy out of the pool, the kernel's two copies and its clearing of new socket pages are nearly half of the
   work, the adding is a third, and the two checksums a tenth.
 - **The wrong guess was that shorter turns would keep received bytes in the cache.** It made no difference that the noise lets one see.
+  Whole rounds agree: `4x2 0 calm 4e6 1.6e7` took 0.146 and 0.163 s with turns of 4 MiB, and 0.193 and 0.169 s with 512 KiB.
 - **Checksums stay, also within a host.** They cost about 0.3 ns at each end, writes no longer pass through the rings, and
   the simulator damages frames on every link.
 - A buffer has one of four sizes for each power of two, so a held payload can take a quarter more than its length.

@@ -51,19 +51,26 @@ impl HighWater {
         }
     }
 
-    /// The peak, with the rings as they are now, since they only grow. And the shared memory that is its own now.
+    /// The peak, and the shared memory that is its own now. Both count the rings at the most that they can hold:
+    /// `smaps` would be exact, but takes milliseconds from ranks that are still in their step.
     pub fn finish(mut self) -> [u64; 2] {
         self.look();
-        let views = view_bytes(&fs::read_to_string("/proc/self/smaps").unwrap_or_default());
+        let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        let views = self.shared_beside_pool().saturating_sub(ring_bytes(&maps));
         let rings = self.shared_beside_pool().saturating_sub(views);
         [self.peak_bytes + rings, (status("RssShmem:") << 10).saturating_sub(views)]
     }
 }
 
-fn view_bytes(smaps: &str) -> u64 {
-    let is_pool = |mapping: &&str| mapping.lines().next().is_some_and(|line| line.contains(POOL));
-    let kib = |mapping: &str| mapping.split("\nRss:").nth(1)?.split_whitespace().next()?.parse::<u64>().ok();
-    smaps.split(" r--s ").skip(1).filter(is_pool).filter_map(kib).sum::<u64>() << 10
+/// The size of all shared mappings that are not pools.
+fn ring_bytes(maps: &str) -> u64 {
+    let bytes = |line: &str| {
+        let (range, rest) = line.split_once(' ')?;
+        let (start, end) = range.split_once('-')?;
+        let size = u64::from_str_radix(end, 16).ok()? - u64::from_str_radix(start, 16).ok()?;
+        (rest.split(' ').next()?.ends_with('s') && !rest.contains(POOL)).then_some(size)
+    };
+    maps.lines().filter_map(bytes).sum()
 }
 
 #[cfg(test)]
@@ -71,14 +78,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_pools_that_cannot_be_written_are_views() {
-        let mapping = |access, name, kib| {
-            format!("1-2 {access} 0 00:01 7 /memfd:coscatter-{name}\nSize: 99 kB\nRss: {kib} kB\n")
-        };
-        let kinds = [("r--s", "pool", 1), ("rw-s", "pool", 2), ("r--s", "rings", 4), ("r--s", "pool", 8)];
-        assert_eq!(
-            view_bytes(&kinds.map(|(access, name, kib)| mapping(access, name, kib)).concat()),
-            9 << 10
-        );
+    fn every_shared_mapping_but_a_pool_counts_as_a_ring() {
+        let maps = "10-11 r--s 0 00:01 7 /memfd:coscatter-pool (deleted)\n\
+                    10-12 rw-s 0 00:01 8 /memfd:coscatter-rings (deleted)\n\
+                    10-14 rw-p 0 00:00 0 [heap]\n\
+                    10-20 r--s 0 00:01 9 /dev/shm/other";
+        assert_eq!(ring_bytes(maps), 2 + 16);
     }
 }
