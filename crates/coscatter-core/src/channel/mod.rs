@@ -169,11 +169,6 @@ impl Channels {
         self.transmit(now, to, lane, payload, None);
     }
 
-    /// Sends bulk that more will follow at once. The acknowledgement of the last will do for all.
-    pub fn send_before_more(&mut self, now: Time, to: Rank, payload: Bytes) {
-        self.transmit(now, to, Lane::Bulk, payload, Some(false));
-    }
-
     /// Sends bulk to another rank when the link has room, perhaps after later messages.
     pub fn reply(&mut self, now: Time, to: Rank, payload: Bytes) {
         if self.is_far(to) { self.trickle.push(to, payload) } else { self.send(now, to, Lane::Bulk, payload) }
@@ -190,7 +185,7 @@ impl Channels {
     ) -> Option<u32> {
         self.open(to)?;
         let paced = if lane == Lane::Bulk && self.is_far(to) { HEADER_BYTES + payload.len() } else { 0 };
-        let is_filling = paced > 0 && self.pacer.sent(paced);
+        let is_filling = paced > 0 && self.pacer.sent(now, paced);
         let sum = checksum(&payload);
         let peer = self.peers.get_mut(&to)?;
         let greets = paced > 0 && peer.came_from.is_none() && self.strangers.insert(to);
@@ -207,12 +202,7 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
-    /// Says whether bulk will go to one receiver at a time, in bursts.
-    pub fn expect_bursts(&mut self, is_bursty: bool) {
-        self.pacer.is_bursty = is_bursty;
-    }
-
-    /// Whether the links to other hosts have been seen to take data as fast as a core can encode it.
+    /// Whether the links to other hosts take data as fast as a core can encode it, as far as is known.
     pub fn is_fast(&self) -> bool {
         self.pacer.is_fast()
     }

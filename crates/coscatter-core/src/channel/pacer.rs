@@ -1,64 +1,64 @@
-//! How much bulk data a rank may have in flight to other hosts.
+//! How much bulk data a rank may have in flight to other hosts: a window that follows the delivery rate.
 //!
 //! Links drop packets when many senders fill one queue, and TCP then stalls for whole timeouts. So a
-//! rank keeps in flight only what was delivered in the last period: enough to keep any link busy, and
+//! rank keeps in flight only what is delivered in a fixed time: enough to keep any link busy, and
 //! too little to overflow a queue. A slow receiver holds up its senders, who then wait.
 //!
 //! A fixed amount is added. Without it, whichever rank of a host got ahead would keep its larger share of
 //! the link, and the others would be left to finish alone. With it, their shares become equal.
+//!
+//! The rate is measured only while acknowledgements are being waited for, as in BBR, so the time that a
+//! program computes between its rounds says nothing about the link.
 
 use crate::model::Time;
 use std::time::Duration;
 
+/// The time in flight beyond the fixed amount, and the longest over which the rate is measured.
 const TARGET: Duration = Duration::from_millis(30);
+/// A fast link is measured over so many bytes, so that short rounds tell something too.
+const SAMPLE_BYTES: usize = 1 << 20;
 /// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
 const LEAST_FLIGHT: Duration = Duration::from_millis(75);
-/// But bursts put a whole window on two or three receivers, whose queues would overflow when several meet.
-const LEAST_FLIGHT_IN_BURSTS: Duration = Duration::from_millis(50);
 /// The fixed amount, for all the ranks of a host together.
 const HOST_FLOOR_BYTES: usize = 640 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
-/// A link that delivers this much of one rank's keeps up with its encoding.
-const FAST_BYTES_PER_S: f64 = 64e6;
-/// But one of many ranks can have a link to itself for a while, and must then see more than a gigabit's.
-const FAST_AMONG_MANY: (usize, f64) = (4, 160e6);
-/// The speed is judged over several periods, since a burst of late acknowledgements can look fast.
+/// A link that delivers this much of one rank's takes less time over an entry than encoding it would.
+const FAST_BYTES_PER_S: f64 = 100e6;
+/// The speed is judged over several samples, since a burst of late acknowledgements can look fast.
 const FAST_SCORE: u8 = 3;
 
 pub(super) struct Pacer {
-    pub is_bursty: bool,
     in_flight: usize,
     window: usize,
     floor: usize,
     ceiling: usize,
-    fast_bytes_per_s: f64,
-    period_start: Time,
-    delivered_in_period: usize,
-    /// Up by two for a fast period, and down by one for a slow one that ended with a full window.
+    /// Since when enough is in flight to be acknowledged at once.
+    busy_since: Option<Time>,
+    /// The sample that is being taken.
+    busy: Duration,
+    delivered: usize,
+    /// Up by two for a fast sample, and down by one for a slow one. A link counts as fast until it is seen not to be.
     score: u8,
 }
 
 impl Pacer {
     pub fn new(ceiling: usize) -> Pacer {
-        let (floor, period_start) = (RANK_FLOOR_BYTES, Time::ZERO);
+        let (floor, busy) = (RANK_FLOOR_BYTES, Duration::ZERO);
         Pacer {
-            is_bursty: false,
             in_flight: 0,
             window: floor,
             floor,
             ceiling,
-            fast_bytes_per_s: FAST_BYTES_PER_S,
-            period_start,
-            delivered_in_period: 0,
-            score: 0,
+            busy_since: None,
+            busy,
+            delivered: 0,
+            score: FAST_SCORE,
         }
     }
 
     pub fn share_link(&mut self, ranks_on_host: usize) {
         self.floor = (HOST_FLOOR_BYTES / ranks_on_host).max(RANK_FLOOR_BYTES).min(self.ceiling);
         self.window = self.floor;
-        let (many, fast_among_many) = FAST_AMONG_MANY;
-        self.fast_bytes_per_s = if ranks_on_host >= many { fast_among_many } else { FAST_BYTES_PER_S };
     }
 
     pub fn room_bytes(&self) -> usize {
@@ -69,35 +69,40 @@ impl Pacer {
         self.score >= FAST_SCORE
     }
 
-    /// Counts a frame in, and says whether its acknowledgement is needed soon.
-    pub fn sent(&mut self, bytes: usize) -> bool {
-        self.in_flight += bytes;
+    fn is_busy(&self) -> bool {
         self.in_flight > self.floor / 4
+    }
+
+    /// Counts a frame in, and says whether its acknowledgement is needed soon.
+    pub fn sent(&mut self, now: Time, bytes: usize) -> bool {
+        self.in_flight += bytes;
+        self.busy_since = self.busy_since.or(self.is_busy().then_some(now));
+        self.is_busy()
     }
 
     pub fn abandoned(&mut self, bytes: usize) {
         self.in_flight -= bytes;
+        self.busy_since = self.busy_since.filter(|_| self.is_busy());
     }
 
     pub fn delivered(&mut self, now: Time, bytes: usize) {
-        let was_full = self.room_bytes() == 0;
         self.in_flight -= bytes;
-        self.delivered_in_period += bytes;
-        let elapsed = now.saturating_sub(self.period_start);
-        if elapsed < TARGET {
-            self.window = self.window.max(self.floor + self.delivered_in_period);
+        let Some(since) = self.busy_since else { return };
+        self.busy_since = self.is_busy().then_some(now);
+        (self.busy, self.delivered) = (self.busy + now.saturating_sub(since), self.delivered + bytes);
+        if self.busy < TARGET && self.delivered < SAMPLE_BYTES {
+            self.window = self.window.max(self.floor + self.delivered);
         } else {
-            let rate = self.delivered_in_period as f64 / elapsed.as_secs_f64();
-            if rate >= self.fast_bytes_per_s {
-                self.score = (self.score + 2).min(2 * FAST_SCORE);
-            } else if was_full {
-                self.score = self.score.saturating_sub(1);
-            }
+            let rate = std::mem::take(&mut self.delivered) as f64
+                / std::mem::take(&mut self.busy).as_secs_f64().max(1e-6);
+            self.score = match rate >= FAST_BYTES_PER_S {
+                true => (self.score + 2).min(2 * FAST_SCORE),
+                false => self.score.saturating_sub(1),
+            };
             let sent_in = |time: Duration| (rate * time.as_secs_f64()) as usize;
-            let least = if self.is_bursty { LEAST_FLIGHT_IN_BURSTS } else { LEAST_FLIGHT };
-            // A pause in a fast flow says nothing about the link, so the window closes only by halves.
-            self.window = (self.floor + sent_in(TARGET)).max(sent_in(least)).max(self.window / 2);
-            (self.period_start, self.delivered_in_period) = (now, 0);
+            // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
+            let wanted = (self.floor + sent_in(TARGET)).max(sent_in(LEAST_FLIGHT));
+            self.window = wanted.clamp(self.window / 2, self.window.saturating_mul(4));
         }
         self.window = self.window.min(self.ceiling);
     }

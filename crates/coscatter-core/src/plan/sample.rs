@@ -61,19 +61,25 @@ impl Sampler {
     }
 
     /// Looks at some more cells.
-    #[inline]
+    #[inline(always)]
     pub fn add_all(&mut self, cells: &[u64]) {
-        let (salt, mut threshold) = (self.salt, u64::MAX >> self.level);
-        for &cell in cells {
-            if hash(cell, salt) <= threshold {
-                self.keep(cell);
-                threshold = u64::MAX >> self.level;
+        for cells in cells.chunks(64) {
+            // Without a branch for each cell, so that it vectorises.
+            let (salt, level) = (self.salt, self.level);
+            let bit = |(at, &cell): (usize, &u64)| u64::from(survives(hash(cell, salt), level)) << at;
+            let mut survivors = cells.iter().enumerate().map(bit).fold(0, |all, bit| all | bit);
+            while survivors != 0 {
+                self.keep(cells[survivors.trailing_zeros() as usize]);
+                survivors &= survivors - 1;
             }
         }
     }
 
     #[inline(never)]
     fn keep(&mut self, cell: u64) {
+        if !survives(hash(cell, self.salt), self.level) {
+            return;
+        }
         if self.kept < self.table.len() / 2 {
             self.insert(cell, 1);
         }

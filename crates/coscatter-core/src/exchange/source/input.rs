@@ -98,11 +98,11 @@ impl Batch {
 
     /// Keeps the entries whose positions lie in `window`.
     #[inline(always)]
-    pub fn retain(&mut self, window: &Range<u64>) {
+    pub fn retain(&mut self, simd: Simd, window: &Range<u64>) {
         let (positions, words) = (&mut self.positions[self.left.start..], &mut self.words[self.left.start..]);
-        let kept = match Simd::current() {
+        let kept = match simd {
             #[cfg(target_arch = "x86_64")]
-            // SAFETY: this level is current only where the processor has it.
+            // SAFETY: `with_simd` names this set only where the processor has it.
             Simd::Avx512 => unsafe { compact_with_avx512(positions, words, self.left.len(), window) },
             _ => compact(positions, words, self.left.len(), window),
         };

@@ -13,7 +13,7 @@ use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::sorter::Sorter;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
-use crate::model::cpu::at_full_speed;
+use crate::model::cpu::{Simd, with_simd};
 use crate::model::{BadInput, Writes};
 use std::ops::Range;
 
@@ -117,9 +117,9 @@ impl Passes {
     ) -> Result<(bool, Option<Staged>), BadInput> {
         let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context));
         let before = (pass.read, pass.held);
-        let has_room = at_full_speed(
+        let has_room = with_simd(
             #[inline(always)]
-            || self.read(context, (writes, observer), pool, &mut pass),
+            |simd| self.read((context, simd), (writes, observer), pool, &mut pass),
         );
         radix::finish_writing();
         let has_read_all = has_room? && pass.read == writes.cells.count();
@@ -145,7 +145,7 @@ impl Passes {
     #[inline(always)]
     fn read(
         &mut self,
-        context: &Context,
+        (context, simd): (&Context, Simd),
         (writes, mut observer): (&Writes, Option<&mut Observer>),
         pool: &mut Pool,
         pass: &mut Pass,
@@ -161,7 +161,7 @@ impl Passes {
                 #[inline(always)]
                 |positions, words| {
                     let taken = match &mut self.partitioner {
-                        Partitioner::Radix(radix) => radix.put(pool, positions, words),
+                        Partitioner::Radix(radix) => radix.put(simd, pool, positions, words),
                         Partitioner::Sorter(sorter) => sorter.put(pool, positions, words),
                     };
                     pass.held += taken;
@@ -173,7 +173,7 @@ impl Passes {
             }
             pass.read += self.batch.read((writes, pass.read), tiling, observer.as_deref_mut())?;
             if !takes_all {
-                self.batch.retain(&window);
+                self.batch.retain(simd, &window);
             }
         }
     }
@@ -209,7 +209,7 @@ impl Passes {
             Partitioner::Radix(radix) => radix.truncate(window.end),
             Partitioner::Sorter(sorter) => sorter.truncate(window.end),
         }
-        self.batch.retain(&window);
+        self.batch.retain(Simd::Plain, &window);
     }
 
     fn close(&mut self, pool: &mut Pool) -> bool {

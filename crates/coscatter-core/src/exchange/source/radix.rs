@@ -6,6 +6,7 @@
 use super::pool::Pool;
 use crate::combine::Entry;
 use crate::exchange::message::{Extent, Span};
+use crate::model::cpu::Simd;
 use bytemuck::{Pod, Zeroable};
 use std::ops::Range;
 
@@ -53,28 +54,39 @@ impl Radix {
 
     /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
     #[inline(always)]
-    pub fn put(&mut self, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
-        let (shift, first_tile, cursors) = (self.shift & 31, self.first_tile, &mut self.cursors[..]);
-        let (buffers, chains, mask) = (self.buffers.as_mut_ptr(), &mut self.chains[..], (1 << shift) - 1);
-        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
-            let partition = ((position >> shift) - first_tile) as usize;
-            let cursor = &mut cursors[partition];
-            let entry = Entry { slot: (position & mask) as u16, word };
-            // SAFETY: a partition's cursor never leaves its buffer, and there is a buffer for each cursor.
-            unsafe { buffers.cast::<Entry>().add(*cursor as usize).write(entry) };
-            *cursor += 1;
-            if (*cursor as usize).is_multiple_of(BUFFER_ENTRIES) {
-                std::hint::cold_path();
-                let Some(to) = chains[partition].extend(pool, BUFFER_ENTRIES as u32) else {
-                    *cursor -= 1;
-                    return at;
+    pub fn put(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+        let mut taken = 0;
+        while taken < positions.len() {
+            let (count, filled) = self.fill(&positions[taken..], &words[taken..]);
+            taken += count;
+            if let Some(partition) = filled {
+                let Some(to) = self.chains[partition].extend(pool, BUFFER_ENTRIES as u32) else {
+                    self.cursors[partition] -= 1;
+                    return taken - 1;
                 };
-                *cursor -= BUFFER_ENTRIES as u32;
-                // SAFETY: as above.
-                write_lines(unsafe { &*buffers.add(partition) }, pool.entries(to), self.bypasses_cache);
+                self.cursors[partition] -= BUFFER_ENTRIES as u32;
+                write_lines(simd, &self.buffers[partition], pool.entries(to), self.bypasses_cache);
             }
         }
-        positions.len()
+        taken
+    }
+
+    /// Puts entries in their buffers until one is full. Says how many, and which.
+    #[inline(always)]
+    fn fill(&mut self, positions: &[u64], words: &[u64]) -> (usize, Option<usize>) {
+        let (shift, first_tile, cursors) = (self.shift & 31, self.first_tile, &mut self.cursors[..]);
+        let (entries, mask) = (self.buffers.as_mut_ptr().cast::<Entry>(), (1 << shift) - 1);
+        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
+            let partition = ((position >> shift) - first_tile) as usize;
+            let cursor = cursors[partition];
+            cursors[partition] = cursor + 1;
+            // SAFETY: there is a buffer for each cursor, and `put` takes a cursor back as soon as it leaves its buffer.
+            unsafe { entries.add(cursor as usize).write(Entry { slot: (position & mask) as u16, word }) };
+            if (cursor as usize + 1).is_multiple_of(BUFFER_ENTRIES) {
+                return (at + 1, Some(partition));
+            }
+        }
+        (positions.len(), None)
     }
 
     /// Empties the buffers into the pages. False if the pool ran out first.
@@ -140,19 +152,23 @@ impl Chain {
 }
 
 #[inline(always)]
-fn write_lines(Buffer(from): &Buffer, to: &mut [Entry], bypasses_cache: bool) {
+fn write_lines(simd: Simd, Buffer(from): &Buffer, to: &mut [Entry], bypasses_cache: bool) {
     #[cfg(target_arch = "x86_64")]
-    if bypasses_cache {
-        use std::arch::x86_64::{__m128i, _mm_stream_si128};
-        let to: &mut [__m128i] = bytemuck::cast_slice_mut(to);
-        for (to, &from) in to.iter_mut().zip(bytemuck::cast_slice::<Entry, __m128i>(from)) {
-            // SAFETY: every x86-64 processor has the instruction, and `finish_writing` comes before any other access.
-            unsafe { _mm_stream_si128(to, from) };
-        }
-        return;
+    macro_rules! stream {
+        ($store:ident) => {
+            for (to, &from) in bytemuck::cast_slice_mut(to).iter_mut().zip(bytemuck::cast_slice(from)) {
+                // SAFETY: the processor has `simd`, and `finish_writing` comes before any other access.
+                unsafe { std::arch::x86_64::$store(to, from) };
+            }
+        };
     }
-    _ = bypasses_cache;
-    to.copy_from_slice(from);
+    match (simd, bypasses_cache) {
+        #[cfg(target_arch = "x86_64")]
+        (Simd::Avx512, true) => stream!(_mm512_stream_si512),
+        #[cfg(target_arch = "x86_64")]
+        (Simd::Avx2, true) => stream!(_mm256_stream_si256),
+        _ => to.copy_from_slice(from),
+    }
 }
 
 /// Orders the stores that bypass the cache, which no fence of the language does. It ends every quantum, too.
