@@ -1,6 +1,6 @@
 //! Runs survive their encoding, in few bits, and no bytes can hurt the decoder.
 
-use crate::values::{TYPES, config, drained, loaded};
+use crate::values::{TYPES, config, drained, loaded, with_each_simd};
 use coscatter_core::combine::{Element, Run};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
@@ -77,7 +77,7 @@ proptest! {
 
     #[test]
     fn any_run_survives_in_14_bytes_an_entry_plus_64(ty in select(&TYPES[..]), run in runs()) {
-        prop_assert!(encoded(ty, &run).len() <= 14 * run.entries() + 64);
+        prop_assert!(with_each_simd(|| encoded(ty, &run)).len() <= 14 * run.entries() + 64);
     }
 
     #[test]
@@ -115,7 +115,7 @@ fn mass(random: u64) -> f64 {
 /// The sums of `count` writes to random slots, not yet rounded.
 fn sums(ty: Type, count: u64, word: impl Fn(u64) -> u64) -> Run {
     let writes: Vec<_> = (1..=count).map(mix).map(|r| ((r % SLOTS as u64) as u32, word(mix(r)))).collect();
-    drained(&mut *loaded(Op::Sum, ty, SLOTS, &writes), usize::MAX).remove(0)
+    drained(&mut loaded(Op::Sum, ty, SLOTS, &writes), usize::MAX).remove(0)
 }
 
 fn without_extras(run: &Run) -> Run {
@@ -175,7 +175,7 @@ fn a_few_flags_cost_a_byte_each_wherever_they_lie_in_the_word() {
     let flags = |writes: u64| {
         let writes: Vec<_> =
             (1..=writes).map(mix).map(|r| ((r % SLOTS as u64) as u32, 1 << (r >> 58))).collect();
-        drained(&mut *loaded(Op::Or, Type::U64, SLOTS, &writes), usize::MAX).remove(0)
+        drained(&mut loaded(Op::Or, Type::U64, SLOTS, &writes), usize::MAX).remove(0)
     };
     assert_bits_an_entry(Type::U64, &flags(3400), 5.9 + 7.3);
     assert_bits_an_entry(Type::U64, &flags(230_000), 25.0);
@@ -194,4 +194,22 @@ fn a_tiny_run_has_a_tiny_header() {
         let bytes = encoded(Type::F64, &sums(Type::F64, count, |r| mass(r).to_word())).len();
         assert!(bytes <= 9 * count as usize + 8, "{bytes} bytes for {count} entries");
     }
+}
+
+/// Stored blocks are encoded runs, so the bytes may change only with the version of the store's format.
+#[test]
+fn the_format_stays_as_it_is() {
+    let mut digest = 0;
+    for (count, gap, bits) in (0..200).map(|i| (i * i / 9, 1 << (i % 12), i % 64)) {
+        let dice = |i: u64| mix(i ^ count << 32);
+        let slots: Vec<_> = (0..count).map(|i| (i * gap + i / 9 + dice(i) % gap) as u32).collect();
+        let extra_slots: Vec<_> = slots.iter().copied().filter(|slot| slot % 7 == 0).collect();
+        let extra_words = extra_slots.iter().map(|&slot| dice(slot.into()) << 45).collect();
+        let words = (0..count).map(|i| (dice(!i) >> bits) / (1 + dice(i) % 9)).collect();
+        let run = Run { slots, words, extra_slots, extra_words };
+        for ty in [Type::F64, Type::U64] {
+            digest = encoded(ty, &run).iter().fold(digest, |digest, &byte| mix(digest ^ u64::from(byte)));
+        }
+    }
+    assert_eq!(digest, 12_477_960_303_823_587_246);
 }
