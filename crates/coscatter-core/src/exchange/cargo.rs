@@ -1,9 +1,9 @@
 //! Tells an onlooker what a frame carries for an exchange. The simulator counts messages by it.
 
-use super::message::{Header, Message, take_record};
+use super::message::{Header, Message, Receipt, take_record};
 use crate::channel::Topic;
 use crate::combine::{Piece, Run};
-use crate::model::{Malformed, Rank, Type};
+use crate::model::{Malformed, Type};
 use bytes::Bytes;
 
 /// What a message of an exchange is for.
@@ -41,7 +41,7 @@ impl Cargo {
             }
             Message::Results => {
                 while !records.is_empty() {
-                    Piece::decode(ty, &take_record::<Rank>(&mut records)?.1, &mut run)?;
+                    Piece::decode(ty, &take_record::<Receipt>(&mut records)?.1, &mut run)?;
                     if run.entries() > 0 {
                         return Ok(Some(Cargo::Results));
                     }

@@ -1,7 +1,9 @@
 //! What all the stages of one rank's exchange know: the routes, who talks to whom, and how memory is shared out.
 
 use crate::combine::{self, BlockError, NoMemory};
-use crate::model::{BadInput, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology};
+use crate::model::{
+    BadInput, Durability, Fault, Host, Layout, Malformed, Rank, Roster, Settings, Spec, Topology,
+};
 use crate::plan::{Bucket, Exponents, Plan, Routes, Tiling};
 use std::sync::Arc;
 
@@ -163,6 +165,12 @@ impl Context {
         self.topology().speaker(host, merger)
     }
 
+    /// The ranks that keep `owner`'s block: its partner, if blocks are stored, and itself.
+    pub fn keepers(&self, owner: Rank) -> impl Iterator<Item = Rank> + use<> {
+        let is_stored = self.settings.terms.durability == Durability::Stored;
+        self.topology().partner(owner).filter(|_| is_stored).into_iter().chain([owner])
+    }
+
     /// Whether entries may take two hops.
     pub fn has_relays(&self) -> bool {
         self.row_hosts.is_some()
@@ -171,15 +179,17 @@ impl Context {
     /// The rank through which this host can reach `merger`: its aggregator on the host in our row and its column.
     pub fn relay(&self, merger: Rank) -> Option<Rank> {
         let (row_hosts, to) = (self.row_hosts?, self.topology().host(merger));
-        let corner = self.host.index() / row_hosts * row_hosts + to.index() % row_hosts;
-        // The last row may be short.
-        let corner = Host(if corner < self.topology().hosts() { corner } else { corner - row_hosts } as u32);
+        let in_row = |row: usize| row * row_hosts + to.index() % row_hosts;
+        let (hosts, corner) = (self.topology().hosts(), in_row(self.host.index() / row_hosts));
+        // The last row may be short. Each of its hosts then borrows a different row, so that none takes them all.
+        let borrowed = in_row(self.host.index() % row_hosts % (hosts / row_hosts));
+        let corner = Host(if corner < hosts { corner } else { borrowed } as u32);
         (corner != self.host && corner != to).then(|| self.aggregator(corner, merger))
     }
 
     /// The most entries that a source may send through one relay, which takes them without giving credit.
     pub fn most_relayed_entries(&self) -> usize {
-        let sources = self.row_hosts.unwrap_or(1) * self.neighbours().len();
+        let sources = self.row_hosts.map_or(1, |own_row| own_row + 2) * self.neighbours().len();
         self.settings.terms.relay_bytes() / RELAYED_ENTRY_BYTES / sources
     }
 

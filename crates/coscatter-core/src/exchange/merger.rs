@@ -41,6 +41,7 @@ struct Open {
     listed: Vec<Entry>,
     table: Option<Accumulator>,
     entries: usize,
+    counted: u64,
 }
 
 #[derive(Default)]
@@ -183,7 +184,9 @@ impl Merger {
             listed: Vec::new(),
             table: None,
             entries: 0,
+            counted: 0,
         });
+        open.counted = open.counted.saturating_add(counted);
         let (bytes_before, entries_before) = (open.bytes(), open.entries);
         let is_doubled = context.settings.has(Bug::DoubledFrame) && credit.is_some() && counted % 3 == 0;
         for _ in 0..=u8::from(is_doubled) {
@@ -238,11 +241,11 @@ impl Merger {
             return Ok(0);
         };
         self.held_bytes -= open.bytes();
-        let (bucket, entries) = (open.bucket, open.entries);
+        let (bucket, entries, counted) = (open.bucket, open.entries, open.counted);
         tools.owner.deliver(
             context,
             tools.outbox,
-            (&bucket, entries),
+            (&bucket, entries, counted),
             open.table(context, tools.accumulators)?,
         )?;
         open.table.into_iter().for_each(|table| tools.accumulators.put(table, Use::Merging));

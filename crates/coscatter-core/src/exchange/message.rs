@@ -1,7 +1,7 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
-use crate::model::Malformed;
 use crate::model::codec::{append, decode_prefix};
+use crate::model::{Malformed, Rank};
 use bytemuck::{Pod, Zeroable};
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
@@ -21,7 +21,7 @@ pub(super) enum Message {
     Relay,
     /// Merger to aggregator: this many bytes of records have been merged.
     Credit(u32),
-    /// Merger to an owner or its partner: records follow, each the owner's rank with a finished piece of its block.
+    /// Merger to an owner or its partner: records follow, each a [`Receipt`] with a finished piece of a block.
     Results,
     /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
     Sent {
@@ -79,6 +79,15 @@ pub(super) struct Header {
     pub form: Form,
     /// Its source is streaming, so it must be merged as soon as its band is open.
     pub is_streamed: bool,
+}
+
+/// What an owner or its partner must know of a piece.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Receipt {
+    /// Whose block it is of.
+    pub owner: Rank,
+    /// With the last piece of a moved bucket: the entries that the sources counted for that.
+    pub counted: u64,
 }
 
 /// How the entries of a record are written.

@@ -281,6 +281,7 @@ impl Exchange {
             tally,
             &mut Tools { outbox, loans, accumulators, owner: &mut self.owner },
         )?;
+        worked |= self.owner.settle(context, tally)?;
         if is_paused {
             outbox.flush();
         }

@@ -1,10 +1,13 @@
 //! The last stage: finished buckets reach their owner's block, its disk, and its partner's.
 //!
 //! Invariant: the pieces of a block cover it exactly once. A stretch that nobody wrote is one empty piece, however long.
+//! The merger of a moved range sends no such piece. Owner and partner fill those in, once the tally shows that they
+//! have the results of all the entries for moved ranges.
 
 use super::context::{Context, Trouble};
-use super::message::{begin_record, take_record};
+use super::message::{Receipt, begin_record, take_record};
 use super::outbox::{Kind, Outbox};
+use super::tally::{Step, Tally};
 use crate::combine::{Accumulator, Block, Piece, Recycler, Run};
 use crate::model::{Durability, Malformed, Rank};
 use crate::plan::Bucket;
@@ -30,8 +33,11 @@ pub(super) struct Owner {
     block: Option<Block>,
     /// For this rank and each ward: how many values of its block have not come yet.
     lacking: BTreeMap<Rank, u64>,
-    /// What this rank's merger has yet to deliver, in order.
-    undelivered: Vec<(Rank, Range<u64>)>,
+    /// What this rank's merger has yet to deliver of its own block, in order.
+    undelivered: Vec<Range<u64>>,
+    /// What has not come of the moved ranges of those blocks, in order, and the entries whose results have just come.
+    moved: Vec<(Rank, Range<u64>)>,
+    counted: u64,
     is_stored: bool,
     run: Run,
     part: Run,
@@ -44,21 +50,34 @@ impl Owner {
         let (me, layout) = (context.me(), context.routes.tiling.layout());
         let is_stored = context.settings.terms.durability == Durability::Stored;
         let wards = if is_stored { context.topology().wards(me) } else { Vec::new() };
-        Owner {
+        let mut owner = Owner {
             block: Some(Block::new(context.spec.ty, layout.values_of(me), context.spec.fill, recycler)),
             lacking: wards.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
-            undelivered: context.routes.ranges_of(me),
+            undelivered: Vec::new(),
+            moved: Vec::new(),
+            counted: 0,
             is_stored,
             run: Run::default(),
             part: Run::default(),
             encoded: Vec::new(),
             to_store: VecDeque::new(),
-        }
+        };
+        owner.reroute(context);
+        owner
     }
 
-    /// The plan has moved something. Nothing can have been finished without it.
+    /// Takes the routes. If they are a plan's that moves something, nothing can have been finished without it.
     pub fn reroute(&mut self, context: &Context) {
-        self.undelivered = context.routes.ranges_of(context.me());
+        (self.undelivered, self.moved) = (Vec::new(), Vec::new());
+        for &owner in self.lacking.keys() {
+            for (offsets, merger) in context.routes.ranges_of(owner) {
+                if merger != owner {
+                    self.moved.push((owner, offsets));
+                } else if owner == context.me() {
+                    self.undelivered.push(offsets);
+                }
+            }
+        }
     }
 
     fn block(&mut self) -> Result<(&mut Block, &mut Run), Malformed> {
@@ -70,13 +89,15 @@ impl Owner {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        (bucket, entries): (&Bucket, usize),
+        (bucket, entries, counted): (&Bucket, usize, u64),
         table: &mut Accumulator,
     ) -> Result<(), Trouble> {
         let (&Bucket { owner, offset, width, .. }, is_stored) = (bucket, self.is_stored);
-        let at = self.undelivered.partition_point(|(rank, offsets)| (*rank, offsets.end) <= (owner, offset));
-        let untouched = std::mem::replace(&mut self.undelivered[at].1.start, offset + width as u64)..offset;
-        self.send_untouched(context, outbox, owner, untouched)?;
+        if owner == context.me() {
+            let at = self.undelivered.partition_point(|offsets| offsets.end <= offset);
+            let untouched = std::mem::replace(&mut self.undelivered[at].start, offset + width as u64)..offset;
+            self.send_untouched(context, outbox, untouched)?;
+        }
         let (block, run) = self.block()?;
         if owner == context.me() && entries >= width / SLOTS_A_DENSE_ENTRY {
             block.insert_dense(offset, width, |values, touched| {
@@ -101,10 +122,11 @@ impl Owner {
             part.clear();
             part.slots.extend(run.slots[done..until].iter().map(|slot| slot - start));
             part.words.extend_from_slice(&run.words[done..until]);
+            let counted = if end == width as u32 && owner != context.me() { counted } else { 0 };
             self.send(
                 context,
                 outbox,
-                owner,
+                Receipt { owner, counted },
                 Piece { offset: offset + u64::from(start), width: (end - start).into() },
             )?;
             (done, start) = (until, end);
@@ -116,8 +138,8 @@ impl Owner {
 
     /// The merger has finished. So every rank has made this call, and even an empty block can be stored.
     pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Malformed> {
-        for (owner, offsets) in std::mem::take(&mut self.undelivered) {
-            self.send_untouched(context, outbox, owner, offsets)?;
+        for offsets in std::mem::take(&mut self.undelivered) {
+            self.send_untouched(context, outbox, offsets)?;
         }
         let is_empty = |rank: &&Rank| self.is_stored && context.routes.tiling.layout().values_of(**rank) == 0;
         self.to_store.extend(self.lacking.keys().filter(is_empty).map(|&rank| ToStore::Whole(rank)));
@@ -128,12 +150,12 @@ impl Owner {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        owner: Rank,
         offsets: Range<u64>,
     ) -> Result<(), Malformed> {
         self.part.clear();
         let piece = Piece { offset: offsets.start, width: offsets.end - offsets.start };
-        if offsets.is_empty() { Ok(()) } else { self.send(context, outbox, owner, piece) }
+        let receipt = Receipt { owner: context.me(), counted: 0 };
+        if offsets.is_empty() { Ok(()) } else { self.send(context, outbox, receipt, piece) }
     }
 
     /// Sends a piece with the values of `part`. It needs no credit: it is used at once, and the bound has room for a block of them.
@@ -141,21 +163,20 @@ impl Owner {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        owner: Rank,
+        receipt: Receipt,
         piece: Piece,
     ) -> Result<(), Malformed> {
         self.encoded.clear();
         piece.encode(context.spec.ty, &self.part, &mut self.encoded);
         // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
-        let partner = context.topology().partner(owner).filter(|_| self.is_stored);
-        for keeper in partner.into_iter().chain([owner]) {
+        for keeper in context.keepers(receipt.owner) {
             if keeper == context.me() {
-                self.arrived(owner, piece.width, Bytes::copy_from_slice(&self.encoded))?;
+                self.keep(context, receipt, piece, Bytes::copy_from_slice(&self.encoded))?;
                 continue;
             }
             outbox.count_sent(keeper, PIECES, piece.width);
-            outbox.add((keeper, Kind::Results), 16 + self.encoded.len(), |out| {
-                begin_record(out, &owner, self.encoded.len());
+            outbox.add((keeper, Kind::Results), 24 + self.encoded.len(), |out| {
+                begin_record(out, &receipt, self.encoded.len());
                 out.extend_from_slice(&self.encoded);
             });
         }
@@ -170,17 +191,62 @@ impl Owner {
         mut records: Bytes,
     ) -> Result<(), Trouble> {
         while !records.is_empty() {
-            let (owner, bytes, _) = take_record::<Rank>(&mut records)?;
+            let (receipt, bytes, _) = take_record::<Receipt>(&mut records)?;
             let piece = Piece::peek(&bytes)?;
-            if owner == context.me() {
+            if receipt.owner == context.me() {
                 let (block, run) = self.block()?;
                 Piece::decode(context.spec.ty, &bytes, run)?;
                 block.insert(piece.offset, piece.width, run)?;
             }
             outbox.count_merged(PIECES, piece.width);
-            self.arrived(owner, piece.width, bytes)?;
+            self.keep(context, receipt, piece, bytes)?;
         }
         Ok(())
+    }
+
+    /// A moved range's pieces come in order, so nobody wrote what one has skipped.
+    fn keep(
+        &mut self,
+        context: &Context,
+        receipt: Receipt,
+        piece: Piece,
+        bytes: Bytes,
+    ) -> Result<(), Malformed> {
+        let (Receipt { owner, counted }, Piece { offset, width }) = (receipt, piece);
+        let at = self.moved.partition_point(|(rank, offsets)| (*rank, offsets.end) <= (owner, offset));
+        if let Some((_, rest)) =
+            self.moved.get_mut(at).filter(|(rank, rest)| *rank == owner && rest.start <= offset)
+        {
+            if width > rest.end - offset {
+                return Err(Malformed("a piece ends beyond its range"));
+            }
+            let skipped = std::mem::replace(&mut rest.start, offset + width)..offset;
+            self.counted = self.counted.saturating_add(counted);
+            self.fill_in(context, owner, skipped)?;
+        }
+        self.arrived(owner, width, bytes)
+    }
+
+    /// If all the results of moved ranges have come, the rest of those is untouched. True if there was any.
+    pub fn settle(&mut self, context: &Context, tally: &mut Tally) -> Result<bool, Malformed> {
+        tally.receive(Step::Moved, std::mem::take(&mut self.counted));
+        if self.moved.is_empty() || !tally.is_complete(Step::Moved)? {
+            return Ok(false);
+        }
+        for (owner, offsets) in std::mem::take(&mut self.moved) {
+            self.fill_in(context, owner, offsets)?;
+        }
+        Ok(true)
+    }
+
+    fn fill_in(&mut self, context: &Context, owner: Rank, offsets: Range<u64>) -> Result<(), Malformed> {
+        let (piece, mut bytes) =
+            (Piece { offset: offsets.start, width: offsets.end - offsets.start }, Vec::new());
+        if offsets.is_empty() {
+            return Ok(());
+        }
+        piece.encode(context.spec.ty, &Run::default(), &mut bytes);
+        self.arrived(owner, piece.width, bytes.into())
     }
 
     fn arrived(&mut self, owner: Rank, width: u64, bytes: Bytes) -> Result<(), Malformed> {

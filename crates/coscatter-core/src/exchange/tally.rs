@@ -17,15 +17,8 @@ pub(super) enum Step {
     Relay,
     /// The entries that it must merge in one sweep, from other hosts.
     Sweep(u32),
-}
-
-impl Step {
-    fn number(self) -> u32 {
-        match self {
-            Step::Relay => 0,
-            Step::Sweep(sweep) => sweep + 1,
-        }
-    }
+    /// The entries that others merge for the blocks that it keeps, as their owner or partner.
+    Moved,
 }
 
 pub(super) struct Tally {
@@ -52,20 +45,29 @@ impl Tally {
             counts: Vec::new(),
             sorted: 0,
             expected: Vec::new(),
-            received: vec![0; context.sweeps() as usize + 1],
+            received: vec![0; context.sweeps() as usize + 2],
+        }
+    }
+
+    fn number(&self, step: Step) -> u32 {
+        match step {
+            Step::Relay => 0,
+            Step::Sweep(sweep) => sweep + 1,
+            Step::Moved => self.received.len() as u32 - 1,
         }
     }
 
     /// This rank's source sends so many more entries.
     pub fn add(&mut self, step: Step, to: Rank, entries: u64) {
-        debug_assert!(step.number() >= self.own_until, "a closed step is not added to");
-        self.counts.push((u64::from(step.number()) * self.ranks + u64::from(to.0), entries));
+        debug_assert!(self.number(step) >= self.own_until, "a closed step is not added to");
+        self.counts.push((u64::from(self.number(step)) * self.ranks + u64::from(to.0), entries));
         self.compact_if_long();
     }
 
-    /// It sends no more through relays, or in the sweeps before `until`.
+    /// It sends no more through relays, or in the sweeps before `until`. With the last sweep, all is closed.
     pub fn close(&mut self, until: u32) {
-        self.own_until = Step::Sweep(until).number();
+        let next = self.number(Step::Sweep(until));
+        self.own_until = next + u32::from(next == self.number(Step::Moved));
     }
 
     fn compact_if_long(&mut self) {
@@ -119,7 +121,8 @@ impl Tally {
         let until = self.children.iter().map(|&(_, until)| until).fold(self.own_until, u32::min);
         let parent = context.topology().parent(context.me());
         let may_send = if parent.is_some() { can_report } else { context.is_planned };
-        if until == self.sent_until || !may_send || context.topology().hosts() == 1 {
+        let is_needed = context.topology().hosts() > 1 || !context.routes.is_direct();
+        if until == self.sent_until || !may_send || !is_needed {
             return false;
         }
         self.compact();
@@ -167,13 +170,14 @@ impl Tally {
 
     /// So many of the entries that were counted for this rank have come.
     pub fn receive(&mut self, step: Step, entries: u64) {
-        let received = &mut self.received[step.number() as usize];
-        *received = received.saturating_add(entries);
+        let at = self.number(step) as usize;
+        self.received[at] = self.received[at].saturating_add(entries);
     }
 
     /// Whether all of a step has come.
     pub fn is_complete(&self, step: Step) -> Result<bool, Malformed> {
-        match (self.expected.get(step.number() as usize), self.received[step.number() as usize]) {
+        let at = self.number(step) as usize;
+        match (self.expected.get(at), self.received[at]) {
             (Some(&expected), received) if received > expected => {
                 Err(Malformed("more entries came than were sent"))
             }

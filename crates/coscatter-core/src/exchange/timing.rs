@@ -69,7 +69,7 @@ fn begin(rank: Rank, roster: &Arc<Roster>, input: Particles) -> (Exchange, Works
 
 /// Tells the tally that the other hosts have nothing for anybody.
 fn silence_the_others(exchange: &mut Exchange, topology: &Topology) {
-    let nothing = encode(&Message::Sent { until: exchange.context.sweeps() + 1, counts: Vec::new() }).into();
+    let nothing = encode(&Message::Sent { until: exchange.context.sweeps() + 2, counts: Vec::new() }).into();
     for child in topology.children(exchange.context.me()).into_iter().filter(|child| child.0 >= ON_HOST) {
         exchange.handle((child, None), &nothing).unwrap();
     }

@@ -130,18 +130,15 @@ impl Routes {
         })
     }
 
-    /// All that `merger` merges, as ranges of their owners' blocks, in the order of their cells.
-    pub fn ranges_of(&self, merger: Rank) -> Vec<(Rank, Range<u64>)> {
-        let taken = self.moves.iter().filter(|it| it.merger == merger);
-        let mut ranges: Vec<_> = taken.map(|it| (it.owner, it.offsets.clone())).collect();
-        let mut start = 0;
-        for moved in self.moves_from(merger) {
-            ranges.push((merger, start..moved.offsets.start));
+    /// The ranges that cover `owner`'s block, in order, each with its merger.
+    pub fn ranges_of(&self, owner: Rank) -> Vec<(Range<u64>, Rank)> {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for moved in self.moves_from(owner) {
+            ranges.extend([(start..moved.offsets.start, owner), (moved.offsets.clone(), moved.merger)]);
             start = moved.offsets.end;
         }
-        ranges.push((merger, start..self.tiling.layout().values_of(merger)));
-        ranges.retain(|(_, offsets)| !offsets.is_empty());
-        ranges.sort_by_key(|(owner, offsets)| (*owner, offsets.start));
+        ranges.push((start..self.tiling.layout().values_of(owner), owner));
+        ranges.retain(|(offsets, _)| !offsets.is_empty());
         ranges
     }
 

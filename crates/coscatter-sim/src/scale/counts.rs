@@ -54,6 +54,12 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// What one host has sent another frames for.
+    pub fn purposes(&self, from: usize, to: usize) -> impl Iterator<Item = Purpose> {
+        let keys = self.frames.range((from, to, Purpose::Control)..(from, to + 1, Purpose::Control));
+        keys.map(|(&(.., purpose), _)| purpose)
+    }
+
     pub(crate) fn note(&mut self, from: usize, to: usize, frame: &Frame) -> Result<()> {
         if from != to {
             let purpose = match crate::trace::is_numbered(frame) {
@@ -96,9 +102,14 @@ impl Counts {
         most_and_mean(&self.sent(|_| true))
     }
 
+    /// The most bytes that any host received, and the mean.
+    pub fn bytes(&self) -> (f64, f64) {
+        most_and_mean(&self.received_bytes)
+    }
+
     /// The most bytes that any host received, over the mean.
     pub fn skew(&self) -> f64 {
-        let (most, mean) = most_and_mean(&self.received_bytes);
+        let (most, mean) = self.bytes();
         most / mean
     }
 
@@ -110,6 +121,12 @@ impl Counts {
     pub fn are_joined_by_tree(&self, a: usize, b: usize) -> bool {
         let is_parent = |a, b| self.topology.parent(self.first_rank(b)) == Some(self.first_rank(a));
         is_parent(a, b) || is_parent(b, a)
+    }
+
+    /// Whether both hosts have a voter.
+    pub fn both_vote(&self, a: usize, b: usize) -> bool {
+        let voters = self.topology.voters();
+        [a, b].iter().all(|&host| voters.iter().any(|&voter| self.topology.host(voter).index() == host))
     }
 
     /// Whether `keeper` holds a copy of a block of `host`.
@@ -174,7 +191,7 @@ impl Trial {
 impl fmt::Display for Counts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let peers = most_and_mean(&Vec::from_iter(self.connected.iter().map(|hosts| hosts.len() as u64)));
-        let (frames, bytes) = (self.frames(), most_and_mean(&self.received_bytes));
+        let (frames, bytes) = (self.frames(), self.bytes());
         write!(f, "{} hosts, {:.1?}; a host's most/mean: ", self.topology.hosts(), self.time)?;
         write!(f, "frames {}/{:.1}, peers {}/{:.1}, ", frames.0, frames.1, peers.0, peers.1)?;
         write!(f, "bytes in {}/{:.0} = {:.2};", bytes.0, bytes.1, self.skew())?;

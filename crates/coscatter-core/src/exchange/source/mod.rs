@@ -199,7 +199,7 @@ impl Source {
         Ok(())
     }
 
-    /// Chooses the relays, and tells the tally what each of them and each merger has to expect.
+    /// Chooses the relays, and tells the tally what each of them, each merger and each owner has to expect.
     fn count(&mut self, context: &Context, outbox: &mut Outbox, tally: &mut Tally, lot: &mut Lot) {
         let is_everything = !self.has_handed_over && self.input.is_none();
         let relays = if is_everything { relays(context, &lot.routed) } else { BTreeSet::new() };
@@ -210,6 +210,10 @@ impl Source {
             outbox.count_sent(merger, sweep.into(), entries);
             if !context.is_near(merger) {
                 tally.add(Step::Sweep(sweep), merger, entries);
+            }
+            let (owner, _) = context.routes.tiling.place(same[0].0.position);
+            if owner != merger {
+                context.keepers(owner).for_each(|keeper| tally.add(Step::Moved, keeper, entries));
             }
             if let Some(relay) = context.relay(merger).filter(|relay| relays.contains(relay)) {
                 tally.add(Step::Relay, relay, entries);

@@ -1,0 +1,147 @@
+//! A round costs what it moves: the frames, connections and bytes of a host, at 64, 256 and 1,000 hosts.
+//!
+//! `--nocapture` shows the figures. See journal/ending-an-exchange.md.
+
+use coscatter_core::model::Policy;
+use coscatter_core::node::Cargo;
+use coscatter_sim::scale::Trial;
+use coscatter_sim::scale::counts::{Counts, Load, Pattern, Purpose, RANKS_A_HOST};
+
+/// A job in which every round is checked for empty messages.
+struct Job(Trial);
+
+impl Job {
+    fn new(hosts: usize, policy: Policy) -> Job {
+        Job(Trial::for_counting(hosts, policy).unwrap())
+    }
+
+    fn round(&mut self, pattern: Pattern, writes: usize, block_cells: u64) -> Counts {
+        let counts = self.0.count(Load { pattern, writes, block_cells }).unwrap();
+        println!("{pattern:?}, {writes} writes: {counts}");
+        nobody_says_that_it_has_nothing(&counts);
+        counts
+    }
+
+    /// The first rounds of a job: one with no writes, and one of halo. They leave no connection that they don't need.
+    fn local_rounds(&mut self) -> [Counts; 2] {
+        self.round(Pattern::Halo, 0, 500);
+        let rounds = [0, 1000].map(|writes| self.round(Pattern::Halo, writes, 500));
+        only_needed_hosts_are_connected(&rounds[0], 0);
+        only_needed_hosts_are_connected(&rounds[1], 1);
+        rounds
+    }
+}
+
+/// Only the copy of a block may be empty, since its partner must store it. All else answers entries, or follows the tree.
+fn nobody_says_that_it_has_nothing(counts: &Counts) {
+    let sent = |from, to, cargo| counts.traffic.frames.contains_key(&(from, to, Purpose::Exchange(cargo)));
+    let has_sent_any = |from, to| counts.traffic.purposes(from, to).any(|it| it != Purpose::Acknowledgement);
+    for (&(from, to, purpose), &frames) in &counts.traffic.frames {
+        let has_reason = match purpose {
+            Purpose::Exchange(Cargo::Entries | Cargo::Results) => true,
+            Purpose::Exchange(Cargo::Nothing) => counts.keeps_copy(to, from) && frames <= RANKS_A_HOST as u64,
+            Purpose::Exchange(Cargo::Credit) => sent(to, from, Cargo::Entries),
+            Purpose::Exchange(Cargo::Counts) => counts.are_joined_by_tree(from, to),
+            Purpose::Exchange(Cargo::Pages) => false,
+            Purpose::Control => counts.are_joined_by_tree(from, to) || counts.both_vote(from, to),
+            Purpose::Acknowledgement => {
+                has_sent_any(to, from) || counts.are_joined_by_tree(from, to) || counts.both_vote(from, to)
+            }
+        };
+        assert!(has_reason, "host {from} sent host {to} {frames} frames of {purpose:?}: {counts}");
+    }
+}
+
+/// A host needs the tree, the voters if it has one, its copies, and the hosts within `reach` on which it writes.
+fn only_needed_hosts_are_connected(counts: &Counts, reach: usize) {
+    let hosts = counts.topology.hosts();
+    for (a, b) in (0..hosts).flat_map(|a| counts.connected[a].iter().map(move |&b| (a, b))) {
+        let is_needed = counts.are_joined_by_tree(a, b)
+            || counts.both_vote(a, b)
+            || counts.keeps_copy(a, b)
+            || counts.keeps_copy(b, a)
+            || a.abs_diff(b).min(hosts - a.abs_diff(b)) <= reach;
+        assert!(is_needed, "host {a} is connected to host {b}: {counts}");
+    }
+}
+
+/// Two hops over a square of hosts. Each rank sends to its row, relays to its column's ranks and acknowledges as
+/// many, which makes about 5 frames for each host along a side. One hop would take 4 for each host of the job.
+fn few_random_writes_take_few_frames(job: &mut Job) {
+    let counts = job.round(Pattern::Calm, 1000, 500);
+    let side = (counts.topology.hosts() as f64).sqrt();
+    assert!(counts.frames().0 <= (7 * RANKS_A_HOST) as f64 * side, "{counts}");
+}
+
+/// Each round's hot spot is somewhere new. It comes after a round that needed no plan, or straight after another.
+fn jumps_are_caught(job: &mut Job, sizes: &[(usize, u64)]) {
+    let rounds_before = [Some(Pattern::Halo), None, Some(Pattern::Calm)].into_iter().cycle();
+    for ((nth, &(writes, block_cells)), before) in (0..).zip(sizes).zip(rounds_before) {
+        before.map(|pattern| job.round(pattern, 10, block_cells));
+        let counts = job.round(Pattern::Storm((11 + 37 * nth) % 100), writes, block_cells);
+        assert!(counts.skew() <= 1.15, "{counts}");
+    }
+}
+
+fn costs_follow_what_moves(hosts: usize, storms: &[(usize, u64)]) {
+    let at_64 = Job::new(64, Policy::Adaptive).local_rounds();
+    let mut job = Job::new(hosts, Policy::Adaptive);
+    for (few, many) in at_64.iter().zip(job.local_rounds()) {
+        let ((most, mean), (most_at_64, mean_at_64)) = (many.frames(), few.frames());
+        assert!(most <= 1.5 * most_at_64 && mean <= 1.5 * mean_at_64, "{few}\n{many}");
+    }
+    few_random_writes_take_few_frames(&mut job);
+    jumps_are_caught(&mut job, storms);
+}
+
+#[test]
+fn costs_follow_what_moves_at_64_hosts() {
+    costs_follow_what_moves(64, &[(4000, 2000), (10_000, 4000), (40_000, 16_000)]);
+}
+
+#[test]
+fn costs_follow_what_moves_at_256_hosts() {
+    costs_follow_what_moves(256, &[(10_000, 2000)]);
+}
+
+#[test]
+fn costs_follow_what_moves_at_1000_hosts() {
+    costs_follow_what_moves(1000, &[]);
+}
+
+#[test]
+#[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
+fn jumps_are_caught_at_1000_hosts() {
+    jumps_are_caught(&mut Job::new(1000, Policy::Adaptive), &[(40_000, 5000), (60_000, 10_000)]);
+}
+
+#[test]
+fn a_hot_spot_is_not_caught_without_a_plan() {
+    assert!(Job::new(64, Policy::Direct).round(Pattern::Storm(11), 4000, 2000).skew() > 2.0);
+}
+
+/// With so few writes, headers and the tree's own messages outweigh 15% of the mean.
+#[test]
+fn a_hot_spot_in_a_small_round_costs_the_busiest_link_under_a_millisecond() {
+    let mut job = Job::new(64, Policy::Adaptive);
+    for (nth, writes) in (0..).zip([10, 30, 100, 250, 1000, 2000]) {
+        job.round([Pattern::Halo, Pattern::Calm][nth % 2], 10, 500);
+        let counts = job.round(Pattern::Storm(11 + 15 * nth as u64), writes, 500);
+        let (most, mean) = counts.bytes();
+        assert!(most - mean <= 62_500.0, "{counts}");
+    }
+}
+
+#[test]
+fn the_merger_of_a_moved_range_that_nobody_wrote_says_nothing() {
+    let mut job = Job::new(64, Policy::Dealt);
+    for (pattern, writes) in [(Pattern::Halo, 0), (Pattern::Calm, 10), (Pattern::Storm(50), 10)] {
+        job.round(pattern, writes, 500);
+    }
+}
+
+#[test]
+fn credit_goes_only_to_those_who_sent_entries() {
+    let counts = Job::new(64, Policy::Direct).round(Pattern::Storm(11), 40_000, 100_000);
+    assert!(counts.sent(|it| it == Purpose::Exchange(Cargo::Credit)).iter().any(|&frames| frames > 0));
+}
