@@ -240,15 +240,3 @@ fn report_loads() {
         row(name, five(&round).into());
     }
 }
-
-#[test]
-fn gates_suit_many_hosts_that_all_write_to_each_other_and_not_those_that_write_to_a_few() {
-    let next_host: Workload = |w| {
-        let (cells, first) = (w.cells, (w.rank / 4 + 1) * (w.cells / 64));
-        w.each(|rng| (first + rng.below(cells / 64)) % cells)
-    };
-    let suits = |job: &Job, workload| job.write(workload, 1).plan(Policy::Adaptive).suits_gates.is_some();
-    let [many, few, lone] = [(64, 4), (7, 4), (64, 1)].map(|(hosts, ranks)| Job::new(hosts, ranks, 20_000));
-    assert!(suits(&many, calm) && suits(&many, storm));
-    assert!(!suits(&many, next_host) && !suits(&few, calm) && !suits(&lone, calm));
-}

@@ -2,7 +2,7 @@
 
 use super::Rng;
 use crate::model::{Durability, Host, Layout, Policy, Rank, Round, Terms, Topology, codec, mix};
-use crate::plan::{Plan, Routes, Sample, Sampler, Summary};
+use crate::plan::{Plan, Routes, Sample, Sampler, Summary, Tiling};
 
 pub const BUDGET: u64 = 256 << 20;
 
@@ -141,19 +141,21 @@ impl Written<'_> {
     /// The true loads: an entry from each host that writes a cell, and one more if it is forwarded.
     pub fn counts(&self, policy: Policy) -> Counts {
         let Job { topology, layout, .. } = self.job;
-        let routes = Routes::new(&self.plan(policy), layout, u64::MAX).unwrap();
+        let routes = Routes::new(Tiling::new(layout, 15).unwrap(), &self.plan(policy), u64::MAX).unwrap();
         let (mut counts, mut by_any) = (Counts::none(topology), vec![0; self.touched[0].len()]);
         self.touched.iter().for_each(|bits| by_any.iter_mut().zip(bits).for_each(|(any, word)| *any |= word));
         for merger in topology.ranks() {
-            for bucket in routes.buckets(merger, 0) {
-                let start = layout.block(bucket.owner.index()).start + bucket.offset;
-                let ones = |bits: &[u64]| ones(bits, start as usize, start as usize + bucket.slots.len());
+            for (owner, offsets) in routes.ranges_of(merger) {
+                let start = layout.block(owner.index()).start;
+                let ones = |bits: &[u64]| {
+                    ones(bits, (start + offsets.start) as usize, (start + offsets.end) as usize)
+                };
                 let link = |rank: Rank| topology.host(rank).index();
                 let entries: f64 = self.touched.iter().map(|bits| ones(bits)).sum();
                 counts.ranks[merger.index()] += entries;
                 counts.links[link(merger)] += entries - ones(&self.touched[link(merger)]);
-                if link(bucket.owner) != link(merger) {
-                    counts.links[link(bucket.owner)] += ones(&by_any);
+                if link(owner) != link(merger) {
+                    counts.links[link(owner)] += ones(&by_any);
                 }
             }
         }

@@ -1,11 +1,13 @@
-//! Routes give each value one slot, whatever the layout and the plan.
+//! Routes give each value one bucket, whatever the layout and the plan.
 
 use super::Rng;
 use super::jobs::{BUDGET, terms};
+use crate::model::cpu::{Simd, at_full_speed};
 use crate::model::{
     Durability, Host, HotRange, Layout, Malformed, Policy, Rank, Round, Terms, Topology, codec,
 };
-use crate::plan::{Plan, Routes, Sample, Sampler, Summary};
+use crate::plan::{Bucket, Plan, Routes, Sample, Sampler, Summary, Tiling};
+use std::collections::BTreeMap;
 
 fn uneven(rng: &mut Rng, ranks: u64, bits: u64) -> Layout {
     let mut end = 0;
@@ -44,62 +46,117 @@ fn adaptive(rng: &mut Rng, layout: &Layout) -> Plan {
     )
 }
 
-/// Checks that the buckets tile the array, and that `locate` agrees with them and with the plan.
-fn check(plan: &Plan, layout: &Layout, widest_lot: u64, rng: &mut Rng) -> Routes {
-    let routes = Routes::new(plan, layout, widest_lot).unwrap();
-    let (ranks, components) = (layout.ranks() as u32, layout.components());
-    let moved: Vec<HotRange> = (0..ranks).flat_map(|owner| routes.moved_from(Rank(owner))).collect();
-    assert_eq!(moved, plan.ranges(layout).unwrap());
-    let skipped = rng.below(routes.sweeps() as u64) as usize;
-    let sifted = |merger: Rank| skipped + merger.index() % 2..skipped + 2;
-    let sieve = routes.sieve(&[sifted]);
-    let (mut covered, mut probes) = (Vec::new(), Vec::new());
-    for merger in (0..ranks).map(Rank) {
-        let mut of_others = 0;
-        for sweep in 0..routes.sweeps() {
-            let mut free_slot = 0;
-            for bucket in routes.buckets(merger, sweep) {
-                assert!(free_slot <= bucket.slots.start && !bucket.slots.is_empty());
-                free_slot = bucket.slots.end;
-                let block = layout.block(bucket.owner.index());
-                let start = block.start + bucket.offset / u64::from(components);
-                let cells = bucket.slots.len() as u64 / u64::from(components);
-                assert!(start + cells <= block.end);
-                for nth in [0, rng.below(cells), cells - 1] {
-                    let slot = bucket.slots.start + nth as u32 * components;
-                    probes.push((start + nth, sweep as u32 * ranks + merger.0, slot));
-                    assert!(sieve.layers()(start + nth) == 1 || !sifted(merger).contains(&sweep));
-                }
-                let range = moved.get(moved.partition_point(|range| range.end <= start));
-                let planned = range.filter(|range| range.start <= start).map(|range| range.merger);
-                assert_eq!(merger, planned.unwrap_or(bucket.owner));
-                of_others += if bucket.owner == merger { 0 } else { cells };
-                covered.push((start, start + cells));
-            }
-            assert!(free_slot as usize <= routes.lot_slots(merger));
-        }
-        assert!(of_others <= layout.largest_block());
-        assert!(routes.lot_slots(merger) as u64 <= widest_lot);
+fn routes(plan: &Plan, layout: &Layout, shift: u32, allowed_slots: u64) -> Result<Routes, Malformed> {
+    Routes::new(Tiling::new(layout, shift).unwrap(), plan, allowed_slots)
+}
+
+/// The bucket of the value at `offset` of `owner`'s block, once it is checked against its tile and its merger's ranges.
+fn checked_bucket(routes: &Routes, owner: Rank, offset: u64) -> Bucket {
+    let (tiling, position) = (&routes.tiling, routes.tiling.position(owner, offset));
+    assert_eq!(tiling.place(position), (owner, offset));
+    let (bucket, sweep) = (routes.bucket(position).unwrap(), tiling.sweep(position));
+    assert!(sweep < tiling.sweeps() && tiling.positions(&(sweep..sweep + 1)).contains(&position));
+    assert_eq!(u64::from(sweep), offset / tiling.sweep_values());
+    assert_eq!((bucket.owner, offset - bucket.offset), (owner, position - bucket.position));
+    assert!(offset - bucket.offset < bucket.width as u64);
+    assert!((bucket.width..=tiling.slots()).contains(&bucket.slots()));
+    for end in [bucket.position, bucket.position + bucket.width as u64 - 1] {
+        assert_eq!((routes.bucket(end), tiling.tile(end)), (Some(bucket), tiling.tile(position)));
     }
-    for probes in probes.chunks(600) {
-        let cells: Vec<u64> = probes.iter().map(|probe| probe.0).collect();
-        let (mut lots, mut slots, mut lots_alone) = ([0; 600], [0; 600], [0; 600]);
-        routes.locate(&cells, &mut lots, &mut slots);
-        routes.lots(&cells, &mut lots_alone);
-        assert!(
-            probes.iter().zip(lots).zip(slots).all(|((probe, lot), slot)| (probe.1, probe.2) == (lot, slot))
+    bucket
+}
+
+/// Checks that `locate` gives these cells' values their positions, with every set of instructions.
+fn check_locate(tiling: &Tiling, cells: &[u64]) {
+    let (layout, components) = (tiling.layout(), u64::from(tiling.layout().components()));
+    let positions_of = |&cell: &u64| {
+        let owner = layout.owner(cell).unwrap();
+        let first = (cell - layout.block(owner).start) * components;
+        (first..first + components).map(move |offset| tiling.position(Rank(owner as u32), offset))
+    };
+    let expected: Vec<u64> = cells.iter().flat_map(positions_of).collect();
+    for simd in Simd::ALL.into_iter().filter(|simd| simd.force().is_ok()) {
+        let mut positions = vec![u64::MAX; expected.len()];
+        at_full_speed(
+            #[inline(always)]
+            || tiling.locate(cells, &mut positions),
         );
-        assert_eq!(lots, lots_alone);
+        assert!(positions == expected, "{simd:?} in {layout:?}");
+    }
+}
+
+/// Checks that the mergers' ranges cover the array once, and that the buckets, `locate` and the plan agree with them.
+fn check(plan: &Plan, layout: &Layout, (shift, allowed_slots): (u32, u64), rng: &mut Rng) -> Routes {
+    let (routes, planned) =
+        (routes(plan, layout, shift, allowed_slots).unwrap(), plan.ranges(layout).unwrap());
+    let (tiling, components) = (&routes.tiling, u64::from(layout.components()));
+    let (mut covered, mut cells, mut moved) = (Vec::new(), Vec::new(), Vec::new());
+    for merger in (0..layout.ranks() as u32).map(Rank) {
+        assert_eq!(routes.bucket(tiling.position(merger, layout.values_of(merger))), None);
+        let mut of_others = 0;
+        for (owner, offsets) in routes.ranges_of(merger) {
+            let first = layout.block(owner.index()).start * components;
+            let width = offsets.end - offsets.start;
+            for offset in [offsets.start, offsets.start + rng.below(width), offsets.end - 1] {
+                let (bucket, cell) = (checked_bucket(&routes, owner, offset), (first + offset) / components);
+                assert!(offsets.start <= bucket.offset && bucket.offset + bucket.width as u64 <= offsets.end);
+                let range = planned.get(planned.partition_point(|range| range.end <= cell));
+                let wanted = range.filter(|range| range.start <= cell).map_or(owner, |range| range.merger);
+                assert_eq!(bucket.merger, merger);
+                assert!(merger == wanted || (merger == owner && allowed_slots < u64::MAX));
+                cells.push(cell);
+            }
+            covered.push((first + offsets.start, first + offsets.end));
+            if owner != merger {
+                of_others += width;
+                let [start, end] = [offsets.start, offsets.end].map(|offset| (first + offset) / components);
+                moved.push(HotRange { start, end, merger });
+            }
+        }
+        assert!(of_others <= layout.largest_block() * components);
     }
     covered.sort_unstable();
     let end =
-        covered.iter().fold(0, |end, bucket| if bucket.0 == end { bucket.1 } else { panic!("gap at {end}") });
-    assert_eq!(end, layout.cells());
+        covered.iter().fold(0, |end, range| if range.0 == end { range.1 } else { panic!("gap at {end}") });
+    assert_eq!(end, layout.cells() * components);
+    let mut reported: Vec<_> =
+        (0..layout.ranks() as u32).flat_map(|it| routes.moved_from(Rank(it))).collect();
+    for ranges in [&mut moved, &mut reported] {
+        ranges.sort_by_key(|range| (range.start, range.end, range.merger));
+    }
+    assert_eq!(reported, moved);
+    assert_eq!(routes.is_direct(), moved.is_empty());
+    cells.chunks(600).for_each(|cells| check_locate(tiling, cells));
+    if tiling.tiles_a_sweep() * u64::from(tiling.sweeps()) < 50_000 {
+        check_every_bucket(&routes, allowed_slots);
+    }
     routes
 }
 
+/// Checks that each tile's buckets follow each other to its end, and that no sweep gives a merger too many slots.
+fn check_every_bucket(routes: &Routes, allowed_slots: u64) {
+    let (tiling, mut taken) = (&routes.tiling, BTreeMap::new());
+    for tile in tiling.positions(&(0..tiling.sweeps())).step_by(tiling.slots()) {
+        let (owner, start) = tiling.place(tile);
+        let mut end = start;
+        for bucket in routes.buckets(tile) {
+            assert_eq!(bucket, checked_bucket(routes, owner, end));
+            end = bucket.offset + bucket.width as u64;
+            if bucket.merger != owner {
+                *taken.entry((bucket.merger, tiling.sweep(tile))).or_insert(0) += bucket.slots() as u64;
+            }
+        }
+        assert_eq!(end, tiling.layout().values_of(owner).clamp(start, start + tiling.slots() as u64));
+    }
+    let most = taken.into_values().max().unwrap_or(0);
+    assert!(most <= allowed_slots && tiling.sweep_values() + most <= routes.sweep_slots());
+}
+
+/// Tiles of the usual size, and room for all that a plan moves.
+const AMPLE: (u32, u64) = (15, u64::MAX);
+
 #[test]
-fn every_value_has_one_slot_under_every_policy() {
+fn every_value_has_one_bucket_under_every_policy() {
     let (mut rng, mut adapted) = (Rng(1), 0);
     for _ in 0..400 {
         let (ranks, bits) = (1 + rng.any_size(6), 1 + rng.below(26));
@@ -107,73 +164,96 @@ fn every_value_has_one_slot_under_every_policy() {
         let even = Layout::blocks(rng.any_size(bits), ranks as usize);
         let layout =
             if rng.below(2) == 0 { even } else { uneven(&mut rng, ranks, bits) }.with_components(components);
-        let widest_lot = (layout.largest_block() / (1 + rng.below(9))).max(400) * u64::from(components);
-        let plan = adaptive(&mut rng, &layout);
+        let (shift, plan) = (6 + rng.below(11) as u32, adaptive(&mut rng, &layout));
         adapted += usize::from(plan != Plan::default());
-        for plan in [Plan::default(), dealt(&layout), plan] {
-            check(&plan, &layout, widest_lot.min(u32::MAX.into()), &mut rng);
+        check(&Plan::default(), &layout, (shift, 0), &mut rng);
+        for plan in [dealt(&layout), plan] {
+            for allowed_slots in [u64::MAX, rng.any_size(20)] {
+                check(&plan, &layout, (shift, allowed_slots), &mut rng);
+            }
         }
     }
     assert!(adapted > 40, "only {adapted} plans moved anything");
 }
 
 #[test]
-fn a_few_blocks_with_moves_leave_the_others_their_slots() {
+fn cells_at_the_ends_of_equal_blocks_find_their_owners_up_to_and_beyond_32_bits() {
+    let mut rng = Rng(6);
+    for _ in 0..3000 {
+        let near_the_limit = (1 << 32) + 2 - rng.any_size(20);
+        let cells = [near_the_limit, 1 + rng.any_size(32), 1 << rng.below(34)][rng.below(3) as usize];
+        let layout = Layout::blocks(cells, 1 + rng.any_size(9) as usize);
+        let ends = layout.bounds().iter().flat_map(|&bound| [bound.wrapping_sub(1), bound, bound + 1]);
+        let ends: Vec<u64> = ends.filter(|&cell| cell < cells).collect();
+        check_locate(&Tiling::new(&layout, 6 + rng.below(11) as u32).unwrap(), &ends);
+    }
+}
+
+#[test]
+fn a_few_blocks_with_moves_leave_the_others_their_buckets() {
     let (mut rng, layout) = (Rng(4), Layout::blocks(6_399_990, 64).with_components(2));
     let cuts =
         [(150_000, 150_700, 9), (150_700, 160_000, 63), (200_000, 300_000, 1), (6_399_000, 6_399_990, 0)];
     let moves = cuts.map(|(start, end, merger)| HotRange { start, end, merger: Rank(merger) });
-    check(&Plan::listing(&moves), &layout, 30_000, &mut rng);
-    check(&super::tidewater_plan(256).0, &Layout::blocks(2_000_000_000, 2048), 40_000, &mut rng);
+    let routes = check(&Plan::listing(&moves), &layout, AMPLE, &mut rng);
+    assert!((0..64).flat_map(|owner| routes.moved_from(Rank(owner))).eq(moves));
+    check(&super::tidewater_plan(256).0, &Layout::blocks(2_000_000_000, 2048), AMPLE, &mut rng);
 }
 
 #[test]
-fn a_sieve_passes_few_cells_of_other_sweeps() {
-    let layout = Layout::blocks(2_000_000_000, 2048);
-    let layers = [5, 10, 0].map(|first| move |_| first..first + 5);
-    let sieve = Routes::new(&Plan::default(), &layout, 48_829).unwrap().sieve(&layers);
-    let mut rng = Rng(3);
-    for layer in 0..3 {
-        let passed =
-            (0..100_000).filter(|_| sieve.layers()(rng.below(layout.cells())) >> layer & 1 == 1).count();
-        assert!((24_500..28_000).contains(&passed), "{passed} passed, of which 25,000 should");
-    }
+fn what_would_exceed_a_mergers_slots_in_a_sweep_stays_with_its_owner() {
+    let range = |(start, end)| HotRange { start, end, merger: Rank(3) };
+    // Tiles of 1,024. The first three ranges meet in sweep 0, and the last has one slot of sweep 1 and all of sweep 2.
+    let plan = Plan::listing(&[(0, 500), (4096, 4196), (8192, 8193), (10_239, 11_264)].map(range));
+    let moved = |allowed_slots| {
+        let routes = check(&plan, &Layout::blocks(16_384, 4), (10, allowed_slots), &mut Rng(7));
+        let ranges = (0..4).flat_map(|owner| routes.moved_from(Rank(owner)));
+        ranges.map(|range| range.end - range.start).collect::<Vec<_>>()
+    };
+    assert_eq!(moved(1024), [500, 100, 1, 1025]);
+    assert_eq!(moved(512 + 128 + 63), [500, 100, 1]);
+    assert_eq!(moved(127), [1, 1]);
+    assert_eq!(moved(63), []);
 }
 
 #[test]
 fn huge_arrays_and_huge_jobs_are_routed() {
     let mut rng = Rng(2);
-    for (cells, ranks, widest_lot) in [
-        ((1 << 33) - 5, 4, 1 << 29),
-        (1 << 40, 1, 1 << 24),
-        ((1 << 46) + 7, 3, 1 << 31),
-        (1 << 40, 16_384, 1 << 25),
-    ] {
+    for (cells, ranks) in
+        [((1 << 33) - 5, 4), (1 << 40, 1), ((1 << 46) + 7, 3), (1 << 40, 16_384), (1 << 62, 5)]
+    {
         let layout = Layout::blocks(cells, ranks);
-        check(&Plan::default(), &layout, widest_lot, &mut rng);
-        assert!(check(&dealt(&layout), &layout, widest_lot, &mut rng).bytes() < (BUDGET / 32) as usize);
+        check(&Plan::default(), &layout, (6, 0), &mut rng);
+        assert!(check(&dealt(&layout), &layout, (16, u64::MAX), &mut rng).bytes() < (BUDGET / 32) as usize);
     }
+}
+
+#[test]
+fn an_array_with_more_positions_than_can_be_counted_has_no_tiling() {
+    assert!(Tiling::new(&Layout::blocks(u64::MAX, 2), 16).is_none());
+    assert!(Tiling::new(&Layout::blocks(1 << 60, 2).with_components(1024), 16).is_none());
+    assert!(Tiling::new(&Layout::ranges([0..1 << 62, 0..0, 0..0, 0..0]).unwrap(), 16).is_none());
 }
 
 #[test]
 fn an_array_without_cells_has_one_empty_sweep() {
     let layout = Layout::blocks(0, 5);
-    let routes = check(&dealt(&layout), &layout, 0, &mut Rng(3));
-    assert_eq!((routes.sweeps(), routes.lot_slots(Rank(0))), (1, 0));
+    let routes = check(&dealt(&layout), &layout, AMPLE, &mut Rng(3));
+    assert_eq!((routes.tiling.sweeps(), routes.bucket(0)), (1, None));
 }
 
 #[test]
-fn there_are_no_more_sweeps_than_the_widest_lot_needs() {
-    let layout = Layout::blocks(4000, 4).with_components(2);
-    let sweeps = |widest_lot| Routes::new(&Plan::default(), &layout, widest_lot).unwrap().sweeps();
-    assert_eq!([u64::MAX, 2000, 1999, 1000, 2, 0].map(sweeps), [1, 1, 2, 2, 1000, 1000]);
+fn a_sweep_is_one_tile_of_each_block_until_there_would_be_over_128() {
+    let sweeps =
+        |cells: u64| Tiling::new(&Layout::blocks(4 * cells, 4).with_components(2), 6).unwrap().sweeps();
+    assert_eq!([1, 32, 33, 4096, 4097, 1 << 40].map(sweeps), [1, 1, 2, 128, 65, 128]);
 }
 
 #[test]
 fn a_crowd_of_one_cell_ranges_in_a_wide_block_is_found() {
     let range = |n: u64| HotRange { start: 5000 + n, end: 5001 + n, merger: Rank(1 + n as u32 % 3) };
     let plan = Plan::listing(&(0..100).map(range).collect::<Vec<_>>());
-    check(&plan, &Layout::blocks(1 << 36, 4), 1 << 30, &mut Rng(4));
+    check(&plan, &Layout::blocks(1 << 36, 4), AMPLE, &mut Rng(4));
 }
 
 #[test]
@@ -182,7 +262,7 @@ fn a_plan_that_does_not_fit_the_layout_is_refused() {
     let refusal = |ranges: &[(u64, u64, u32)]| {
         let ranges: Vec<_> =
             ranges.iter().map(|&(start, end, to)| HotRange { start, end, merger: Rank(to) }).collect();
-        Routes::new(&Plan::listing(&ranges), &layout, 1000).err().map(|Malformed(why)| why)
+        routes(&Plan::listing(&ranges), &layout, 6, 1000).err().map(|Malformed(why)| why)
     };
     assert_eq!(refusal(&[(0, 100, 3)]), None);
     assert_eq!(refusal(&[(400, 401, 0)]), Some("a moved range is outside the layout"));
@@ -191,7 +271,6 @@ fn a_plan_that_does_not_fit_the_layout_is_refused() {
     assert_eq!(refusal(&[(0, 9, 0)]), Some("a range is moved to its owner or to no rank"));
     assert_eq!(refusal(&[(0, 9, 4)]), Some("a range is moved to its owner or to no rank"));
     assert_eq!(refusal(&[(0, 100, 3), (100, 101, 3)]), Some("a merger is given more than a block"));
-    assert!(Routes::new(&Plan::default(), &Layout::blocks(u64::MAX, 2), 1 << 20).is_err());
 }
 
 /// The value after some of its bytes are overwritten, if they still make one.
@@ -233,12 +312,12 @@ fn damaged_messages_give_a_valid_plan_or_an_error() {
             &layout,
             &topology,
         );
-        check(&plan, &layout, 20_000, &mut rng);
+        check(&plan, &layout, (12, u64::MAX), &mut rng);
         summary.shrink(8, 1);
         assert!(codec::encode(&summary).len() < 2000);
         let plan = damaged(&if rng.below(4) == 0 { dealt(&layout) } else { plan }, &mut rng);
-        if let Some(plan) = plan.filter(|plan| Routes::new(plan, &layout, 20_000).is_ok()) {
-            check(&plan, &layout, 20_000, &mut rng);
+        if let Some(plan) = plan.filter(|plan| routes(plan, &layout, 12, 0).is_ok()) {
+            check(&plan, &layout, (12, u64::MAX), &mut rng);
             tried += 1;
         }
     }

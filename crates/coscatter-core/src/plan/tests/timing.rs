@@ -5,7 +5,7 @@ use super::balance::{calm, storm, zipf};
 use super::jobs::{Job, Workload};
 use super::tidewater::Tidewater;
 use crate::model::{Host, Policy, Round, codec};
-use crate::plan::{Routes, Sampler, Summary};
+use crate::plan::{Routes, Sampler, Summary, Tiling};
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -50,12 +50,12 @@ fn report(name: &str, job: &Job, summary: &Summary, cells: &[u64]) {
     );
     for policy in [Policy::Direct, Policy::Adaptive, Policy::Dealt] {
         let plan = job.plan(policy, summary);
-        let make_routes = || Routes::new(&plan, &job.layout, job.layout.largest_block() / 4).unwrap();
-        let (routes, mut lots, mut slots) = (make_routes(), [0; 1024], [0; 1024]);
+        let make_routes = || Routes::new(Tiling::new(&job.layout, 15).unwrap(), &plan, u64::MAX).unwrap();
+        let (routes, mut positions) = (make_routes(), [0; 1024]);
         let locate = || {
             for chunk in cells.chunks(1024) {
-                routes.locate(chunk, &mut lots, &mut slots);
-                black_box((&mut lots, &mut slots));
+                routes.tiling.locate(chunk, &mut positions);
+                black_box(&mut positions);
             }
         };
         println!(
