@@ -5,8 +5,8 @@
 use super::*;
 use crate::model::codec::encode;
 use crate::model::{
-    BlockId, Cells, Durability, HostName, Incarnation, Input, Layout, Op, Policy, Spec, Terms, Type, Values,
-    Writes,
+    BlockId, Cells, Durability, EpochId, HostName, Incarnation, Input, Layout, Op, Policy, Spec, Terms, Type,
+    Values, Writes,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -101,15 +101,20 @@ impl Alone {
     }
 }
 
+/// The address of the messages of [`Alone::scatter`], if it had this tag.
+fn exchange_topic(epoch: EpochId, round: Round, tag: u64) -> Topic {
+    let spec = Spec::new(&Layout::blocks(8, 1), Op::Sum, Type::F64, tag, 0);
+    Topic::Exchange(epoch, round, (spec.digest() ^ 1).to_le_bytes())
+}
+
 #[test]
-fn a_head_start_reads_only_the_messages_of_its_own_call() {
+fn an_early_start_reads_only_the_messages_of_its_own_call() {
     // Nonsense that is read fails the round. It comes before the call, or so many turns into it.
     let commits = |tag, turns: Option<usize>| {
         let mut alone = Alone::start(Store::default());
         alone.scatter(30);
         let (epoch, round) = alone.node.current.as_ref().map(|it| (it.epoch, it.round)).unwrap();
-        let spec = Spec::new(&Layout::blocks(8, 1), Op::Sum, Type::F64, tag, 0);
-        let nonsense = [encode(&Topic::HeadStart(epoch, round, spec)), vec![99]].concat().into();
+        let nonsense = [encode(&exchange_topic(epoch, round, tag)), vec![99]].concat().into();
         turns.into_iter().for_each(|turns| alone.scatter(turns));
         alone.node.deliver(Rank(0), &nonsense);
         if turns.is_none() {
@@ -140,8 +145,8 @@ proptest! {
             alone.scatter(30);
         }
         let (epoch, round) = alone.node.current.as_ref().map(|it| (it.epoch, it.round)).unwrap();
-        let (survey, exchange) = (Topic::Survey(epoch, round), Topic::Exchange(epoch, round));
-        let ahead = Topic::HeadStart(epoch, round, Spec::new(&Layout::blocks(8, 1), Op::Sum, Type::F64, 0, 0));
+        let (survey, exchange) = (Topic::Survey(epoch, round), exchange_topic(epoch, round, 0));
+        let ahead = exchange_topic(epoch, round.next(), 0);
         let topics = [Topic::Founding, Topic::Results, Topic::Council(epoch), survey, exchange, ahead];
         alone.scatter(turns);
         for (topic, body) in messages {
