@@ -169,11 +169,6 @@ impl Channels {
         self.transmit(now, to, lane, payload, None);
     }
 
-    /// Sends bulk that more will follow at once. The acknowledgement of the last will do for all.
-    pub fn send_before_more(&mut self, now: Time, to: Rank, payload: Bytes) {
-        self.transmit(now, to, Lane::Bulk, payload, Some(false));
-    }
-
     /// Sends bulk to another rank when the link has room, perhaps after later messages.
     pub fn reply(&mut self, now: Time, to: Rank, payload: Bytes) {
         if self.is_far(to) { self.trickle.push(to, payload) } else { self.send(now, to, Lane::Bulk, payload) }
@@ -205,11 +200,6 @@ impl Channels {
     /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
     pub fn room_bytes(&self) -> usize {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
-    }
-
-    /// Says whether bulk will go to one receiver at a time, in bursts.
-    pub fn expect_bursts(&mut self, is_bursty: bool) {
-        self.pacer.is_bursty = is_bursty;
     }
 
     /// Whether the links to other hosts have been seen to take data as fast as a core can encode it.

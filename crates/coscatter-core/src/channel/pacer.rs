@@ -13,8 +13,6 @@ use std::time::Duration;
 const TARGET: Duration = Duration::from_millis(30);
 /// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
 const LEAST_FLIGHT: Duration = Duration::from_millis(75);
-/// But bursts put a whole window on two or three receivers, whose queues would overflow when several meet.
-const LEAST_FLIGHT_IN_BURSTS: Duration = Duration::from_millis(50);
 /// The fixed amount, for all the ranks of a host together.
 const HOST_FLOOR_BYTES: usize = 640 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
@@ -26,7 +24,6 @@ const FAST_AMONG_MANY: (usize, f64) = (4, 160e6);
 const FAST_SCORE: u8 = 3;
 
 pub(super) struct Pacer {
-    pub is_bursty: bool,
     in_flight: usize,
     window: usize,
     floor: usize,
@@ -42,7 +39,6 @@ impl Pacer {
     pub fn new(ceiling: usize) -> Pacer {
         let (floor, period_start) = (RANK_FLOOR_BYTES, Time::ZERO);
         Pacer {
-            is_bursty: false,
             in_flight: 0,
             window: floor,
             floor,
@@ -94,9 +90,8 @@ impl Pacer {
                 self.score = self.score.saturating_sub(1);
             }
             let sent_in = |time: Duration| (rate * time.as_secs_f64()) as usize;
-            let least = if self.is_bursty { LEAST_FLIGHT_IN_BURSTS } else { LEAST_FLIGHT };
             // A pause in a fast flow says nothing about the link, so the window closes only by halves.
-            self.window = (self.floor + sent_in(TARGET)).max(sent_in(least)).max(self.window / 2);
+            self.window = (self.floor + sent_in(TARGET)).max(sent_in(LEAST_FLIGHT)).max(self.window / 2);
             (self.period_start, self.delivered_in_period) = (now, 0);
         }
         self.window = self.window.min(self.ceiling);

@@ -123,23 +123,6 @@ impl<T: Pod> Buffer<T> {
         mapping.prefer_huge_pages();
         Some(Buffer::Mapped(mapping))
     }
-
-    /// Replaces it with `len` zeros, unless there is no memory for them. The old memory goes first.
-    pub fn renew(&mut self, len: usize) -> Option<()> {
-        self.truncate(0);
-        Buffer::zeroed(len, Freed::GoesToKernel).map(|buffer| *self = buffer)
-    }
-
-    /// Gives up what lies beyond `len`.
-    pub fn truncate(&mut self, len: usize) {
-        match self {
-            Buffer::Heap(values) => {
-                values.truncate(len);
-                values.shrink_to_fit();
-            }
-            Buffer::Mapped(mapping) => mapping.truncate(len),
-        }
-    }
 }
 
 impl<T: Pod> Default for Buffer<T> {
