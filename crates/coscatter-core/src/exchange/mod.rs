@@ -178,10 +178,12 @@ impl Exchange {
             if self.routed.merger.has_finished_any() {
                 return Err(Malformed("a plan that moves what is finished").into());
             }
-            let Stats { writes, passes, .. } = self.routed.outbox.stats;
+            let Stats { writes, passes, narrowings, entries_sorted, .. } = self.routed.outbox.stats;
             self.routed = Routed::new(&self.context, self.name, self.routed.outbox.buffers.clone());
-            (self.routed.outbox.stats.writes, self.routed.outbox.stats.passes) = (writes, passes);
-            self.source.reroute();
+            let stats = &mut self.routed.outbox.stats;
+            (stats.writes, stats.passes, stats.narrowings, stats.entries_sorted) =
+                (writes, passes, narrowings, entries_sorted);
+            self.source.reroute(stats);
             self.owner.reroute(&self.context);
         }
         Ok(())

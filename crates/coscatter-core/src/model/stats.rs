@@ -52,6 +52,16 @@ pub struct Stats {
     pub entries_merged: u64,
     /// Finished values that this rank forwarded to their owners.
     pub entries_forwarded: u64,
+    /// Entries that this rank sorted, since they were too thinly spread for a buffer for each tile.
+    pub entries_sorted: u64,
+    /// Entries that it handed over in the middle of a pass, so that its host could not merge them all.
+    pub entries_streamed: u64,
+    /// Entries that it sent by way of a third host, to save messages.
+    pub entries_relayed: u64,
+    /// Entries that it had sent before the plan came, and had to send again.
+    pub entries_rerouted: u64,
+    /// How many times a pass ran out of pages, and left a part of its work to later ones.
+    pub narrowings: u64,
     /// How many times the input was read in order to group it within the budget.
     pub passes: u64,
     /// How many sweeps the round had.

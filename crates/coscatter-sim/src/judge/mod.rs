@@ -15,10 +15,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// What easy jobs never do. Counting it shows that the seeds get there.
-pub const RARE_PATHS: [&str; 7] = [
+pub const RARE_PATHS: [&str; 12] = [
     "several sweeps",
     "thousands of lots",
     "several passes",
+    "narrowed passes",
+    "streaming",
+    "sorting",
+    "relays",
+    "rerouting",
     "credit stalls",
     "moved ranges",
     "resends",
@@ -358,6 +363,11 @@ impl Judge {
             stats.sweeps / 2,
             stats.sweeps * self.scenario.size() as u64 / 2500,
             stats.passes / 2,
+            stats.narrowings,
+            stats.entries_streamed,
+            stats.entries_sorted,
+            stats.entries_relayed,
+            stats.entries_rerouted,
             stats.credit_stalls,
             stats.hot_ranges.len() as u64,
             stats.resends,

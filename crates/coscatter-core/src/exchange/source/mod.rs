@@ -20,7 +20,7 @@ use super::context::{Context, QUANTUM, Trouble};
 use super::message::{Extent, Handoff, Message, Span};
 use super::outbox::Outbox;
 use super::tally::{Step, Tally};
-use crate::model::{Input, Malformed, Op, Policy, Rank, Region, Round};
+use crate::model::{Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use input::Observer;
@@ -112,8 +112,8 @@ impl Source {
         if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
             let (writes, observer) = (input.writes(), self.observer.as_mut().filter(|_| !self.has_read_once));
             let staged;
-            (worked, staged) = self.passes.work(context, (&writes, observer), &mut self.pool)?;
-            (outbox.stats.writes, outbox.stats.passes) = (writes.values.shape().1 as u64, self.passes.count);
+            (worked, staged) =
+                self.passes.work(context, (&writes, observer), (&mut self.pool, &mut outbox.stats))?;
             let Some(staged) = staged else { return Ok(worked) };
             self.input.take_if(|_| staged.until == context.sweeps());
             self.is_early &= self.input.is_none();
@@ -153,8 +153,11 @@ impl Source {
     }
 
     /// The plan has moved something, so the first lot is routed again.
-    pub fn reroute(&mut self) {
+    pub fn reroute(&mut self, stats: &mut Stats) {
         if let Some(lot) = &mut self.lot {
+            if lot.is_copied {
+                stats.entries_rerouted = lot.routed.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
+            }
             lot.staged.spans.splice(..lot.next, lot.routed.drain(..).map(|(span, _)| span));
             (lot.next, lot.relays, lot.is_copied) = (0, None, false);
         }
@@ -213,6 +216,7 @@ impl Source {
             }
             if let Some(relay) = context.relay(merger).filter(|relay| relays.contains(relay)) {
                 tally.add(Step::Relay, relay, entries);
+                outbox.stats.entries_relayed += entries;
             }
         }
         tally.close(lot.staged.until);

@@ -14,7 +14,7 @@ use super::sorter::Sorter;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
 use crate::model::cpu::at_full_speed;
-use crate::model::{BadInput, Writes};
+use crate::model::{BadInput, Stats, Writes};
 use std::ops::Range;
 
 /// Each pass reads all of the input, for about a tenth of what a write costs otherwise.
@@ -58,7 +58,7 @@ pub(super) struct Passes {
     values: usize,
     pass: Option<Pass>,
     until: u32,
-    pub count: u64,
+    count: u64,
 }
 
 impl Passes {
@@ -113,7 +113,7 @@ impl Passes {
         &mut self,
         context: &Context,
         (writes, observer): (&Writes, Option<&mut Observer>),
-        pool: &mut Pool,
+        (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
         let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context));
         let before = (pass.read, pass.held);
@@ -122,6 +122,10 @@ impl Passes {
             || self.read(context, (writes, observer), pool, &mut pass),
         );
         radix::finish_writing();
+        (stats.writes, stats.passes) = (self.values as u64, self.count);
+        if matches!(self.partitioner, Partitioner::Sorter(_)) {
+            stats.entries_sorted += (pass.held - before.1) as u64;
+        }
         let has_read_all = has_room? && pass.read == writes.cells.count();
         if has_read_all && self.close(pool) {
             let spans = self.give_up(pool);
@@ -132,8 +136,10 @@ impl Passes {
         let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
         let mut staged = None;
         if pass.streams && (overflows || pass.held >= self.capacity / 2) {
+            stats.entries_streamed += pass.held as u64;
             (staged, pass.held) = (Some(Staged { spans: self.give_up(pool), until: self.until }), 0);
         } else if overflows {
+            stats.narrowings += 1;
             self.narrow(context, writes, pool, &mut pass);
         }
         let worked = overflows || before != (pass.read, pass.held);
