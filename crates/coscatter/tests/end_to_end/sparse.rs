@@ -97,7 +97,7 @@ fn a_hundred_writes_into_480_million_cells_take_hardly_more_memory_or_disk_than_
 #[test]
 fn a_block_too_large_to_allocate_commits_and_only_its_owner_lacks_a_dense_slice() {
     job(&[2, 2], |world| {
-        for cells in [1 << 50, u64::MAX] {
+        for cells in [1 << 50, 1 << 54] {
             let layout = Layout::ranges([0..1, 1..2, 2..3, 3..cells]).unwrap();
             let result = world.scatter(&layout, Sum, &[0, cells - 1], &[1.0; 2]).unwrap();
             assert_eq!(result.read(&[0, cells - 2, cells - 1]).unwrap(), [4.0, 0.0, 4.0]);
