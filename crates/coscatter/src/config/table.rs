@@ -3,6 +3,7 @@
 use super::Config;
 use super::text::{self, Parsed, choice, duration, number};
 use crate::error::{Error, Result};
+use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Durability, Policy};
 use tracing::level_filters::LevelFilter;
 
@@ -30,6 +31,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_DEADLINE", |config, text| text::duration_or_none(text).map(|time| config.deadline = time)),
     ("COSCATTER_LOG", |config, text| choice(text, LEVELS).map(|level| config.log = level)),
     ("COSCATTER_RECORD", |config, text| text::name(text).map(|path| config.record = Some(path.into()))),
+    ("COSCATTER_SIMD", |config, text| choice(text, SIMDS).map(|simd| config.simd = simd)),
     ("COSCATTER_RESTARTS", |config, text| number(text).map(|count| config.restarts = count)),
     #[cfg(debug_assertions)]
     ("COSCATTER_PLANTED", |config, text| choice(text, BUGS).map(|bug| config.planted = Some(bug))),
@@ -39,6 +41,13 @@ const DURABILITIES: &[(&str, Durability)] = &[("stored", Durability::Stored), ("
 
 const POLICIES: &[(&str, Policy)] =
     &[("adaptive", Policy::Adaptive), ("direct", Policy::Direct), ("dealt", Policy::Dealt)];
+
+const SIMDS: &[(&str, Option<Simd>)] = &[
+    ("best", None),
+    ("avx512", Some(Simd::Avx512)),
+    ("avx2", Some(Simd::Avx2)),
+    ("plain", Some(Simd::Plain)),
+];
 
 const LEVELS: &[(&str, LevelFilter)] = &[
     ("off", LevelFilter::OFF),
