@@ -56,11 +56,6 @@ impl Simd {
     }
 }
 
-/// Whether `f64::mul_add` is one instruction, inside [`at_full_speed`].
-pub fn fuses_multiply_and_add() -> bool {
-    cfg!(not(target_arch = "x86_64")) || Simd::current() >= Simd::Avx2
-}
-
 /// Runs `work`, which is compiled for each [`Simd`], with the current one. The result is the same with any.
 ///
 /// Only code inlined into `work` gains, so the closure and its hot callees are `#[inline(always)]`.

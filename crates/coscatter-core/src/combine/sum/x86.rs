@@ -14,6 +14,7 @@ const STREAK: usize = 32;
 /// Adds the writes four at a time, and returns how many it added.
 #[target_feature(enable = "avx2,bmi1,bmi2")]
 pub(super) fn add_fours(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn FnMut(Entry)) -> usize {
+    // A copy that no other function sees, so that it stays in registers.
     let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
     while let Some(four) = writes.take::<4>() {
         let [a, b, c, d] = four.map(|(slot, _)| slot & mask);
@@ -27,43 +28,37 @@ pub(super) fn add_fours(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn
                 continue;
             }
         }
-        let done = all.len() - writes.len() - 4;
-        writes = all.split_at(done + add_slowly(pairs, all.split_at(done).1, leftover)).1;
+        for write in four {
+            add_one(pairs, write, leftover);
+        }
+        if writes.len() >= STREAK && ((a ^ d) | (a ^ writes.get(STREAK - 1).0)) & mask == 0 {
+            let done = all.len() - writes.len();
+            writes = all.split_at(done + add_streak(pairs, a, all.split_at(done).1, leftover)).1;
+        }
     }
     all.len() - writes.len()
 }
 
-/// Adds the first four writes one by one, or a longer streak to one slot. Returns how many it added.
+/// Adds the first writes while they are all to `slot`, which is touched already. Returns how many it added.
+///
+/// In memory each would wait for the one before. Four sums in registers don't.
 #[target_feature(enable = "avx2,bmi1,bmi2")]
 #[inline(never)]
-fn add_slowly(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn FnMut(Entry)) -> usize {
-    let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
-    let slot = all.get(0).0;
-    if all.len() >= STREAK && ((slot ^ all.get(1).0) | (slot ^ all.get(STREAK - 1).0)) & mask == 0 {
-        // In memory each write would wait for the one before. Four sums in registers don't.
-        let (mut sums, mut rest) = ((_mm256_setzero_pd(), _mm256_setzero_pd()), writes);
-        while let Some(four) = rest.take::<4>()
-            && four.iter().fold(0, |differ, write| differ | write.0 ^ slot) & mask == 0
-            && let Some(more) = try_add(sums, four.map(|(_, word)| word))
-        {
-            (sums, writes) = (more, rest);
-        }
-        // A lane has no more parts than it had terms, so there are no more leftovers than writes.
-        let parts: [f64; 8] = cast([sums.0, _mm256_xor_pd(sums.1, _mm256_set1_pd(-0.0))]);
-        for part in parts.into_iter().filter(|&part| part != 0.0) {
-            add_one(pairs, (slot, part.to_bits()), leftover);
-        }
-        if writes.len() < all.len() {
-            // The streak may have cancelled, and has touched its slot all the same.
-            pairs[slot & mask].add(0);
-        }
+fn add_streak(pairs: &mut [Pair], slot: usize, all: impl Writes, leftover: &mut dyn FnMut(Entry)) -> usize {
+    let (mask, mut writes, mut count) = (slot_mask(pairs), all.split_at(0).1, 0);
+    let mut sums = (_mm256_setzero_pd(), _mm256_setzero_pd());
+    while let Some(four) = writes.take::<4>()
+        && four.iter().fold(0, |differ, write| differ | write.0 ^ slot) & mask == 0
+        && let Some(more) = try_add(sums, four.map(|(_, word)| word))
+    {
+        (sums, count) = (more, count + 4);
     }
-    if let Some(group) = writes.take::<4>() {
-        for write in group {
-            add_one(pairs, write, leftover);
-        }
+    // A lane has no more parts than it had terms, so there are no more leftovers than writes.
+    let parts: [f64; 8] = cast([sums.0, _mm256_xor_pd(sums.1, _mm256_set1_pd(-0.0))]);
+    for part in parts.into_iter().filter(|&part| part != 0.0) {
+        add_one(pairs, (slot, part.to_bits()), leftover);
     }
-    all.len() - writes.len()
+    count
 }
 
 /// The four pairs after one more term each, unless any would have a leftover.
