@@ -64,6 +64,10 @@ The same command, on main:
   sample sometimes chooses badly: values over 2,000 binades went from 68.84 to 68.99.
 - A dense constant run would take a few bytes whatever its length, so a few bytes from a peer could claim
   gigabytes. Runs are padded to one bit an entry, and the decoder refuses more than that.
+- Columns are now coded 256 numbers at a time on the stack. Short codes are joined in a tree of vector steps, and wide ones are prepared
+  by vectors and stored without waiting for each other. The bytes are the same, which a test pins. On a busy Zen 5, sparse masses went from
+  3.8 to 3.1 ns to encode and from 3.0 to 1.7 to decode (3.8 and 2.4 with AVX2 alone); a dense run without remainders from 2.9 to 1.8 and from 2.0 to 0.8.
+  We aimed at 2 ns each way. What is left of encoding is spread over many passes. Remainders, zeros and holes still take a list from the heap for each run.
 
 ## Why or, max and min were slower than sum
 
