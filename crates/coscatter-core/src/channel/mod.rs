@@ -185,7 +185,7 @@ impl Channels {
     ) -> Option<u32> {
         self.open(to)?;
         let paced = if lane == Lane::Bulk && self.is_far(to) { HEADER_BYTES + payload.len() } else { 0 };
-        let is_filling = paced > 0 && self.pacer.sent(paced);
+        let is_filling = paced > 0 && self.pacer.sent(now, paced);
         let sum = checksum(&payload);
         let peer = self.peers.get_mut(&to)?;
         let greets = paced > 0 && peer.came_from.is_none() && self.strangers.insert(to);
@@ -202,7 +202,7 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
-    /// Whether the links to other hosts have been seen to take data as fast as a core can encode it.
+    /// Whether the links to other hosts take data as fast as a core can encode it, as far as is known.
     pub fn is_fast(&self) -> bool {
         self.pacer.is_fast()
     }

@@ -15,5 +15,6 @@ mod jobs;
 mod repairs;
 mod restarts;
 mod rounds;
+mod sparse;
 mod statistics;
 mod succession;

@@ -1,14 +1,13 @@
 //! Operations whose state is one word a slot. A new one is an impl of [`Fold`].
 
-use super::accumulator::{OUTSIDE, OldAccumulator};
-use super::touched::Touched;
-use crate::combine::element::{Element, NAN_WORD, SIGN};
-use crate::combine::packing::{Entry, NARROW, Packing, WIDE, unpack};
-use crate::combine::run::Run;
-use crate::model::memory::{Buffer, Freed};
-use crate::model::{Malformed, Op, Type};
-use std::marker::PhantomData;
-use std::ops::Range;
+use super::accumulator::{Dense, NoMemory, Table, table};
+use super::element::{Element, NAN_WORD, SIGN};
+use super::run::Run;
+use super::touched::{Touched, mark, ones};
+use super::writes::{Writes, slot_mask};
+use crate::model::cpu::at_full_speed;
+use crate::model::memory::Buffer;
+use crate::model::{Op, Type};
 
 /// The state, and a bit to mark it touched, rounded up.
 pub(super) const SLOT_BYTES: usize = 9;
@@ -36,25 +35,25 @@ impl Fold for Or {
 
 /// The machine's own addition: right for integers, and the planted bug for floats.
 #[derive(Clone, Copy)]
-pub(super) struct Add<T>(PhantomData<T>);
+pub(super) struct Add<const FLOAT: bool>(pub Type);
 
-impl<T> Add<T> {
-    pub fn new() -> Self {
-        Add(PhantomData)
-    }
-}
-
-impl<T: Element> Fold for Add<T> {
+impl<const FLOAT: bool> Fold for Add<FLOAT> {
     fn add(self, state: u64, word: u64) -> u64 {
-        if T::TYPE.is_float() {
+        if FLOAT {
             (f64::from_bits(state) + f64::from_bits(word)).to_word()
         } else {
             state.wrapping_add(word)
         }
     }
 
+    #[inline(always)]
     fn word(self, state: u64) -> u64 {
-        T::from_word(state).to_word()
+        match self.0 {
+            Type::F32 if FLOAT => f32::from_word(state).to_word(),
+            Type::I32 => i32::from_word(state).to_word(),
+            Type::U32 => u32::from_word(state).to_word(),
+            _ => state,
+        }
     }
 }
 
@@ -90,7 +89,7 @@ impl<const FLOAT: bool> Fold for Extreme<FLOAT> {
     }
 }
 
-/// The accumulator of a [`Fold`].
+/// The table of a [`Fold`].
 pub(super) struct Folded<F> {
     fold: F,
     states: Buffer<u64>,
@@ -98,58 +97,57 @@ pub(super) struct Folded<F> {
 }
 
 impl<F: Fold> Folded<F> {
-    pub fn boxed(fold: F, slots: usize, freed: Freed) -> Option<Box<dyn OldAccumulator>> {
-        let touched = Touched::new(slots)?;
-        Some(Box::new(Folded { fold, states: Buffer::zeroed(slots, freed)?, touched }))
-    }
-
-    fn add(
-        &mut self,
-        (mut fours, mut rest): (impl Iterator<Item = [Entry; 4]>, impl Iterator<Item = Entry>),
-    ) -> Result<(), Malformed> {
-        let (fold, states, mut mark) = (self.fold, &mut self.states[..], self.touched.marker());
-        let mut add = |(slot, word): Entry| {
-            let state = states.get_mut(slot as usize).ok_or(OUTSIDE)?;
-            *state = fold.add(*state, word);
-            mark(slot);
-            Ok(())
-        };
-        fours.try_for_each(|four| four.into_iter().try_for_each(&mut add))?;
-        rest.try_for_each(add)
-    }
-
-    fn take(&mut self, span: Range<u32>, limit: usize, run: &mut Run) {
-        run.clear();
-        self.touched.take(span, limit, &mut run.slots);
-        let (fold, states) = (self.fold, &mut self.states[..]);
-        run.words.extend(run.slots.iter().map(|&slot| fold.word(std::mem::take(&mut states[slot as usize]))));
+    pub fn new(fold: F, slots: usize) -> Result<Self, NoMemory> {
+        Ok(Folded { fold, states: table(slots)?, touched: Touched::new(slots)? })
     }
 }
 
-impl<F: Fold> OldAccumulator for Folded<F> {
-    fn add_packed(&mut self, packing: Packing, packed: &[u8]) -> Result<(), Malformed> {
-        match packing {
-            Packing::Narrow => self.add(unpack::<NARROW, _>(packed, self.states.as_ptr())?),
-            Packing::Wide => self.add(unpack::<WIDE, _>(packed, self.states.as_ptr())?),
-        }
-    }
-
-    fn add_run(&mut self, run: &Run) -> Result<(), Malformed> {
-        run.parts(self.states.as_ptr())?.into_iter().try_for_each(|part| self.add(part))
+impl<F: Fold> Table for Folded<F> {
+    fn add(&mut self, writes: impl Writes) -> Result<(), NoMemory> {
+        let (fold, states, touched) = (self.fold, &mut self.states[..], self.touched.words());
+        at_full_speed(
+            #[inline(always)]
+            move || {
+                let mask = slot_mask(states);
+                writes.fetch_start();
+                writes.for_each(
+                    #[inline(always)]
+                    |(slot, word)| {
+                        states[slot & mask] = fold.add(states[slot & mask], word);
+                        mark(touched, slot & mask);
+                    },
+                );
+            },
+        );
+        Ok(())
     }
 
     fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
-        self.take(0..u32::MAX, max_entries, run);
+        self.touched.take(max_entries, &mut run.slots);
+        let (fold, states) = (self.fold, &mut self.states[..]);
+        run.words.extend(run.slots.iter().map(|&slot| fold.word(std::mem::take(&mut states[slot as usize]))));
         self.touched.is_empty()
     }
 
-    fn finish(&mut self, span: Range<u32>, run: &mut Run) {
-        self.take(span.clone(), usize::MAX, run);
-        run.slots.iter_mut().for_each(|slot| *slot -= span.start);
+    fn finish(&mut self, run: &mut Run) {
+        self.drain(usize::MAX, run);
     }
 
-    fn warm(&self) {
-        super::warm(&self.states);
+    #[inline(always)]
+    fn finish_dense<T: Element>(&mut self, out: &mut Dense<T>) {
+        let fold = self.fold;
+        for (nth, (states, touched)) in
+            self.states.as_chunks_mut().0.iter_mut().zip(self.touched.words()).enumerate()
+        {
+            out.set(nth, std::mem::take(touched), states, |state| fold.word(state));
+            *states = [0; 64];
+        }
+    }
+
+    fn clear(&mut self) {
+        for (states, touched) in self.states.chunks_mut(64).zip(self.touched.words()) {
+            ones(std::mem::take(touched)).for_each(|at| states[at] = 0);
+        }
     }
 
     fn bytes(&self) -> usize {
