@@ -5,14 +5,14 @@
 use coscatter_core::model::Policy;
 use coscatter_core::node::Cargo;
 use coscatter_sim::scale::Trial;
-use coscatter_sim::scale::counts::{Counts, Load, Pattern, Purpose, RANKS_A_HOST};
+use coscatter_sim::scale::counts::{Counts, Load, Pattern, Purpose};
 
 /// A job in which every round is checked for empty messages.
 struct Job(Trial);
 
 impl Job {
-    fn new(hosts: usize, policy: Policy) -> Job {
-        Job(Trial::for_counting(hosts, policy).unwrap())
+    fn new((hosts, ranks_each): (usize, usize), policy: Policy) -> Job {
+        Job(Trial::for_counting(hosts, ranks_each, policy).unwrap())
     }
 
     fn round(&mut self, pattern: Pattern, writes: usize, block_cells: u64) -> Counts {
@@ -39,7 +39,9 @@ fn nobody_says_that_it_has_nothing(counts: &Counts) {
     for (&(from, to, purpose), &frames) in &counts.traffic.frames {
         let has_reason = match purpose {
             Purpose::Exchange(Cargo::Entries | Cargo::Results) => true,
-            Purpose::Exchange(Cargo::Nothing) => counts.keeps_copy(to, from) && frames <= RANKS_A_HOST as u64,
+            Purpose::Exchange(Cargo::Nothing) => {
+                counts.keeps_copy(to, from) && frames <= counts.ranks_each() as u64
+            }
             Purpose::Exchange(Cargo::Credit) => sent(to, from, Cargo::Entries),
             Purpose::Exchange(Cargo::Counts) => counts.are_joined_by_tree(from, to),
             Purpose::Exchange(Cargo::Pages) => false,
@@ -65,12 +67,12 @@ fn only_needed_hosts_are_connected(counts: &Counts, reach: usize) {
     }
 }
 
-/// Two hops over a square of hosts. Each rank sends to its row, relays to its column's ranks and acknowledges as
-/// many, which makes about 5 frames for each host along a side. One hop would take 4 for each host of the job.
+/// Two hops over a square of hosts. A rank sends two messages to each host of its row, to relay and to merge, and one
+/// to each of its column, and acknowledges as many. The tree and the log add up to 40 frames.
 fn few_random_writes_take_few_frames(job: &mut Job) {
     let counts = job.round(Pattern::Calm, 1000, 500);
     let side = (counts.topology.hosts() as f64).sqrt();
-    assert!(counts.frames().0 <= (7 * RANKS_A_HOST) as f64 * side, "{counts}");
+    assert!(counts.frames().0 <= (6 * counts.ranks_each()) as f64 * side + 40.0, "{counts}");
 }
 
 /// Each round's hot spot is somewhere new. It comes after a round that needed no plan, or straight after another.
@@ -83,9 +85,9 @@ fn jumps_are_caught(job: &mut Job, sizes: &[(usize, u64)]) {
     }
 }
 
-fn costs_follow_what_moves(hosts: usize, storms: &[(usize, u64)]) {
-    let at_64 = Job::new(64, Policy::Adaptive).local_rounds();
-    let mut job = Job::new(hosts, Policy::Adaptive);
+fn costs_follow_what_moves((hosts, ranks_each): (usize, usize), storms: &[(usize, u64)]) {
+    let at_64 = Job::new((64, ranks_each), Policy::Adaptive).local_rounds();
+    let mut job = Job::new((hosts, ranks_each), Policy::Adaptive);
     for (few, many) in at_64.iter().zip(job.local_rounds()) {
         let ((most, mean), (most_at_64, mean_at_64)) = (many.frames(), few.frames());
         assert!(most <= 1.5 * most_at_64 && mean <= 1.5 * mean_at_64, "{few}\n{many}");
@@ -96,34 +98,35 @@ fn costs_follow_what_moves(hosts: usize, storms: &[(usize, u64)]) {
 
 #[test]
 fn costs_follow_what_moves_at_64_hosts() {
-    costs_follow_what_moves(64, &[(4000, 2000), (10_000, 4000), (40_000, 16_000)]);
+    costs_follow_what_moves((64, 2), &[(4000, 2000), (10_000, 4000), (40_000, 16_000)]);
 }
 
 #[test]
 fn costs_follow_what_moves_at_256_hosts() {
-    costs_follow_what_moves(256, &[(10_000, 2000)]);
+    costs_follow_what_moves((256, 2), &[(10_000, 2000)]);
 }
 
+/// Every simulated rank knows of every other, so a second on each host takes four times the memory.
 #[test]
 fn costs_follow_what_moves_at_1000_hosts() {
-    costs_follow_what_moves(1000, &[]);
+    costs_follow_what_moves((1000, 1), &[]);
 }
 
 #[test]
 #[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
-fn jumps_are_caught_at_1000_hosts() {
-    jumps_are_caught(&mut Job::new(1000, Policy::Adaptive), &[(40_000, 5000), (60_000, 10_000)]);
+fn costs_follow_what_moves_and_jumps_are_caught_at_1000_hosts_of_two() {
+    costs_follow_what_moves((1000, 2), &[(40_000, 5000), (60_000, 10_000)]);
 }
 
 #[test]
 fn a_hot_spot_is_not_caught_without_a_plan() {
-    assert!(Job::new(64, Policy::Direct).round(Pattern::Storm(11), 4000, 2000).skew() > 2.0);
+    assert!(Job::new((64, 2), Policy::Direct).round(Pattern::Storm(11), 4000, 2000).skew() > 2.0);
 }
 
 /// With so few writes, headers and the tree's own messages outweigh 15% of the mean.
 #[test]
 fn a_hot_spot_in_a_small_round_costs_the_busiest_link_under_a_millisecond() {
-    let mut job = Job::new(64, Policy::Adaptive);
+    let mut job = Job::new((64, 2), Policy::Adaptive);
     for (nth, writes) in (0..).zip([10, 30, 100, 250, 1000, 2000]) {
         job.round([Pattern::Halo, Pattern::Calm][nth % 2], 10, 500);
         let counts = job.round(Pattern::Storm(11 + 15 * nth as u64), writes, 500);
@@ -134,7 +137,7 @@ fn a_hot_spot_in_a_small_round_costs_the_busiest_link_under_a_millisecond() {
 
 #[test]
 fn the_merger_of_a_moved_range_that_nobody_wrote_says_nothing() {
-    let mut job = Job::new(64, Policy::Dealt);
+    let mut job = Job::new((64, 2), Policy::Dealt);
     for (pattern, writes) in [(Pattern::Halo, 0), (Pattern::Calm, 10), (Pattern::Storm(50), 10)] {
         job.round(pattern, writes, 500);
     }
@@ -142,6 +145,6 @@ fn the_merger_of_a_moved_range_that_nobody_wrote_says_nothing() {
 
 #[test]
 fn credit_goes_only_to_those_who_sent_entries() {
-    let counts = Job::new(64, Policy::Direct).round(Pattern::Storm(11), 40_000, 100_000);
+    let counts = Job::new((64, 2), Policy::Direct).round(Pattern::Storm(11), 40_000, 100_000);
     assert!(counts.sent(|it| it == Purpose::Exchange(Cargo::Credit)).iter().any(|&frames| frames > 0));
 }

@@ -17,8 +17,6 @@ use std::time::Duration;
 
 pub use crate::workload::Pattern;
 
-/// All hosts are alike, so that each should receive the same.
-pub const RANKS_A_HOST: usize = 2;
 /// Longer than an acknowledgement waits for a frame to ride on.
 const LAST_ACKNOWLEDGEMENTS: Duration = ms(70);
 
@@ -49,8 +47,6 @@ pub enum Purpose {
 pub struct Traffic {
     /// The counts.
     pub frames: BTreeMap<(usize, usize, Purpose), u64>,
-    /// Their bytes, by receiver and purpose.
-    pub bytes: BTreeMap<(usize, Purpose), u64>,
 }
 
 impl Traffic {
@@ -67,7 +63,6 @@ impl Traffic {
                 false => Purpose::Acknowledgement,
             };
             *self.frames.entry((from, to, purpose)).or_default() += 1;
-            *self.bytes.entry((to, purpose)).or_default() += frame.bytes() as u64;
         }
         Ok(())
     }
@@ -113,6 +108,11 @@ impl Counts {
         most / mean
     }
 
+    /// The ranks of each host.
+    pub fn ranks_each(&self) -> usize {
+        self.topology.size() / self.topology.hosts()
+    }
+
     fn first_rank(&self, host: usize) -> Rank {
         self.topology.members(Host(host as u32))[0]
     }
@@ -143,8 +143,8 @@ fn most_and_mean(all: &[u64]) -> (f64, f64) {
 
 impl Trial {
     /// Starts a job with the default budget, whose rounds are chosen one by one, and lets its ranks join.
-    pub fn for_counting(hosts: usize, policy: Policy) -> Result<Trial> {
-        let size = (hosts * RANKS_A_HOST) as u32;
+    pub fn for_counting(hosts: usize, ranks_each: usize, policy: Policy) -> Result<Trial> {
+        let size = (hosts * ranks_each) as u32;
         Trial::start(Scenario {
             seed: 1,
             weather: Weather::Single,
@@ -158,7 +158,7 @@ impl Trial {
             writes: 0,
             inputs: Inputs::Any,
             planted: None,
-            places: (0..size as usize).map(|rank| rank / RANKS_A_HOST).collect(),
+            places: (0..size as usize).map(|rank| rank / ranks_each).collect(),
         })
     }
 

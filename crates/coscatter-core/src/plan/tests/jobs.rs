@@ -144,8 +144,8 @@ impl Written<'_> {
         let routes = Routes::new(Tiling::new(layout, 15).unwrap(), &self.plan(policy), u64::MAX).unwrap();
         let (mut counts, mut by_any) = (Counts::none(topology), vec![0; self.touched[0].len()]);
         self.touched.iter().for_each(|bits| by_any.iter_mut().zip(bits).for_each(|(any, word)| *any |= word));
-        for merger in topology.ranks() {
-            for (owner, offsets) in routes.ranges_of(merger) {
+        for owner in topology.ranks() {
+            for (offsets, merger) in routes.ranges_of(owner) {
                 let start = layout.block(owner.index()).start;
                 let ones = |bits: &[u64]| {
                     ones(bits, (start + offsets.start) as usize, (start + offsets.end) as usize)

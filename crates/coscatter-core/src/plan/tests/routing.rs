@@ -91,10 +91,10 @@ fn check(plan: &Plan, layout: &Layout, (shift, allowed_slots): (u32, u64), rng: 
         (routes(plan, layout, shift, allowed_slots).unwrap(), plan.ranges(layout).unwrap());
     let (tiling, components) = (&routes.tiling, u64::from(layout.components()));
     let (mut covered, mut cells, mut moved) = (Vec::new(), Vec::new(), Vec::new());
-    for merger in (0..layout.ranks() as u32).map(Rank) {
-        assert_eq!(routes.bucket(tiling.position(merger, layout.values_of(merger))), None);
-        let mut of_others = 0;
-        for (owner, offsets) in routes.ranges_of(merger) {
+    let mut of_others = vec![0; layout.ranks()];
+    for owner in (0..layout.ranks() as u32).map(Rank) {
+        assert_eq!(routes.bucket(tiling.position(owner, layout.values_of(owner))), None);
+        for (offsets, merger) in routes.ranges_of(owner) {
             let first = layout.block(owner.index()).start * components;
             let width = offsets.end - offsets.start;
             for offset in [offsets.start, offsets.start + rng.below(width), offsets.end - 1] {
@@ -108,13 +108,13 @@ fn check(plan: &Plan, layout: &Layout, (shift, allowed_slots): (u32, u64), rng: 
             }
             covered.push((first + offsets.start, first + offsets.end));
             if owner != merger {
-                of_others += width;
+                of_others[merger.index()] += width;
                 let [start, end] = [offsets.start, offsets.end].map(|offset| (first + offset) / components);
                 moved.push(HotRange { start, end, merger });
             }
         }
-        assert!(of_others <= layout.largest_block() * components);
     }
+    assert!(of_others.iter().all(|&values| values <= layout.largest_block() * components));
     covered.sort_unstable();
     let end =
         covered.iter().fold(0, |end, range| if range.0 == end { range.1 } else { panic!("gap at {end}") });
