@@ -56,3 +56,13 @@ old processes hear theirs first, though no message passes between the two.
 
 **The umpire's own restart.** Promise 11 lets an older process win if the starts are under a second apart and the wall clocks are the wrong way round. The umpire
 then restarts the rank, as a launcher would. If it had already counted its two commits, it went on to read all blocks at once, from a process that had not yet joined.
+
+**A twin that only seemed to win** (20061096). An older process began its own old epoch late, so the judge took its newer twin for beaten. It then held a commit against the
+writes of a dead process from an earlier history, and reported a wrong value. With the right writes every value matches.
+
+These three are faults of the check, and correcting the first allows one more order of events. The judge is unchanged until somebody else has reviewed that.
+
+## Afterwards
+
+With that judge, 4 of the 100,000 feuds from 20,000,000 failed: two by a replaced majority's numbers, one by the umpire's restart, and the twin. None let an older process in or
+stopped the newest. Before, such failures were about 1 in 40,000, so this run alone is modest evidence, and the scenes are the better one. 100,000 blights from 40,000,000 passed, and so did `cargo xtask model`.

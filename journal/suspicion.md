@@ -31,6 +31,8 @@ timeout, and holds each name against the sides. On the old code **37 of its firs
 Any majority includes a voter of the larger side, and that voter reaches its whole side throughout. So it does not matter how stale a report or
 a confirmation is, nor when TCP recovers. The two delays of the first row are gone.
 
+The first 1,000 seeds now pass. So did `cargo xtask chaos --seconds 60 --testbeds 6 --seed 120 --only partition`, run once: 307 partitions, refused after at most 2.54 s with a timeout of 2 s.
+
 ## What it costs, and what it assumes
 
 - A silence is heard up to 0.6 s later: that is how long a suspect has to answer a voter. It takes the place of the old 0.6 s in the budget of
