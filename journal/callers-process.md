@@ -8,7 +8,7 @@ every checker's caller was well behaved. Faults struck machines, links and disks
 
 | bug | why no check had caught it | what holds it now |
 |---|---|---|
-| `read` ignored `first_index` | It was documented so, and the tests of Python and Fortran asserted the wrong answer. The simulator draws first indices, but reads below the API. | `a_result_counts_cells_as_its_scatter_did…`, and a case in each language |
+| `read` ignored `first_index` | It was documented so, and the tests of Python and Fortran asserted the wrong answer. The simulator drew first indices, but read below the API. | `a_result_counts_cells_as_its_scatter_did…`, and a case in each language |
 | A changed array committed a mixture, and a changed index could end the rank | Rust's types forbid the change. The one test swapped whole inputs between two quanta of work, never within one. | `arrays_that_change_under_a_round_crash_and_hang_no_rank` |
 | `madvise` on the heap | No answer was wrong, and the tests of memory weigh only what is resident. | `advice_ends_with_the_block_that_it_was_for` |
 | A forked child kept sockets and lock | The one test of `fork` waited for its child to end. The outside check listed forks as not covered. | `a_forked_child_that_outlives_its_rank…`, and chaos seeds from 14000000 |
@@ -21,12 +21,13 @@ every checker's caller was well behaved. Faults struck machines, links and disks
 | option | |
 |---|---|
 | In the `Spec`, equal on all ranks | Simplest, but refuses mixed jobs, which worked and had a test. |
-| In the block's file | The backup writes the copy, and does not know its primary's index. Telling it takes one more message a round. |
 | An argument of `open` | A caller who forgets it gets the neighbours' values again. |
-| **In the log's record, run-length encoded** | It rides on the yes votes: a subtree lists only ranks that differ from their parents. No new message, and 3 bytes a record in the usual case (calculated). |
+| In the log's record, run-length encoded | Built first: it rides on the votes, with no new message. But the saved state has a fixed size, so more than 8 runs failed the round. That refused calls which had worked, and the simulator's workload had to be narrowed to pass. |
+| In the record, a bit for each rank | 128 KiB with 16,384 ranks and 64 kept rounds, where the state has 60 KiB. And it knows only 0 and 1. |
+| **With the block, as the last record of its file** | A rank needs only its own, and only while its block exists. No limit. It costs each rank one small message in a stored round, and none in a bare one. |
 
-A record must stay small, since the saved state has a fixed size. So there are at most 8 runs, and more fail the round as bad input. That
-refuses something that used to work: over 8 ranks whose first indices alternate. The simulator drew one for each rank, and now does so for the first seven.
+The owner tells its partner when it calls, so the word is there long before the last piece. The partner does not seal the copy without it, and so
+does not vote. The simulator draws a first index for every rank again, and its judge now compares that of each block, also after `open` and restarts.
 
 ## Arrays under a round
 

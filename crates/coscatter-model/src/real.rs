@@ -24,14 +24,7 @@ fn place(id: EpochId) -> u8 {
 
 fn outcome(round: Round, verdict: Verdict) -> Outcome {
     Outcome::Failed(match verdict {
-        Verdict::Commit(epoch) => {
-            return Outcome::Committed(Record {
-                round,
-                epoch: id(epoch),
-                spec: SPEC,
-                first_indices: Default::default(),
-            });
-        }
+        Verdict::Commit(epoch) => return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC }),
         Verdict::Timeout => Fault::Unreachable { rank: Rank(0) },
         Verdict::Disk => Fault::Disk { rank: Rank(0), error: String::new() },
         Verdict::Restarted | Verdict::HandOver(_) => Fault::Restarted { ranks: Vec::new() },

@@ -152,7 +152,7 @@ impl Caller {
                 Some(_) => spec = Spec { tag: rng.u64(..), ..spec },
                 None => {}
             }
-            let input = Box::new(Loan::new(rng, self.rank, &batch, spec.ty, receipt.clone()));
+            let input = Box::new(Loan::new(rng, &mut batch, spec.ty, receipt.clone()));
             let is_bad = matches!(blunder, Some(1 | 2));
             let submission = if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) };
             (Call::Scatter { spec, layout: shape.layout.clone(), input }, submission)

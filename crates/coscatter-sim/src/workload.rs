@@ -3,7 +3,7 @@
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::cast_slice;
-use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
+use coscatter_core::model::{Cells, Input, Layout, Op, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
 use std::ops::Range;
 use std::sync::Arc;
@@ -61,7 +61,7 @@ impl Shape {
         };
         let cells = (0..count).map(cell).collect();
         let bits = (0..count * self.spec.components as usize).map(|_| self.value(rng)).collect();
-        Batch { cells, bits }
+        Batch { cells, bits, first_index: 0 }
     }
 
     fn value(&self, rng: &mut Rng) -> u64 {
@@ -90,6 +90,8 @@ fn uneven(rng: &mut Rng, cells: u64, ranks: usize) -> Layout {
 pub struct Batch {
     pub cells: Vec<u64>,
     pub bits: Vec<u64>,
+    /// What the caller adds to each cell. [`Loan::new`] draws it.
+    pub first_index: u64,
 }
 
 /// Numbers in both widths.
@@ -113,9 +115,9 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub fn new(rng: &mut Rng, rank: Rank, batch: &Batch, ty: Type, receipt: Arc<()>) -> Loan {
-        // A record holds 8 runs of first indices.
-        let first_index = rng.u64(..2) * u64::from(rank.0 < 7);
+    pub fn new(rng: &mut Rng, batch: &mut Batch, ty: Type, receipt: Arc<()>) -> Loan {
+        let first_index = rng.u64(..2);
+        batch.first_index = first_index;
         let cells = Column::of(batch.cells.iter().map(|cell| cell + first_index));
         let values = Column::of(batch.bits.iter().copied());
         Loan { cells, values, index_type: rng.u32(..4), ty, first_index, _receipt: receipt }

@@ -52,7 +52,7 @@ impl<T: Element> Options<T> {
     /// The index that means cell 0 in this rank's input: 1 for Fortran.
     ///
     /// The result counts cells in the same way, also when it is [opened](crate::World::open) again. A [`Layout`]
-    /// always counts from 0. Ranks may differ, in up to 8 groups of consecutive ranks.
+    /// always counts from 0. Ranks may differ.
     pub fn first_index(self, first: u64) -> Self {
         Options { first_index: first, ..self }
     }

@@ -67,7 +67,7 @@ impl<T: Element> Scattered<T> {
             return Err(desk.hand_over(answer));
         };
         let block = block.ok_or(Error::Lost { round: record.round, owner: rank })?;
-        let (desk, layout, first) = (desk.clone(), layout.clone(), record.first_indices.of(rank));
+        let (desk, layout, first) = (desk.clone(), layout.clone(), block.first_index);
         for range in &mut stats.hot_ranges {
             (range.start, range.end) = (range.start.wrapping_add(first), range.end.wrapping_add(first));
         }
@@ -89,7 +89,7 @@ impl<T: Element> Scattered<T> {
     ///
     /// [`read`](Self::read), [`local_cells`](Self::local_cells) and the hot ranges count from it.
     pub fn first_index(&self) -> u64 {
-        self.record.first_indices.of(self.rank)
+        self.block.first_index
     }
 
     /// The values that this round gave to any cells, in the order asked. Not collective.

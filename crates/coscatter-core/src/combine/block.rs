@@ -8,6 +8,8 @@ use std::ops::Range;
 /// The values of one rank's cells, in their own type.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Block {
+    /// The index by which its owner called the array's first cell: 0 in C, 1 in Fortran.
+    pub first_index: u64,
     ty: Type,
     len: usize,
     memory: Buffer<u64>,
@@ -15,13 +17,14 @@ pub struct Block {
 
 impl Block {
     /// A block of no values.
-    pub const EMPTY: Block = Block { ty: Type::U64, len: 0, memory: Buffer::Heap(Vec::new()) };
+    pub const EMPTY: Block =
+        Block { first_index: 0, ty: Type::U64, len: 0, memory: Buffer::Heap(Vec::new()) };
 
     /// A block of `len` zeros, unless there is no memory for it. Pages are touched only when written.
     pub fn zeroed(ty: Type, len: u64) -> Option<Block> {
         let len = usize::try_from(len).ok()?;
         let memory = Buffer::zeroed(len.checked_mul(ty.bytes())?.div_ceil(8), Freed::MayBeCached)?;
-        Some(Block { ty, len, memory })
+        Some(Block { first_index: 0, ty, len, memory })
     }
 
     /// The type and number of the values.

@@ -190,10 +190,9 @@ impl Commit {
     }
 
     /// This rank's block of the first undecided round is whole and stored, and so are its copies of others'.
-    pub fn vote_yes(&mut self, spec: Spec, balance: u64, first_index: u64) {
-        let me = self.settings.rank;
+    pub fn vote_yes(&mut self, spec: Spec, balance: u64) {
         let Some(council) = self.serving() else { return };
-        council.vote_yes(spec, balance, (me, first_index));
+        council.vote_yes(spec, balance);
         self.last_yes = Some(council.round());
     }
 

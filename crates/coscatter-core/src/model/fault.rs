@@ -66,9 +66,6 @@ pub enum BadInput {
     /// The caller refused its own arguments, as a binding does with a null pointer.
     #[error("{why}")]
     Refused { why: String },
-    /// The log cannot record how every rank counts cells.
-    #[error("the first index changes more than 7 times from one rank to the next; put like ranks together")]
-    TooManyFirstIndices,
 }
 
 /// The part of a call in which two ranks differ.

@@ -1,7 +1,6 @@
 //! What has been decided: the state of the outcome log.
 
 use super::fault::Fault;
-use super::first_indices::FirstIndices;
 use super::ids::{EpochId, Round};
 use super::spec::Spec;
 use serde::{Deserialize, Serialize};
@@ -18,8 +17,6 @@ pub struct Record {
     pub epoch: EpochId,
     /// What it computed.
     pub spec: Spec,
-    /// How each rank counted its cells.
-    pub first_indices: FirstIndices,
 }
 
 /// How a round ended.

@@ -27,6 +27,8 @@ pub(super) enum Message {
     /// Asks a rank of the same host whether this one is dead. Only `Died` comes back.
     Inquiry(Rank),
     Died(Rank, Incarnation),
+    /// To the partner, for its copy: the first index of the sender's call.
+    FirstIndex(BlockId, u64),
 }
 
 /// Why a rank can't give what it was asked for.

@@ -161,6 +161,7 @@ impl Results {
             }
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
+            (Message::FirstIndex(id, first), _) => self.shelf.index(BlockId { owner: from, ..id }, first),
             (Message::Values(..) | Message::End(_), None) | (Message::Nudge, _) => {}
         }
         Ok(())

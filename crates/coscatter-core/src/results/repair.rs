@@ -205,9 +205,7 @@ impl Repair {
         if id.owner == mail.me {
             shelf.hold(id, block);
         }
-        shelf.remove_stored(id);
-        records.into_iter().for_each(|record| shelf.append(id, record));
-        shelf.seal(id);
+        shelf.store(id, records);
         self.sealing.insert(id);
     }
 

@@ -1,14 +1,16 @@
 //! The blocks that this rank holds, in memory and on its disk.
 
+use super::message::Message;
+use crate::channel::{Mail, Topic};
 use crate::combine::{Block, Piece, Run};
 use crate::model::codec::{decode, encode};
-use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Spec};
+use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Rank, Spec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// The first record of a stored block. The others are its pieces.
+/// The first record of a stored block. Its pieces follow, and the last is its owner's first index.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Label {
     pub spec: Spec,
@@ -26,6 +28,10 @@ pub(crate) struct Shelf {
     /// Blocks and copies on the disk, and those of them that are whole and synced.
     pub(super) written: BTreeSet<BlockId>,
     pub(super) sealed: BTreeSet<BlockId>,
+    /// The first index of each owner's latest call. It can come before this rank is in that round, or that epoch.
+    first_indices: BTreeMap<Rank, (BlockId, u64)>,
+    /// Blocks that have all their pieces, and wait for that.
+    unindexed: BTreeSet<BlockId>,
     /// The store has set damaged files aside, and has not been told what becomes of them.
     pub has_damaged: bool,
     pub disk: VecDeque<DiskRequest>,
@@ -59,7 +65,36 @@ impl Shelf {
         self.disk.push_back(DiskRequest::Append(id, record));
     }
 
+    /// This rank has called a round. The partner, if there is to be a copy, needs the first index too.
+    pub fn called(&mut self, mail: &mut Mail, partner: Option<Rank>, id: BlockId, first_index: u64) {
+        self.index(id, first_index);
+        if let Some(partner) = partner {
+            mail.send(partner, Topic::Results, &Message::FirstIndex(id, first_index));
+        }
+    }
+
+    pub(super) fn index(&mut self, id: BlockId, first_index: u64) {
+        self.first_indices.insert(id.owner, (id, first_index));
+        if self.unindexed.remove(&id) {
+            self.seal(id);
+        }
+    }
+
+    /// Ends a block that has all its pieces, as soon as its first index is known.
     pub fn seal(&mut self, id: BlockId) {
+        match self.first_indices.get(&id.owner) {
+            Some(&(of, first_index)) if of == id => {
+                self.append(id, encode(&first_index).into());
+                self.disk.push_back(DiskRequest::Seal(id));
+            }
+            _ => _ = self.unindexed.insert(id),
+        }
+    }
+
+    /// Stores a block from all its records, as another holder had them.
+    pub(super) fn store(&mut self, id: BlockId, records: Vec<Bytes>) {
+        self.remove_stored(id);
+        records.into_iter().for_each(|record| self.append(id, record));
         self.disk.push_back(DiskRequest::Seal(id));
     }
 
@@ -67,7 +102,8 @@ impl Shelf {
         self.sealed.extend(self.written.get(&id));
     }
 
-    pub(super) fn remove_stored(&mut self, id: BlockId) {
+    fn remove_stored(&mut self, id: BlockId) {
+        self.unindexed.remove(&id);
         self.sealed.remove(&id);
         self.disk.extend(self.written.take(&id).map(DiskRequest::Remove));
     }
@@ -112,7 +148,9 @@ pub(super) const NO_MEMORY: Malformed = Malformed("a block too large for memory"
 
 /// The block that these records of a store describe.
 pub(super) fn assemble(records: &[Bytes]) -> Result<Block, Malformed> {
-    let (label, pieces) = records.split_first().ok_or(Malformed("a block without a label"))?;
+    let [label, pieces @ .., first_index] = records else {
+        return Err(Malformed("a block without a label or an end"));
+    };
     let Label { spec, values, .. } = decode(label)?;
     let mut spans = pieces.iter().map(|bytes| Piece::peek(bytes)).collect::<Result<Vec<_>, _>>()?;
     spans.sort_by_key(|piece| piece.offset);
@@ -126,5 +164,6 @@ pub(super) fn assemble(records: &[Bytes]) -> Result<Block, Malformed> {
     for bytes in pieces {
         Piece::decode(spec.ty, bytes, &mut run)?.apply(&run, spec.fill, &mut block)?;
     }
+    block.first_index = decode(first_index)?;
     Ok(block)
 }

@@ -47,10 +47,7 @@ impl Asker {
         channels.set_roster(Time::ZERO, roster.clone());
         let mut mail = Mail { me, now: Time::ZERO, channels, own: VecDeque::new(), council_messages: 0 };
         let spec = Spec::new(&layout(), Op::Sum, Type::F64, 0, 0);
-        let (record, mut ledger) = (
-            Record { round: Round(1), epoch: EpochId(1), spec, first_indices: Default::default() },
-            Ledger::default(),
-        );
+        let (record, mut ledger) = (Record { round: Round(1), epoch: EpochId(1), spec }, Ledger::default());
         for round in (1..=rounds).map(Round) {
             ledger.push(Outcome::Committed(Record { round, ..record }), terms.keep);
         }
@@ -90,7 +87,7 @@ impl Asker {
         let label = encode(&Label { spec: self.record.spec, values: 1, memory: Bytes::new() });
         let mut piece = Vec::new();
         Piece { offset: 0, width: 1 }.encode(Type::F64, &Run::default(), &mut piece);
-        let records = [label].into_iter().chain(is_whole.then_some(piece));
+        let records = [label].into_iter().chain(is_whole.then_some(piece)).chain([encode(&0_u64)]);
         for message in records.map(|it| Message::Record(nonce, it.into())).chain([Message::End(nonce)]) {
             self.results.handle(&mut self.mail, holder(id), &encode(&message)).unwrap();
         }
@@ -284,7 +281,8 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
         Piece { offset: at * u64::from(width), width }.encode(Type::F64, &Run::default(), &mut bytes);
         bytes
     };
-    let records = [encode(&label)].into_iter().chain((0..pieces).map(piece)).map(Bytes::from).collect();
+    let records = [encode(&label)].into_iter().chain((0..pieces).map(piece)).chain([encode(&0_u64)]);
+    let records = records.map(Bytes::from).collect();
     asker.results.loaded(&mut asker.mail, asker.record.block(Rank(1)), Ok(records));
     assert_eq!((asker.results.shelf.stored().count(), asker.results.shelf.disk.len()), (2, 0));
 }

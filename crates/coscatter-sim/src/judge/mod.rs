@@ -62,7 +62,8 @@ pub struct Judge {
     /// The processes that have heard each of those, and those whose writes are in each commit.
     hearers: BTreeMap<Round, BTreeSet<Pid>>,
     writers: BTreeMap<Round, Vec<Pid>>,
-    results: Vec<(Record, Vec<u64>)>,
+    /// Each commit's values, and each rank's first index.
+    results: Vec<(Record, Vec<u64>, Vec<u64>)>,
     /// By rank: the newest process that has been in an epoch.
     pub enrolled: Vec<Option<Pid>>,
     /// The processes that an older twin has replaced.
@@ -284,7 +285,8 @@ impl Judge {
             Submission::Scatter(_, batch) => Some(batch),
             _ => None,
         });
-        self.results.push((*record, reference::combine(&record.spec, batches)));
+        let first_indices = batches.clone().map(|batch| batch.first_index).collect();
+        self.results.push((*record, reference::combine(&record.spec, batches), first_indices));
         self.writers.insert(round, calls.values().map(|(pid, _)| *pid).collect());
         self.commits += 1;
         if calls.values().zip(&self.witnesses).all(|((pid, _), newest)| newest.is_alive && newest.pid == *pid)
@@ -322,9 +324,9 @@ impl Judge {
         })
     }
 
-    fn result(&self, record: &Record) -> Result<&[u64]> {
-        let result = self.results.iter().rfind(|(known, _)| known == record);
-        Ok(&result.with_context(|| format!("promise 4: {record:?} is in no ledger"))?.1)
+    fn result(&self, record: &Record) -> Result<&(Record, Vec<u64>, Vec<u64>)> {
+        let result = self.results.iter().rfind(|(known, ..)| known == record);
+        result.with_context(|| format!("promise 4: {record:?} is in no ledger"))
     }
 
     /// Checks a rank's own part of a result.
@@ -337,7 +339,12 @@ impl Judge {
         };
         let (cells, width) =
             (self.shape(round).layout.block(rank.index()), u64::from(record.spec.components));
-        let expected = &self.result(record)?[(cells.start * width) as usize..(cells.end * width) as usize];
+        let (_, values, first_indices) = self.result(record)?;
+        ensure!(
+            block.first_index == first_indices[rank.index()],
+            "promise 3: rank {rank} counts round {round} anew"
+        );
+        let expected = &values[(cells.start * width) as usize..(cells.end * width) as usize];
         ensure!(block.shape() == (record.spec.ty, expected.len()), "promise 1: a block of the wrong shape");
         for (at, &bits) in expected.iter().enumerate() {
             let got = block.raw(at).unwrap_or(0);
@@ -377,13 +384,13 @@ impl Judge {
         let (record, round) = (&question.record, question.record.round);
         match answer {
             Answer::Values(values) => {
-                let (result, width) = (self.result(record)?, record.spec.components as usize);
+                let (result, width) = (&self.result(record)?.1, record.spec.components as usize);
                 let expected =
                     question.cells.iter().flat_map(|&cell| &result[cell as usize * width..][..width]);
                 ensure!(expected.eq(values), "promise 3: a read of round {round} gave other values");
             }
             Answer::Expired(_) => {
-                let later = self.results.iter().filter(|(later, _)| later.round > round).count();
+                let later = self.results.iter().filter(|(later, ..)| later.round > round).count();
                 let is_due = later >= self.scenario.terms.keep as usize;
                 ensure!(is_due, "promise 13: round {round} expired after {later} commits");
             }

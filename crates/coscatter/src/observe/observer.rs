@@ -118,7 +118,7 @@ fn place(rank: Rank, roster: &Roster) -> Place {
 }
 
 fn committed(record: &Record, block: &Block, stats: &Stats) -> Committed {
-    let Record { round, epoch, spec, .. } = *record;
+    let Record { round, epoch, spec } = *record;
     Committed {
         round,
         epoch: epoch.0,
@@ -176,10 +176,7 @@ mod tests {
         let mut config = Config::default();
         config.record = Some(folder.path().into());
         let spec = Spec::new(&Layout::blocks(1, 1), Op::Sum, Type::U64, 0, 0);
-        let (record, mut stats) = (
-            Record { round: Round(1), epoch: EpochId(1), spec, first_indices: Default::default() },
-            Stats::default(),
-        );
+        let (record, mut stats) = (Record { round: Round(1), epoch: EpochId(1), spec }, Stats::default());
         stats.writes = 1;
         for len in [64, 4096, 1 << 20] {
             let (mut observer, block) =

@@ -3,8 +3,7 @@
 use crate::harness::reference::{Value, assert_same, bits, combine, masses, noise, skewed_cells};
 use crate::harness::threads::{job, job_with};
 use coscatter::{
-    BadInput, Config, Durability, Error, Fault, Index, Layout, Max, Min, Op, Options, Or, Policy, Rank,
-    Round, Scattered, Sum, World,
+    Config, Durability, Error, Index, Layout, Max, Min, Op, Options, Or, Policy, Round, Scattered, Sum, World,
 };
 
 /// This rank's share of the writes, when all ranks share them out.
@@ -147,14 +146,11 @@ fn a_result_counts_cells_as_its_scatter_did_also_after_a_restart_with_an_empty_d
 }
 
 #[test]
-fn first_indices_that_the_log_cannot_record_fail_the_round() {
-    job(&[5, 4], |world| {
-        let (layout, first) = (Layout::blocks(9, 9), world.rank() as u64);
-        let scatter =
-            |first| world.scatter_with(&layout, Sum, &[first], &[1], Options::new().first_index(first));
-        let fault = Fault::BadInput { rank: Rank(8), what: BadInput::TooManyFirstIndices };
-        assert_eq!(scatter(first).unwrap_err().fault(), Some(&fault));
-        assert_eq!(scatter(first.min(7)).unwrap().read(&[first.min(7)]).unwrap(), [9]);
+fn every_rank_can_have_a_first_index_of_its_own() {
+    job(&[7, 5], |world| {
+        let (layout, first) = (Layout::blocks(12, 12), u64::MAX / 13 * world.rank() as u64);
+        let result = world.scatter_with(&layout, Sum, &[first], &[1], Options::new().first_index(first));
+        assert_eq!(result.unwrap().read(&[first, first + 1]).unwrap(), [12, 0]);
     });
 }
 

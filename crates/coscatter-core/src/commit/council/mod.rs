@@ -13,8 +13,7 @@ use super::wire::RaftMessage;
 use crate::channel::{Mail, Topic};
 use crate::model::codec::decode;
 use crate::model::{
-    BadInput, Card, EpochId, Fault, FirstIndices, Ledger, Malformed, Outcome, Rank, Record, Roster, Round,
-    Settings, Spec, SubtreeIndices, Time,
+    Card, EpochId, Fault, Ledger, Malformed, Outcome, Rank, Record, Roster, Round, Settings, Spec, Time,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,7 +27,7 @@ const PLEA_GAP: Duration = Duration::from_millis(500);
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
     /// A whole subtree votes yes, with the sum of its terms of the conservation check.
-    Yes(Round, u64, SubtreeIndices),
+    Yes(Round, u64),
     No(Round, Fault),
     /// To a voter: "tell me what is decided after this round", and perhaps why the next should fail.
     Plea(Round, Option<Fault>),
@@ -64,7 +63,6 @@ struct Tally {
     own: Option<Spec>,
     children: BTreeSet<Rank>,
     balance: u64,
-    first_indices: SubtreeIndices,
     fault: Option<Fault>,
     yes_sent: bool,
     no_sent: bool,
@@ -157,9 +155,8 @@ impl Council {
         self.tally.called_at.get_or_insert(now);
     }
 
-    pub fn vote_yes(&mut self, spec: Spec, balance: u64, (me, first_index): (Rank, u64)) {
+    pub fn vote_yes(&mut self, spec: Spec, balance: u64) {
         self.tally.own = Some(spec);
-        self.tally.first_indices.insert(me, first_index);
         self.tally.balance = self.tally.balance.wrapping_add(balance);
     }
 
@@ -198,11 +195,8 @@ impl Council {
                 self.learn(mail, ledger);
             }
             _ if self.sealed => {}
-            (Message::Yes(round, balance, first_indices), _)
-                if is_child && round == self.ledger.decided().next() =>
-            {
+            (Message::Yes(round, balance), _) if is_child && round == self.ledger.decided().next() => {
                 self.tally.children.insert(from);
-                self.tally.first_indices.merge(first_indices);
                 self.tally.balance = self.tally.balance.wrapping_add(balance);
             }
             (Message::No(round, fault), _) if round == self.ledger.decided().next() => self.vote_no(fault),
@@ -374,17 +368,6 @@ impl Council {
                 what: "what was sent is not what was merged".into(),
             });
         }
-        let mut first_indices = FirstIndices::default();
-        if all_yes.is_some() && !self.tally.yes_sent {
-            self.tally.first_indices.prune(mail.me, &self.children);
-            match self.parent.is_none().then(|| self.tally.first_indices.encode(self.roster.topology())) {
-                Some(Ok(all)) => first_indices = all,
-                Some(Err(rank)) => {
-                    self.vote_no(Fault::BadInput { rank, what: BadInput::TooManyFirstIndices })
-                }
-                None => {}
-            }
-        }
         let (vote, outcome) = match (&self.tally.fault, all_yes) {
             (Some(fault), _) if !self.tally.no_sent => {
                 self.tally.no_sent = true;
@@ -393,8 +376,8 @@ impl Council {
             (None, Some(spec)) if !self.tally.yes_sent => {
                 self.tally.yes_sent = true;
                 (
-                    Message::Yes(round, self.tally.balance, self.tally.first_indices.clone()),
-                    Outcome::Committed(Record { round, epoch: self.epoch(), spec, first_indices }),
+                    Message::Yes(round, self.tally.balance),
+                    Outcome::Committed(Record { round, epoch: self.epoch(), spec }),
                 )
             }
             _ => return,

@@ -82,6 +82,14 @@ impl Current {
         BlockId { round: self.round, epoch: self.epoch, owner }
     }
 
+    /// The first index stays with the block, and with its copy.
+    pub(super) fn count_from(&mut self, parts: &mut Parts, first_index: u64) {
+        let (me, is_stored) = (self.settings.rank, self.settings.terms.durability == Durability::Stored);
+        let partner = self.roster.topology().partner(me).filter(|_| is_stored);
+        parts.shelf.called(parts.mail, partner, self.block_id(me), first_index);
+        self.first_index = first_index;
+    }
+
     /// Begins the files of this rank's block and of its wards' copies.
     fn label_blocks(&mut self, parts: &mut Parts, deposit: &Deposit) {
         if self.settings.terms.durability == Durability::Bare {
@@ -133,9 +141,10 @@ impl Current {
     fn vote(&mut self, parts: &mut Parts) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Waiting) {
             Stage::Exchanging(mut exchange, spec) => {
-                let (block, balance) = exchange.take_result();
+                let (mut block, balance) = exchange.take_result();
+                block.first_index = self.first_index;
                 parts.shelf.hold(self.block_id(self.settings.rank), block);
-                parts.commit.vote_yes(spec, balance, self.first_index);
+                parts.commit.vote_yes(spec, balance);
                 self.meter.voted = Some(parts.mail.now);
                 Stage::Voted(exchange)
             }

@@ -117,7 +117,7 @@ impl Current {
             Some(Call::Close) => self.survey(Report::called(rank, Intent::Close, None), None),
             Some(Call::Refuse(what)) => self.survey(Report::faulty(Fault::BadInput { rank, what }), None),
             Some(Call::Scatter { spec, layout, input }) => {
-                self.first_index = input.writes().first_index;
+                self.count_from(parts, input.writes().first_index);
                 let (topology, host) = (self.roster.topology(), self.roster.topology().host(rank));
                 match Intake::new(&self.settings, (host, self.round), spec, layout, input) {
                     Ok(mut intake) => {
