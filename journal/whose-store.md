@@ -48,6 +48,10 @@ The launcher must learn "committed something, and did not close" after any end, 
 
 So a job that dies in its first round, after a block was sealed and before the commit, keeps a store with nothing to resume.
 
+The test that kills the launcher once timed out under load, and it was right. Without a launcher the supervisor gave its output thread
+at most 2 ms, so that a stalled reader could not keep it alive. The command to resume is that thread's last line, and was lost whenever the thread was late.
+Now it waits for `--grace`. `the_command_is_printed_after_a_kill_of_the_launcher_though_the_output_lags` makes the thread late on purpose, and failed before.
+
 The line about resuming comes from rank 0 and not from the launcher, since only recovery knows the round. So `mpirun` shows it too.
 The price is that on several machines only rank 0's launcher prints it.
 

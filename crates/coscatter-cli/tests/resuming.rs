@@ -9,6 +9,7 @@ use coscatter::{Config, Layout, Sum, World};
 use rustix::process::{Signal, kill_process};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 use tempfile::tempdir;
 
 /// Adds one to a count that it takes from the last commit, and ends as `END` says.
@@ -32,6 +33,9 @@ fn rank() {
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
         "hang" => loop {
             std::thread::park();
+        },
+        "flood" => loop {
+            println!("{:1000}", "");
         },
         // Each rank has had the result by the time that this one fails.
         _ => std::process::exit(world.refuse("the end").fault().map_or(4, |_| 3)),
@@ -85,6 +89,18 @@ fn the_store_is_kept_whichever_of_launcher_and_supervisor_is_killed() {
         eventually("the command is printed", || job.stderr().contains("odd"));
         resume(&job.stderr());
     }
+}
+
+#[test]
+fn the_command_is_printed_after_a_kill_of_the_launcher_though_the_output_lags() {
+    let temporary = tempdir().unwrap();
+    let mut job = start(&this_program(), "--grace 100s", temporary.path(), "flood");
+    while !job.line().starts_with("count 1") {}
+    // Nobody reads for a moment before the kill and after it, so the ranks' lines hold up the supervisor's.
+    std::thread::sleep(Duration::from_millis(100));
+    job.signal(Signal::KILL);
+    std::thread::sleep(Duration::from_millis(200));
+    resume(&job.wait().stderr);
 }
 
 #[test]

@@ -36,9 +36,12 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
         let arguments = env::args_os().skip_while(|word| *word != store.0).skip(1);
         store.advice(arguments).into_iter().for_each(|advice| output.note(advice));
     }
+    // Without a launcher no signal could end the wait, so it has a limit. It can't be none: the advice is the last line.
+    let began = Instant::now();
     output.finish(|| {
         let signal = signals.recv_timeout(Duration::from_millis(2));
-        launcher_lives() && !signal.is_ok_and(|signal| ENDING.contains(&signal))
+        (launcher_lives() || began.elapsed() < args.run.grace)
+            && !signal.is_ok_and(|signal| ENDING.contains(&signal))
     });
     Ok(code.into())
 }
