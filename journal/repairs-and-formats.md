@@ -2,7 +2,7 @@
 
 **The decisions.** A rank has not caught up until every block that it should hold is on its disk; it tries again without
 limit, and rounds fail as *disk* meanwhile. Every file begins with a magic, a version and a checksum of both, and a store
-with any other intact header is refused untouched. A damaged file is renamed, and deleted only when the rank is whole again.
+with any other intact header is refused untouched. A damaged file is renamed, and deleted only when all ranks are whole again.
 
 ## A failed repair was taken as done
 
@@ -56,9 +56,10 @@ they held the wiping as the right behaviour.
 | when the same block is sealed again | The damage may be in the block's id, and the state has none. |
 | never | A kill in a round leaves unfinished blocks, which look like files that were cut short. The disk would not stay flat. |
 | at the next commit | On a nearly full disk those files could keep that round from committing. |
-| **when the rank holds every kept block and has saved its state** | One rule for all files. |
+| when the rank holds all that it should | Built first. But a copy stays where an earlier placement put it, and such a one was deleted though its owner had lost the block. |
+| **when every rank holds all that it should, and this one has saved its state** | One rule for all files, whosever they were. It takes a census in each epoch (`results/census.rs`): one message up each edge of the tree, and one down. No round waits for it. |
 
-They stay for good, as `orphaned-*`, if a kept block is on no disk, or if the rank has no state and the job no commit. That second case
+They stay for good, as `orphaned-*`, if any rank's kept block is on no disk, or if the rank has no state and the job no commit. That second case
 is a new job begun on stores that are all damaged. Without a state the files get that name at once, or a crash just after the new job's
 first save would let its next process delete them.
 
@@ -78,7 +79,7 @@ without them. Now the FUSE layer counts the room. The third scene found that a d
 ## Left
 
 - Damage is found at a start or a load. Nothing reads the kept blocks in between.
-- A copy left from an earlier placement is not among what a rank should hold. If it is found damaged at a start, it is deleted once that rank is whole.
+- One lost block keeps the damaged files of all ranks, unfinished blocks included, since none can be told from it.
 - Damaged files take room that their replacements may need. The rank then waits and warns, until the user frees some.
 - `close` is a round, so it too fails as *disk* while a repair is refused.
 - The new fault deals the simulator's seeds afresh, and two then failed, alike on the code before these fixes. In seed 1102 a restarted

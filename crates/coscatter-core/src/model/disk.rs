@@ -38,7 +38,7 @@ pub enum DiskRequest {
     Remove(BlockId),
     /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
     SetAside(BlockId),
-    /// Delete the damaged files: all that this rank must hold is durable again.
+    /// Delete the damaged files: every rank has all that it must hold, durably.
     DropDamaged,
     /// Leave the damaged files to the user for good: they may be all that is left of something.
     KeepDamaged,

@@ -246,7 +246,7 @@ impl Node {
         self.out.push_back(Action::Notice(Notice::Roster(roster.clone())));
         self.current = Some(Current::new(&self.settings, &self.mail, roster.clone(), epoch, next));
         self.decided(ledger.clone());
-        let holders = Holders { roster, durability: self.settings.terms.durability, strays };
+        let holders = Holders { epoch, roster, durability: self.settings.terms.durability, strays };
         self.results.start(&mut self.mail, holders, ledger);
     }
 
@@ -286,7 +286,8 @@ impl Node {
         self.commit
             .tick(&mut self.mail, || own_news(&self.settings, &self.results, &self.current, is_saving));
         self.hear_commit();
-        self.results.settle_damaged(!self.commit.is_installing() && !self.commit.cannot_save());
+        self.results
+            .settle_damaged(&mut self.mail, !self.commit.is_installing() && !self.commit.cannot_save());
         let has_joined = self.results.has_caught_up() && !self.commit.is_installing();
         if let Some(restarted) = self.joining.take_if(|_| has_joined) {
             self.out.push_back(Action::Notice(Notice::Joined { restarted }));

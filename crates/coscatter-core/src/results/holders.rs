@@ -1,9 +1,10 @@
 //! Which ranks may hold a block in the present epoch.
 
-use crate::model::{Durability, Rank, Roster};
+use crate::model::{Durability, EpochId, Rank, Roster};
 use std::sync::Arc;
 
 pub(crate) struct Holders {
+    pub epoch: EpochId,
     pub roster: Arc<Roster>,
     pub durability: Durability,
     /// Owner and holder of the copies that an earlier epoch put somewhere else.

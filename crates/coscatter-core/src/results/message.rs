@@ -1,5 +1,6 @@
 //! The messages of reads and of catching up. They name blocks, not epochs, so they work between epochs too.
 
+use super::census::Count;
 use crate::model::{BlockId, Incarnation, Rank};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,9 @@ pub(super) enum Message {
     Died(Rank, Incarnation),
     /// To the partner, for its copy: the first index of the sender's call.
     FirstIndex(BlockId, u64),
+    /// The census: up the tree for a subtree, and down it for all ranks.
+    CaughtUp(Count),
+    AllCaughtUp(Count),
 }
 
 /// Why a rank can't give what it was asked for.

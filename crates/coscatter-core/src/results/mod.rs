@@ -1,5 +1,6 @@
 //! Committed results: keeping them, reading them, and getting them back after a restart.
 
+mod census;
 mod deaths;
 mod debts;
 mod holders;
@@ -19,9 +20,11 @@ use crate::channel::{Lane, Mail, Topic};
 use crate::combine::Block;
 use crate::model::codec::{decode, encode};
 use crate::model::{
-    BlockId, Bug, DiskRequest, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
+    BlockId, Bug, DiskRequest, Durability, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings,
+    Time,
 };
 use bytes::Bytes;
+use census::Census;
 use deaths::Deaths;
 use message::{Message, Nonce, Refusal};
 use reader::Reader;
@@ -43,6 +46,7 @@ pub(crate) struct Results {
     reader: Reader,
     repair: Repair,
     shortage: Shortage,
+    census: Census,
     /// The blocks that the disk is loading, and the questions that wait for each.
     loading: BTreeMap<BlockId, Vec<(Rank, Message)>>,
     /// Those that must be asked for again, and whether that has been warned of.
@@ -62,6 +66,7 @@ impl Results {
             reader: Reader::new(settings),
             repair: Repair::default(),
             shortage: Shortage::default(),
+            census: Census::default(),
             loading: BTreeMap::new(),
             reloads: VecDeque::new(),
             is_short: false,
@@ -103,10 +108,17 @@ impl Results {
     }
 
     /// Has damaged files deleted once all that they can have held is durable again, or kept if it never will be.
-    pub fn settle_damaged(&mut self, is_state_saved: bool) {
-        if self.repair.lost() > 0 {
+    pub fn settle_damaged(&mut self, mail: &mut Mail, is_state_saved: bool) {
+        let Some(holders) = self.holders.as_ref().filter(|it| it.durability == Durability::Stored) else {
+            return;
+        };
+        if self.repair.is_done() {
+            self.census.report(mail, holders, self.repair.lost() > 0);
+        }
+        let has_loss = self.census.has_loss(holders);
+        if self.repair.lost() > 0 || has_loss == Some(true) {
             self.shelf.keep_damaged();
-        } else if is_state_saved && self.has_caught_up() {
+        } else if has_loss == Some(false) && is_state_saved && self.repair.is_done() {
             self.shelf.drop_damaged();
         }
     }
@@ -162,7 +174,10 @@ impl Results {
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
             (Message::FirstIndex(id, first), _) => self.shelf.index(BlockId { owner: from, ..id }, first),
-            (Message::Values(..) | Message::End(_), None) | (Message::Nudge, _) => {}
+            (Message::CaughtUp(count), _) => self.census.hear_subtree(from, count),
+            (Message::AllCaughtUp(total), Some(holders)) => self.census.hear_total(mail, holders, total),
+            (Message::Values(..) | Message::End(_) | Message::AllCaughtUp(_), None) | (Message::Nudge, _) => {
+            }
         }
         Ok(())
     }

@@ -52,7 +52,11 @@ impl Asker {
             ledger.push(Outcome::Committed(Record { round, ..record }), terms.keep);
         }
         let mut results = Results::new(&settings, Shelf::default());
-        results.start(&mut mail, Holders { roster, durability, strays: Vec::new() }, ledger.into());
+        results.start(
+            &mut mail,
+            Holders { epoch: EpochId(1), roster, durability, strays: Vec::new() },
+            ledger.into(),
+        );
         Asker { settings, mail, results, record }
     }
 
@@ -110,9 +114,10 @@ impl Asker {
         self.fetches()
     }
 
-    /// What the store is told to do with its damaged files, if anything.
+    /// What the store is told to do with its damaged files, if anything, when the other rank is whole.
     fn verdict(&mut self) -> Option<&'static str> {
-        self.results.settle_damaged(true);
+        self.hear(Message::CaughtUp(census::Count { epoch: EpochId(1), has_loss: false }));
+        self.results.settle_damaged(&mut self.mail, true);
         self.results.shelf.disk.drain(..).find_map(|request| match request {
             DiskRequest::DropDamaged => Some("drop"),
             DiskRequest::KeepDamaged => Some("keep"),

@@ -1,6 +1,6 @@
 //! Damaged files, which are set aside under other names and never read again.
 //!
-//! Invariant: such a file is deleted only when the core says that all which this rank must hold is durable again.
+//! Invariant: such a file is deleted only when the core says that every rank has all that it must hold, durably.
 //! A block that a crash left unfinished can't be told from one that was cut short later, so it goes the same way.
 
 use super::folder::Folder;

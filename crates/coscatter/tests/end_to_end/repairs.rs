@@ -2,8 +2,9 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
+use crate::harness::threads::job_with;
 use crate::harness::wait_until;
-use coscatter::{Fault, Rank, Round};
+use coscatter::{Config, Fault, Layout, Rank, Round, Sum, World};
 use rustix::process::Resource;
 use std::fs;
 
@@ -103,5 +104,34 @@ fn damaged_files_of_which_there_is_no_good_copy_outlast_later_rounds_and_restart
         job.commit(5);
         assert_eq!(count(&job, 0, &damaged), damaged.len());
         assert!(job.log(0).contains("no good copy"));
+    }
+}
+
+#[test]
+fn a_damaged_copy_from_an_earlier_placement_goes_only_if_its_block_is_on_some_disk() {
+    for is_last in [true, false] {
+        let (root, layout) = (tempfile::tempdir().unwrap(), Layout::blocks(4, 4));
+        let on_root = |config: &mut Config| config.store = Some(root.path().into());
+        let step = |world: &World| drop(world.scatter(&layout, Sum, &[0], &[1]).unwrap());
+        let files = |rank: usize, prefix: &str| {
+            let entries = fs::read_dir(root.path().join(format!("rank-{rank}"))).unwrap().flatten();
+            Vec::from_iter(entries.filter(|it| it.file_name().to_str().unwrap().starts_with(prefix)))
+        };
+        job_with(&[1, 1, 1, 1], on_root, step);
+        // Rank 1 has the copy of rank 0's block. On two hosts it is to hold that of rank 3's instead.
+        for file in files(1, "block-") {
+            let mut bytes = fs::read(file.path()).unwrap();
+            bytes[20] ^= 1;
+            fs::write(file.path(), bytes).unwrap();
+        }
+        if is_last {
+            files(0, "block-").iter().for_each(|file| fs::remove_file(file.path()).unwrap());
+        }
+        job_with(&[2, 2], on_root, |world| {
+            assert_eq!(world.open::<i32>(Round(1), &layout).is_err(), is_last && world.rank() == 0);
+            wait_until(|| files(1, "damaged-").is_empty());
+            step(world);
+        });
+        assert_eq!(files(1, "orphaned-").len(), if is_last { 2 } else { 0 });
     }
 }
