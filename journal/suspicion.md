@@ -42,3 +42,9 @@ The first 1,000 seeds now pass. So did `cargo xtask chaos --seconds 60 --testbed
 - Two ranks can lack any way to each other while most voters reach both, which takes several cuts. The voters believe a report that is kept up for 10 s,
   so such a round still fails, but 10 s later than before.
 - A rank that is known to have *restarted* is no suspect: its successor would answer the pings. That is still a plain vote.
+
+## A suspect that answers at once
+
+When a suspect answers, the network may be healing, so all peers get the time that TCP needs. Without the old delay, a rank became a suspect 0.6 s sooner, and
+an answer in those 0.6 s took back the suspicion of a host that had really gone silent. A test had held just that, and was removed with the delay.
+Now an answer before the voters can have judged clears only its own rank. `a_link_that_stays_down_while_others_come_back_one_by_one_gets_its_rank_suspected` failed before.

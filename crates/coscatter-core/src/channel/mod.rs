@@ -18,6 +18,7 @@ mod ways;
 pub use frame::{Frame, HEADER_BYTES, Urgency};
 pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};
+pub(crate) use silence::PING_WAIT;
 
 use crate::model::codec::{checksum, decode};
 use crate::model::{Incarnation, Rank, Roster, Settings, Time};
@@ -255,6 +256,7 @@ impl Channels {
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
         }
+        let silent_at = peer.silent_at(&self.patience);
         let freed = peer.acknowledge(now, header.acks);
         if freed > 0 {
             self.pacer.delivered(now, freed);
@@ -282,7 +284,7 @@ impl Channels {
                 }
             }
         }
-        self.note_answer(now, from);
+        self.note_answer(now, from, silent_at);
         message
     }
 

@@ -6,6 +6,9 @@ use crate::model::{Rank, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// How long a suspect has to answer a voter. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
+pub(crate) const PING_WAIT: Duration = Duration::from_millis(600);
+
 impl Channels {
     pub fn health(&self, now: Time, rank: Rank) -> Health {
         self.peers.get(&rank).map_or(Health::Well, |peer| peer.health(now, &self.patience))
@@ -38,10 +41,17 @@ impl Channels {
         }
     }
 
-    /// A frame has come from `rank`. A healed network comes back link by link, so once a suspect answers,
-    /// all get the time that TCP needs.
-    pub(super) fn note_answer(&mut self, now: Time, rank: Rank) {
-        if self.suspects.contains(&rank) && self.health(now, rank) < Health::Silent {
+    /// A frame has come from `rank`, which was to count as silent from `silent_at` on.
+    ///
+    /// A healed network comes back link by link, so once a suspect answers, all get the time that TCP needs. But not
+    /// before the voters can have judged it: another host may really have gone silent, and is due to be named on time.
+    pub(super) fn note_answer(&mut self, now: Time, rank: Rank, silent_at: Option<Time>) {
+        if !self.suspects.contains(&rank) || self.health(now, rank) >= Health::Silent {
+            return;
+        }
+        if silent_at.is_some_and(|at| at <= now && now < at + PING_WAIT) {
+            self.suspects.remove(&rank);
+        } else {
             self.reprieve(now, (now + self.patience.reprieve).saturating_sub(self.patience.silence));
         }
     }

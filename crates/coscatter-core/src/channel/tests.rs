@@ -332,6 +332,19 @@ fn the_hosts_of_a_large_job_leave_a_slow_rank_alone_for_a_while_and_still_make_u
 }
 
 #[test]
+fn a_link_that_stays_down_while_others_come_back_one_by_one_gets_its_rank_suspected() {
+    let (mut ranks, ms) = (Ranks::on(&[0, 1, 2, 3]), Duration::from_millis);
+    (1..4).for_each(|to| ranks.send(0, to, 0..1));
+    ranks.run(TIMEOUT + ms(100), |_, _| 0);
+    ranks.channels[1].send(ranks.now, Rank(0), Lane::Control, vec![0].into());
+    ranks.channels[0].link_lost(ranks.now, Rank(1), false);
+    ranks.run(ms(550), |(from, to), _| usize::from(from.max(to) < 2));
+    ranks.channels[0].link_lost(ranks.now, Rank(2), false);
+    ranks.run(ms(650), |(from, to), _| usize::from(from.max(to) < 3));
+    assert_eq!(Vec::from_iter(ranks.channels[0].suspects()), [&Rank(3)]);
+}
+
+#[test]
 fn a_link_that_comes_back_does_not_take_back_the_verdict_on_another() {
     let (mut ranks, ms) = (Ranks::on(&[0, 1, 2]), Duration::from_millis);
     ranks.send(0, 1, 0..1);

@@ -7,15 +7,13 @@
 //! Invariant: any majority includes a voter on the side of a partition that has most voters, and that voter reaches
 //! all of its side. So no rank of that side is named, however late the other side's reports and confirmations arrive.
 
-use crate::channel::Mail;
+use crate::channel::{Mail, PING_WAIT};
 use crate::model::{Rank, Round, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// How long a suspect has to answer a voter. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
-const PING_WAIT: Duration = Duration::from_millis(600);
-/// The same for one that has refused a dial for 0.5 s, since a death is promised to be heard within 1 s.
+/// [`PING_WAIT`] for a suspect that has refused a dial for 0.5 s, since a death is promised to be heard within 1 s.
 const PING_WAIT_IF_GONE: Duration = Duration::from_millis(350);
 /// How often a report is repeated while it holds, and how long a voter acts on one that is not.
 const REPORT_GAP: Duration = Duration::from_millis(500);

@@ -177,3 +177,18 @@ fn a_partition_that_heals_at_any_moment_never_names_a_rank_of_the_side_with_most
     }
     assert!((1..120).contains(&failures), "{failures} of 120 partitions failed a round");
 }
+
+#[test]
+fn a_host_that_stays_cut_off_is_named_in_time_though_another_comes_back_as_the_timeout_ends() {
+    for lasts in (0..40).map(|nth| ms(1800 + 25 * nth)) {
+        let mut trial = job(&[0, 1, 2, 3, 4], 0);
+        trial.job.judge.blameless = [0, 2, 4].map(Rank).into();
+        let healing = trial.sever(&[1], &[0, 2, 3, 4]);
+        trial.sever(&[3], &[0, 1, 2, 4]);
+        trial.call();
+        trial.pass(lasts);
+        trial.job.net.heal(trial.now(), &healing);
+        trial.pass(ms(4000) - lasts);
+        assert!(trial.job.judge.failures > 0, "no failure within the timeout plus 2 s, healed at {lasts:?}");
+    }
+}
