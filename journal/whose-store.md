@@ -60,9 +60,12 @@ The price is that on several machines only rank 0's launcher prints it.
 Giving such a world a key that recurs would make its store findable, but two halves of one program would then share it. So it is bare.
 The ranks settle that in their first allgather: if any one names a store or a durability, the default stays *stored* for all.
 
-**Others of this kind, left open.** A plain join under `mpirun` or `srun`, and a world of one, also get a new key at each start, and leave a
-temporary store when they are killed. They stay stored: in the first a rank that a script restarts within the same step does find its
-store, and in the second a warning would greet every first example. [settings.md](../docs/settings.md) says what to remove.
+**Others of this kind.** A world of one with no key has a random one, so its store could serve nobody, and stayed after a kill. It is bare too.
+It does not warn: no call's answer changes, and the warning would greet every first example. `coscatter bench` names its durability, so it still measures what it prints.
+
+A plain join under `mpirun` or `srun` stays stored, and can still leave a temporary store. There the store has two documented uses: where `srun` leaves the
+others running, they read a dead rank's block from its copy, and a rank that a script restarts within the same step finds its store.
+[settings.md](../docs/settings.md) says what to remove.
 
 ## The figures
 

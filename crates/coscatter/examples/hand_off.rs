@@ -1,6 +1,7 @@
 //! Times what the runtime adds to a call, in a world of one with the settings of the environment.
 //!
-//! `cargo run --release -p coscatter --example hand_off`. See `journal/runtime.md`.
+//! `cargo run --release -p coscatter --example hand_off`. For a stored round, set `COSCATTER_STORE`.
+//! See `journal/runtime.md`.
 
 use coscatter::{Config, Layout, Result, Sum, World};
 use std::time::Instant;

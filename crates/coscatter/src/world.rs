@@ -54,6 +54,10 @@ impl World {
                 );
             }
         }
+        // Alone and under a random key, a store could serve neither another rank nor a later start.
+        if config.size == 1 && config.key.is_none() && !config.has_chosen_storage() {
+            config.durability = Durability::Bare;
+        }
         let settings = config.settings()?;
         let engine = engine::start(&config, settings)?;
         let Some((first_roster, restarted)) = engine.desk.joined_within(config.join_timeout)? else {

@@ -32,7 +32,9 @@ use step::Stepper;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let (config, meter) = (Config::from_env()?, Meter::start());
+    let (mut config, meter) = (Config::from_env()?, Meter::start());
+    // A world of one would be bare unless this is named, and the table says what was measured.
+    config.set("COSCATTER_DURABILITY", &format!("{:?}", config.durability).to_lowercase())?;
     let judge = (config.rank == 0).then(|| Judge::new(args, config.durability)).transpose()?;
     let world = World::join(config.clone())?;
     let rounds = Rounds::new(&world, args.digest());

@@ -58,7 +58,8 @@ pub struct Config {
     pub store: Option<PathBuf>,
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the program's file name.
     pub job: String,
-    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but see [`Config::introduce`].
+    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
+    /// and no store; see also [`Config::introduce`].
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
     pub policy: Policy,

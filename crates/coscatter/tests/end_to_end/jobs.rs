@@ -1,6 +1,7 @@
 //! Whose a store is, and which worlds get one.
 
 use crate::harness::PATIENCE;
+use crate::harness::processes::Job;
 use crate::harness::threads::each;
 use coscatter::{Config, Layout, Sum, World};
 use std::sync::{Arc, Barrier, Mutex};
@@ -86,4 +87,16 @@ fn a_communicators_world_that_names_a_store_or_a_durability_gets_it_without_a_wo
     );
     let bare = |_, config: &mut Config| config.set("COSCATTER_DURABILITY", "bare").unwrap();
     assert_eq!(join_by_allgather(false, bare, |_| {}), [""; 0]);
+}
+
+#[test]
+fn a_killed_world_of_one_leaves_a_temporary_store_only_if_a_key_can_find_it() {
+    for (key, stores) in [("", 0), ("a key that the next start has too", 1)] {
+        let mut job =
+            Job::start(&[1], &[("COSCATTER_STORE", ""), ("COSCATTER_SEEDS", ""), ("COSCATTER_KEY", key)]);
+        job.commit(1);
+        job.kill(&[0]);
+        let left = std::fs::read_dir(job.setting("TMPDIR")).unwrap().flatten();
+        assert_eq!((left.filter(|it| it.path().is_dir()).count(), job.log(0)), (stores, String::new()));
+    }
 }
