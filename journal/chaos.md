@@ -530,3 +530,27 @@ the tests of CI ran beside it, at a low priority. The promises were compared aga
 
 A kill on its own was heard in at most 1.07 s, and one in a founding in 1.80. Ranks used at most 0.64 of their bound. The slowest restart took **4.60 s** to the next commit,
 in seed 1000005, where it had taken 2.95. That is within the promise. The load may explain it, which was not tested.
+
+## The changed tests, reviewed
+
+The fixes to repairs, formats, fencing and suspicion changed tests as well, and so did the shared page pools. Someone who wrote none of them
+read each change to a test, checker or judge since 6707c7e. **Two were weaker, and each hid a step back in the system.** Both are mended.
+
+| change | as strict? |
+|---|---|
+| The simulator drew first indices only for ranks below 7. | **No.** It hid a new limit, which is [gone](callers-process.md#where-a-first-index-is-kept). The workload is as it was, and the judge now checks the index too. |
+| The channels' test of links that come back one by one was removed (eef84d0). | **No.** The sweep of healing times replaces its first half, that nobody is blamed wrongly. Nothing held its second, that a rank which stays down is still suspected on time, and [that had become false](suspicion.md#a-suspect-that-answers-at-once). That half is back, with its times. |
+| The simulator's judge: failed seals, disks at a join, the count of copies, names under a partition | Stricter. Two excuses went, and none came. |
+| The simulator's storms have a sixth kind of fault. | The judge is the same, but each seed is dealt afresh. [Two seeds](repairs-and-formats.md#left) failed in between, and no test stages the second. |
+| The outside check of partitions | Its code has not changed. Only PROMISES.md moved the rule from "allows less than the documents" to F1. |
+| The FUSE layer counts a disk's room. | Yes. Only the new scene sets a limit, and the older ones still fill a real ext4. It gives no room back for a deleted file, so it can't show whether deleting helps. |
+| `all_ends_well` excuses a process that refused a foreign store. | Yes. Only one that the scene started on such a store, that never joined, and that said why. |
+| The test of a panic in the engine moved into `world.rs`. | Yes, at the desk. An input can no longer panic there, so the open round is awaited without `Pending::wait`. |
+| The test of a member's new name now empties the seed's disk. | Yes. The old scene is a test of its own, in which the older process must now be shut out. |
+| The stores' tests and the flat disk count one more file, and expect damaged ones to stay. | Yes. That file is the job's name, and the limit on bytes is the same. |
+| Pools: `housekeeping.rs` | Stricter. It adds the rank's pool to its private memory, under the same limit. |
+| Pools: the outside check's client, and `memory.py` | Yes. No limit changed, and two checks are new. Views of neighbours' pools are left out, but count at their owners, which free a page by punching it out of the file. A dead neighbour's counts nowhere, until the first commit with its successor; then it must be gone. |
+| Pools: `bench/resident.rs` | Nearly. It errs upwards while views grow. It can read low if they shrink and grow again between two looks, or if a peak falls between reading the kernel's mark and resetting it. |
+
+**The guarantees** were compared line by line. Promise 11 had lost two conditions when its corners were reworded: that all other ranks have restarted,
+and that the predecessor joined after the newer process's start. Both are back. Nothing else is weaker, but for the worlds that are now bare by default.
