@@ -63,6 +63,8 @@ pub enum BlockError {
 /// The values of one rank's cells, in their own type. Those that were not touched hold the fill.
 #[derive(Debug)]
 pub struct Block {
+    /// The index by which its owner called the array's first cell: 0 in C, 1 in Fortran.
+    pub first_index: u64,
     ty: Type,
     len: u64,
     fill: u64,
@@ -103,6 +105,7 @@ impl Block {
     /// A block of `len` untouched values, whose bits are `fill`. It allocates nothing.
     pub fn new(ty: Type, len: u64, fill: u64, recycler: &Recycler) -> Block {
         let mut block = Block {
+            first_index: 0,
             ty,
             len,
             fill,
