@@ -66,3 +66,7 @@ These three are faults of the check, and correcting the first allows one more or
 
 With that judge, 4 of the 100,000 feuds from 20,000,000 failed: two by a replaced majority's numbers, one by the umpire's restart, and the twin. None let an older process in or
 stopped the newest. Before, such failures were about 1 in 40,000, so this run alone is modest evidence, and the scenes are the better one. 100,000 blights from 40,000,000 passed, and so did `cargo xtask model`.
+
+**Open: feud 653.** Moving the first index to the blocks dealt the seeds afresh, and this one now fails, within the share that CI runs on 14 cores or more. It is the replaced
+majority again: the old ranks 0 and 1 fail round 30 among themselves at 19.4 s, and the job commits its own round 30 at 29.7 s. The guarantees have always allowed that.
+Neither the seed nor the judge has been changed for it.
