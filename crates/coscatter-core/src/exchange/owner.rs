@@ -115,7 +115,7 @@ impl Owner {
     }
 
     /// The merger has finished. So every rank has made this call, and even an empty block can be stored.
-    pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Malformed> {
+    pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Trouble> {
         for (owner, offsets) in std::mem::take(&mut self.undelivered) {
             self.send_untouched(context, outbox, owner, offsets)?;
         }
@@ -130,10 +130,13 @@ impl Owner {
         outbox: &mut Outbox,
         owner: Rank,
         offsets: Range<u64>,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), Trouble> {
         self.part.clear();
         let piece = Piece { offset: offsets.start, width: offsets.end - offsets.start };
-        if offsets.is_empty() { Ok(()) } else { self.send(context, outbox, owner, piece) }
+        if owner == context.me() {
+            self.block()?.0.insert(piece.offset, piece.width, &Run::default())?;
+        }
+        if offsets.is_empty() { Ok(()) } else { Ok(self.send(context, outbox, owner, piece)?) }
     }
 
     /// Sends a piece with the values of `part`. It needs no credit: it is used at once, and the bound has room for a block of them.
@@ -199,6 +202,7 @@ impl Owner {
     }
 
     pub fn take_block(&mut self) -> Option<Block> {
+        debug_assert!(self.block.as_ref().is_none_or(Block::is_covered), "its pieces cover a block");
         self.block.take()
     }
 }
