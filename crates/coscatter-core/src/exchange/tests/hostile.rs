@@ -1,0 +1,129 @@
+//! Nonsense in messages and in lent pages may stop a round or spoil its answer, but causes no panic and no endless work.
+
+use super::harness::{Job, Link, Running};
+use super::{SCATTERED, USUAL};
+use crate::exchange::Trouble;
+use crate::exchange::message::{Extent, Handoff, Message, Span};
+use crate::model::codec::encode;
+use crate::model::{Durability, Malformed, Rank, mix};
+use bytes::Bytes;
+
+/// Small jobs, which between them send every kind of message. No block ends where a tile does.
+fn small_job(seed: u64) -> Job {
+    let pick = |salt: u64, bound: u64| (mix(seed << 8 | salt) % bound) as usize;
+    let writes: [fn(u32) -> u64; 3] = [|_| 5, |_| 700, |rank| if rank == 1 { 9000 } else { 5 }];
+    let job = Job {
+        ranks: 4,
+        writes: writes[pick(0, 3)],
+        cells: [333, 5003, 1 << 33][pick(1, 3)],
+        binades: [0, 0, 2040][pick(2, 3)],
+        budget_bytes: 128 << 10,
+        durability: [Durability::Bare, Durability::Stored][pick(3, 2)],
+        moves: pick(4, 2) == 0,
+        may_start_early: pick(5, 2) == 0,
+        link: [Link::Slow, Link::Fast][pick(6, 2)],
+        seed,
+        ..USUAL
+    };
+    if pick(7, 16) == 0 {
+        Job { ranks: 26, host: |rank| rank, writes: |_| 30, seed, ..SCATTERED }
+    } else {
+        job
+    }
+}
+
+fn damage(running: &mut Running, message: &mut Bytes) {
+    let mut bytes = message.to_vec();
+    // Headers lie near the start.
+    let reach = bytes.len().min(1 << running.below(12));
+    let at = running.below(reach as u64) as usize;
+    match running.below(6) {
+        0 => bytes[at] = running.below(256) as u8,
+        1 => bytes[at] = [0, 1, 0x7f, 0xff][running.below(4) as usize],
+        2 => bytes[at] ^= 1 << running.below(8),
+        3 => bytes[at] = bytes[at].wrapping_add(1),
+        4 => drop(bytes.splice(at..at, vec![0xff; running.below(10) as usize])),
+        _ => bytes.extend_from_within(at.min(2)..),
+    }
+    *message = bytes.into();
+}
+
+/// Gives whether the round stopped. If it ended instead, its blocks must be readable.
+fn endure(mut running: Running, mut meddle: impl FnMut(&mut Running, &mut Bytes)) -> bool {
+    let has_stopped = running.settle(&mut meddle).is_err();
+    for member in running.members.iter_mut().filter(|member| !has_stopped && member.exchange.is_done()) {
+        let block = member.exchange.take_result().unwrap().0;
+        assert!(block.touched::<f64>(0).all(|(offset, _)| offset < block.shape().1));
+    }
+    has_stopped
+}
+
+#[test]
+fn no_change_to_a_message_causes_a_panic() {
+    let stops = |&seed: &u64| {
+        endure(small_job(seed).start(), |running, message| {
+            if running.below(8 << (seed % 5)) == 0 {
+                damage(running, message);
+            }
+        })
+    };
+    let stopped = (0..2000).filter(stops).count();
+    assert!((300..1900).contains(&stopped), "{stopped} rounds stopped");
+}
+
+#[test]
+fn no_message_that_stands_in_for_another_causes_a_panic() {
+    for seed in 0..600 {
+        let mut seen = Vec::<Bytes>::new();
+        endure(small_job(seed).start(), |running, message| {
+            seen.push(message.clone());
+            if running.below(8 << (seed % 4)) == 0 {
+                *message = seen[seen.len() - 1 - running.below(seen.len().min(12) as u64) as usize].clone();
+            }
+        });
+    }
+}
+
+#[test]
+fn nothing_that_a_lent_page_turns_into_causes_a_panic() {
+    let mut scribbled = 0;
+    for seed in 0..600 {
+        endure(Job { may_start_early: false, ..small_job(seed) }.start(), |running, message| {
+            let Ok((Message::Handoff(_), spans)) = Message::read(message) else { return };
+            for Span { extent, .. } in spans.chunks_exact(size_of::<Span>()).map(bytemuck::pod_read_unaligned)
+            {
+                for at in 10 * extent.start as usize..10 * (extent.start + extent.len) as usize {
+                    let byte = [0xff, 0, 0x7f, running.below(256) as u8][seed as usize % 4];
+                    if running.below(1 << (seed / 4 % 8)) == 0 {
+                        // SAFETY: the span lies in its sender's pool, and no slice of that is alive between turns.
+                        unsafe {
+                            running.members[running.turn.index()].workspace.pool.as_ptr().add(at).write(byte)
+                        };
+                        scribbled += 1;
+                    }
+                }
+            }
+        });
+    }
+    assert!(scribbled > 100_000);
+}
+
+#[test]
+fn a_span_is_read_only_if_it_lies_in_its_senders_pool() {
+    let room = (USUAL.terms().staging_bytes() / 10) as u32;
+    let is_accepted = |has_pool: bool, start, len| {
+        let mut members = USUAL.start().members;
+        let handoff = Handoff { spans: 1, until: 0, is_last: true, is_relayed: false, is_copy: false };
+        let span = Span { position: 0, extent: Extent { start, len } };
+        let message = [&encode(&Message::Handoff(handoff))[..], bytemuck::bytes_of(&span)].concat().into();
+        let pool = has_pool.then(|| members[1].workspace.pool.clone());
+        match members[0].exchange.handle((Rank(1), pool), &message) {
+            Err(Trouble::Malformed(Malformed("a span lies outside its pool or message"))) => false,
+            other => other.map(|()| true).unwrap(),
+        }
+    };
+    assert!(is_accepted(true, 0, room) && is_accepted(true, room - 1, 1) && !is_accepted(false, 0, 1));
+    for (start, len) in [(0, room + 1), (room, 1), (1, u32::MAX), (u32::MAX, 1), (u32::MAX, 0)] {
+        assert!(!is_accepted(true, start, len), "{len} from {start}");
+    }
+}

@@ -1,0 +1,102 @@
+//! Credit and the return of pages hold every stage back. That must bound memory, and never jam.
+
+use super::USUAL;
+use super::harness::{Job, Link};
+use crate::model::{Bug, Durability, Terms, mix};
+
+const AIMS: [fn(u64, u64) -> u64; 6] = [
+    USUAL.aim,
+    |_, random| 5000 + random % 5000,
+    |_, random| random % 200,
+    |position, random| position / 2000 * 41_000 + random % 3000,
+    |position, _| u64::MAX / 2 - 3 * position,
+    |_, random| random >> (mix(random) % 24 + 40),
+];
+
+/// A job of any shape, with a budget so small that every limit is met.
+fn any_job(seed: u64) -> Job {
+    let mut draws = 0;
+    let mut below = |bound: u64| {
+        draws += 1;
+        (mix(seed << 8 | draws) % bound) as usize
+    };
+    let hosts: [fn(u32) -> u32; 5] = [|_| 0, |rank| rank, |rank| rank / 2, |rank| rank % 3, u32::isqrt];
+    let writes: [fn(u32) -> u64; 4] =
+        [|_| 3000, |_| 16_000, |rank| 70_000 >> (2 * rank), |rank| [0, 5, 40_000][rank as usize % 3]];
+    Job {
+        ranks: 1 + below(10) as u32,
+        host: hosts[below(5)],
+        writes: writes[below(4)],
+        cells: [300, 20_000, 90_000, 2_000_000, 1 << 34][below(5)],
+        aim: AIMS[below(6)],
+        binades: [0, 0, 100, 2040][below(4)],
+        budget_bytes: [128 << 10, 256 << 10, 1 << 20][below(3)],
+        durability: [Durability::Bare, Durability::Stored][below(2)],
+        moves: below(2) == 0,
+        may_start_early: below(2) == 0,
+        link: [Link::Slow, Link::Fast, Link::Changing][below(3)],
+        planted: None,
+        seed,
+    }
+}
+
+#[test]
+fn no_job_jams_whichever_ranks_and_links_lag() {
+    (0..150).for_each(|seed| drop(any_job(seed).run()));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_job_of_many_more_jams() {
+    std::thread::scope(|scope| {
+        for first in 150..154 {
+            scope.spawn(move || (first..6000).step_by(4).for_each(|seed| drop(any_job(seed).run())));
+        }
+    });
+}
+
+/// Runs `job`, and says whether every rank kept to the shares that `peak_buffer_bytes` counts, and to its credit.
+fn keeps_to_the_budget(job: Job) -> Result<(), String> {
+    let (terms, mut running) = (job.terms(), job.start());
+    running.settle(&mut |_, _| {}).unwrap();
+    let hosts = (job.host)(job.ranks - 1) as usize + 1;
+    let (in_flight, credit) = (running.most_in_flight, terms.credit_bytes(hosts));
+    let queues = terms.staging_bytes() + terms.outbox_bytes() + hosts * credit + terms.spare_bytes();
+    let allowed = queues as u64 + terms.accumulator_bytes(job.layout().largest_block());
+    let peak = running.finish().0.iter().map(|stats| stats.peak_buffer_bytes).max().unwrap();
+    let is_kept = peak <= allowed && in_flight <= credit;
+    is_kept.then_some(()).ok_or(format!("{peak} of {allowed} bytes, and {in_flight} of {credit}, in {job:?}"))
+}
+
+/// Several pools' worth for each rank, within the least budget that a job can have.
+fn heavy(seed: u64) -> Job {
+    let binades = [0, 2040][seed as usize % 2];
+    let writes: fn(u32) -> u64 = if binades == 0 { |_| 600_000 } else { |_| 200_000 };
+    let (aim, link) =
+        (AIMS[seed as usize / 2 % 6], [Link::Slow, Link::Fast, Link::Changing][seed as usize % 3]);
+    let budget_bytes = Terms::min_budget_bytes(6);
+    Job { writes, aim, binades, link, budget_bytes, cells: 400_000, moves: seed % 5 < 2, seed, ..USUAL }
+}
+
+#[test]
+fn the_budget_is_kept_whoever_lags_also_with_values_over_2000_binades() {
+    (0..12).for_each(|seed| keeps_to_the_budget(heavy(seed)).unwrap());
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_sender_that_waits_for_no_credit_is_caught() {
+    assert!(
+        (0..12).any(|seed| keeps_to_the_budget(Job { planted: Some(Bug::NoCredit), ..heavy(seed) }).is_err())
+    );
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_record_that_is_merged_twice_or_a_sum_that_rounds_early_is_caught() {
+    for bug in [Bug::DoubledFrame, Bug::InexactSum] {
+        let panic =
+            std::panic::catch_unwind(|| Job { planted: Some(bug), binades: 200, ..USUAL }.run()).unwrap_err();
+        assert!(panic.downcast_ref::<String>().unwrap().ends_with("gives a wrong answer"));
+    }
+}

@@ -1,0 +1,102 @@
+//! Exchanges that hand each other their messages. Every run is checked against sums of integers.
+
+mod harness;
+mod hostile;
+mod lagging;
+mod passes;
+
+use crate::model::{Durability, Stats};
+use harness::{Job, Link};
+
+/// Three hosts, with several sweeps. The pool holds 52,428 entries.
+const USUAL: Job = Job {
+    ranks: 6,
+    host: |rank| rank / 2,
+    writes: |_| 30_000,
+    cells: 90_000,
+    aim: |_, random| random,
+    binades: 0,
+    budget_bytes: 1 << 20,
+    durability: Durability::Bare,
+    moves: false,
+    may_start_early: false,
+    link: Link::Changing,
+    planted: None,
+    seed: 0,
+};
+
+/// Enough hosts for relays, and writes so few that they pay.
+const SCATTERED: Job = Job { ranks: 72, writes: |_| 200, budget_bytes: 8 << 20, ..USUAL };
+
+fn total(stats: &[Stats], count: fn(&Stats) -> u64) -> u64 {
+    stats.iter().map(count).sum()
+}
+
+#[test]
+fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one_with_the_same_bits() {
+    for binades in [0, 40] {
+        let job = Job { writes: |_| 60_000, cells: 900_000, budget_bytes: 8 << 20, binades, ..USUAL };
+        let sent = |link| total(&Job { link, ..job }.run(), |stats| stats.entries_sent);
+        let [slow, changing, fast] = [Link::Slow, Link::Changing, Link::Fast].map(sent);
+        assert!(slow < changing && changing < fast, "{slow}, {changing} and {fast} entries");
+    }
+}
+
+#[test]
+fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
+    let left = |aim| Job { aim, ..USUAL }.run().into_iter().map(|stats| stats.entries_combined);
+    assert_eq!(left(USUAL.aim).sum::<u64>(), 180_000);
+    // Rank 0 owns these cells, and leaves the work to its merger.
+    assert!(left(|_, random| random % 500).skip(1).sum::<u64>() < 10_000);
+}
+
+#[test]
+fn a_round_without_writes_or_with_empty_blocks_ends() {
+    for (cells, durability) in [(1, Durability::Stored), (4, Durability::Bare), (1 << 40, Durability::Stored)]
+    {
+        for (seed, writes) in (0..).zip([|_| 0, |rank| u64::from(rank == 3)]) {
+            Job { cells, writes, durability, seed, moves: true, may_start_early: seed == 0, ..USUAL }.run();
+        }
+    }
+}
+
+#[test]
+fn what_left_before_a_plan_that_moves_something_is_sent_again_and_counts_once() {
+    let hosts: [fn(u32) -> u32; 3] = [USUAL.host, |_| 0, |rank| rank];
+    for seed in 0..60 {
+        // Only the last rank has too many writes to set off.
+        let writes = |rank| if rank == 5 { 20_000 } else { 300 };
+        let aim = [USUAL.aim, |_, random| random % 3 * 40_000][seed as usize % 2];
+        let (host, budget_bytes) = (hosts[seed as usize % 3], 8 << 20);
+        let job = Job { writes, aim, host, budget_bytes, may_start_early: true, seed, ..USUAL };
+        let rerouted = |moves| Job { moves, ..job }.run().into_iter().map(|stats| stats.entries_rerouted > 0);
+        assert!(rerouted(true).eq([true, true, true, true, true, false]));
+        assert!(rerouted(false).all(|has| !has));
+    }
+}
+
+#[test]
+fn few_writes_to_many_hosts_take_relays_and_far_fewer_links() {
+    let mut running = SCATTERED.start();
+    running.settle(&mut |_, _| {}).unwrap();
+    // Without relays, each of 72 aggregators would send to 35 mergers. A row and a column are 10.
+    assert!(running.pairs.len() < 72 * 12, "{} pairs", running.pairs.len());
+    assert!(total(&running.finish().0, |stats| stats.entries_relayed) > 72 * 120);
+    for job in [Job { ranks: 48, ..SCATTERED }, Job { writes: |_| 5000, ..SCATTERED }] {
+        assert_eq!(total(&job.run(), |stats| stats.entries_relayed), 0);
+    }
+}
+
+#[test]
+fn relays_serve_uneven_hosts_short_rows_and_neighbours_with_many_writes() {
+    let hosts: [fn(u32) -> u32; 4] =
+        [|rank| rank, |rank| rank % 26, |rank| rank.saturating_sub(9), |rank| rank * rank % 59];
+    let writes: [fn(u32) -> u64; 3] = [|_| 20, |_| 150, |rank| if rank % 17 == 3 { 70_000 } else { 20 }];
+    for seed in 0..36 {
+        let (host, writes) = (hosts[seed as usize % 4], writes[seed as usize % 3]);
+        let (moves, may_start_early) = (seed % 5 < 2, seed % 7 < 4);
+        let (ranks, budget_bytes) = (40 + seed as u32, [2 << 20, 8 << 20][seed as usize / 18]);
+        let job = Job { ranks, host, writes, moves, may_start_early, budget_bytes, seed, ..SCATTERED };
+        assert!(total(&job.run(), |stats| stats.entries_relayed) > 0, "{job:?}");
+    }
+}

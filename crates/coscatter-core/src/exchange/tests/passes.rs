@@ -1,0 +1,126 @@
+//! Inputs that don't fit the pool, or don't suit a buffer for each tile.
+
+use super::harness::{Held, Job, Running};
+use super::{USUAL, total};
+use crate::model::{Input, Stats, Writes};
+use std::cell::Cell;
+
+/// Runs `job` with and without moved ranges, and gives the counts of all ranks in all runs.
+fn runs(job: Job) -> Vec<Stats> {
+    (0..4).flat_map(|seed| Job { seed, moves: seed % 2 == 1, ..job }.run()).collect()
+}
+
+#[test]
+fn an_input_that_fits_the_pool_is_read_once_and_not_sorted() {
+    assert!(
+        runs(Job { cells: 900_000, budget_bytes: 8 << 20, ..USUAL })
+            .iter()
+            .all(|it| it.sweeps > 2 && (it.passes, it.entries_sorted) == (1, 0))
+    );
+}
+
+#[test]
+fn an_even_input_of_a_few_pools_takes_a_few_passes_and_none_overflows() {
+    for stats in runs(Job { writes: |_| 120_000, cells: 600_000, ..USUAL }) {
+        assert!(
+            (3..=4).contains(&stats.passes) && stats.narrowings + stats.entries_streamed == 0,
+            "{stats:?}"
+        );
+    }
+}
+
+#[test]
+fn a_pass_that_overflows_is_narrowed_and_need_not_stream() {
+    // Only the first third of each block is written, which is what the first pass means to take.
+    let aim = |_, random: u64| random % 6 * 100_000 + (random >> 8) % 33_000;
+    for stats in runs(Job { writes: |_| 120_000, cells: 600_000, aim, ..USUAL }) {
+        assert!(stats.narrowings > 0 && stats.entries_streamed == 0 && stats.passes <= 6, "{stats:?}");
+    }
+}
+
+#[test]
+fn an_input_far_beyond_the_pool_streams_in_no_more_passes_however_long_it_is() {
+    let passes = |writes| {
+        let stats = Job { writes, ranks: 4, cells: 400_000, ..USUAL }.run();
+        assert!(stats.iter().all(|stats| stats.entries_streamed > stats.writes / 2), "{stats:?}");
+        stats[0].passes
+    };
+    let passes = [passes(|_| 400_000), passes(|_| 1_200_000)];
+    assert!(passes[0] == passes[1] && passes[0] <= 6, "{passes:?}");
+}
+
+#[test]
+fn one_tile_or_one_cell_that_overflows_the_pool_is_streamed() {
+    let aims: [fn(u64, u64) -> u64; 4] = [
+        |_, random| random % 60,
+        |_, _| 89_999,
+        |_, random| if random >> 62 == 0 { random } else { 52_000 + random % 50 },
+        |position, random| if position < 50_000 { random } else { 7 },
+    ];
+    for aim in aims {
+        assert!(runs(Job { writes: |_| 130_000, aim, ..USUAL }).iter().all(|it| it.entries_streamed > 0));
+    }
+}
+
+#[test]
+fn thinly_spread_writes_are_sorted_whether_they_fit_or_crowd_or_stream() {
+    let sparse = Job { cells: 1 << 40, budget_bytes: 8 << 20, ..USUAL };
+    assert!(
+        runs(Job { writes: |_| 900, ..sparse }).iter().all(|it| (it.entries_sorted, it.passes) == (900, 1))
+    );
+    let crowded = runs(Job { writes: |_| 5000, aim: |_, random| random >> 30, ..sparse });
+    assert!(crowded.iter().all(|it| it.entries_sorted >= 5000 && it.narrowings > 0), "{crowded:?}");
+    let long = runs(Job { writes: |_| 15_000, ..sparse });
+    assert!(long.iter().all(|it| it.entries_sorted == 15_000 && it.entries_streamed > 0), "{long:?}");
+}
+
+#[test]
+fn a_round_finds_nothing_of_the_last_in_the_memory_that_it_left_even_if_that_broke_off() {
+    let mut workspaces = USUAL.workspaces();
+    for seed in 0..12 {
+        let (cells, binades) =
+            ([90_000, 90_000, 1 << 36, 700][seed as usize % 4], [0, 2000, 60][seed as usize % 3]);
+        let job = Job { cells, binades, writes: |_| 8000, moves: seed % 5 < 2, seed, ..USUAL };
+        let mut broken = Running::new(job, workspaces, |rank| Box::new(Job { seed: 99, ..job }.input(rank)));
+        let mut sent = 0;
+        let stopped = broken.settle(&mut |_, message| {
+            sent += 1;
+            message.truncate(if sent > 4 * seed { 0 } else { usize::MAX });
+        });
+        assert!(stopped.is_err());
+        let end = |mut it: super::harness::Member| (it.exchange.end(&mut it.workspace), it.workspace).1;
+        let (stats, left) = Running::new(job, broken.members.into_iter().map(end).collect(), |rank| {
+            Box::new(job.input(rank))
+        })
+        .finish();
+        assert!(total(&stats, |stats| stats.writes) >= 48_000);
+        workspaces = left;
+    }
+}
+
+/// An input that turns into another, of the same length, every so many looks.
+struct Fickle([Held; 2], usize, Cell<usize>);
+
+impl Input for Fickle {
+    fn writes(&self) -> Writes<'_> {
+        self.0[self.2.replace(self.2.get() + 1) / self.1 % 2].writes()
+    }
+}
+
+#[test]
+fn an_input_that_changes_between_passes_jams_nobody_and_loses_nothing_on_the_way() {
+    let aims: [fn(u64, u64) -> u64; 3] = [USUAL.aim, |_, random| random % 3000, |_, _| 599_999];
+    let sizes: [fn(u32) -> u64; 2] = [|_| 100_000, |_| 270_000];
+    for seed in 0..36 {
+        let (writes, aim) = (sizes[seed / 18], aims[seed % 3]);
+        let job =
+            Job { ranks: 4, writes, aim, cells: 600_000, moves: seed % 2 == 0, seed: seed as u64, ..USUAL };
+        let other = Job { aim: aims[seed / 3 % 3], binades: 0, seed: 99, ..job };
+        let fickle = |rank| Fickle([job.input(rank), other.input(rank)], 5 + seed % 7, Cell::new(0));
+        let mut running = Running::new(job, job.workspaces(), |rank| Box::new(fickle(rank)));
+        running.settle(&mut |_, _| {}).unwrap();
+        assert!(running.is_done(), "{job:?}");
+        let balances = running.members.iter_mut().map(|member| member.exchange.take_result().unwrap().1);
+        assert_eq!(balances.fold(0, u64::wrapping_add), 0);
+    }
+}
