@@ -245,7 +245,7 @@ impl Running {
     fn follow_plan(&mut self, me: Rank) -> Result<bool, Trouble> {
         let (roster, is_planned) =
             (self.roster.clone(), |rank: Rank| self.members[rank.index()].exchange.is_planned());
-        let is_needed = self.needs_plan || roster.topology().hosts() > 1;
+        let is_needed = self.needs_plan || me == Rank(0);
         if self.awaited > 0
             || !is_needed
             || is_planned(me)

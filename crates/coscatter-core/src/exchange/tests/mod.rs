@@ -95,7 +95,7 @@ fn relays_serve_uneven_hosts_short_rows_and_neighbours_with_many_writes() {
     for seed in 0..36 {
         let (host, writes) = (hosts[seed as usize % 4], writes[seed as usize % 3]);
         let (moves, may_start_early) = (seed % 5 < 2, seed % 7 < 4);
-        let (ranks, budget_bytes) = (40 + seed as u32, [2 << 20, 8 << 20][seed as usize / 18]);
+        let (ranks, budget_bytes) = (40 + seed as u32, [8 << 20, 64 << 20][seed as usize / 18]);
         let job = Job { ranks, host, writes, moves, may_start_early, budget_bytes, seed, ..SCATTERED };
         assert!(total(&job.run(), |stats| stats.entries_relayed) > 0, "{job:?}");
     }

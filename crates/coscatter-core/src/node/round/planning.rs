@@ -19,7 +19,7 @@ impl Current {
         self.meter.plan_messages += 1;
         match decode(bytes) {
             Ok(Message::Report(report)) if self.awaited.remove(&from) => self.report.merge(*report),
-            Ok(Message::Plan(plan)) => self.follow(parts, plan),
+            Ok(Message::Plan(plan)) => self.pass_on(parts, plan),
             _ => self.trouble(parts, Malformed("an unexpected report").into()),
         }
     }
@@ -52,10 +52,8 @@ impl Current {
                     false => Plan::default(),
                 };
                 plan.exponents = exponents;
-                // On a lone host, ranks that have all set off need no word from the tally either.
-                if needs_plan || roster.topology().hosts() > 1 {
-                    self.follow(parts, plan);
-                }
+                // Ranks that have all set off need no word of it, but this rank's tally does.
+                if needs_plan { self.pass_on(parts, plan) } else { self.follow(parts, &plan) }
             }
         }
     }
@@ -68,7 +66,7 @@ impl Current {
         }
     }
 
-    fn follow(&mut self, parts: &mut Parts, plan: Plan) {
+    fn pass_on(&mut self, parts: &mut Parts, plan: Plan) {
         if self.survey != Survey::Over || self.exchange().is_none_or(|exchange| exchange.is_planned()) {
             return;
         }
@@ -76,9 +74,13 @@ impl Current {
         for child in self.roster.topology().children(self.settings.rank) {
             self.send(parts.mail, child, &message);
         }
+        self.follow(parts, &plan);
+    }
+
+    fn follow(&mut self, parts: &mut Parts, plan: &Plan) {
         self.meter.sampled.get_or_insert(parts.mail.now);
         self.meter.planned.get_or_insert(parts.mail.now);
-        if let Some(Err(trouble)) = self.exchange_mut().map(|exchange| exchange.follow(&plan)) {
+        if let Some(Err(trouble)) = self.exchange_mut().map(|exchange| exchange.follow(plan)) {
             self.trouble(parts, trouble);
         }
         self.read_early(parts);
