@@ -21,6 +21,7 @@ pub fn share(sh: &Shell) -> Result<()> {
     let shares = [
         "--seeds=2 --ranks=128".into(),
         format!("--seeds={} --many-lots", cores.div_ceil(4)),
+        format!("--seeds={cores} --many-hosts"),
         format!("--seeds={} --weather=disaster", 50 * cores),
         format!("--seeds={} --weather=feud", 50 * cores),
         format!("--seeds={} --weather=aftershock", 10 * cores),

@@ -35,6 +35,9 @@ struct Args {
     /// Gives every job thousands of lots, which are staged in another way than a few are
     #[arg(long, conflicts_with = "ranks")]
     many_lots: bool,
+    /// Gives every job enough hosts for relays, and ranks that set off before a plan that moves ranges
+    #[arg(long, conflicts_with_all = ["ranks", "many_lots"])]
+    many_hosts: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -69,8 +72,8 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let options =
-        Options { ranks: args.ranks, weather: args.weather, many_lots: args.many_lots, planted: None, trace };
+    let Args { ranks, weather, many_lots, many_hosts, .. } = *args;
+    let options = Options { ranks, weather, many_lots, many_hosts, planted: None, trace };
     let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (taken, (sender, reports)) = (AtomicU64::new(0), channel());

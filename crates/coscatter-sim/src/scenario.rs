@@ -47,6 +47,8 @@ pub struct Options {
     pub weather: Option<Weather>,
     /// Whether the job has thousands of lots in each round. No seed chooses this itself.
     pub many_lots: bool,
+    /// Whether the job has enough hosts for relays, and ranks that set off before a plan. No seed chooses this itself.
+    pub many_hosts: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -90,6 +92,8 @@ pub enum Inputs {
     Any,
     /// Blocks far beyond the budget, so that they take nearly the most sweeps that there can be.
     ManyLots,
+    /// Most calls have a few writes, and the others so many that a plan moves ranges.
+    Lopsided,
     /// Tidewater's bad step, at exactly the scenario's sizes.
     Shoreline,
 }
@@ -123,9 +127,14 @@ impl Scenario {
         let places = match options.ranks {
             Some(ranks) => even_places(ranks as usize, 8),
             None if options.many_lots => even_places(rng.pick(&[36, 40, 40, 64]), rng.pick(&[3, 4, 8, 12])),
+            None if options.many_hosts => {
+                let hosts = rng.usize(25..=31);
+                (0..hosts).chain((0..rng.usize(..8)).map(|_| rng.usize(..hosts))).collect()
+            }
             None => places(rng),
         };
-        let (size, large) = (places.len(), options.ranks.is_some() || options.many_lots);
+        let (size, large) =
+            (places.len(), options.ranks.is_some() || options.many_lots || options.many_hosts);
         let heavy = !large && size <= 12 && rng.one_in(12);
         let terms = terms(rng, size as u32, heavy);
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
@@ -146,6 +155,12 @@ impl Scenario {
             terms,
             timeout,
         };
+        if options.many_hosts {
+            let (budget_bytes, policy) = (Terms::min_budget_bytes(terms.size), Policy::Adaptive);
+            let (cells, writes) = (rng.pick(&[30_000, 100_000]), rng.pick(&[3000, 10_000]));
+            let terms = Terms { budget_bytes, policy, ..terms };
+            return Scenario { terms, cells, writes, inputs: Inputs::Lopsided, ..scenario };
+        }
         if options.many_lots { scenario.with_many_lots(rng) } else { scenario }
     }
 

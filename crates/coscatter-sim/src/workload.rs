@@ -19,6 +19,8 @@ pub struct Shape {
     /// How many binades the floats span.
     binades: u64,
     writes: Range<usize>,
+    /// Whether most calls have far fewer.
+    is_lopsided: bool,
 }
 
 impl Shape {
@@ -29,7 +31,15 @@ impl Shape {
             let (cells, layout) = (scenario.cells, Layout::blocks(scenario.cells, size));
             let (spec, hot) =
                 (Spec::new(&layout, Op::Sum, Type::F64, 0, 0), cells / 3..cells / 3 + cells / 1000);
-            return Shape { spec, layout, hot, hot_percent: 30, binades: 4, writes: writes..writes + 1 };
+            return Shape {
+                spec,
+                layout,
+                hot,
+                hot_percent: 30,
+                binades: 4,
+                writes: writes..writes + 1,
+                is_lopsided: false,
+            };
         }
         let has_many_lots = scenario.inputs == Inputs::ManyLots;
         let cells = rng.u64(if has_many_lots { scenario.cells * 3 / 4 } else { 1 }..=scenario.cells);
@@ -49,12 +59,14 @@ impl Shape {
             hot_percent: rng.pick(if has_many_lots { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
             binades: rng.pick(&[1, 20, 200, 3000]),
             writes: if has_many_lots { writes / 2 } else { 0 }..writes + 1,
+            is_lopsided: scenario.inputs == Inputs::Lopsided,
         }
     }
 
     /// One rank's writes.
     pub fn draw(&self, rng: &mut Rng) -> Batch {
         let count = rng.u64(self.writes.start as u64..self.writes.end as u64) as usize;
+        let count = if self.is_lopsided && !rng.one_in(8) { count % 40 } else { count };
         let cell = |_| {
             let range = if rng.u32(..100) < self.hot_percent { self.hot.clone() } else { 0..self.spec.cells };
             rng.u64(range)

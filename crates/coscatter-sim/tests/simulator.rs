@@ -2,7 +2,7 @@
 
 use coscatter_core::model::{Bug, Policy, Rank};
 use coscatter_sim::scale::{Costs, Size, Trial};
-use coscatter_sim::{Options, Weather, run};
+use coscatter_sim::{Options, RARE_PATHS, Weather, run};
 use std::time::Duration;
 
 #[test]
@@ -11,6 +11,22 @@ fn a_seed_replays_frame_for_frame_and_no_two_seeds_run_alike() {
     let (first, again) = (digests(), std::thread::spawn(digests).join().unwrap());
     assert_eq!(first, again);
     assert!(first.iter().all(|digest| first.iter().filter(|other| *other == digest).count() == 1));
+}
+
+#[test]
+fn jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange() {
+    for (many_hosts, mut paths) in
+        [(false, vec!["narrowed passes", "streaming", "sorting"]), (true, vec!["relays", "rerouting"])]
+    {
+        let options = Options { weather: Some(Weather::Storm), many_hosts, ..Options::default() };
+        let is_last = |seed| {
+            let report = run(seed, &options);
+            report.verdict.unwrap();
+            paths.retain(|path| !RARE_PATHS.iter().zip(report.took).any(|it| it == (path, true)));
+            paths.is_empty()
+        };
+        assert!((0..if many_hosts { 10 } else { 200 }).any(is_last), "no job took {paths:?}");
+    }
 }
 
 /// Some seed must break `promise` with `bug`, and no promise without it.
