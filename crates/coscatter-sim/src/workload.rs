@@ -3,7 +3,7 @@
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::cast_slice;
-use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
+use coscatter_core::model::{Cells, Input, Layout, Op, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ pub struct Shape {
     /// How many binades the floats span.
     binades: u64,
     writes: Range<usize>,
+    /// Whether most calls have far fewer.
+    is_lopsided: bool,
 }
 
 impl Shape {
@@ -47,6 +49,7 @@ impl Shape {
             is_halo: pattern == Pattern::Halo,
             binades: 4,
             writes: writes..writes + 1,
+            is_lopsided: false,
         }
     }
 
@@ -76,12 +79,14 @@ impl Shape {
             is_halo: false,
             binades: rng.pick(&[1, 20, 200, 3000]),
             writes: if has_many_lots { writes / 2 } else { 0 }..writes + 1,
+            is_lopsided: scenario.inputs == Inputs::Lopsided,
         }
     }
 
     /// One rank's writes.
     pub fn draw(&self, rank: Rank, rng: &mut Rng) -> Batch {
         let count = rng.u64(self.writes.start as u64..self.writes.end as u64) as usize;
+        let count = if self.is_lopsided && !rng.one_in(8) { count % 40 } else { count };
         let cell = |_| {
             let (percent, ranks) = (rng.u32(..100), self.layout.ranks());
             let range = match percent {
@@ -94,7 +99,7 @@ impl Shape {
         };
         let cells = (0..count).map(cell).collect();
         let bits = (0..count * self.spec.components as usize).map(|_| self.value(rng)).collect();
-        Batch { cells, bits }
+        Batch { cells, bits, first_index: 0 }
     }
 
     fn value(&self, rng: &mut Rng) -> u64 {
@@ -123,6 +128,8 @@ fn uneven(rng: &mut Rng, cells: u64, ranks: usize) -> Layout {
 pub struct Batch {
     pub cells: Vec<u64>,
     pub bits: Vec<u64>,
+    /// What the caller adds to each cell. [`Loan::new`] draws it.
+    pub first_index: u64,
 }
 
 /// Numbers in both widths.
@@ -146,9 +153,9 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub fn new(rng: &mut Rng, rank: Rank, batch: &Batch, ty: Type, receipt: Arc<()>) -> Loan {
-        // A record holds 8 runs of first indices.
-        let first_index = rng.u64(..2) * u64::from(rank.0 < 7);
+    pub fn new(rng: &mut Rng, batch: &mut Batch, ty: Type, receipt: Arc<()>) -> Loan {
+        let first_index = rng.u64(..2);
+        batch.first_index = first_index;
         let cells = Column::of(batch.cells.iter().map(|cell| cell + first_index));
         let values = Column::of(batch.bits.iter().copied());
         Loan { cells, values, index_type: rng.u32(..4), ty, first_index, _receipt: receipt }

@@ -137,7 +137,7 @@ impl Owner {
     }
 
     /// The merger has finished. So every rank has made this call, and even an empty block can be stored.
-    pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Malformed> {
+    pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Trouble> {
         for offsets in std::mem::take(&mut self.undelivered) {
             self.send_untouched(context, outbox, offsets)?;
         }
@@ -151,9 +151,10 @@ impl Owner {
         context: &Context,
         outbox: &mut Outbox,
         offsets: Range<u64>,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), Trouble> {
         self.part.clear();
         let piece = Piece { offset: offsets.start, width: offsets.end - offsets.start };
+        self.block()?.0.insert(piece.offset, piece.width, &Run::default())?;
         let receipt = Receipt { owner: context.me(), counted: 0 };
         if offsets.is_empty() { Ok(()) } else { self.send(context, outbox, receipt, piece) }
     }
@@ -165,7 +166,7 @@ impl Owner {
         outbox: &mut Outbox,
         receipt: Receipt,
         piece: Piece,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), Trouble> {
         self.encoded.clear();
         piece.encode(context.spec.ty, &self.part, &mut self.encoded);
         // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
@@ -211,24 +212,24 @@ impl Owner {
         receipt: Receipt,
         piece: Piece,
         bytes: Bytes,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), Trouble> {
         let (Receipt { owner, counted }, Piece { offset, width }) = (receipt, piece);
         let at = self.moved.partition_point(|(rank, offsets)| (*rank, offsets.end) <= (owner, offset));
         if let Some((_, rest)) =
             self.moved.get_mut(at).filter(|(rank, rest)| *rank == owner && rest.start <= offset)
         {
             if width > rest.end - offset {
-                return Err(Malformed("a piece ends beyond its range"));
+                return Err(Malformed("a piece ends beyond its range").into());
             }
             let skipped = std::mem::replace(&mut rest.start, offset + width)..offset;
             self.counted = self.counted.saturating_add(counted);
             self.fill_in(context, owner, skipped)?;
         }
-        self.arrived(owner, width, bytes)
+        Ok(self.arrived(owner, width, bytes)?)
     }
 
     /// If all the results of moved ranges have come, the rest of those is untouched. True if there was any.
-    pub fn settle(&mut self, context: &Context, tally: &mut Tally) -> Result<bool, Malformed> {
+    pub fn settle(&mut self, context: &Context, tally: &mut Tally) -> Result<bool, Trouble> {
         tally.receive(Step::Moved, std::mem::take(&mut self.counted));
         if self.moved.is_empty() || !tally.is_complete(Step::Moved)? {
             return Ok(false);
@@ -239,14 +240,17 @@ impl Owner {
         Ok(true)
     }
 
-    fn fill_in(&mut self, context: &Context, owner: Rank, offsets: Range<u64>) -> Result<(), Malformed> {
+    fn fill_in(&mut self, context: &Context, owner: Rank, offsets: Range<u64>) -> Result<(), Trouble> {
         let (piece, mut bytes) =
             (Piece { offset: offsets.start, width: offsets.end - offsets.start }, Vec::new());
         if offsets.is_empty() {
             return Ok(());
         }
+        if owner == context.me() {
+            self.block()?.0.insert(piece.offset, piece.width, &Run::default())?;
+        }
         piece.encode(context.spec.ty, &Run::default(), &mut bytes);
-        self.arrived(owner, piece.width, bytes.into())
+        Ok(self.arrived(owner, piece.width, bytes.into())?)
     }
 
     fn arrived(&mut self, owner: Rank, width: u64, bytes: Bytes) -> Result<(), Malformed> {
@@ -265,6 +269,7 @@ impl Owner {
     }
 
     pub fn take_block(&mut self) -> Option<Block> {
+        debug_assert!(self.block.as_ref().is_none_or(Block::is_covered), "its pieces cover a block");
         self.block.take()
     }
 }
