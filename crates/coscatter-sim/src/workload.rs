@@ -3,7 +3,7 @@
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::cast_slice;
-use coscatter_core::model::{Cells, Input, Layout, Op, Round, Spec, Type, Values, Writes, mix};
+use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
 use std::ops::Range;
 use std::sync::Arc;

@@ -32,6 +32,14 @@ impl Job {
     }
 }
 
+/// The few hosts with which one works in every round: by the tree, as voters, or for the copies of their blocks.
+fn are_always_in_touch(counts: &Counts, a: usize, b: usize) -> bool {
+    counts.are_joined_by_tree(a, b)
+        || counts.both_vote(a, b)
+        || counts.keeps_copy(a, b)
+        || counts.keeps_copy(b, a)
+}
+
 /// Only the copy of a block may be empty, since its partner must store it. All else answers entries, or follows the tree.
 fn nobody_says_that_it_has_nothing(counts: &Counts) {
     let sent = |from, to, cargo| counts.traffic.frames.contains_key(&(from, to, Purpose::Exchange(cargo)));
@@ -45,24 +53,19 @@ fn nobody_says_that_it_has_nothing(counts: &Counts) {
             Purpose::Exchange(Cargo::Credit) => sent(to, from, Cargo::Entries),
             Purpose::Exchange(Cargo::Counts) => counts.are_joined_by_tree(from, to),
             Purpose::Exchange(Cargo::Pages) => false,
-            Purpose::Control => counts.are_joined_by_tree(from, to) || counts.both_vote(from, to),
-            Purpose::Acknowledgement => {
-                has_sent_any(to, from) || counts.are_joined_by_tree(from, to) || counts.both_vote(from, to)
-            }
+            Purpose::Control => are_always_in_touch(counts, from, to),
+            Purpose::Acknowledgement => has_sent_any(to, from) || are_always_in_touch(counts, from, to),
         };
         assert!(has_reason, "host {from} sent host {to} {frames} frames of {purpose:?}: {counts}");
     }
 }
 
-/// A host needs the tree, the voters if it has one, its copies, and the hosts within `reach` on which it writes.
+/// Beside those, a host needs the ones within `reach` on which it writes.
 fn only_needed_hosts_are_connected(counts: &Counts, reach: usize) {
     let hosts = counts.topology.hosts();
     for (a, b) in (0..hosts).flat_map(|a| counts.connected[a].iter().map(move |&b| (a, b))) {
-        let is_needed = counts.are_joined_by_tree(a, b)
-            || counts.both_vote(a, b)
-            || counts.keeps_copy(a, b)
-            || counts.keeps_copy(b, a)
-            || a.abs_diff(b).min(hosts - a.abs_diff(b)) <= reach;
+        let is_needed =
+            are_always_in_touch(counts, a, b) || a.abs_diff(b).min(hosts - a.abs_diff(b)) <= reach;
         assert!(is_needed, "host {a} is connected to host {b}: {counts}");
     }
 }
@@ -98,12 +101,12 @@ fn costs_follow_what_moves((hosts, ranks_each): (usize, usize), storms: &[(usize
 
 #[test]
 fn costs_follow_what_moves_at_64_hosts() {
-    costs_follow_what_moves((64, 2), &[(4000, 2000), (10_000, 4000), (40_000, 16_000)]);
+    costs_follow_what_moves((64, 2), &[(2000, 1000), (4000, 2000), (10_000, 4000), (40_000, 16_000)]);
 }
 
 #[test]
 fn costs_follow_what_moves_at_256_hosts() {
-    costs_follow_what_moves((256, 2), &[(10_000, 2000)]);
+    costs_follow_what_moves((256, 2), &[(5000, 500), (10_000, 2000)]);
 }
 
 /// Every simulated rank knows of every other, so a second on each host takes four times the memory.
@@ -115,7 +118,7 @@ fn costs_follow_what_moves_at_1000_hosts() {
 #[test]
 #[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
 fn costs_follow_what_moves_and_jumps_are_caught_at_1000_hosts_of_two() {
-    costs_follow_what_moves((1000, 2), &[(40_000, 5000), (60_000, 10_000)]);
+    costs_follow_what_moves((1000, 2), &[(10_000, 5000), (40_000, 5000)]);
 }
 
 #[test]

@@ -36,6 +36,7 @@ pub(super) fn moves(
     let Some(mut loads) = Loads::if_uneven(summary, layout, topology) else { return Vec::new() };
     if topology.hosts() > 1 {
         loads.add_summaries(summary, topology);
+        loads.add_result_frames(topology, durability, smallest_piece(&loads));
         if durability == Durability::Stored {
             loads.add_copies(layout, topology);
         }
@@ -50,6 +51,10 @@ pub(super) fn moves(
     // A host's takers are dealt cells far apart. Those of a thin stretch would all have much to forward.
     draft.across_hosts.takers.sort_by_key(|&(rank, _)| topology.seat(rank));
     planner.deal(draft, layout)
+}
+
+fn smallest_piece(loads: &Loads) -> f64 {
+    SMALLEST_PIECE.max(SMALLEST_PIECE_OF_SHARE * loads.least_share())
 }
 
 /// Some of one stretch's entries: those from `from` to `to`, counted from its first cell.
@@ -217,7 +222,7 @@ impl<'a> Planner<'a> {
     fn deal(&self, draft: Draft, layout: &Layout) -> Vec<HotRange> {
         let mut cell_room = vec![layout.largest_block(); layout.ranks()];
         let mut moves: Vec<(Rank, HotRange)> = Vec::new();
-        let smallest = SMALLEST_PIECE.max(SMALLEST_PIECE_OF_SHARE * self.loads.least_share());
+        let smallest = smallest_piece(&self.loads);
         for handover in draft.within_hosts.into_iter().chain(self.by_kind(draft.across_hosts)) {
             let (mut shed, mut room) = (handover.shed(), handover.room());
             let mut queue = self.slivers(handover.portions);

@@ -1,7 +1,7 @@
 //! What each link and each rank would take if nothing moved, and which of them take too much.
 
 use super::summary::Summary;
-use crate::model::{Host, Layout, Rank, Topology};
+use crate::model::{Durability, Host, Layout, Rank, Topology};
 use std::slice;
 
 /// When a load is more than its share by enough to act on.
@@ -23,6 +23,8 @@ const WORTH_MOVING: Margin = Margin { ratio: 1.0, entries: 1000.0, deviations: 2
 const DOUBT_DEVIATIONS: f64 = 2.0;
 /// What a value of a copy costs a link, in entries. Where there are many, their places take few bits.
 const COPIED_VALUE: f64 = 0.8;
+/// What a frame of results costs beside its values, in entries: about 100 bytes of headers.
+const RESULT_FRAME: f64 = 13.0;
 
 /// The estimated entries of one link or one rank.
 #[derive(Clone, Copy, Debug)]
@@ -138,6 +140,21 @@ impl<'a> Loads<'a> {
             };
             hosts_below[parent] += hosts_below[host];
             costs[parent] += summary.cost_of_part(hosts_below[host], topology.size());
+        }
+        self.charge(&costs);
+    }
+
+    /// Charges the keepers of overloaded blocks for the frames that will bring their results, one from each taker.
+    /// A taker gets at least `smallest_piece` entries. With little input and many hosts, frames outweigh the values.
+    pub fn add_result_frames(&mut self, topology: &Topology, durability: Durability, smallest_piece: f64) {
+        let excess = |load: &Load| if load.is_heavy() { load.entries - load.share } else { 0.0 };
+        let (all, mut costs) = (self.ranks.iter().map(excess).sum::<f64>(), vec![0.0; self.links.len()]);
+        let piece = smallest_piece.max(all / self.ranks.len() as f64);
+        for (owner, load) in topology.ranks().zip(&self.ranks) {
+            let partner = topology.partner(owner).filter(|_| durability == Durability::Stored);
+            for keeper in partner.into_iter().chain([owner]) {
+                costs[topology.host(keeper).index()] += RESULT_FRAME * excess(load) / piece;
+            }
         }
         self.charge(&costs);
     }
