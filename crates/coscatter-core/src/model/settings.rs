@@ -134,7 +134,10 @@ impl Terms {
 
     /// The size of the pool, where a rank's writes are partitioned.
     pub fn staging_bytes(&self) -> usize {
-        self.share(STAGING)
+        // What the slack of a small budget can't hold: the library's code, its threads' stacks and malloc's spares.
+        const FIXED_BYTES: usize = 2 << 20;
+        let share = self.share(STAGING);
+        share.saturating_sub(FIXED_BYTES).max(share.min(FIXED_BYTES))
     }
 
     /// Room for what partitioning needs beside the pool.
