@@ -203,8 +203,8 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
-    /// Whether the links to other hosts take data as fast as a core can encode it, as far as is known.
-    pub fn is_fast(&self) -> bool {
+    /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
+    pub fn is_fast(&self) -> Option<bool> {
         self.pacer.is_fast()
     }
 

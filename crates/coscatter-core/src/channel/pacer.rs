@@ -37,8 +37,8 @@ pub(super) struct Pacer {
     /// The sample that is being taken.
     busy: Duration,
     delivered: usize,
-    /// Up by two for a fast sample, and down by one for a slow one. A link counts as fast until it is seen not to be.
-    score: u8,
+    /// Up by two for a fast sample, and down by one for a slow one. None before the first.
+    score: Option<u8>,
 }
 
 impl Pacer {
@@ -52,7 +52,7 @@ impl Pacer {
             busy_since: None,
             busy,
             delivered: 0,
-            score: FAST_SCORE,
+            score: None,
         }
     }
 
@@ -65,8 +65,8 @@ impl Pacer {
         self.window.saturating_sub(self.in_flight)
     }
 
-    pub fn is_fast(&self) -> bool {
-        self.score >= FAST_SCORE
+    pub fn is_fast(&self) -> Option<bool> {
+        self.score.map(|score| score >= FAST_SCORE)
     }
 
     fn is_busy(&self) -> bool {
@@ -95,10 +95,11 @@ impl Pacer {
         } else {
             let rate = std::mem::take(&mut self.delivered) as f64
                 / std::mem::take(&mut self.busy).as_secs_f64().max(1e-6);
-            self.score = match rate >= FAST_BYTES_PER_S {
-                true => (self.score + 2).min(2 * FAST_SCORE),
-                false => self.score.saturating_sub(1),
-            };
+            let score = self.score.unwrap_or(FAST_SCORE - 1);
+            self.score = Some(match rate >= FAST_BYTES_PER_S {
+                true => (score + 2).min(2 * FAST_SCORE),
+                false => score.saturating_sub(1),
+            });
             let sent_in = |time: Duration| (rate * time.as_secs_f64()) as usize;
             // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
             let wanted = (self.floor + sent_in(TARGET)).max(sent_in(LEAST_FLIGHT));

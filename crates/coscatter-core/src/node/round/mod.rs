@@ -193,7 +193,10 @@ impl Current {
             self.meter.sampled.get_or_insert(parts.mail.now);
         }
         let (rank, can_report) = (self.settings.rank, parts.commit.can_report(parts.mail));
-        let conditions = Conditions { link_is_fast: parts.mail.channels.is_fast(), can_report };
+        // On an unknown link, a round that is large enough for a plan saves bytes, and a small one time.
+        let is_small = self.exchange().is_some_and(|exchange| !exchange.is_planned());
+        let conditions =
+            Conditions { link_is_fast: parts.mail.channels.is_fast().unwrap_or(is_small), can_report };
         let mut worked = false;
         if let Some(exchange) = self.exchange_mut() {
             let outcome = exchange.work(parts.workspace, conditions);
