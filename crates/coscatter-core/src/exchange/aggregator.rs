@@ -125,8 +125,10 @@ impl Aggregator {
         let turn = self.next_turn(context, outbox, until)?;
         let mut entries = self.ordered.remove(&turn).unwrap_or_default();
         entries.extend(self.streamed.remove(&turn).unwrap_or_default());
-        let is_raw =
-            outbox.pace() == Pace::Raw || entries.iter().map(Entries::len).sum::<usize>() < FEWEST_ENCODED;
+        // The plan has balanced merged entries. As they are, those of a hot block would overload its mergers.
+        let is_hot = context.routes.relieves(context.routes.tiling.place(turn.position).0);
+        let is_raw = (outbox.pace() == Pace::Raw && !is_hot)
+            || entries.iter().map(Entries::len).sum::<usize>() < FEWEST_ENCODED;
         let form = if is_raw { Form::Raw } else { Form::Run };
         Some(job((turn.merger, Kind::Data), turn.position, entries, form, turn.sweep >= until))
     }

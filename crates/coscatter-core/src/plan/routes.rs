@@ -145,6 +145,11 @@ impl Routes {
         ranges
     }
 
+    /// Whether others merge any of `owner`'s block.
+    pub fn relieves(&self, owner: Rank) -> bool {
+        self.moves_from(owner).next().is_some()
+    }
+
     fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {
         let first = self.moves.partition_point(|it| it.owner < owner);
         self.moves[first..].iter().take_while(move |it| it.owner == owner)

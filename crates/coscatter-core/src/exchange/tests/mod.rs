@@ -43,6 +43,14 @@ fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one_wi
 }
 
 #[test]
+fn a_block_that_the_plan_relieves_is_merged_even_for_a_fast_link() {
+    let job = Job { aim: |_, random| random % 15_000, budget_bytes: 8 << 20, link: Link::Fast, ..USUAL };
+    let [kept, moved] =
+        [false, true].map(|moves| total(&Job { moves, ..job }.run(), |stats| stats.entries_merged));
+    assert!(4 * moved < 3 * kept, "{moved} entries against {kept}");
+}
+
+#[test]
 fn a_rank_combines_its_own_writes_only_where_cells_repeat() {
     let left = |aim| Job { aim, ..USUAL }.run().into_iter().map(|stats| stats.entries_combined);
     assert_eq!(left(USUAL.aim).sum::<u64>(), 180_000);
