@@ -142,15 +142,15 @@ fn most_and_mean(all: &[u64]) -> (f64, f64) {
 }
 
 impl Trial {
-    /// Starts a job with the default budget, whose rounds are chosen one by one, and lets its ranks join.
-    pub fn for_counting(hosts: usize, ranks_each: usize, policy: Policy) -> Result<Trial> {
+    /// Starts a job whose rounds are chosen one by one, and lets its ranks join.
+    pub fn for_counting(hosts: usize, ranks_each: usize, policy: Policy, budget_bytes: u64) -> Result<Trial> {
         let size = (hosts * ranks_each) as u32;
         Trial::start(Scenario {
             seed: 1,
             weather: Weather::Single,
             faults: 0,
             seeds: vec![0],
-            terms: Terms { size, budget_bytes: 256 << 20, durability: Durability::Stored, keep: 2, policy },
+            terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
             timeout: ms(10_000),
             hardware: HARDWARE,
             habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
