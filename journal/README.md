@@ -49,6 +49,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [planning](planning.md) | Which ranges move, and where to? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
+| [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
 | [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
 | [marks](marks.md) | How can one sifting of the input serve all its passes? |
