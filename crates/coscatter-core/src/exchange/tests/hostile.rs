@@ -3,7 +3,7 @@
 use super::harness::{Job, Link, Running};
 use super::{SCATTERED, USUAL};
 use crate::exchange::Trouble;
-use crate::exchange::message::{Extent, Handoff, Message, Span};
+use crate::exchange::message::{Extent, Form, Handoff, Header, Message, Span, begin_record};
 use crate::model::codec::encode;
 use crate::model::{Durability, Malformed, Rank, mix};
 use bytes::Bytes;
@@ -125,5 +125,23 @@ fn a_span_is_read_only_if_it_lies_in_its_senders_pool() {
     assert!(is_accepted(true, 0, room) && is_accepted(true, room - 1, 1) && !is_accepted(false, 0, 1));
     for (start, len) in [(0, room + 1), (room, 1), (1, u32::MAX), (u32::MAX, 1), (u32::MAX, 0)] {
         assert!(!is_accepted(true, start, len), "{len} from {start}");
+    }
+}
+
+#[test]
+fn a_record_that_ends_inside_an_entry_is_refused() {
+    for (kind, owner) in [(Message::Data { is_last: false }, 0), (Message::Relay, 4)] {
+        let is_accepted = |bytes: usize| {
+            let (mut exchange, mut message) = (USUAL.start().members.remove(0).exchange, encode(&kind));
+            let position = exchange.context.routes.tiling.position(Rank(owner), 0);
+            begin_record(
+                &mut message,
+                &Header { position, counted: 1, form: Form::Raw, is_streamed: false },
+                bytes,
+            );
+            message.resize(message.len() + bytes, 0);
+            exchange.handle((Rank(2), None), &message.into()).is_ok()
+        };
+        assert_eq!([9, 10, 11].map(is_accepted), [false, true, false]);
     }
 }

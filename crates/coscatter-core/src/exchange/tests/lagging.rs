@@ -1,7 +1,8 @@
 //! Credit and the return of pages hold every stage back. That must bound memory, and never jam.
 
 use super::USUAL;
-use super::harness::{Job, Link};
+use super::harness::{Job, Link, Running};
+use crate::exchange::Workspace;
 use crate::model::{Bug, Durability, Terms, mix};
 
 const AIMS: [fn(u64, u64) -> u64; 6] = [
@@ -56,8 +57,8 @@ fn no_job_of_many_more_jams() {
 }
 
 /// Runs `job`, and says whether every rank kept to the shares that `peak_buffer_bytes` counts, and to its credit.
-fn keeps_to_the_budget(job: Job) -> Result<(), String> {
-    let (terms, mut running) = (job.terms(), job.start());
+fn keeps_to_the_budget(job: Job, workspaces: Vec<Workspace>) -> Result<(), String> {
+    let (terms, mut running) = (job.terms(), Running::new(job, workspaces, |rank| Box::new(job.input(rank))));
     running.settle(&mut |_, _| {}).unwrap();
     let hosts = (job.host)(job.ranks - 1) as usize + 1;
     let (in_flight, credit) = (running.most_in_flight, terms.credit_bytes(hosts));
@@ -80,15 +81,32 @@ fn heavy(seed: u64) -> Job {
 
 #[test]
 fn the_budget_is_kept_whoever_lags_also_with_values_over_2000_binades() {
-    (0..12).for_each(|seed| keeps_to_the_budget(heavy(seed)).unwrap());
+    (0..12).for_each(|seed| keeps_to_the_budget(heavy(seed), heavy(seed).workspaces()).unwrap());
+}
+
+#[test]
+fn the_accumulators_that_a_round_leaves_do_not_add_to_those_of_one_with_other_values() {
+    let job = |binades| Job {
+        ranks: 2,
+        host: |rank| rank,
+        link: Link::Slow,
+        writes: |_| 300_000,
+        cells: 400_000,
+        binades,
+        ..USUAL
+    };
+    for (before, after) in [(300, 2040), (600, 2040), (2040, 600)] {
+        keeps_to_the_budget(job(after), job(before).start().finish().1).unwrap();
+    }
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_sender_that_waits_for_no_credit_is_caught() {
-    assert!(
-        (0..12).any(|seed| keeps_to_the_budget(Job { planted: Some(Bug::NoCredit), ..heavy(seed) }).is_err())
-    );
+    assert!((0..12).any(|seed| {
+        keeps_to_the_budget(Job { planted: Some(Bug::NoCredit), ..heavy(seed) }, heavy(seed).workspaces())
+            .is_err()
+    }));
 }
 
 #[test]
