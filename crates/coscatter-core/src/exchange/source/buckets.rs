@@ -110,6 +110,9 @@ impl Cutter {
                 self.entries.extend_from_slice(pool.entries(spans[taken].extent));
                 taken += 1;
             }
+            // Shared memory is never trusted with an index, not even our own.
+            let last = (self.numbers.len() - 1) as u16;
+            self.entries.iter_mut().for_each(|entry| entry.slot = last.min(entry.slot));
             let mut ends = vec![0; buckets.len() + 1];
             self.entries
                 .iter()
