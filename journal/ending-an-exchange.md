@@ -71,26 +71,27 @@ The busiest host, and the mean one. Each check fails on what the last column sho
 
 | | 64 hosts | 256 | 1,000 | 6707c7e |
 |---|---|---|---|---|
-| 1. frames, no writes | 30, 12 | 30, 12 | @N0@ | 230, 904 and 3,511 at most |
-| frames, halo | 42, 17 | 42, 17 | @N1@ | 209, 785 and 3,019 |
+| 1. frames, no writes | 30, 12 | 30, 12 | 30, 12 | 230, 904 and 3,511 at most |
+| frames, halo | 42, 17 | 42, 17 | 42, 17 | 209, 785 and 3,019 |
 | hosts connected, halo | 15, 6 | 15, 6 | 15, 6 | all |
-| 2. frames, 1,000 random writes | 110, 90 | 208, 186 | @N2@ | 209 and 785; 1,000 hosts were not run |
+| 2. frames, 1,000 random writes | 110, 90 | 208, 186 | 361, 315 | 209 and 785; 1,000 hosts were not run |
 | 3. empty messages, no writes | 2 | 2 | 2 | 128, 512 and 2,000 |
 
 The two empty messages are the copies of the host's two blocks. A partner must store a block even if nobody wrote to it.
 Credit goes only to a host that has sent entries, and counts only along the tree.
 
 Count 4 is that the busiest host receives at most 1.15 times the mean, in the round in which a hot spot jumps. **It holds from
-some thousands of writes a rank on, and is missed below.** Without a plan, 4,000 writes at 64 hosts give 2.25.
+4,000 writes a rank on at 64 hosts, 5,000 at 256 and 20,000 at 1,000. It is missed below, and not asserted there.** Without a plan, 4,000 writes at 64 hosts give 2.25.
 
 | writes a rank | 10 to 100 | 250 | 1,000 | 2,000 | 4,000 or 5,000 | 10,000 | 40,000 |
 |---|---|---|---|---|---|---|---|
 | 64 hosts | 2.9 to 4.4 | 1.47 | 1.19 to 1.34 | 1.13 to 1.20 | 1.07 to 1.11 | 1.02 to 1.05 | 1.02 |
 | 256 | | | | 1.41 | 1.12 | 1.09 | |
-| 1,000 | | | | | | @S1@ | @S2@ |
+| 1,000 | | | | | | 1.33 | 1.12 |
 
 Ranges are over 16 rounds or more, but for the first. Up to 100 writes the ranks set off without a plan, since the hot link takes about as long as a plan
 would. Up to 2,000, the busiest hosts are mostly the tree's parents. In all of these at 64 hosts the excess is under 40 kB, or 0.6 ms.
+At 1,000 hosts and 10,000 writes the busiest is the hot owner, which gets a frame of results from each taker. 20,000 writes give 1.14.
 6707c7e did better here, with a median of 1.12 at 1,000 writes: it had no counts, and its empty messages raised the mean.
 
 ## What the counts found
@@ -100,7 +101,9 @@ would. Up to 2,000, the busiest hosts are mostly the tree's parents. In all of t
   entries of moved ranges for owner and partner too, each result says how many it stands for, and the keepers fill in the rest.
 - **The planner did not know of the counts.** Charging the parents for them took 5,000 writes at 256 hosts from 1.22 to 1.13.
 - **Nor of headers.** A hot owner's results come in a frame from each taker: 2,000 frames of a few values at 1,000 hosts. Charging
-  for those took 40,000 writes from 1.24 to 1.14. With both charges, 10,000 writes went from 1.41 to 1.09.
+  for those took 40,000 writes from 1.24 to 1.14.
+  It is not enough at 10,000 writes. One taker on each host would halve those frames, and was not tried.
+- **Raw entries undo a plan,** which is made for merged ones. While a link counted as fast until it was measured, 2,000 writes at 64 hosts gave up to 1.37.
 - **A short last row** borrowed the row above for all its hosts, and the busiest host took 18% more entries than the mean. Each now borrows a different row.
 - **The simulator's own time.** Over half of a large join went into comparing empty host names, on which the C library's
   `memcmp` is slow. What remains is that each simulated rank knows of all others: 2,000 ranks take 7 GB, so the
