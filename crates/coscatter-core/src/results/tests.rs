@@ -280,10 +280,10 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     asker.serve_all(first);
     // More than any address space holds.
     let (width, pieces) = (1 << 31, 1_u64 << 17);
-    let label = Label { spec: asker.record.spec, values: u64::from(width) * pieces, memory: Bytes::new() };
+    let label = Label { spec: asker.record.spec, values: width * pieces, memory: Bytes::new() };
     let piece = |at| {
         let mut bytes = Vec::new();
-        Piece { offset: at * u64::from(width), width }.encode(Type::F64, &Run::default(), &mut bytes);
+        Piece { offset: at * width, width }.encode(Type::F64, &Run::default(), &mut bytes);
         bytes
     };
     let records = [encode(&label)].into_iter().chain((0..pieces).map(piece)).chain([encode(&0_u64)]);
