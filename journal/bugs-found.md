@@ -297,3 +297,14 @@ could count as only slow again during the 0.6 s, so that any frame from it gave 
 (`a_link_that_comes_back_does_not_take_back_the_verdict_on_another`). One reprieve for both cases was weighed, and not built. At 2.5 s, the end of any long pause would put the
 verdict on a dead host off to the timeout plus 3 s. At 0.6 s, a suspect's answer would no longer give TCP the time to bring back the other links.
 That reader also found the tighter outside checker (e05b047) only stricter.
+
+## In the exchange by tiles
+
+None of these gave a wrong answer. `exchange/tests` runs exchanges without nodes, under seeded lag; 6,000 of its jobs did not jam.
+
+| bug | found by | cure |
+|---|---|---|
+| A link counted as fast until it was measured, so a job's first large round went unmerged. The plan balances merged entries: a link took 1.59 shares and a merger 2.44. | `at_scale` | A round with a plan merges until the link is known to be fast, and a block that the plan relieves is merged on any link. Now 1.01 and 1.04. The second rule alone left 1.26 under `zipf`, since raw and merged entries differ in size. |
+| With a budget of 10 MiB a rank took 14.5 MB of the 12.9 allowed. A pass now fills its pool, and a rank with hardly any writes already takes 4.5 MB. | `at_scale` | The pool gives up 2 MiB: 11.7 MB. Our first guess, accumulators left from a round with other values, could not be made to break the bound. |
+| A superseded rank whose own pool had been spoilt took an index from it, and panicked. | seeds 1669 and 3996 | The slot is bounded first. |
+| A round in which all ranks had set off still sent a plan down the tree. | a count of messages | Only rank 0 follows it. |
