@@ -17,7 +17,7 @@ const LEAST_MESSAGE_BYTES: usize = 16 << 10;
 /// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
 const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
 /// What may wait for a fast link. More would leave the cache before it is sent.
-const FAST_BACKLOG_BYTES: usize = 1 << 20;
+const FAST_BACKLOG_BYTES: usize = 256 << 10;
 
 /// What a stream carries. Results go first, or they would pile up on a few links at the end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

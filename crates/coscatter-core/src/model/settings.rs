@@ -170,9 +170,9 @@ impl Terms {
         self.share(FLIGHT)
     }
 
-    /// How much an aggregator may have sent to a merger and not seen merged.
+    /// How much an aggregator may have sent to a merger and not seen merged. More would only wait outside the cache.
     pub fn credit_bytes(&self, hosts: usize) -> usize {
-        (self.share(CREDIT) / hosts).clamp(4 << 10, 8 << 20)
+        (self.share(CREDIT) / hosts).clamp(4 << 10, 2 << 20)
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.

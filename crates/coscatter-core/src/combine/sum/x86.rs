@@ -5,11 +5,14 @@
 use super::pair::{Pair, add_one};
 use crate::combine::run::Entry;
 use crate::combine::writes::{Writes, slot_mask};
+use crate::model::cpu::{SOON, prefetch};
 use bytemuck::cast;
 use std::arch::x86_64::*;
 
 /// So many writes to one slot, judged by the first and the last, are worth adding in registers.
 const STREAK: usize = 32;
+/// How many writes ahead their pairs are fetched. Between two messages, the network's copies push a table out of the cache.
+const TABLE_AHEAD: usize = 40;
 
 /// Adds the writes four at a time, and returns how many it added.
 #[target_feature(enable = "avx2,bmi1,bmi2")]
@@ -17,6 +20,10 @@ pub(super) fn add_fours(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn
     // A copy that no other function sees, so that it stays in registers.
     let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
     while let Some(four) = writes.take::<4>() {
+        if writes.len() >= TABLE_AHEAD + 4 {
+            (TABLE_AHEAD..TABLE_AHEAD + 4)
+                .for_each(|at| prefetch::<SOON, _>(pairs.as_ptr(), writes.get(at).0 & mask));
+        }
         let [a, b, c, d] = four.map(|(slot, _)| slot & mask);
         if a != b && a != c && a != d && b != c && b != d && c != d {
             let ac = _mm256_set_m128d(cast(pairs[c]), cast(pairs[a]));
