@@ -70,3 +70,8 @@ stopped the newest. Before, such failures were about 1 in 40,000, so this run al
 **Open: feud 653.** Moving the first index to the blocks dealt the seeds afresh, and this one now fails, within the share that CI runs on 14 cores or more. It is the replaced
 majority again: the old ranks 0 and 1 fail round 30 among themselves at 19.4 s, and the job commits its own round 30 at 29.7 s. The guarantees have always allowed that.
 Neither the seed nor the judge has been changed for it.
+
+Of 100,000 more feuds, from 40,000,000, two failed. One was the umpire's restart. **The other is a hang that is not cured** (40043122). A rank 0 connected to rank 1, and died
+behind a cut before its roll call arrived. Rank 1 has nothing to send, and keepalives end with the handshake, so it keeps that link for good. It then refuses the dials of every successor with a
+lesser name (`net/link.rs` has the same rule as the simulator). That needs a wall clock that is behind, and a rank that has no roster yet. A cure to try: close a link to a process
+that is on no roster, when it is the reason for a refusal.
