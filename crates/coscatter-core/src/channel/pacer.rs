@@ -20,7 +20,7 @@ const SAMPLE_BYTES: usize = 1 << 20;
 /// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
 const LEAST_FLIGHT: Duration = Duration::from_millis(75);
 /// The fixed amount, for all the ranks of a host together.
-const HOST_FLOOR_BYTES: usize = 640 << 10;
+const HOST_FLOOR_BYTES: usize = 768 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
 /// A link that delivers this much of one rank's takes less time over an entry than encoding it would.
 const FAST_BYTES_PER_S: f64 = 100e6;

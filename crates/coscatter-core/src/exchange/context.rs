@@ -140,6 +140,11 @@ impl Context {
         self.routes.tiling.sweeps()
     }
 
+    /// How many sweeps a merger can hold open at once.
+    pub fn band(&self) -> u32 {
+        self.band
+    }
+
     /// The end of the band that holds `sweep`. Bands begin at the same sweeps on all ranks.
     pub fn band_end(&self, sweep: u32) -> u32 {
         ((sweep / self.band + 1) * self.band).min(self.sweeps())

@@ -1,9 +1,10 @@
 //! The third stage: the writes of all hosts for a bucket meet here, and are rounded once.
 //!
-//! Entries for the oldest unfinished sweep are added as they come, so its tables stay in the cache. Later ones wait, and
-//! earn their senders no credit. Only streamed entries can't wait, since their source needs its pages back to go on.
+//! Raw entries for the oldest unfinished sweep are added as they come. Later ones wait, so that the tables in use stay in the
+//! cache, and earn their senders no credit. Two kinds are *prompt*, and are added as soon as there is memory for their
+//! tables: streamed ones, whose source needs its pages back to go on, and encoded ones, whose link must not stand idle.
 //!
-//! Invariant: only buckets of the oldest sweep's band have tables, and a sweep is finished only when all of it is added.
+//! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
 use super::context::{Context, QUANTUM, Trouble};
@@ -63,7 +64,7 @@ pub(super) struct Tools<'a> {
 pub(super) struct Merger {
     /// By sweep.
     ordered: BTreeMap<u32, VecDeque<Delivery>>,
-    streamed: BTreeMap<u32, VecDeque<Delivery>>,
+    prompt: BTreeMap<u32, VecDeque<Delivery>>,
     inflows: BTreeMap<Rank, Inflow>,
     ended_hosts: usize,
     oldest: u32,
@@ -101,12 +102,12 @@ impl Open {
 }
 
 impl Merger {
-    fn push(&mut self, context: &Context, delivery: Delivery, is_streamed: bool) -> Result<u32, Malformed> {
+    fn push(&mut self, context: &Context, delivery: Delivery, is_prompt: bool) -> Result<u32, Malformed> {
         let sweep = context.routes.tiling.sweep(delivery.bucket.position);
         if sweep < self.oldest || delivery.bucket.merger != context.me() {
             return Err(Malformed("entries for a finished sweep, or for another merger"));
         }
-        if is_streamed { &mut self.streamed } else { &mut self.ordered }
+        if is_prompt { &mut self.prompt } else { &mut self.ordered }
             .entry(sweep)
             .or_default()
             .push_back(delivery);
@@ -147,7 +148,8 @@ impl Merger {
             };
             let delivery =
                 Delivery { bucket: context.bucket(position)?, payload, counted, credit: Some((from, bytes)) };
-            tally.receive(Step::Sweep(self.push(context, delivery, is_streamed)?), counted);
+            let is_prompt = is_streamed || matches!(form, Form::Run);
+            tally.receive(Step::Sweep(self.push(context, delivery, is_prompt)?), counted);
         }
         Ok(())
     }
@@ -156,9 +158,8 @@ impl Merger {
     pub fn work(&mut self, context: &Context, tally: &Tally, tools: &mut Tools) -> Result<bool, Trouble> {
         let mut effort = 0;
         while effort < 2 * QUANTUM && !self.is_done(context) {
-            let band_end = if context.is_planned { context.band_end(self.oldest) } else { self.oldest + 1 };
             let next = take_before(&mut self.ordered, self.oldest + 1)
-                .or_else(|| take_before(&mut self.streamed, band_end));
+                .or_else(|| take_before(&mut self.prompt, self.oldest + context.band()));
             effort += 64
                 + match next {
                     Some(delivery) => self.add(context, tools, delivery)?,

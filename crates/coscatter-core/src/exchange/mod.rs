@@ -275,6 +275,7 @@ impl Exchange {
         let until = self.gathered_until()?;
         let (context, Routed { loans, aggregator, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
+        outbox.has_all_input = until == context.sweeps();
         worked |= aggregator.work(context, (outbox, loans, accumulators), until)?;
         outbox.is_closed = until == context.sweeps() && aggregator.is_empty() && !context.has_relays();
         let is_paused = !aggregator.has_more(context, outbox, loans, until);

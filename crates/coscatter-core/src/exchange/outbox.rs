@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 const LEAST_MESSAGE_BYTES: usize = 16 << 10;
 /// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
 const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
+/// So many keep a slow link busy, beside those in flight.
+const LEAD_MESSAGES: usize = 8;
 /// What may wait for a fast link. More would leave the cache before it is sent.
 const FAST_BACKLOG_BYTES: usize = 256 << 10;
 
@@ -66,6 +68,8 @@ pub(super) struct Outbox {
     certain_credit_bytes: usize,
     /// No more data will be added, and none of this host's has gone by way of a relay.
     pub is_closed: bool,
+    /// The sources of this host have handed over everything.
+    pub has_all_input: bool,
     pub link_is_fast: bool,
     /// As of the last poll.
     link_is_full: bool,
@@ -96,6 +100,7 @@ impl Outbox {
             credit_bytes: unless_planted(context.credit_bytes()),
             certain_credit_bytes: context.credit_bytes() - context.withheld_bytes(),
             is_closed: false,
+            has_all_input: false,
             link_is_fast: false,
             link_is_full: false,
             balance: 0,
@@ -207,8 +212,17 @@ impl Outbox {
             true if self.data_bytes < FAST_BACKLOG_BYTES.min(self.limit_bytes) => Pace::Raw,
             // It is the receivers that are behind, and encoding would only give them more to do.
             true if !self.link_is_full && self.limit_bytes < usize::MAX / 2 => Pace::Wait,
+            // A slow link has enough to go on with. Running further ahead would only take cores from ranks that have
+            // yet to start theirs. But while the sources need their pages back, the outbox covers the gaps between passes.
+            false if self.link_is_full && self.has_all_input && self.has_lead() => Pace::Wait,
             _ => Pace::Merge,
         }
+    }
+
+    /// Whether several messages are ready for the link, and are long enough not to gain from waiting for more.
+    fn has_lead(&self) -> bool {
+        let [_, _, ready] = &self.ready;
+        ready.len() >= LEAD_MESSAGES && self.data_bytes >= ready.len() * LEAST_MESSAGE_BYTES / 4
     }
 
     pub fn bytes(&self) -> usize {
