@@ -216,6 +216,8 @@ impl Log {
         } else if needs_saved_tail(&tail.ledger, outcome) && !self.is_saved_anywhere(&tail) {
             return;
         } else if let Some(ledger) = extended(&tail.ledger, *round, outcome, self.terms.keep) {
+            // A round may be failing for a hole in the tree, so all voters are told of that at once.
+            self.raft.skip_bcast_commit(!matches!(outcome, Outcome::Failed(_)));
             _ = self.raft.propose(Vec::new(), encode(&ledger));
         }
         self.given_to = reign;

@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// [`PING_WAIT`] for a suspect that has refused a dial for 0.5 s, since a death is promised to be heard within 1 s.
-/// The outcome can then take another 0.2 s, if the dead rank was the leader's parent and the log's heartbeat must carry it.
 const PING_WAIT_IF_GONE: Duration = Duration::from_millis(200);
 /// How often a report is repeated while it holds, and how long a voter acts on one that is not.
 const REPORT_GAP: Duration = Duration::from_millis(500);
