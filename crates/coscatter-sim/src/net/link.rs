@@ -11,6 +11,7 @@ use std::time::Duration;
 const BETWEEN_DIALS: Duration = ms(50);
 const SYN_REPEAT: Duration = ms(1000);
 const HANDSHAKE_TIMEOUT: Duration = ms(10_000);
+const NAME_LEASE: Duration = ms(2000);
 /// Each link may always hold this much that is expendable.
 const OWN_EXPENDABLE_BYTES: usize = 512;
 
@@ -34,6 +35,7 @@ pub(super) struct Link {
     queues: [VecDeque<(Frame, bool)>; 2],
     expendable_bytes: usize,
     next_dial: Time,
+    opened: Time,
 }
 
 impl Net {
@@ -168,20 +170,24 @@ impl Net {
         let (from, to) = (self.ends[dialler].rank, self.ends[acceptor].rank);
         let on_card = |pid| cards.card(pid, from).map(|card| card.incarnation);
         let link = self.link(acceptor, from);
-        let newest = on_card(acceptor).max(Some(link.incarnation).filter(|_| link.state != State::Closed));
+        let is_open = matches!(link.state, State::Open(_));
+        let is_held =
+            if is_open { agenda.now < link.opened + NAME_LEASE } else { link.state != State::Closed };
+        let newest = on_card(acceptor).max(Some(link.incarnation).filter(|_| is_held));
         let Some(incarnation) = on_card(dialler).filter(|&its| Some(its) >= newest) else {
             return self.lose(agenda, dialler, to, false);
         };
-        self.aim_at(agenda, acceptor, from, incarnation);
-        if matches!(self.state(acceptor, from), State::Open(_)) {
+        if is_open {
             self.lose(agenda, acceptor, from, false);
         }
+        self.aim_at(agenda, acceptor, from, incarnation);
         let pipe = self.connect(dialler, acceptor);
         for (pid, peer, pipe) in [(dialler, to, pipe), (acceptor, from, pipe ^ 1)] {
             let other = &self.ends[dialler + acceptor - pid];
             let pool = other.pool.upgrade().filter(|_| other.machine == self.ends[pid].machine);
             self.arrived.extend(pool.map(|pool| (pid, Event::Pool(peer, pool))));
             self.link(pid, peer).state = State::Open(pipe);
+            self.link(pid, peer).opened = agenda.now;
             self.fill(agenda, pipe);
         }
     }

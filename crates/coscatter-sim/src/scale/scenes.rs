@@ -192,3 +192,52 @@ fn a_host_that_stays_cut_off_is_named_in_time_though_another_comes_back_as_the_t
         assert!(trial.job.judge.failures > 0, "no failure within the timeout plus 2 s, healed at {lasts:?}");
     }
 }
+
+#[test]
+fn a_half_open_link_from_a_dead_process_does_not_keep_out_a_successor_whose_clock_is_behind() {
+    let mut trial = job(&[0, 1], 0);
+    trial.job.kill(0);
+    trial.job.kill(1);
+    let restart = |trial: &mut Trial, old: Pid, skew| {
+        let scenario = &trial.job.scenario;
+        let hardware = Hardware { skew, ..scenario.hardware };
+        trial.job.scenario = Scenario { hardware, ..Scenario::clone(scenario) }.into();
+        restart(&mut trial.job, old, Fate::Intact, false);
+        trial.job.processes.len() - 1
+    };
+    let waiter = restart(&mut trial, 1, ms(0));
+    let ahead = restart(&mut trial, 0, ms(1 << 30));
+    while trial.job.net.neighbours(waiter).is_empty() {
+        trial.advance().unwrap();
+    }
+    // Neither its roll call nor its hang-up arrives.
+    let cut = trial.sever(&[0], &[1]);
+    trial.job.kill(ahead);
+    trial.pass(ms(6000));
+    trial.job.net.heal(trial.now(), &cut);
+    assert_eq!(trial.job.net.neighbours(waiter), [Rank(0)]);
+    let successor = restart(&mut trial, ahead, ms(0));
+    trial.await_join(successor);
+}
+
+#[test]
+fn a_death_is_heard_with_time_to_spare_also_if_it_parts_the_leader_from_the_tree() {
+    for (victim, phase) in (0..5).flat_map(|victim| (0..12).map(move |nth| (victim, ms(19 * nth)))) {
+        let mut trial = job(&[0, 1, 0, 1, 0], 0);
+        // Another rank than the root takes the lead.
+        trial.job.set_paused(0, true);
+        trial.pass(ms(1500));
+        trial.job.set_paused(0, false);
+        trial.pass(ms(1000) + phase);
+        let leader = trial.job.processes[0].node.as_ref().unwrap().status().leader;
+        assert!(leader > Some(Rank(0)));
+        if leader == Some(Rank(victim as u32)) {
+            continue;
+        }
+        trial.job.kill(victim);
+        trial.call();
+        let have_heard = |job: &Job| job.judge.witnesses.iter().all(|it| !it.is_alive || it.blame.is_some());
+        let took = trial.until("a failure", have_heard).unwrap();
+        assert!(took < ms(750), "the death of rank {victim} took {took:?} of the promised 1 s");
+    }
+}

@@ -20,6 +20,9 @@ use std::time::{Duration, Instant};
 
 /// The core may answer every loss with a new frame. This keeps the two from spinning.
 const BETWEEN_DIALS: Duration = Duration::from_millis(50);
+/// How long a connection keeps out lesser names on its own word. Its roll call brings a card by then, which does so for good.
+/// Without one it may be half open, and would keep out a dead process's successor whose clock is behind.
+pub(super) const NAME_LEASE: Duration = Duration::from_secs(2);
 /// About the most that a link moves each way before the next has its turn.
 const SHARE_BYTES: usize = 512 << 10;
 
@@ -35,6 +38,7 @@ struct Open {
     reader: Box<Reader>,
     /// The pool that the handshake brought, until the core has been given it.
     pool: Option<Arc<Region>>,
+    since: Instant,
     /// When the verdict came, if this side dialled.
     welcomed: Option<Instant>,
     /// A write has failed. The peer's last frames are still read before the link counts as lost.
@@ -205,10 +209,10 @@ impl Link {
             let _ = neighbour.handshake.say(&context.key, &Message::of(verdict), &[]);
             return;
         }
-        self.aim_at(neighbour.hello.from.1);
         if self.is_open() {
             self.lose(false);
         }
+        self.aim_at(neighbour.hello.from.1);
         if let Err(error) = self.welcome(context, node, neighbour) {
             context.warn_if_exhausted(&error);
         }
@@ -217,7 +221,11 @@ impl Link {
     fn judge(&self, context: &Context, node: &dyn Directory, neighbour: &Neighbour) -> Word {
         let incarnation = neighbour.hello.from.1;
         let known = node.card(self.peer).map(|card| card.incarnation);
-        let newest = known.max(Some(self.incarnation).filter(|_| !self.is_unused()));
+        let is_held = match &self.state {
+            State::Open(open) => context.now < open.since + NAME_LEASE,
+            _ => !self.is_unused(),
+        };
+        let newest = known.max(Some(self.incarnation).filter(|_| is_held));
         if neighbour.hello.to != context.me(node) || Some(incarnation) < newest {
             return Word::Unwelcome;
         }
@@ -256,8 +264,8 @@ impl Link {
     ) -> io::Result<()> {
         let (descriptor, interest) = transport.signal();
         context.watch(descriptor, self.source, interest)?;
-        self.state =
-            State::Open(Open { transport, reader: Box::new(Reader::new()), pool, welcomed, broken: false });
+        let (reader, since) = (Box::new(Reader::new()), context.now);
+        self.state = State::Open(Open { transport, reader, pool, since, welcomed, broken: false });
         self.crossed = None;
         Ok(())
     }

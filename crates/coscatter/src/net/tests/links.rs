@@ -1,6 +1,7 @@
 //! Links between honest ranks.
 
 use super::*;
+use crate::net::link::NAME_LEASE;
 use std::net::TcpListener;
 
 #[test]
@@ -232,6 +233,24 @@ fn an_unknown_rank_is_let_in_and_answered_but_an_older_incarnation_is_not() {
         run(&mut peers, |peers| peers[3].losses == [(0, false)]);
         assert_eq!((peers[0].numbers(), &peers[0].losses), (vec![20], &vec![]));
     }
+}
+
+#[test]
+fn an_idle_link_that_no_card_confirms_gives_way_to_a_lesser_name_in_time() {
+    let mut peers = job(&["a"]);
+    let card = peers[0].card.clone();
+    for incarnation in [20, 19] {
+        peers.push(Peer::new(config(1, "b"), incarnation));
+        peers.last_mut().unwrap().learn(&card);
+    }
+    peers[1].send(0, frame(20, 0), ORDINARY);
+    run(&mut peers, |peers| peers[0].numbers() == [20]);
+    std::thread::sleep(NAME_LEASE);
+    peers[2].send(0, frame(19, 0), ORDINARY);
+    run(&mut peers, |peers| peers[0].numbers() == [20, 19] || !peers[2].losses.is_empty());
+    peers[0].send(1, frame(1, 0), ORDINARY);
+    run(&mut peers, |peers| peers[1].frames.len() + peers[2].frames.len() == 1);
+    assert_eq!((peers[2].numbers(), &peers[0].losses), (vec![1], &vec![(1, false)]));
 }
 
 #[test]
