@@ -56,6 +56,11 @@ impl Umpire {
                 return Ok(Some(ending));
             }
         }
+        // A rank that was restarted just now must join and commit before it is read from.
+        let has_restarted = job.judge.witnesses.iter().zip(&newest).any(|(witness, &pid)| witness.pid != pid);
+        if let (true, Phase::Recovering(enough)) = (has_restarted, &mut self.phase) {
+            *enough = (job.judge.recoveries + 1).max(*enough);
+        }
         let callers = || newest.iter().map(|&pid| &job.processes[pid].caller);
         let next = match self.phase {
             Phase::Faults if !faults_are_over => return Ok(None),
