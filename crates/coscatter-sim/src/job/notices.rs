@@ -5,7 +5,7 @@ use crate::agenda::{Due, Pid, us};
 use crate::net::Cards;
 use crate::trace::summarise;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Ledger, Roster, Round, mix};
+use coscatter_core::model::{Card, Ledger, Roster, Round, mix};
 use coscatter_core::node::{Answer, Notice};
 use std::sync::Arc;
 
@@ -43,6 +43,11 @@ impl Job {
     /// Tells the judge of a process that begins an epoch, and of the older incarnations in its roster.
     fn enrol(&mut self, pid: Pid, roster: &Roster) -> Result<()> {
         let superseded = self.superseded();
+        let newest: Vec<Pid> = self.judge.witnesses.iter().map(|witness| witness.pid).collect();
+        let is_on = |(member, card): (Pid, &Card)| {
+            (self.processes.get(member)?.node.as_ref()?.card(card.rank) == Some(card)).then_some(member)
+        };
+        self.judge.joined_as_newest.extend(newest.into_iter().zip(roster.cards()).filter_map(is_on));
         for &member in superseded.iter().chain([&pid]) {
             let rank = self.net.ends[member].rank;
             if self.processes.card(member, rank) == roster.cards().get(rank.index()) {
@@ -52,7 +57,9 @@ impl Job {
                 // A twin may win, but not come back once it has been replaced.
                 let twin = self.judge.enrolled[rank.index()].filter(|&it| self.are_twins(member, it));
                 let is_new = self.processes[member].caller.next == Round(0);
-                self.judge.beaten.extend(twin.filter(|_| is_new));
+                // To begin, late, an epoch from before the twin's start is not to beat it.
+                let is_late = member == pid && self.judge.joined_as_newest.contains(&member);
+                self.judge.beaten.extend(twin.filter(|_| is_new && !is_late));
                 let is_excused = twin.is_some_and(|twin| self.judge.beaten.contains(&twin));
                 ensure!(!is_wrong || is_excused, "promise 11: {} has been let in again", self.name(member));
             }

@@ -72,6 +72,8 @@ pub struct Judge {
     results: Vec<(Record, reference::Expected, Vec<u64>)>,
     /// By rank: the newest process that has been in an epoch.
     pub enrolled: Vec<Option<Pid>>,
+    /// The processes that were on the roster of an epoch before any successor had started.
+    pub joined_as_newest: BTreeSet<Pid>,
     /// The processes that an older twin has replaced.
     pub beaten: BTreeSet<Pid>,
     /// An older incarnation runs, and nothing can show which history or process is the job's.
@@ -106,6 +108,7 @@ impl Judge {
             hearers: BTreeMap::new(),
             writers: BTreeMap::new(),
             results: Vec::new(),
+            joined_as_newest: BTreeSet::new(),
             beaten: BTreeSet::new(),
             is_split: false,
             has_outlived_log: false,
