@@ -13,7 +13,7 @@ mod radix;
 mod sorter;
 
 pub(super) use input::MOST_COMPONENTS;
-pub(super) use radix::Buffer;
+pub(super) use radix::Buffers;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM, Trouble};
@@ -76,17 +76,17 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, buffers): (Arc<Region>, &mut Vec<Buffer>),
-    ) -> Source {
+        (region, buffers): (Arc<Region>, &mut Buffers),
+    ) -> Result<Source, Trouble> {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let (indices, values) = (input.writes().cells.count(), input.writes().values.shape().1);
         let is_adaptive = terms.policy == Policy::Adaptive;
-        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers);
+        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers)?;
         let observer = Observer {
             sampler: (is_adaptive && terms.size > 1).then(|| Sampler::new(context.host, round, indices)),
             exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
         };
-        Source {
+        Ok(Source {
             binades: input::binades(input.writes().values),
             input: Some(input),
             observer: Some(observer),
@@ -99,7 +99,7 @@ impl Source {
             lot: None,
             has_read_once: false,
             has_handed_over: false,
-        }
+        })
     }
 
     /// Does one quantum of work, if there is any.
@@ -274,7 +274,7 @@ impl Source {
     }
 
     /// The write-combining buffers, if it had them.
-    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
+    pub fn into_buffers(self) -> Option<Buffers> {
         self.passes.into_buffers()
     }
 }
