@@ -31,6 +31,8 @@ timeout, and holds each name against the sides. On the old code **37 of its firs
 Any majority includes a voter of the larger side, and that voter reaches its whole side throughout. So it does not matter how stale a report or
 a confirmation is, nor when TCP recovers. The two delays of the first row are gone.
 
+The first 1,000 seeds now pass. So did `cargo xtask chaos --seconds 60 --testbeds 6 --seed 120 --only partition`, run once: 307 partitions, refused after at most 2.54 s with a timeout of 2 s.
+
 ## What it costs, and what it assumes
 
 - A silence is heard up to 0.6 s later: that is how long a suspect has to answer a voter. It takes the place of the old 0.6 s in the budget of
@@ -40,3 +42,9 @@ a confirmation is, nor when TCP recovers. The two delays of the first row are go
 - Two ranks can lack any way to each other while most voters reach both, which takes several cuts. The voters believe a report that is kept up for 10 s,
   so such a round still fails, but 10 s later than before.
 - A rank that is known to have *restarted* is no suspect: its successor would answer the pings. That is still a plain vote.
+
+## A suspect that answers at once
+
+When a suspect answers, the network may be healing, so all peers get the time that TCP needs. Without the old delay, a rank became a suspect 0.6 s sooner, and
+an answer in those 0.6 s took back the suspicion of a host that had really gone silent. A test had held just that, and was removed with the delay.
+Now an answer before the voters can have judged clears only its own rank. `a_link_that_stays_down_while_others_come_back_one_by_one_gets_its_rank_suspected` failed before.
