@@ -48,7 +48,7 @@ use merger::{Merger, Tools};
 use message::{Handoff, Header, Message, list, take_record};
 use outbox::Outbox;
 use owner::Owner;
-use source::{MOST_COMPONENTS, Source};
+use source::{Buffer, MOST_COMPONENTS, Source};
 use std::sync::Arc;
 use tally::{Step, Tally};
 
@@ -56,7 +56,7 @@ use tally::{Step, Tally};
 pub(crate) struct Workspace {
     pub pool: Arc<Region>,
     messages: Buffers,
-    buffers: source::Buffers,
+    buffers: Vec<Buffer>,
     accumulators: Accumulators,
     recycler: Recycler,
 }
@@ -66,7 +66,7 @@ impl Workspace {
         Workspace {
             pool,
             messages,
-            buffers: source::Buffers::default(),
+            buffers: Vec::new(),
             accumulators: Accumulators::default(),
             recycler: Recycler::default(),
         }
@@ -157,7 +157,7 @@ impl Exchange {
         workspace.accumulators.prepare(&context);
         let memory = (workspace.pool.clone(), &mut workspace.buffers);
         Ok(Exchange {
-            source: Source::new(&context, (name.1, deposit.input, may_start_early), memory)?,
+            source: Source::new(&context, (name.1, deposit.input, may_start_early), memory),
             routed: Routed::new(&context, name, workspace.messages.clone()),
             owner: Owner::new(&context, &workspace.recycler),
             own_pool: workspace.pool.clone(),

@@ -13,7 +13,7 @@ mod radix;
 mod sorter;
 
 pub(super) use input::MOST_COMPONENTS;
-pub(super) use radix::Buffers;
+pub(super) use radix::Buffer;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM, Trouble};
@@ -76,17 +76,17 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, buffers): (Arc<Region>, &mut Buffers),
-    ) -> Result<Source, Trouble> {
+        (region, buffers): (Arc<Region>, &mut Vec<Buffer>),
+    ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let (indices, values) = (input.writes().cells.count(), input.writes().values.shape().1);
         let is_adaptive = terms.policy == Policy::Adaptive;
-        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers)?;
+        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers);
         let observer = Observer {
             sampler: (is_adaptive && terms.size > 1).then(|| Sampler::new(context.host, round, indices)),
             exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
         };
-        Ok(Source {
+        Source {
             binades: input::binades(input.writes().values),
             input: Some(input),
             observer: Some(observer),
@@ -99,7 +99,7 @@ impl Source {
             lot: None,
             has_read_once: false,
             has_handed_over: false,
-        })
+        }
     }
 
     /// Does one quantum of work, if there is any.
@@ -180,6 +180,7 @@ impl Source {
             let mut spans = &lot.staged.spans[lot.next..][..count];
             let entries = spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
             (lot.next, effort) = (lot.next + count, effort + 64);
+            self.pool.prefetch(&lot.staged.spans[lot.next..]);
             buckets.clear();
             buckets.extend(context.routes.buckets(spans[0].position));
             let width = buckets.iter().map(|bucket| bucket.width).sum();
@@ -274,7 +275,7 @@ impl Source {
     }
 
     /// The write-combining buffers, if it had them.
-    pub fn into_buffers(self) -> Option<Buffers> {
+    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
         self.passes.into_buffers()
     }
 }

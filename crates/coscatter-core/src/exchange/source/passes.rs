@@ -9,9 +9,8 @@
 
 use super::input::{Batch, Observer};
 use super::pool::Pool;
-use super::radix::{self, BUFFER_ENTRIES, Buffers, PARTITION_BYTES, Radix};
+use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::sorter::Sorter;
-use crate::combine::NoMemory;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
 use crate::model::cpu::{Simd, with_simd};
@@ -28,7 +27,7 @@ const SPAN_BYTES: usize = 128;
 const CACHED_VALUES: usize = 256 << 10;
 
 enum Partitioner {
-    Radix(Box<Radix>),
+    Radix(Radix),
     Sorter(Sorter),
 }
 
@@ -68,8 +67,8 @@ impl Passes {
         context: &Context,
         values: usize,
         pool_entries: usize,
-        buffers: &mut Buffers,
-    ) -> Result<(Passes, usize), NoMemory> {
+        buffers: &mut Vec<Buffer>,
+    ) -> (Passes, usize) {
         let (tiling, table_bytes) = (&context.routes.tiling, context.settings.terms.partition_bytes());
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
         let widest =
@@ -79,11 +78,10 @@ impl Passes {
         let suits_radix =
             widest as usize * MOST_PASSES >= sweeps as usize && tiles <= 4 * values as u64 + 256;
         let (partitioner, widest, page_entries) = if suits_radix {
-            let partitions = (u64::from(widest) * tiling.tiles_a_sweep()) as usize;
-            let radix =
-                Radix::new(std::mem::take(buffers), (tiling.shift(), partitions), values > CACHED_VALUES)?;
-            let share = (values as u64 / tiles).min((pool_entries / partitions * 2) as u64);
-            (Partitioner::Radix(Box::new(radix)), widest, share as usize / 4)
+            let radix = Radix::new(std::mem::take(buffers), tiling.shift(), values > CACHED_VALUES);
+            let share = (values as u64 / tiles)
+                .min(pool_entries as u64 / (u64::from(widest) * tiling.tiles_a_sweep()) * 2);
+            (Partitioner::Radix(radix), widest, share as usize / 4)
         } else {
             let most_spans = (table_bytes / SPAN_BYTES).max(BUFFER_ENTRIES);
             capacity = capacity.min(most_spans / 2);
@@ -91,7 +89,7 @@ impl Passes {
         };
         let (batch, pass, left) = (Batch::new(), None, values);
         let passes = Passes { partitioner, batch, capacity, widest, left, values, pass, until: 0, count: 0 };
-        Ok((passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2()))
+        (passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
     }
 
     fn begin(&mut self, context: &Context) -> Pass {
@@ -244,7 +242,7 @@ impl Passes {
     }
 
     /// The write-combining buffers, for the next round.
-    pub fn into_buffers(self) -> Option<Buffers> {
+    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
         if let Partitioner::Radix(radix) = self.partitioner { Some(radix.buffers) } else { None }
     }
 }
