@@ -203,6 +203,7 @@ impl Job {
             && !self.is_draining
             && let Some(entries) = self.entries.pop_front()
         {
+            self.entries.front().inspect(|next| Accumulator::prefetch(loans.get(next)));
             table.add(loans.get(&entries))?;
             count += entries.len();
             loans.finish(entries);

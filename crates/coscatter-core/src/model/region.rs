@@ -1,11 +1,18 @@
 //! The memory of a page pool: a mapping that one process writes, and the other ranks of its host read in place.
 
+use super::memory::HUGE_PAGE_BYTES;
 use rustix::fd::BorrowedFd;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 use rustix::param::page_size;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
+
+/// Linux's number on every architecture. Not every C library names it.
+const MADV_COLLAPSE: libc::c_int = 25;
+/// Each request for huge pages interrupts all cores, and the caller waits while they are zeroed: a millisecond for these.
+const HUGE_STEP_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 
 /// A page-aligned mapping, which is zero until it is written and is unmapped on drop.
 ///
@@ -16,6 +23,8 @@ pub struct Region {
     bytes: usize,
     /// How its pages return to the kernel, if this process may return them.
     release: Option<Advice>,
+    /// Huge pages have been asked for up to here.
+    huge_bytes: AtomicUsize,
 }
 
 // SAFETY: a mapping belongs to no thread, and whoever goes through `as_ptr` answers for that access.
@@ -37,10 +46,14 @@ pub enum Access {
 impl Region {
     /// Memory that no other process sees, unless there is no address space for it. It costs one system call.
     pub fn anonymous(bytes: usize) -> Option<Region> {
+        Region::map(bytes, READ_WRITE, Some(Advice::LinuxDontNeed))
+    }
+
+    fn map(bytes: usize, protection: ProtFlags, release: Option<Advice>) -> Option<Region> {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
-        let start = unsafe { mmap_anonymous(null_mut(), bytes.max(1), READ_WRITE, flags) }.ok()?;
-        Some(Region { start: start.cast(), bytes, release: Some(Advice::LinuxDontNeed) })
+        let start = unsafe { mmap_anonymous(null_mut(), bytes.max(1), protection, flags) }.ok()?;
+        Some(Region { start: start.cast(), bytes, release, huge_bytes: AtomicUsize::new(0) })
     }
 
     /// The first `bytes` of `file`, which need not stay open. A forked child does not inherit the mapping.
@@ -48,20 +61,21 @@ impl Region {
     /// The file must be sealed against shrinking, since touching a page beyond its end raises SIGBUS.
     pub fn shared(file: BorrowedFd<'_>, bytes: usize, access: Access) -> Option<Region> {
         let protection = if access == Access::Read { ProtFlags::READ } else { READ_WRITE };
-        // SAFETY: the kernel chooses the address, so nothing is replaced.
-        let start = unsafe { mmap(null_mut(), bytes.max(1), protection, MapFlags::SHARED, file, 0) }.ok()?;
+        // A file's huge pages can be mapped only at their own alignment, which the kernel does not choose by itself.
+        let room = Region::map(bytes.checked_add(HUGE_PAGE_BYTES)?, ProtFlags::empty(), None);
+        let hint =
+            room.map_or(null_mut(), |room| room.start.map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES)));
+        // SAFETY: the address is only a hint, so nothing is replaced.
+        let start = unsafe { mmap(hint.cast(), bytes.max(1), protection, MapFlags::SHARED, file, 0) }.ok()?;
         // SAFETY: the pages are ours, and this advice leaves their contents as they are.
         _ = unsafe { madvise(start, bytes, Advice::LinuxDontFork) };
         let release = (access == Access::Write).then_some(Advice::LinuxRemove);
-        Some(Region { start: start.cast(), bytes, release })
+        Some(Region { start: start.cast(), bytes, release, huge_bytes: AtomicUsize::new(0) })
     }
 
     /// Whether this process has address space for `bytes` more of other processes' pools.
     pub fn would_fit(bytes: usize) -> bool {
-        // SAFETY: the kernel chooses the address, so nothing is replaced.
-        let start =
-            unsafe { mmap_anonymous(null_mut(), bytes.max(1), ProtFlags::empty(), MapFlags::PRIVATE) };
-        start.map(|start| Region { start: start.cast(), bytes, release: None }).is_ok()
+        Region::map(bytes, ProtFlags::empty(), None).is_some()
     }
 
     /// Its size.
@@ -74,12 +88,37 @@ impl Region {
         self.start
     }
 
+    /// Asks that the first `bytes`, and a few more, lie in huge pages. Their contents stay, and they become resident.
+    ///
+    /// A partitioner writes to thousands of places in turn, and in small pages each write would miss the TLB.
+    /// Shared memory gets huge pages only on request (Linux 6.1). Where that is refused, the small ones stay.
+    pub fn prefer_huge_pages(&self, bytes: usize) {
+        let from = self.huge_bytes.load(Relaxed);
+        if bytes <= from || self.release.is_none() {
+            return;
+        }
+        let end = bytes
+            .max((2 * from).min(from + HUGE_STEP_BYTES))
+            .next_multiple_of(HUGE_PAGE_BYTES)
+            .min(self.bytes);
+        self.huge_bytes.store(end, Relaxed);
+        // SAFETY: the pages are ours, and neither advice changes what they hold.
+        unsafe {
+            // The kernel does not collapse a range that has no page yet.
+            for at in (from..end).step_by(HUGE_PAGE_BYTES) {
+                _ = madvise(self.start.add(at).cast(), 1, Advice::LinuxPopulateWrite);
+            }
+            libc::madvise(self.start.add(from).cast(), end - from, MADV_COLLAPSE);
+        }
+    }
+
     /// Returns the whole pages from `from_byte` on to the kernel, and everybody then reads zeros there.
     ///
     /// This does nothing to a neighbour's pool, or to a [reserved](Access::WriteReserved) one.
     pub fn give_back(&self, from_byte: usize) {
         let kept = from_byte.min(self.bytes).next_multiple_of(page_size());
         if let Some(advice) = self.release.filter(|_| kept < self.bytes) {
+            self.huge_bytes.fetch_min(kept / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES, Relaxed);
             // SAFETY: the pages are ours and stay mapped. This is as a write of zeros through `as_ptr`.
             _ = unsafe { madvise(self.start.add(kept).cast(), self.bytes - kept, advice) };
         }

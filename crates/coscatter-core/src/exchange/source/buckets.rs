@@ -37,7 +37,7 @@ pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) ->
     // The birthday problem: entries on so few slots would collide this often in a glance. Most tiles stop here.
     let glance = (3 * count.isqrt()).min(GLANCE);
     let (mut recent, mut collisions, mut unseen) = ([u16::MAX; 4 * GLANCE], 0, glance);
-    for span in spans {
+    for span in spans.iter().take(glance) {
         for &Entry { slot, .. } in pool.entries(span.extent).iter().take(unseen) {
             let place = &mut recent[(u32::from(slot).wrapping_mul(0x9e37_79b1) >> 22) as usize];
             (collisions, unseen) =
@@ -47,15 +47,28 @@ pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) ->
     if collisions * count < glance * glance / 2 {
         return false;
     }
-    let (mut seen, mut distinct) = ([0u64; 1 << 10], 0);
-    spans.iter().all(|span| {
+    // New slots turn up ever more rarely, so the latest rate bounds what the rest can add. Dense tiles stop early too.
+    let (mut seen, mut read, mut distinct, mut judged) = ([0u64; 1 << 10], 0, 0, (0, 0));
+    for (at, span) in spans.iter().enumerate() {
+        pool.prefetch(&spans[at + 1..]);
         for &Entry { slot, .. } in &*pool.entries(span.extent) {
             let (word, bit) = (&mut seen[usize::from(slot / 64)], 1 << (slot % 64));
             distinct += usize::from(*word & bit == 0);
             *word |= bit;
         }
-        LEAST_REPEATS * distinct < count
-    })
+        read += span.extent.len as usize;
+        if LEAST_REPEATS * distinct >= count {
+            return false;
+        }
+        if read >= judged.0 + 4 * GLANCE {
+            let to_come = (distinct - judged.1) * (count - read) / (read - judged.0);
+            if LEAST_REPEATS * (distinct + to_come) < count {
+                break;
+            }
+            judged = (read, distinct);
+        }
+    }
+    true
 }
 
 impl Cutter {
@@ -70,6 +83,7 @@ impl Cutter {
         let mut table = accumulators.take(context, context.routes.tiling.slots(), Use::Combining)?;
         let (mut added, mut count) = (0, 0);
         while added < spans.len() && !Accumulators::is_crowded(&table) {
+            pool.prefetch(&spans[added + 1..]);
             table.add(pool.entries(spans[added].extent))?;
             (count, added) = (count + spans[added].extent.len as usize, added + 1);
         }

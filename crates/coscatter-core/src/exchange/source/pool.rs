@@ -3,10 +3,13 @@
 //! Invariant: each entry of a page in use is either held by the source or lent to one reader. A lent entry is
 //! never written, and a page is used again only when all its entries have come back.
 
-use crate::combine::Entry;
-use crate::exchange::message::Extent;
+use crate::combine::{Accumulator, Entry};
+use crate::exchange::message::{Extent, Span};
 use crate::model::{Malformed, Region};
 use std::sync::Arc;
+
+/// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
+const SMALL_PAGED_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Default)]
 struct Page {
@@ -49,6 +52,10 @@ impl Pool {
         let number = self.free.pop().or_else(|| {
             let fresh = Some(self.pages.len()).filter(|&fresh| fresh < self.most_pages)?;
             self.pages.push(Page::default());
+            let bytes = (self.pages.len() << self.shift) * size_of::<Entry>();
+            if bytes > SMALL_PAGED_BYTES {
+                self.region.prefer_huge_pages(bytes);
+            }
             Some(fresh as u32)
         })?;
         self.pages[number as usize] = Page { live: self.page_entries(), lent: 0, link };
@@ -93,6 +100,13 @@ impl Pool {
     /// The memory of the pages in use.
     pub fn bytes(&self) -> usize {
         ((self.pages.len() - self.free.len()) << self.shift) * size_of::<Entry>()
+    }
+
+    /// Starts to fetch the first of some spans that the source holds.
+    pub fn prefetch(&mut self, spans: &[Span]) {
+        if let Some(span) = spans.first() {
+            Accumulator::prefetch(self.entries(span.extent));
+        }
     }
 
     /// Entries that the source holds.
