@@ -135,29 +135,57 @@ impl Tiling {
             }
             return;
         }
-        for (positions, &cell) in positions.chunks_exact_mut(components).zip(cells) {
-            let (owner, cell_offset) = self.owner_and_offset(cell);
-            for (position, offset) in positions.iter_mut().zip(cell_offset * components as u64..) {
-                *position = self.position(Rank(owner as u32), offset);
+        // Three simple loops, of which only a table's look-ups do not vectorise. Between them, an owner lies above an offset.
+        let offset_bits = (self.tiles_a_block << self.shift).next_power_of_two().ilog2();
+        let join = |(owner, offset): (u64, u64)| owner << offset_bits | (offset * components as u64);
+        let firsts = positions.iter_mut().zip(cells);
+        match self.owners {
+            Owners::Divided { block, reciprocal, shift } => {
+                firsts.for_each(|(first, &cell)| *first = join(divide(cell, block, reciprocal, shift)))
             }
-        }
-    }
-
-    #[inline(always)]
-    fn owner_and_offset(&self, cell: u64) -> (u64, u64) {
-        match &self.owners {
-            Owners::Divided { block, reciprocal, shift } => divide(cell, *block, *reciprocal, *shift),
-            Owners::Listed { first, shift } => {
-                let (at, bounds) = ((cell >> shift) as usize, self.layout.bounds());
-                let mut owner = first[at] as usize;
-                owner += usize::from(cell >= bounds[owner + 1]);
-                if cell >= bounds[owner + 1] {
-                    owner += bounds[owner + 1..].partition_point(|&end| end <= cell);
+            Owners::Listed { ref first, shift } => {
+                let (owners, bounds) = (&first[..], self.layout.bounds());
+                for (first, &cell) in firsts {
+                    *first = join(look_up(cell, owners[(cell >> shift) as usize] as usize, bounds));
                 }
-                (owner as u64, cell - bounds[owner])
             }
         }
+        let positions = &mut positions[..cells.len() * components];
+        match components {
+            1 => {}
+            2 => spread(positions, 2),
+            3 => spread(positions, 3),
+            4 => spread(positions, 4),
+            _ => spread(positions, components),
+        }
+        for joined in positions {
+            *joined =
+                self.position(Rank((*joined >> offset_bits) as u32), *joined & ((1 << offset_bits) - 1));
+        }
     }
+}
+
+/// Turns each of the first numbers into a run of `components` consecutive ones. A constant count is unrolled.
+#[inline(always)]
+fn spread(numbers: &mut [u64], components: usize) {
+    for at in (0..numbers.len() / components).rev() {
+        let first = numbers[at];
+        numbers[at * components..][..components]
+            .iter_mut()
+            .zip(0..)
+            .for_each(|(number, nth)| *number = first + nth);
+    }
+}
+
+/// The owner and the offset of a cell, which lies in the block of `owner` or a later one. It is rarely beyond the next.
+#[inline(always)]
+fn look_up(cell: u64, mut owner: usize, bounds: &[u64]) -> (u64, u64) {
+    owner += usize::from(cell >= bounds[owner + 1]);
+    if cell >= bounds[owner + 1] {
+        std::hint::cold_path();
+        owner += bounds[owner + 1..].partition_point(|&end| end <= cell);
+    }
+    (owner as u64, cell - bounds[owner])
 }
 
 /// The quotient and the remainder. The reciprocal is rounded down, so the first guess may be one short.

@@ -56,7 +56,8 @@ impl Batch {
         observer: Option<&mut Observer>,
     ) -> Result<usize, BadInput> {
         let (limit, components) = (tiling.layout().cells(), tiling.layout().components() as usize);
-        let count = (BATCH / components).max(1).min(writes.cells.count() - first);
+        // A power of two leaves the vector loops no remainders.
+        let count = (BATCH >> components.ilog2()).max(1).min(writes.cells.count() - first);
         let (cells, words) = (&mut self.cells[..count], &mut self.words[..count * components]);
         let base = writes.first_index;
         match writes.cells {
