@@ -94,10 +94,17 @@ impl ExactSum {
             #[inline(always)]
             move || {
                 let (mask, mut count, mut leftovers) = (slot_mask(pairs), 0, 0);
-                list.for_each(
-                    #[inline(always)]
-                    |(slot, _)| mark(touched, slot & mask),
-                );
+                let is_finite = |word: u64| f64::from_bits(word).is_finite();
+                // A bit for each write that is not a slot's first, or not finite. A branch on that would wait for the pair.
+                let mut later = [0u64; (1 << 16) / SLOTS_A_LISTED_ENTRY / 64];
+                for (entries, later) in list.chunks(64).zip(&mut later) {
+                    for &Entry { slot, word } in entries.iter().rev() {
+                        let slot = usize::from(slot) & mask;
+                        let is_later = (touched[slot / 64] >> (slot % 64) & 1 == 1) | !is_finite(word);
+                        *later = *later << 1 | u64::from(is_later);
+                        mark(touched, slot);
+                    }
+                }
                 for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
                     if words.iter().fold(0, |any, word| any | word) != 0 {
                         for (word, rank) in words.iter().zip(ranks) {
@@ -105,14 +112,26 @@ impl ExactSum {
                         }
                     }
                 }
-                for at in 0..list.len() {
-                    let (slot, word) = (usize::from(list[at].slot) & mask, list[at].word);
+                let rank = |slot: usize| {
                     let below = touched[slot / 64] & ((1 << (slot % 64)) - 1);
-                    let rank = usize::from(ranks[slot / 64]) + below.count_ones() as usize;
-                    slots[rank] = slot as u16;
-                    if let Some(word) = pairs[rank].add_likely_first(word) {
-                        list[leftovers] = Entry { slot: rank as u16, word };
-                        leftovers += 1;
+                    usize::from(ranks[slot / 64]) + below.count_ones() as usize
+                };
+                // In the opposite order, so that each pair is left with its first term. A sum starts at +0.
+                for entries in list.chunks(64).rev() {
+                    for &Entry { slot, word } in entries {
+                        let (slot, term) = (usize::from(slot) & mask, if is_finite(word) { word } else { 0 });
+                        let rank = rank(slot);
+                        (slots[rank], pairs[rank]) =
+                            (slot as u16, Pair::of((f64::from_bits(term) + 0.0).to_bits()));
+                    }
+                }
+                for (nth, &later) in later[..list.len().div_ceil(64)].iter().enumerate() {
+                    for at in ones(later).map(|bit| 64 * nth + bit) {
+                        let rank = rank(usize::from(list[at].slot) & mask);
+                        if let Some(word) = pairs[rank].add(list[at].word) {
+                            list[leftovers] = Entry { slot: rank as u16, word };
+                            leftovers += 1;
+                        }
                     }
                 }
                 touched.fill(0);

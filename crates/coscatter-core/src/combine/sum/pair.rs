@@ -50,17 +50,6 @@ impl Pair {
         self.add_with_leftover(word)
     }
 
-    /// Like [`add`](Self::add), and quicker for a slot's first term.
-    #[inline(always)]
-    pub fn add_likely_first(&mut self, word: u64) -> Option<u64> {
-        if self.is_touched() || !f64::from_bits(word).is_finite() {
-            return self.add(word);
-        }
-        // A sum starts at +0, so that -0 alone gives +0.
-        *self = Pair::of((f64::from_bits(word) + 0.0).to_bits());
-        None
-    }
-
     #[cold]
     fn add_with_leftover(&mut self, word: u64) -> Option<u64> {
         if is_special(word) {
