@@ -55,38 +55,82 @@ impl Radix {
     /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
     #[inline(always)]
     pub fn put(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
-        let mut taken = 0;
+        let Some(&first) = positions.first() else { return 0 };
+        let (start, width) = (self.first_tile << self.shift, (self.cursors.len() as u64) << self.shift);
+        // One loop that vectorises, in place of a branch for each entry. Outside the window, a difference is negative.
+        let (signs, differences) = positions.iter().fold((0, 0), |(signs, differences), &position| {
+            let at = position.wrapping_sub(start);
+            (signs | at | width.wrapping_sub(1).wrapping_sub(at), differences | position ^ first)
+        });
+        assert!(signs as i64 >= 0, "a position lies outside the window");
+        match differences >> self.shift {
+            0 => self.append(simd, pool, positions, words),
+            // SAFETY: that has just been checked.
+            _ => unsafe { self.scatter(simd, pool, positions, words) },
+        }
+    }
+
+    /// [`put`](Self::put) for entries of one tile, as sorted input has them. None waits for the cursor of the one before.
+    #[inline(always)]
+    fn append(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+        let partition = ((positions[0] >> self.shift) - self.first_tile) as usize;
+        let (mask, mut taken) = ((1 << self.shift) - 1, 0);
         while taken < positions.len() {
-            let (count, filled) = self.fill(&positions[taken..], &words[taken..]);
+            let room = &mut self.buffers[partition].0[self.cursors[partition] as usize % BUFFER_ENTRIES..];
+            let count = room.len().min(positions.len() - taken);
+            for ((entry, &position), &word) in room.iter_mut().zip(&positions[taken..]).zip(&words[taken..]) {
+                *entry = Entry { slot: (position & mask) as u16, word };
+            }
+            self.cursors[partition] += count as u32;
             taken += count;
-            if let Some(partition) = filled {
-                let Some(to) = self.chains[partition].extend(pool, BUFFER_ENTRIES as u32) else {
-                    self.cursors[partition] -= 1;
-                    return taken - 1;
-                };
-                self.cursors[partition] -= BUFFER_ENTRIES as u32;
-                write_lines(simd, &self.buffers[partition], pool.entries(to), self.bypasses_cache);
+            if count == room.len() && !self.flush(simd, pool, partition) {
+                return taken - 1;
             }
         }
         taken
     }
 
-    /// Puts entries in their buffers until one is full. Says how many, and which.
+    /// [`put`](Self::put) for any entries.
+    ///
+    /// # Safety
+    /// The positions lie in the window.
     #[inline(always)]
-    fn fill(&mut self, positions: &[u64], words: &[u64]) -> (usize, Option<usize>) {
-        let (shift, first_tile, cursors) = (self.shift & 31, self.first_tile, &mut self.cursors[..]);
+    unsafe fn scatter(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+        let (shift, words) = (self.shift & 31, &words[..positions.len()]);
+        let cursors = self.cursors.as_mut_ptr().wrapping_sub(self.first_tile as usize);
         let (entries, mask) = (self.buffers.as_mut_ptr().cast::<Entry>(), (1 << shift) - 1);
+        // The buffer that the entry has filled, if any.
+        let store = |position: u64, word: u64| {
+            // SAFETY: each tile of the window has a cursor and a buffer, and `flush` takes back a cursor that leaves it.
+            let place = unsafe {
+                let cursor = cursors.wrapping_add((position >> shift) as usize);
+                let place = cursor.replace(*cursor + 1) as usize;
+                entries.add(place).write(Entry { slot: (position & mask) as u16, word });
+                place
+            };
+            (place + 1).is_multiple_of(BUFFER_ENTRIES).then_some(place / BUFFER_ENTRIES)
+        };
         for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
-            let partition = ((position >> shift) - first_tile) as usize;
-            let cursor = cursors[partition];
-            cursors[partition] = cursor + 1;
-            // SAFETY: there is a buffer for each cursor, and `put` takes a cursor back as soon as it leaves its buffer.
-            unsafe { entries.add(cursor as usize).write(Entry { slot: (position & mask) as u16, word }) };
-            if (cursor as usize + 1).is_multiple_of(BUFFER_ENTRIES) {
-                return (at + 1, Some(partition));
+            if let Some(partition) = store(position, word) {
+                std::hint::cold_path();
+                if !self.flush(simd, pool, partition) {
+                    return at;
+                }
             }
         }
-        (positions.len(), None)
+        positions.len()
+    }
+
+    /// Empties a full buffer into its page. Without a page, it drops the last entry instead, and says so with false.
+    #[inline(always)]
+    fn flush(&mut self, simd: Simd, pool: &mut Pool, partition: usize) -> bool {
+        let Some(to) = self.chains[partition].extend(pool, BUFFER_ENTRIES as u32) else {
+            self.cursors[partition] -= 1;
+            return false;
+        };
+        self.cursors[partition] -= BUFFER_ENTRIES as u32;
+        write_lines(simd, &self.buffers[partition], pool.entries(to), self.bypasses_cache);
+        true
     }
 
     /// Empties the buffers into the pages. False if the pool ran out first.
