@@ -11,6 +11,8 @@ mod passes;
 mod pool;
 mod radix;
 mod sorter;
+#[cfg(test)]
+mod tests;
 
 pub(super) use input::MOST_COMPONENTS;
 pub(super) use radix::Buffer;

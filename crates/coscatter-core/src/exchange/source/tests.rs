@@ -1,0 +1,90 @@
+//! Holds the source's kernels to plain models, with every set of instructions that the processor has.
+
+use super::buckets::has_many_repeats;
+use super::input::Batch;
+use super::pool::Pool;
+use super::radix::Radix;
+use crate::combine::Entry;
+use crate::exchange::message::Span;
+use crate::model::cpu::Simd;
+use crate::model::{Cells, Layout, Rank, Region, Values, Writes, mix};
+use crate::plan::Tiling;
+use std::sync::Arc;
+
+const SHIFT: u32 = 8;
+
+fn pool(entries: usize, page_entries: usize) -> Pool {
+    Pool::new(Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()), page_entries)
+}
+
+/// Empties the pages into `found`, as words and positions.
+fn collect(radix: &mut Radix, pool: &mut Pool, found: &mut Vec<(u64, u64)>) {
+    let mut spans = Vec::new();
+    radix.take(pool, 0, &mut spans);
+    for Span { position, extent } in spans {
+        found.extend(pool.entries(extent).iter().map(|entry| (entry.word, position + u64::from(entry.slot))));
+        pool.release(extent);
+    }
+}
+
+#[test]
+fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_keeps_running_out() {
+    let tiling = Tiling::new(&Layout::blocks(5000, 4), SHIFT).unwrap();
+    let (window, values) = (tiling.positions(&(1..4)), Vec::from_iter(0..20_003u64));
+    let orders: [fn(u64) -> u64; 3] = [|n| mix(n) % 5000, |n| n / 5, |n| 300 + mix(n) % 64 / 63 * 2500];
+    for (simd, order) in Simd::ALL.into_iter().flat_map(|simd| orders.map(|order| (simd, order))) {
+        let (simd, cells) = (simd.min(Simd::best()), Vec::from_iter(values.iter().map(|&n| order(n))));
+        let writes = Writes { cells: Cells::U64(&cells), values: Values::U64(&values), first_index: 0 };
+        let (mut radix, mut pool) = (Radix::new(Vec::new(), SHIFT, true), pool(1024, 64));
+        let (mut batch, mut read, mut found) = (Batch::new(), 0, Vec::new());
+        radix.begin(&window);
+        while read < cells.len() || !batch.is_empty() {
+            if batch.is_empty() {
+                read += batch.read((&writes, read), &tiling, None).unwrap();
+                batch.retain(simd, &window);
+            } else {
+                collect(&mut radix, &mut pool, &mut found);
+            }
+            batch.offer(|positions, words| radix.put(simd, &mut pool, positions, words));
+        }
+        collect(&mut radix, &mut pool, &mut found);
+        assert!(radix.close(&mut pool));
+        collect(&mut radix, &mut pool, &mut found);
+        found.sort_unstable();
+        let positions = cells.iter().map(|cell| tiling.position(Rank((cell / 1250) as u32), cell % 1250));
+        let expected = Vec::from_iter((0..).zip(positions).filter(|(_, position)| window.contains(position)));
+        assert!(found == expected, "{simd:?}");
+    }
+}
+
+#[test]
+fn a_tile_is_combined_only_if_that_leaves_under_a_third_of_its_entries() {
+    let has_many = |slot: fn(u64) -> u64| {
+        let mut pool = pool(1 << 16, 256);
+        let mut spans = Vec::new();
+        for first in (0..1 << 16).step_by(256) {
+            let extent = pool.allocate(0).unwrap();
+            for (entry, n) in pool.entries(extent).iter_mut().zip(first..) {
+                entry.slot = slot(n) as u16;
+            }
+            spans.push(Span { position: 0, extent });
+        }
+        has_many_repeats(&mut pool, &spans, 1 << 16)
+    };
+    assert!(has_many(|_| 7) && has_many(|n| mix(n) % 4000) && has_many(|n| n / 4));
+    assert!(!has_many(mix) && !has_many(|n| n / 2) && !has_many(|n| if n % 2 == 0 { 7 } else { mix(n) }));
+}
+
+#[test]
+fn a_pool_that_grows_into_huge_pages_keeps_what_it_holds() {
+    let mut pool = pool(1 << 20, 2048);
+    let mut pages = Vec::new();
+    while let Some(page) = pool.allocate(0) {
+        pool.entries(page).fill(Entry { slot: 1, word: page.start.into() });
+        pages.push(page);
+    }
+    assert_eq!(pages.len(), 512);
+    for page in pages {
+        assert!(pool.entries(page).iter().all(|entry| { entry.word } == u64::from(page.start)));
+    }
+}
