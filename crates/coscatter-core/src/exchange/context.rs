@@ -11,6 +11,8 @@ use std::sync::Arc;
 pub(super) const QUANTUM: usize = 128 << 10;
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
 pub(super) const COMBINING_SLOT_BYTES: usize = 96;
+/// What a merger's list of entries may take for a slot, beside its table: an entry for every second slot.
+pub(super) const LISTED_SLOT_BYTES: usize = size_of::<combine::Entry>() / 2;
 /// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
 const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
@@ -89,12 +91,17 @@ fn merging_bytes(settings: &Settings, layout: &Layout, tile_slots: u64) -> u64 {
         .saturating_sub(2 * tile_slots * COMBINING_SLOT_BYTES as u64)
 }
 
+/// The most that a slot takes at a merger, when all digits lie within `span_bits`.
+fn merging_slot_bytes(spec: &Spec, span_bits: u32) -> u64 {
+    (combine::slot_bytes(spec.op, spec.ty, span_bits) + LISTED_SLOT_BYTES) as u64
+}
+
 /// The largest tiles that suit the cache, and of which a merger can hold a sweep and a half, whatever the values.
 fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<Tiling> {
     let block_values = layout.largest_block().checked_mul(layout.components().into())?;
     let are_many = (block_values >> CACHED_SHIFT).saturating_mul(layout.ranks() as u64) > MOST_CACHED_TILES;
     let whole_block = u64::BITS - block_values.saturating_sub(1).leading_zeros();
-    let slot_bytes = combine::slot_bytes(spec.op, spec.ty, Exponents::WIDEST_SPAN) as u64;
+    let slot_bytes = merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
     let fits = |shift: &u32| {
         let sweep_slots = Tiling::depth(block_values, *shift) << shift;
         (sweep_slots / 2 * 3).saturating_mul(slot_bytes) <= merging_bytes(settings, layout, 1 << shift)
@@ -120,7 +127,7 @@ impl Context {
     /// Takes the plan's routes. It also says how widely the values are spread, and so what a slot can take.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
         let tiling = &self.routes.tiling;
-        let slot_bytes = combine::slot_bytes(self.spec.op, self.spec.ty, plan.exponents.span()) as u64;
+        let slot_bytes = merging_slot_bytes(&self.spec, plan.exponents.span());
         let slots = merging_bytes(&self.settings, tiling.layout(), tiling.slots() as u64) / slot_bytes;
         self.routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         self.band = (slots / self.routes.sweep_slots()).clamp(1, self.sweeps().into()) as u32;

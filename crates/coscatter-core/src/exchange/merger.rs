@@ -6,7 +6,7 @@
 //! Invariant: only buckets of the oldest sweep's band have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
-use super::context::{Context, QUANTUM, Trouble};
+use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble};
 use super::loans::{Entries, Loans};
 use super::message::{Form, Header, Message, take_record};
 use super::outbox::Outbox;
@@ -31,6 +31,7 @@ struct Delivery {
     bucket: Bucket,
     payload: Payload,
     counted: u64,
+    is_streamed: bool,
     /// The aggregator that gets credit for it, and how much.
     credit: Option<(Rank, usize)>,
 }
@@ -76,7 +77,7 @@ pub(super) struct Merger {
 
 impl Open {
     fn bytes(&self) -> usize {
-        size_of_val(&self.listed[..]) + self.table.as_ref().map_or(0, Accumulator::bytes)
+        self.listed.capacity() * size_of::<Entry>() + self.table.as_ref().map_or(0, Accumulator::bytes)
     }
 
     /// Its table, with what was listed.
@@ -86,27 +87,41 @@ impl Open {
         accumulators: &mut Accumulators,
     ) -> Result<&mut Accumulator, Trouble> {
         let table = match &mut self.table {
-            Some(table) => return Ok(table),
+            Some(table) => table,
             none => none.insert(accumulators.take(context, self.bucket.slots(), Use::Merging)?),
         };
-        table.add(&std::mem::take(&mut self.listed))?;
+        if !self.listed.is_empty() {
+            table.add(&self.listed)?;
+            self.listed.clear();
+        }
         Ok(table)
     }
 
-    /// Counts `entries` in, and says whether they are still to be listed.
-    fn lists(&mut self, entries: usize) -> bool {
+    /// Counts `entries` in, and says whether they are to be listed. The list then has room for them.
+    ///
+    /// Streamed entries come a few at a time for all buckets of a band, whose tables no cache holds. So they wait
+    /// until there are several for each cache line of the table.
+    fn lists(&mut self, entries: usize, is_streamed: bool) -> bool {
         self.entries += entries;
-        self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY
+        let len = self.listed.len() + entries;
+        let lists = match is_streamed {
+            true => len <= self.bucket.slots() * LISTED_SLOT_BYTES / size_of::<Entry>(),
+            false => self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY,
+        };
+        if lists {
+            self.listed.reserve_exact(len.next_power_of_two() - self.listed.len());
+        }
+        lists
     }
 }
 
 impl Merger {
-    fn push(&mut self, context: &Context, delivery: Delivery, is_streamed: bool) -> Result<u32, Malformed> {
+    fn push(&mut self, context: &Context, delivery: Delivery) -> Result<u32, Malformed> {
         let sweep = context.routes.tiling.sweep(delivery.bucket.position);
         if sweep < self.oldest || delivery.bucket.merger != context.me() {
             return Err(Malformed("entries for a finished sweep, or for another merger"));
         }
-        if is_streamed { &mut self.streamed } else { &mut self.ordered }
+        if delivery.is_streamed { &mut self.streamed } else { &mut self.ordered }
             .entry(sweep)
             .or_default()
             .push_back(delivery);
@@ -122,7 +137,7 @@ impl Merger {
         is_streamed: bool,
     ) -> Result<(), Malformed> {
         let (counted, payload) = (entries.len() as u64, Payload::Raw(entries));
-        self.push(context, Delivery { bucket, payload, counted, credit: None }, is_streamed).map(drop)
+        self.push(context, Delivery { bucket, payload, counted, is_streamed, credit: None }).map(drop)
     }
 
     /// Takes a message from the aggregator of another host.
@@ -145,9 +160,14 @@ impl Merger {
                 Form::Raw => Payload::Raw(Entries::copied(data)?),
                 Form::Run => Payload::Run(data),
             };
-            let delivery =
-                Delivery { bucket: context.bucket(position)?, payload, counted, credit: Some((from, bytes)) };
-            tally.receive(Step::Sweep(self.push(context, delivery, is_streamed)?), counted);
+            let delivery = Delivery {
+                bucket: context.bucket(position)?,
+                payload,
+                counted,
+                is_streamed,
+                credit: Some((from, bytes)),
+            };
+            tally.receive(Step::Sweep(self.push(context, delivery)?), counted);
         }
         Ok(())
     }
@@ -178,7 +198,7 @@ impl Merger {
     }
 
     fn add(&mut self, context: &Context, tools: &mut Tools, delivery: Delivery) -> Result<usize, Trouble> {
-        let Delivery { bucket, payload, counted, credit } = delivery;
+        let Delivery { bucket, payload, counted, is_streamed, credit } = delivery;
         let open = self.open.entry(bucket.position).or_insert(Open {
             bucket,
             listed: Vec::new(),
@@ -187,36 +207,38 @@ impl Merger {
             counted: 0,
         });
         open.counted = open.counted.saturating_add(counted);
-        let (bytes_before, entries_before) = (open.bytes(), open.entries);
+        let (bytes_before, entries_before, listed_before) = (open.bytes(), open.entries, open.listed.len());
         let is_doubled = context.settings.has(Bug::DoubledFrame) && credit.is_some() && counted % 3 == 0;
         for _ in 0..=u8::from(is_doubled) {
             match &payload {
-                Payload::Raw(entries) if open.lists(entries.len()) => {
-                    open.listed.extend(tools.loans.get(entries))
+                Payload::Raw(entries) if open.lists(entries.len(), is_streamed) => {
+                    open.listed.extend_from_slice(tools.loans.get(entries))
                 }
                 Payload::Raw(entries) => {
                     open.table(context, tools.accumulators)?.add(tools.loans.get(entries))?
                 }
                 Payload::Run(encoded) => {
                     self.run.decode(context.spec.ty, encoded)?;
-                    match open.lists(self.run.entries()) {
+                    match open.lists(self.run.entries(), is_streamed) {
                         true => self.run.append_to(&mut open.listed),
                         false => open.table(context, tools.accumulators)?.add_run(&self.run)?,
                     }
                 }
             }
         }
-        let entries = open.entries - entries_before;
+        let (entries, unlisted) =
+            (open.entries - entries_before, listed_before.saturating_sub(open.listed.len()));
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
         tools.outbox.stats.entries_merged += entries as u64;
         tools.outbox.count_merged(context.routes.tiling.sweep(bucket.position).into(), counted);
         if let Some((from, bytes)) = credit {
             self.credit(context, tools.outbox, from, bytes);
         }
-        Ok(match payload {
-            Payload::Raw(raw) => (tools.loans.finish(raw), entries).1,
-            Payload::Run(_) => 3 * entries,
-        })
+        Ok(unlisted
+            + match payload {
+                Payload::Raw(raw) => (tools.loans.finish(raw), entries).1,
+                Payload::Run(_) => 3 * entries,
+            })
     }
 
     fn credit(&mut self, context: &Context, outbox: &mut Outbox, from: Rank, bytes: usize) {

@@ -98,12 +98,12 @@ impl ExactSum {
                 // A bit for each write that is not a slot's first, or not finite. A branch on that would wait for the pair.
                 let mut later = [0u64; (1 << 16) / SLOTS_A_LISTED_ENTRY / 64];
                 for (entries, later) in list.chunks(64).zip(&mut later) {
-                    for &Entry { slot, word } in entries.iter().rev() {
+                    *later = entries.iter().rev().fold(0, |later, &Entry { slot, word }| {
                         let slot = usize::from(slot) & mask;
                         let is_later = (touched[slot / 64] >> (slot % 64) & 1 == 1) | !is_finite(word);
-                        *later = *later << 1 | u64::from(is_later);
                         mark(touched, slot);
-                    }
+                        later << 1 | u64::from(is_later)
+                    });
                 }
                 for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
                     if words.iter().fold(0, |any, word| any | word) != 0 {
