@@ -11,6 +11,8 @@ mod passes;
 mod pool;
 mod radix;
 mod sorter;
+#[cfg(test)]
+mod tests;
 
 pub(super) use input::MOST_COMPONENTS;
 pub(super) use radix::Buffer;
@@ -180,6 +182,7 @@ impl Source {
             let mut spans = &lot.staged.spans[lot.next..][..count];
             let entries = spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
             (lot.next, effort) = (lot.next + count, effort + 64);
+            self.pool.prefetch(&lot.staged.spans[lot.next..]);
             buckets.clear();
             buckets.extend(context.routes.buckets(spans[0].position));
             let width = buckets.iter().map(|bucket| bucket.width).sum();
