@@ -47,6 +47,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [research-two-stage-routing](research-two-stage-routing.md) | What did others do, and what did we take? |
 | [sampling](sampling.md) | How are hot spots found without an all-to-all? |
 | [planning](planning.md) | Which ranges move, and where to? |
+| [weights](weights.md) | When does a slow host get less to merge, and what can that gain? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |

@@ -63,8 +63,10 @@ pub struct Step {
     pub floor_seconds: Option<f64>,
     pub x_floor: Option<f64>,
     pub links: Links,
-    /// The most entries that a rank merged, over the mean.
+    /// The most entries that a rank merged, over its share by weight.
     pub merger_skew: Option<f64>,
+    /// The hosts that were given less to merge, with their weights.
+    pub weights: BTreeMap<usize, f64>,
     /// The part of the bytes between hosts that was for sampling and planning.
     pub plan_share: Option<f64>,
     /// The most of any rank, like `commit_messages` and `passes`.
@@ -166,6 +168,12 @@ fn ratio(part: f64, whole: f64) -> Option<f64> {
     (whole > 0.0).then(|| part / whole)
 }
 
+fn merger_skew(ranks: &[RankReport]) -> Option<f64> {
+    let each = || ranks.iter().map(|rank| (rank.counts.entries_merged as f64, rank.counts.weight));
+    let (merged, weights) = each().fold((0.0, 0.0), |sum, (merged, weight)| (sum.0 + merged, sum.1 + weight));
+    ratio(each().map(|(merged, weight)| merged / weight).fold(0.0, f64::max), merged / weights)
+}
+
 /// A count for each rank or host.
 struct Loads(Vec<u64>);
 
@@ -217,7 +225,12 @@ impl Step {
             floor_seconds,
             x_floor: floor_seconds.and_then(|floor| ratio(seconds, floor)),
             links: Links::new(world, &ranks),
-            merger_skew: counts(|counts| counts.entries_merged).skew(),
+            merger_skew: merger_skew(&ranks),
+            weights: (0..)
+                .zip(&ranks)
+                .filter(|(_, it)| it.counts.weight < 1.0)
+                .filter_map(|(rank, it)| Some((world.host_of(rank)?, it.counts.weight)))
+                .collect(),
             plan_share: ratio(
                 counts(|c| c.plan_bytes).total() as f64,
                 counts(|c| c.bytes_sent).total() as f64,

@@ -129,7 +129,7 @@ impl Routed {
             (context.spec.digest() ^ u64::from(context.routes.is_direct())).to_le_bytes(),
         );
         let mut outbox = Outbox::new(context, encode(&topic), buffers);
-        outbox.stats.sweeps = context.sweeps().into();
+        (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
         outbox.stats.hot_ranges = context.routes.moved_from(context.me());
         let (loans, tally) = (Loans::new(context), Tally::new(context));
         Routed { loans, aggregator: Aggregator::default(), merger: Merger::default(), tally, outbox, topic }
@@ -187,6 +187,7 @@ impl Exchange {
                 (writes, passes, narrowings, entries_sorted);
             self.source.reroute(stats);
             self.owner.reroute(&self.context);
+            self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::source::Findings;
 use crate::model::{Fault, Field, Layout, Op, Rank, Round, Spec, Topology};
-use crate::plan::{Exponents, Sample, Summary};
+use crate::plan::{Exponents, Sample, Strains, Summary};
 use serde::{Deserialize, Serialize};
 
 /// More kinds of call than this are not told apart: the round fails anyway.
@@ -36,6 +36,8 @@ pub(crate) struct Report {
     /// Some rank has not set off without a plan.
     pub needs_plan: bool,
     pub exponents: Exponents,
+    /// Those of the round before.
+    pub strains: Strains,
 }
 
 impl Report {
@@ -66,6 +68,7 @@ impl Report {
         self.fault = self.fault.take().into_iter().chain(other.fault).min_by(|a, b| a.ranks().cmp(b.ranks()));
         self.needs_plan |= other.needs_plan;
         self.exponents.merge(other.exponents);
+        self.strains.merge(other.strains);
         merge_into(&mut self.sample, other.sample, Sample::unite);
         merge_into(&mut self.summary, other.summary, Summary::merge);
     }

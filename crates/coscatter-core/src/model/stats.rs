@@ -50,6 +50,8 @@ pub struct Stats {
     pub entries_sent: u64,
     /// Entries that this rank merged as a merger, from all hosts.
     pub entries_merged: u64,
+    /// How much it was meant to merge beside other ranks: 1, or less if its host held up the rounds before.
+    pub weight: f64,
     /// Finished values that this rank forwarded to their owners.
     pub entries_forwarded: u64,
     /// Entries that this rank sorted, since they were too thinly spread for a buffer for each tile.

@@ -6,6 +6,7 @@
 use super::loads::{Load, Loads};
 use super::stretch::{Sliver, Stretches};
 use super::summary::Summary;
+use super::weights::Weights;
 use crate::model::{Durability, HotRange, Layout, Rank, Topology};
 use std::collections::VecDeque;
 
@@ -28,12 +29,12 @@ const BISECTIONS: usize = 10;
 
 /// The ranges to move, in order.
 pub(super) fn moves(
-    summary: &Summary,
+    (summary, weights): (&Summary, &Weights),
     layout: &Layout,
     topology: &Topology,
     durability: Durability,
 ) -> Vec<HotRange> {
-    let Some(mut loads) = Loads::if_uneven(summary, layout, topology) else { return Vec::new() };
+    let Some(mut loads) = Loads::if_uneven(summary, weights, layout, topology) else { return Vec::new() };
     if topology.hosts() > 1 {
         loads.add_summaries(summary, topology);
         loads.add_result_frames(topology, durability, smallest_piece(&loads));

@@ -1,6 +1,7 @@
 //! What each link and each rank would take if nothing moved, and which of them take too much.
 
 use super::summary::Summary;
+use super::weights::Weights;
 use crate::model::{Durability, Host, Layout, Rank, Topology};
 use std::slice;
 
@@ -30,7 +31,7 @@ const RESULT_FRAME: f64 = 13.0;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
     pub entries: f64,
-    /// What it would have if all were even.
+    /// What it would have if all were even, by their weights.
     pub share: f64,
     pub deviation: f64,
 }
@@ -56,13 +57,20 @@ pub(super) struct Loads<'a> {
     pub links: Vec<Load>,
     /// Entries merged, by rank.
     pub ranks: Vec<Load>,
+    /// The share of a rank whose weight is 1.
+    full_share: f64,
     /// By rank: the entries for its block, without the surplus.
     written: Vec<f64>,
 }
 
 impl<'a> Loads<'a> {
     /// The loads, if any is so high that something should move.
-    pub fn if_uneven(summary: &Summary, layout: &Layout, topology: &'a Topology) -> Option<Loads<'a>> {
+    pub fn if_uneven(
+        summary: &Summary,
+        weights: &Weights,
+        layout: &Layout,
+        topology: &'a Topology,
+    ) -> Option<Loads<'a>> {
         let (remote, home) = (summary.remote.by_owner(layout), summary.home.by_owner(layout));
         let (remote_total, home_total) = (remote.iter().sum::<f64>(), home.iter().sum::<f64>());
         let (members, link_alarm, rank_alarm): (Vec<&[Rank]>, _, _) = match topology.hosts() as u32 {
@@ -90,14 +98,16 @@ impl<'a> Loads<'a> {
         let spreads = [&summary.remote, &summary.home, &summary.surplus];
         let variance: f64 =
             spreads.iter().map(|spread| spread.noise().variance(spread.entries() / size, 1)).sum();
-        let share = (remote_total + home_total + surplus.iter().sum::<f64>()) / size;
+        let weight = |rank: Rank| weights.of(topology.host(rank));
+        let full_share = (remote_total + home_total + surplus.iter().sum::<f64>())
+            / topology.ranks().map(weight).sum::<f64>();
         let written: Vec<f64> = remote.iter().zip(&home).map(|(remote, home)| remote + home).collect();
-        let rank = |(written, surplus): (&f64, f64)| Load {
-            entries: written + surplus,
-            share,
+        let rank = |rank: Rank| Load {
+            entries: written[rank.index()] + surplus[rank.index()],
+            share: full_share * weight(rank),
             deviation: variance.sqrt(),
         };
-        let mut ranks: Vec<Load> = written.iter().zip(surplus).map(rank).collect();
+        let mut ranks: Vec<Load> = topology.ranks().map(rank).collect();
 
         // A host receives nothing from itself, so even under even input the quietest receives the most.
         let others = members.len() as f64 - 1.0;
@@ -108,13 +118,13 @@ impl<'a> Loads<'a> {
         uneven.then(|| {
             doubt_light_ones(&mut links);
             doubt_light_ones(&mut ranks);
-            Loads { members, links, ranks, written }
+            Loads { members, links, ranks, full_share, written }
         })
     }
 
-    /// The smallest share of any link or rank.
+    /// The smallest share of any link, or of a rank whose weight is 1.
     pub fn least_share(&self) -> f64 {
-        self.links.iter().map(|link| link.share).fold(self.ranks[0].share, f64::min)
+        self.links.iter().map(|link| link.share).fold(self.full_share, f64::min)
     }
 
     /// Charges the partners' links for the blocks' copies. Those can't move, but they take room, and

@@ -2,6 +2,7 @@
 
 use super::exponents::Exponents;
 use super::summary::Summary;
+use super::weights::Weights;
 use super::{adaptive, dealt};
 use crate::model::{HotRange, Layout, Malformed, Policy, Rank, Terms, Topology};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ pub struct Plan {
     form: Form,
     /// Those of all the round's values, which bound the memory of a sum.
     pub(crate) exponents: Exponents,
+    /// Those by which the merging was shared out.
+    pub(crate) weights: Weights,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +37,12 @@ struct Move {
 
 impl Plan {
     /// The plan for a round. It gives no rank more than one largest block's worth of others' cells.
-    pub fn new(terms: &Terms, summary: &Summary, layout: &Layout, topology: &Topology) -> Plan {
+    pub fn new(
+        terms: &Terms,
+        (summary, weights): (&Summary, Weights),
+        layout: &Layout,
+        topology: &Topology,
+    ) -> Plan {
         if layout.ranks() != topology.size() || layout.ranks() < 2 {
             return Plan::default();
         }
@@ -44,7 +52,10 @@ impl Plan {
                 let runs_per_block = dealt::runs_per_block(layout, terms.budget_bytes);
                 Plan { form: Form::Dealt { runs_per_block }, ..Plan::default() }
             }
-            Policy::Adaptive => Plan::listing(&adaptive::moves(summary, layout, topology, terms.durability)),
+            Policy::Adaptive => {
+                let moves = adaptive::moves((summary, &weights), layout, topology, terms.durability);
+                Plan { weights, ..Plan::listing(&moves) }
+            }
         }
     }
 

@@ -250,6 +250,11 @@ impl Summary {
         self.least_sent = self.least_sent.into_iter().chain(other.least_sent).reduce(f32::min);
     }
 
+    /// About how many entries the hosts make.
+    pub fn entries(&self) -> f64 {
+        self.remote.entries() + self.home.entries()
+    }
+
     pub(super) fn least_sent(&self) -> f64 {
         self.least_sent.map_or(0.0, sane)
     }

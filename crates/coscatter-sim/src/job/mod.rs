@@ -53,6 +53,8 @@ pub struct Process {
     pub exit: Option<(Exit, Time)>,
     /// The messages that it has sent and received for liveness, votes, the log and foundings.
     pub control_messages: u64,
+    /// The entries that it merged for its last commit, and its weight there.
+    pub merged: (u64, f64),
     born: Time,
     wall_clock: Time,
     inbox: Vec<Event>,
@@ -173,6 +175,7 @@ impl Job {
             roster: None,
             exit: None,
             control_messages: 0,
+            merged: (0, 1.0),
             born,
             wall_clock,
             inbox: Vec::new(),

@@ -30,6 +30,7 @@ impl Job {
             Notice::Answer(ticket, answer) => {
                 if let Answer::Committed { stats, .. } = &answer {
                     self.judge.stats(stats)?;
+                    process.merged = (stats.entries_merged, stats.weight);
                 }
                 process.caller.answered(&mut self.judge, ticket, answer)?
             }

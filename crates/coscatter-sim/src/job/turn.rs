@@ -24,7 +24,9 @@ impl Job {
         let Some(node) = process.node.as_mut().filter(|_| process.exit.is_none()) else { return Ok(()) };
         let busy = node.work(now);
         let wake_at = if busy { Time::ZERO } else { born + node.wake_at() };
-        process.free_at = self.agenda.now + us(1) + self.agenda.rng.up_to(if busy { most } else { most / 8 });
+        let fixed = self.net.machines[self.net.ends[pid].machine].turn.filter(|_| busy);
+        let takes = fixed.unwrap_or_else(|| self.agenda.rng.up_to(if busy { most } else { most / 8 }));
+        process.free_at = self.agenda.now + us(1) + takes;
         process.turn_at = Time::MAX;
         self.wake(pid, wake_at);
         self.carry_out(pid)?;

@@ -49,6 +49,10 @@ pub struct End {
 #[derive(Clone, Default)]
 pub struct Machine {
     pub is_down: bool,
+    /// How many times as slow as the scenario's its link is, less one.
+    pub link_lag: u32,
+    /// What each turn with work takes here, if that is not drawn.
+    pub turn: Option<Duration>,
     pub sent_bytes: u64,
     pub received_bytes: u64,
     /// When its link has sent, and has received, all that it was given.

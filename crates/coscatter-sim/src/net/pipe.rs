@@ -1,7 +1,7 @@
 //! One way of a connection: in order, held up by cuts, and repeated ever more slowly, as TCP is.
 
 use super::link::State;
-use super::{Life, Net};
+use super::{Life, Machine, Net};
 use crate::agenda::{Agenda, Draw, Due, Pid, ms};
 use coscatter_core::channel::Frame;
 use coscatter_core::model::Time;
@@ -61,8 +61,9 @@ impl Net {
         if from != to && self.passes(from, to) {
             let takes = Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.hardware.link_bytes_per_s);
             for (machine, way) in [(from, 0), (to, 1)] {
-                let free_at = &mut self.machines[machine].free_at[way];
-                *free_at = agenda.now.max(*free_at) + takes;
+                let Machine { free_at, link_lag, .. } = &mut self.machines[machine];
+                let free_at = &mut free_at[way];
+                *free_at = agenda.now.max(*free_at) + takes * (1 + *link_lag);
                 arrival = arrival.max(*free_at);
             }
             self.machines[from].sent_bytes += bytes as u64;

@@ -37,6 +37,30 @@ pub struct Size {
     pub planted: Option<Bug>,
 }
 
+impl Size {
+    /// Its scenario, with the ranks on the machines in `places`.
+    fn scenario(self, places: Vec<usize>) -> Scenario {
+        let Size { writes, policy, planted, .. } = self;
+        let size = places.len() as u32;
+        let budget_bytes = Terms::min_budget_bytes(size);
+        Scenario {
+            seed: 1,
+            weather: Weather::Single,
+            faults: 0,
+            seeds: vec![0],
+            terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
+            timeout: ms(10_000),
+            hardware: HARDWARE,
+            habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
+            cells: 50 * writes as u64,
+            writes,
+            inputs: Inputs::Shoreline,
+            planted,
+            places,
+        }
+    }
+}
+
 /// What one undisturbed round cost.
 #[derive(Debug)]
 pub struct Costs {
@@ -64,25 +88,8 @@ pub struct Trial {
 
 impl Trial {
     /// Starts all ranks, and lets them join.
-    pub fn join(Size { hosts, writes, policy, planted }: Size) -> Result<Trial> {
-        let places: Vec<usize> = (0..hosts).flat_map(|host| vec![host; 2 + host % 2]).collect();
-        let size = places.len() as u32;
-        let budget_bytes = Terms::min_budget_bytes(size);
-        Trial::start(Scenario {
-            seed: 1,
-            weather: Weather::Single,
-            faults: 0,
-            seeds: vec![0],
-            terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
-            timeout: ms(10_000),
-            hardware: HARDWARE,
-            habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
-            cells: 50 * writes as u64,
-            writes,
-            inputs: Inputs::Shoreline,
-            planted,
-            places,
-        })
+    pub fn join(size: Size) -> Result<Trial> {
+        Trial::start(size.scenario((0..size.hosts).flat_map(|host| vec![host; 2 + host % 2]).collect()))
     }
 
     fn start(scenario: Scenario) -> Result<Trial> {
@@ -245,3 +252,5 @@ mod catching_up;
 mod scenes;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod weights;

@@ -1,7 +1,9 @@
-//! What a round notes for its statistics, beside what the exchange counts.
+//! What a round notes for its statistics and the next round's weights, beside what the exchange counts.
 
 use crate::channel::{Mail, Traffic};
 use crate::model::{Estimates, Stats, Time};
+use crate::plan::Strain;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -11,6 +13,10 @@ pub(super) struct Meter {
     pub planned: Option<Time>,
     pub whole: Option<Time>,
     pub voted: Option<Time>,
+    /// When the last quantum began, and whether it had work for the core, and left the link full.
+    quantum: (Time, [bool; 2]),
+    /// For how long each has been so, from the plan until the block was whole.
+    busy: [Duration; 2],
     traffic_before: Traffic,
     council_messages_before: u64,
     pub plan_messages: u64,
@@ -27,6 +33,27 @@ impl Meter {
     /// The round has taken its call.
     pub fn start(&mut self, mail: &Mail) {
         (self.started, self.council_messages_before) = (Some(mail.now), mail.council_messages);
+    }
+
+    /// Notes the quantum that began at `now`. The next follows work at once, so the time between them is all that
+    /// the work took: with the sockets' part, and with any wait for a core that others use too.
+    pub fn note_quantum(&mut self, now: Time, is_busy: [bool; 2]) {
+        let (began, was_busy) = std::mem::replace(&mut self.quantum, (now, is_busy));
+        let Some(planned) = self.planned else { return };
+        let time = self.whole.unwrap_or(now).saturating_sub(began.max(planned));
+        self.busy.iter_mut().zip(was_busy).filter(|(_, was)| *was).for_each(|(busy, _)| *busy += time);
+    }
+
+    /// What the round took of this rank.
+    pub fn strain(&self) -> Option<Strain> {
+        let seconds = |from: Option<Time>, to: Option<Time>| Some(to?.saturating_sub(from?).as_secs_f32());
+        let [working, sending] = self.busy.map(|busy| busy.as_secs_f32());
+        Some(Strain {
+            reading: seconds(self.started, self.sampled)?,
+            whole: seconds(self.planned, self.whole)?,
+            working,
+            sending,
+        })
     }
 
     /// Completes the statistics of a round that ends now, and whose call was made at `called`.

@@ -9,6 +9,7 @@ use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
 use crate::exchange::{Conditions, Deposit, Exchange, Findings, Intent, Report, Trouble, Workspace};
 use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
+use crate::plan::Balancer;
 use crate::results::Shelf;
 use bytes::Bytes;
 use meter::Meter;
@@ -73,6 +74,8 @@ pub(super) struct Current {
     /// The blocks that are not yet on the disk, from the first piece of any on.
     unsealed: Option<BTreeSet<BlockId>>,
     meter: Meter,
+    /// Used on rank 0 alone.
+    balancer: Balancer,
 }
 
 impl Current {
@@ -98,6 +101,7 @@ impl Current {
             for_next: Vec::new(),
             unsealed: None,
             meter: Meter::new(mail),
+            balancer: Balancer::default(),
         }
     }
 
@@ -108,7 +112,11 @@ impl Current {
         if ledger.decided() == self.round && ledger.kept().last().is_some_and(|last| last.round == self.round)
         {
             (next.may_start_early, next.early) = (true, std::mem::take(&mut self.for_next));
+            if let Some(strain) = self.meter.strain() {
+                next.report.strains.add(self.roster.topology().host(self.settings.rank), strain);
+            }
         }
+        next.balancer = std::mem::take(&mut self.balancer);
         next
     }
 
@@ -211,7 +219,9 @@ impl Current {
             self.conclude(parts);
             worked = true;
         }
-        self.drive(parts) | worked
+        worked |= self.drive(parts);
+        self.meter.note_quantum(parts.mail.now, [worked, parts.mail.channels.room_bytes() == 0]);
+        worked
     }
 
     /// What this rank is doing, in a word or two.

@@ -2,7 +2,7 @@
 
 use super::Rng;
 use crate::model::{Durability, Host, Layout, Policy, Rank, Round, Terms, Topology, codec, mix};
-use crate::plan::{Plan, Routes, Sample, Sampler, Summary, Tiling};
+use crate::plan::{Plan, Routes, Sample, Sampler, Summary, Tiling, Weights};
 
 pub const BUDGET: u64 = 256 << 20;
 
@@ -129,7 +129,7 @@ impl Job {
     }
 
     pub fn plan(&self, policy: Policy, summary: &Summary) -> Plan {
-        Plan::new(&terms(policy), summary, &self.layout, &self.topology)
+        Plan::new(&terms(policy), (summary, Weights::default()), &self.layout, &self.topology)
     }
 }
 
@@ -140,8 +140,12 @@ impl Written<'_> {
 
     /// The true loads: an entry from each host that writes a cell, and one more if it is forwarded.
     pub fn counts(&self, policy: Policy) -> Counts {
+        self.counts_under(&self.plan(policy))
+    }
+
+    pub fn counts_under(&self, plan: &Plan) -> Counts {
         let Job { topology, layout, .. } = self.job;
-        let routes = Routes::new(Tiling::new(layout, 15).unwrap(), &self.plan(policy), u64::MAX).unwrap();
+        let routes = Routes::new(Tiling::new(layout, 15).unwrap(), plan, u64::MAX).unwrap();
         let (mut counts, mut by_any) = (Counts::none(topology), vec![0; self.touched[0].len()]);
         self.touched.iter().for_each(|bits| by_any.iter_mut().zip(bits).for_each(|(any, word)| *any |= word));
         for owner in topology.ranks() {

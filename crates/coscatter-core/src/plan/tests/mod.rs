@@ -6,6 +6,7 @@ mod routing;
 mod sampling;
 mod tidewater;
 mod timing;
+mod weights;
 
 use crate::model::mix;
 

@@ -6,7 +6,7 @@ use crate::model::cpu::{Simd, at_full_speed};
 use crate::model::{
     Durability, Host, HotRange, Layout, Malformed, Policy, Rank, Round, Terms, Topology, codec,
 };
-use crate::plan::{Bucket, Plan, Routes, Sample, Sampler, Summary, Tiling};
+use crate::plan::{Bucket, Plan, Routes, Sample, Sampler, Summary, Tiling, Weights};
 use std::collections::BTreeMap;
 
 fn uneven(rng: &mut Rng, ranks: u64, bits: u64) -> Layout {
@@ -20,7 +20,12 @@ fn uneven(rng: &mut Rng, ranks: u64, bits: u64) -> Layout {
 }
 
 fn dealt(layout: &Layout) -> Plan {
-    Plan::new(&terms(Policy::Dealt), &Summary::default(), layout, &Topology::new(0..layout.ranks()))
+    Plan::new(
+        &terms(Policy::Dealt),
+        (&Summary::default(), Weights::default()),
+        layout,
+        &Topology::new(0..layout.ranks()),
+    )
 }
 
 /// The plan for hosts that all write the same clusters of cells.
@@ -40,7 +45,7 @@ fn adaptive(rng: &mut Rng, layout: &Layout) -> Plan {
     }
     Plan::new(
         &Terms { durability: Durability::Stored, ..terms(Policy::Adaptive) },
-        &summary,
+        (&summary, Weights::default()),
         layout,
         &topology,
     )
@@ -308,7 +313,7 @@ fn damaged_messages_give_a_valid_plan_or_an_error() {
         }
         let plan = Plan::new(
             &Terms { durability: Durability::Stored, ..terms(Policy::Adaptive) },
-            &summary,
+            (&summary, damaged(&Weights([(Host(1), 40)].into()), &mut rng).unwrap_or_default()),
             &layout,
             &topology,
         );
