@@ -2,7 +2,7 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
+use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -54,9 +54,12 @@ impl Disk {
         Disk { backups: vec![image.clone()], image, ..Disk::default() }
     }
 
-    /// Whether the next request waits for the device.
+    /// Whether the next request waits for the device. A block is read ahead, so only its first batch does.
     pub fn next_is_slow(&self) -> bool {
-        !matches!(self.queue.front(), Some(DiskRequest::Append(..) | DiskRequest::Remove(_)))
+        !matches!(
+            self.queue.front(),
+            Some(DiskRequest::Append(..) | DiskRequest::Remove(_) | DiskRequest::Load(_, 1..))
+        )
     }
 
     /// Carries out the next request.
@@ -100,10 +103,16 @@ impl Disk {
                 }
                 Some(DiskReply::Saved(if failing { Err(error()) } else { Ok(()) }))
             }
-            DiskRequest::Load(id) if !sound && rng.one_in(8) => Some(DiskReply::NotNow(id, error())),
-            DiskRequest::Load(id) => {
+            DiskRequest::Load(id, _) if !sound && rng.one_in(8) => Some(DiskReply::NotNow(id, error())),
+            DiskRequest::Load(id, first) => {
+                // Blocks here are small, so each disk has a number of batches and not a size.
+                let batch = |all: &Rc<[Bytes]>| {
+                    let most = all.len().div_ceil(1 + (self.image.id % 3) as usize);
+                    let records = all.iter().skip(first as usize).take(most).cloned().collect();
+                    Batch { records, total: all.len() as u64 }
+                };
                 let records = self.image.sealed.get(&id).filter(|_| !failing);
-                Some(DiskReply::Loaded(id, records.map(|records| records.to_vec()).ok_or_else(error)))
+                Some(DiskReply::Loaded(id, records.map(batch).ok_or_else(error)))
             }
         }
     }

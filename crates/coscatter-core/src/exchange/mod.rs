@@ -58,7 +58,7 @@ pub(crate) struct Workspace {
     messages: Buffers,
     buffers: Vec<Buffer>,
     accumulators: Accumulators,
-    recycler: Recycler,
+    pub recycler: Recycler,
 }
 
 impl Workspace {

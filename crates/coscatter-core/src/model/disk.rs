@@ -32,8 +32,8 @@ pub enum DiskRequest {
     Append(BlockId, Bytes),
     /// Make the block durable. Until then, a restart does not find it.
     Seal(BlockId),
-    /// Read a sealed block's records, verified.
-    Load(BlockId),
+    /// Read a [`Batch`] of a sealed block's records, verified, from the one with this number on.
+    Load(BlockId, u64),
     /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
     Remove(BlockId),
     /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
@@ -44,6 +44,19 @@ pub enum DiskRequest {
     KeepDamaged,
 }
 
+/// A batch ends with the record that brings it to this size. It is a round trip's worth on most links, and a
+/// millisecond or two of copying.
+pub const BATCH_BYTES: usize = 2 << 20;
+
+/// Consecutive records of a stored block. It is empty only if they would lie beyond the block's end.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    /// The records.
+    pub records: Vec<Bytes>,
+    /// How many the whole block has.
+    pub total: u64,
+}
+
 /// The store's answers, in the order of the requests. An error is a sentence for the user.
 #[derive(Clone, Debug)]
 pub enum DiskReply {
@@ -52,7 +65,7 @@ pub enum DiskReply {
     /// Answers [`DiskRequest::Seal`].
     Sealed(BlockId, Result<(), String>),
     /// Answers [`DiskRequest::Load`]. After an error, the block is set aside.
-    Loaded(BlockId, Result<Vec<Bytes>, String>),
+    Loaded(BlockId, Result<Batch, String>),
     /// Answers it after an error that may pass, and so says nothing about the block.
     NotNow(BlockId, String),
 }

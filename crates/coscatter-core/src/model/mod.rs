@@ -18,7 +18,7 @@ mod stop;
 mod writes;
 
 pub use codec::Malformed;
-pub use disk::{BlockId, DiskReply, DiskRequest};
+pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use first_indices::FirstIndices;
 pub(crate) use first_indices::SubtreeIndices;

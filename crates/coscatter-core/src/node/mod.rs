@@ -75,7 +75,7 @@ impl Node {
                 council_messages: 0,
             },
             commit: Commit::new(&settings, boot.card, boot.seeds, boot.entropy, boot.uptime, &memories),
-            results: Results::new(&settings, shelf),
+            results: Results::new(&settings, shelf, workspace.recycler.clone()),
             settings,
             calls: None,
             ledger: Arc::default(),
@@ -281,7 +281,8 @@ impl Node {
         }
         let round = self.ledger.decided();
         self.mail.channels.tick(now);
-        self.results.tick(&mut self.mail, self.current.as_ref().is_some_and(|round| !round.is_uncalled()));
+        let is_in_round = self.current.as_ref().is_some_and(|round| !round.is_uncalled());
+        let busy = self.results.work(&mut self.mail, is_in_round) || busy;
         self.refuse_for_disk();
         let is_saving = self.commit.awaits_disk();
         self.commit

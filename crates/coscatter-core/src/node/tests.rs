@@ -87,8 +87,12 @@ impl Alone {
             }
             Action::Disk(DiskRequest::Remove(id)) => return drop(blocks.remove(&id)),
             Action::Disk(DiskRequest::Seal(id)) => DiskReply::Sealed(id, Ok(())),
-            Action::Disk(DiskRequest::Load(id)) => {
-                DiskReply::Loaded(id, blocks.get(&id).cloned().ok_or_else(String::new))
+            Action::Disk(DiskRequest::Load(id, first)) => {
+                let batch = |all: &Vec<Bytes>| crate::model::Batch {
+                    records: all.iter().skip(first as usize).take(2).cloned().collect(),
+                    total: all.len() as u64,
+                };
+                DiskReply::Loaded(id, blocks.get(&id).map(batch).ok_or_else(String::new))
             }
             Action::Disk(DiskRequest::Save(state)) => {
                 *saved = Some(state);

@@ -19,10 +19,11 @@ pub(super) enum Message {
     Values(Nonce, Vec<u64>),
     /// Says nothing, but must be acknowledged.
     Nudge,
-    /// Asks for a stored block. Its records come back, then `End`.
-    Fetch(Nonce, BlockId),
+    /// Asks for a batch of a stored block's records, from the one with this number on. They come back, then `End`.
+    Fetch(Nonce, BlockId, u64),
     Record(Nonce, Bytes),
-    End(Nonce),
+    /// Says how many records the whole block has: none, if the holder lacks it.
+    End(Nonce, u64),
     Refusal(Nonce, Refusal),
     /// Asks a rank of the same host whether this one is dead. Only `Died` comes back.
     Inquiry(Rank),

@@ -1,8 +1,10 @@
 //! Committed results: keeping them, reading them, and getting them back after a restart.
 
+mod assembly;
 mod deaths;
 mod debts;
 mod holders;
+mod loads;
 mod message;
 mod reader;
 mod repair;
@@ -16,23 +18,19 @@ pub(crate) use reader::Reading;
 pub(crate) use shelf::{Label, Shelf};
 
 use crate::channel::{Lane, Mail, Topic};
-use crate::combine::{Block, BlockError};
+use crate::combine::{Block, Recycler};
 use crate::model::codec::{decode, encode};
-use crate::model::{
-    BlockId, Bug, DiskRequest, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
-};
-use bytes::Bytes;
+use crate::model::{BlockId, Bug, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time};
+use assembly::Quantum;
 use deaths::Deaths;
+use loads::{Load, Loads, Purpose};
 use message::{Message, Nonce, Refusal};
 use reader::Reader;
 use repair::Repair;
 use shortage::Shortage;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// How long after [`DiskReply::NotNow`](crate::model::DiskReply::NotNow) a block is asked for again.
-const RELOAD_GAP: Duration = Duration::from_millis(200);
 
 pub(crate) struct Results {
     settings: Settings,
@@ -43,17 +41,14 @@ pub(crate) struct Results {
     reader: Reader,
     repair: Repair,
     shortage: Shortage,
-    /// The blocks that the disk is loading, and the questions that wait for each.
-    loading: BTreeMap<BlockId, Vec<(Rank, Message)>>,
-    /// Those that must be asked for again, and whether that has been warned of.
-    reloads: VecDeque<(Time, BlockId)>,
-    is_short: bool,
+    loads: Loads,
+    recycler: Recycler,
     /// Records for ranks that are catching up, waiting for room on the links.
     outbox: VecDeque<(Rank, Message)>,
 }
 
 impl Results {
-    pub fn new(settings: &Settings, shelf: Shelf) -> Results {
+    pub fn new(settings: &Settings, shelf: Shelf, recycler: Recycler) -> Results {
         Results {
             settings: *settings,
             shelf,
@@ -62,9 +57,8 @@ impl Results {
             reader: Reader::new(settings),
             repair: Repair::default(),
             shortage: Shortage::default(),
-            loading: BTreeMap::new(),
-            reloads: VecDeque::new(),
-            is_short: false,
+            loads: Loads::default(),
+            recycler,
             outbox: VecDeque::new(),
         }
     }
@@ -72,7 +66,7 @@ impl Results {
     /// An epoch begins.
     pub fn start(&mut self, mail: &mut Mail, holders: Holders, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, true);
-        self.repair.restart(mail.me, &holders, &ledger, &self.shelf);
+        self.repair.restart(mail.me, &holders, &ledger, &mut self.shelf);
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.ledger) = (Some(holders), ledger);
         self.mend(mail);
@@ -112,18 +106,10 @@ impl Results {
     }
 
     fn mend(&mut self, mail: &mut Mail) {
-        if let Some(id) =
-            self.holders.as_ref().and_then(|holders| self.repair.advance(mail, holders, &self.shelf))
-        {
-            self.load(id);
+        let Some(holders) = &self.holders else { return };
+        if let Some(id) = self.repair.advance(mail, holders, &mut self.shelf, &self.recycler) {
+            self.loads.want(id);
         }
-    }
-
-    fn load(&mut self, id: BlockId) -> &mut Vec<(Rank, Message)> {
-        self.loading.entry(id).or_insert_with(|| {
-            self.shelf.disk.push_back(DiskRequest::Load(id));
-            Vec::new()
-        })
     }
 
     pub fn read(&mut self, mail: &mut Mail, id: u64, record: Record, layout: &Layout, cells: Vec<u64>) {
@@ -155,13 +141,10 @@ impl Results {
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
             (Message::Record(nonce, record), _) => self.repair.record(from, nonce, record),
-            (Message::End(nonce), Some(holders)) => {
-                self.repair.end(mail, holders, &mut self.shelf, from, nonce);
-                self.mend(mail);
-            }
+            (Message::End(nonce, total), _) => self.repair.end_batch(from, nonce, total),
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
-            (Message::Values(..) | Message::End(_), None) | (Message::Nudge, _) => {}
+            (Message::Values(..), None) | (Message::Nudge, _) => {}
         }
         Ok(())
     }
@@ -171,10 +154,10 @@ impl Results {
     /// Whoever names a block has heard that its round committed, even if this rank has not yet.
     fn serve(&mut self, mail: &mut Mail, from: Rank, question: Message) {
         let reply = match question {
-            Message::Fetch(_, id) if self.shelf.sealed.contains(&id) => {
-                return self.load(id).push((from, question));
+            Message::Fetch(nonce, id, first) if self.shelf.sealed.contains(&id) => {
+                return self.load(Load { id, first, purpose: Purpose::Fetch(from, nonce) });
             }
-            Message::Fetch(nonce, _) => Message::End(nonce),
+            Message::Fetch(nonce, ..) => Message::End(nonce, 0),
             Message::Read { nonce, .. } if self.holders.is_none() => Message::Refusal(nonce, Refusal::NotYet),
             Message::Read { nonce, block: id, components, ref places } => {
                 let newest = self
@@ -185,7 +168,9 @@ impl Results {
                     .filter(|_| self.settings.has(Bug::UncommittedRead));
                 match newest.or(self.shelf.block(id)) {
                     Some(block) => values(block, nonce, components, places),
-                    None if self.shelf.sealed.contains(&id) => return self.load(id).push((from, question)),
+                    None if self.shelf.sealed.contains(&id) => {
+                        return self.loads.want(id).push((from, question));
+                    }
                     None if self.ledger.has_expired(id.round) => Message::Refusal(nonce, Refusal::Expired),
                     None if self.repair.wants(id) => Message::Refusal(nonce, Refusal::NotYet),
                     None => Message::Refusal(nonce, Refusal::Missing),
@@ -199,72 +184,6 @@ impl Results {
         } else {
             mail.send(from, Topic::Results, &reply);
         }
-    }
-
-    pub fn loaded(&mut self, mail: &mut Mail, id: BlockId, records: Result<Vec<Bytes>, String>) {
-        self.shelf.cached = None;
-        let whole = match records.map(|records| (shelf::assemble(&records), records)) {
-            Ok((Ok(block), records)) => Ok((block, records)),
-            Ok((Err(BlockError::NoMemory(_)), _)) => {
-                return self.load_later(mail.now, id, "there is no memory for it");
-            }
-            Ok((Err(error), _)) => Err(error.to_string()),
-            Err(error) => Err(error),
-        };
-        let waiting = self.loading.remove(&id).unwrap_or_default();
-        self.is_short = false;
-        match whole {
-            // It has expired meanwhile.
-            _ if !self.shelf.sealed.contains(&id) => {}
-            Ok((block, records)) => {
-                if id.owner != mail.me {
-                    self.shelf.cached = Some((id, Arc::new(block)));
-                } else if self.shelf.block(id).is_none() {
-                    self.shelf.hold(id, block);
-                }
-                for (to, question) in &waiting {
-                    let &Message::Fetch(nonce, _) = question else { continue };
-                    self.outbox
-                        .extend(records.iter().map(|record| (*to, Message::Record(nonce, record.clone()))));
-                    self.outbox.push_back((*to, Message::End(nonce)));
-                }
-            }
-            Err(error) => {
-                tracing::warn!(
-                    "the stored block of rank {} of round {} is unusable: {error}",
-                    id.owner,
-                    id.round
-                );
-                self.shelf.set_aside(id);
-                if self.holders.as_ref().is_some_and(|holders| holders.must_hold(mail.me, id.owner)) {
-                    self.repair.retry(mail.now, id);
-                } else {
-                    // It was a stray copy, which its owner may have come for as the last.
-                    self.shelf.keep_damaged();
-                }
-            }
-        }
-        let sent = self.shelf.sealed.contains(&id);
-        for (from, question) in
-            waiting.into_iter().filter(|(_, asked)| !sent || matches!(asked, Message::Read { .. }))
-        {
-            self.serve(mail, from, question);
-        }
-        if let Some(holders) = &self.holders {
-            self.repair.loaded(mail.me, holders, &self.shelf, id);
-        }
-        self.mend(mail);
-    }
-
-    pub fn load_later(&mut self, now: Time, id: BlockId, error: &str) {
-        if !std::mem::replace(&mut self.is_short, true) {
-            tracing::warn!(
-                "cannot load the block of rank {} of round {} for now: {error}",
-                id.owner,
-                id.round
-            );
-        }
-        self.reloads.push_back((now + RELOAD_GAP, id));
     }
 
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
@@ -284,23 +203,27 @@ impl Results {
         self.mend(mail);
     }
 
-    pub fn tick(&mut self, mail: &mut Mail, is_in_round: bool) {
+    /// Runs what is due, and a quantum of decoding and of freeing. True if there is more to do at once.
+    pub fn work(&mut self, mail: &mut Mail, is_in_round: bool) -> bool {
         self.reader.tick(mail);
         if self.holders.as_ref().is_some_and(|it| self.repair.tick(mail, it, &self.shelf, is_in_round)) {
             self.mend(mail);
         }
         self.shortage.watch(mail.now, &self.repair);
-        while let Some((_, id)) = self.reloads.pop_front_if(|(at, _)| *at <= mail.now) {
-            self.shelf.disk.push_back(DiskRequest::Load(id));
+        self.reload(mail);
+        let mut quantum = Quantum::new();
+        self.build(mail, &mut quantum);
+        if self.holders.as_ref().is_some_and(|it| self.repair.work(mail, it, &mut self.shelf, &mut quantum)) {
+            self.mend(mail);
         }
         while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.room_bytes() > 0) {
             mail.send_bytes(to, Lane::Bulk, encode(&(Topic::Results, message)).into());
         }
+        self.recycler.free_some() || quantum.is_spent() || self.loads.can_begin()
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let reload = self.reloads.front().map(|(at, _)| *at);
-        [self.reader.wake_at, self.repair.wake_at(), reload].into_iter().flatten().min()
+        [self.reader.wake_at, self.repair.wake_at(), self.loads.wake_at()].into_iter().flatten().min()
     }
 
     /// The next read that has ended.

@@ -4,14 +4,15 @@
 //! Invariant: each such block is sealed on this rank's disk, or is still wanted, or every other holder has said that it
 //! has none. A step that fails is tried again, and while any block is wanted the rank starts no round.
 //!
-//! Several holders are asked at once, and while earlier blocks are being synced. Each is asked for one block at a
-//! time, since it has that block in memory until it is sent.
+//! Several holders are asked at once, and while earlier blocks are being synced. Each is asked for one batch at a
+//! time, since it has that in memory until it is sent. Records go to the disk as soon as they have been checked.
 
+use super::assembly::{Assembly, Quantum};
 use super::holders::Holders;
 use super::message::{Message, Nonce};
-use super::shelf::{Shelf, assemble, is_kept};
+use super::shelf::{Shelf, is_kept};
 use crate::channel::{Mail, Topic};
-use crate::combine::BlockError;
+use crate::combine::{BlockError, Recycler};
 use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, Time, mix};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -53,21 +54,30 @@ struct Fetch {
     want: Want,
     nonce: Nonce,
     ends: Option<[Incarnation; 2]>,
-    records: Vec<Bytes>,
+    assembly: Assembly,
+}
+
+impl Fetch {
+    fn ask(&mut self, mail: &mut Mail, holder: Rank) {
+        if let Some(first) = self.assembly.ask() {
+            mail.send(holder, Topic::Results, &Message::Fetch(self.nonce, self.want.id, first));
+        }
+    }
 }
 
 impl Repair {
-    pub fn restart(&mut self, me: Rank, holders: &Holders, ledger: &Ledger, shelf: &Shelf) {
+    pub fn restart(&mut self, me: Rank, holders: &Holders, ledger: &Ledger, shelf: &mut Shelf) {
         if self.nonce == 0 {
             self.nonce = mix(holders.roster.cards()[me.index()].incarnation.0);
         }
+        self.fetching.values().for_each(|fetch| shelf.remove_stored(fetch.want.id));
         (self.to_load, self.to_fetch, self.fetching, self.to_retry, self.lost) = Default::default();
         if holders.durability != Durability::Stored {
             return;
         }
         let wards = holders.roster.topology().wards(me);
-        // A rank that is catching up is in no round, so the bound leaves it 6 blocks and 2 for each ward. It may
-        // be sending one to each ward and to its partner, have one cached for reads, and be assembling one.
+        // A rank that is catching up is in no round, so the bound leaves it 6 blocks and 2 for each ward. Besides
+        // these, it may be sending a batch to each ward and to its partner, and have one block cached for reads.
         self.room = (wards.len() + 2).min(MOST_IN_TRANSIT);
         for owner in wards.into_iter().chain([me]) {
             for record in ledger.kept() {
@@ -147,16 +157,26 @@ impl Repair {
     }
 
     /// Asks for as many blocks as there is room for. Gives the block that should be loading, if any.
-    pub fn advance(&mut self, mail: &mut Mail, holders: &Holders, shelf: &Shelf) -> Option<BlockId> {
+    pub fn advance(
+        &mut self,
+        mail: &mut Mail,
+        holders: &Holders,
+        shelf: &mut Shelf,
+        recycler: &Recycler,
+    ) -> Option<BlockId> {
         while let Some((holder, want)) = self.next() {
             if shelf.sealed.contains(&want.id) {
                 self.queue(mail.me, holders, shelf, want);
                 continue;
             }
             self.nonce = self.nonce.wrapping_sub(1);
-            mail.send(holder, Topic::Results, &Message::Fetch(self.nonce, want.id));
-            let ends = mail.channels.ends(holder);
-            self.fetching.insert(holder, Fetch { want, nonce: self.nonce, ends, records: Vec::new() });
+            // An earlier writing of it may have been left unfinished.
+            shelf.remove_stored(want.id);
+            let assembly =
+                if want.id.owner == mail.me { Assembly::building(recycler) } else { Assembly::checking() };
+            let mut fetch = Fetch { want, nonce: self.nonce, ends: mail.channels.ends(holder), assembly };
+            fetch.ask(mail, holder);
+            self.fetching.insert(holder, fetch);
         }
         self.to_load.front().copied()
     }
@@ -184,32 +204,61 @@ impl Repair {
         }
     }
 
+    fn assembly(&mut self, from: Rank, nonce: Nonce) -> Option<&mut Assembly> {
+        self.fetching.get_mut(&from).filter(|fetch| fetch.nonce == nonce).map(|fetch| &mut fetch.assembly)
+    }
+
     pub fn record(&mut self, from: Rank, nonce: Nonce, record: Bytes) {
-        if let Some(fetch) = self.fetching.get_mut(&from).filter(|fetch| fetch.nonce == nonce) {
-            fetch.records.push(record);
+        if let Some(assembly) = self.assembly(from, nonce) {
+            assembly.push(record);
         }
     }
 
-    /// A holder has sent all that it has of a block, which may be nothing.
-    pub fn end(&mut self, mail: &mut Mail, holders: &Holders, shelf: &mut Shelf, from: Rank, nonce: Nonce) {
-        let ended = self.fetching.extract_if(from..=from, |_, fetch| fetch.nonce == nonce).next();
-        let Some((_, Fetch { want: Want { id, misses }, ends, records, .. })) = ended else { return };
-        let block = match assemble(&records) {
-            Ok(block) => block,
-            Err(BlockError::NoMemory(_)) => return self.retry(mail.now, id),
-            Err(_) => {
-                // If either has taken a new name, some records were lost with the channel.
-                let misses = misses + usize::from(mail.channels.ends(from) == ends);
-                return self.queue(mail.me, holders, shelf, Want { id, misses });
-            }
-        };
-        if id.owner == mail.me {
-            shelf.hold(id, block);
+    pub fn end_batch(&mut self, from: Rank, nonce: Nonce, total: u64) {
+        if let Some(assembly) = self.assembly(from, nonce) {
+            assembly.end_batch(total);
         }
-        shelf.remove_stored(id);
-        records.into_iter().for_each(|record| shelf.append(id, record));
-        shelf.seal(id);
-        self.sealing.insert(id);
+    }
+
+    /// Checks and stores the records that have come, and asks for more. True if a fetch has ended.
+    pub fn work(
+        &mut self,
+        mail: &mut Mail,
+        holders: &Holders,
+        shelf: &mut Shelf,
+        quantum: &mut Quantum,
+    ) -> bool {
+        let mut ended = Vec::new();
+        for (&holder, fetch) in &mut self.fetching {
+            match fetch.assembly.work(quantum, |record| shelf.append(fetch.want.id, record)).transpose() {
+                None => fetch.ask(mail, holder),
+                Some(outcome) => ended.push((holder, fetch.want, fetch.ends, outcome)),
+            }
+        }
+        let has_ended = !ended.is_empty();
+        for (holder, Want { id, misses }, ends, outcome) in ended {
+            self.fetching.remove(&holder);
+            match outcome {
+                Ok(block) => {
+                    if id.owner == mail.me {
+                        shelf.hold(id, block);
+                    }
+                    shelf.seal(id);
+                    self.sealing.insert(id);
+                }
+                Err(BlockError::NoMemory(_)) => {
+                    shelf.remove_stored(id);
+                    self.retry(mail.now, id);
+                }
+                Err(BlockError::Malformed(_)) => {
+                    shelf.remove_stored(id);
+                    // If either has taken a new name, some records were lost with the channel.
+                    let misses = misses + usize::from(mail.channels.ends(holder) == ends);
+                    self.queue(mail.me, holders, shelf, Want { id, misses });
+                }
+            }
+        }
+        has_ended
     }
 
     /// The disk has answered for a block. True if it was a fetched one.

@@ -1,8 +1,8 @@
 //! The blocks that this rank holds, in memory and on its disk.
 
-use crate::combine::{Block, BlockError, Piece, Recycler, Run};
-use crate::model::codec::{decode, encode};
-use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Spec};
+use crate::combine::Block;
+use crate::model::codec::encode;
+use crate::model::{BlockId, DiskRequest, Ledger, Spec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -105,16 +105,4 @@ impl Shelf {
 
 pub(super) fn is_kept(ledger: &Ledger, id: BlockId) -> bool {
     ledger.kept().iter().any(|record| record.block(id.owner) == id)
-}
-
-/// The block that these records of a store describe. Lack of memory says nothing against them, and may pass.
-pub(super) fn assemble(records: &[Bytes]) -> Result<Block, BlockError> {
-    let (label, pieces) = records.split_first().ok_or(Malformed("a block without a label"))?;
-    let Label { spec, values, .. } = decode(label)?;
-    let (mut block, mut run) = (Block::new(spec.ty, values, spec.fill, &Recycler::default()), Run::default());
-    for bytes in pieces {
-        let Piece { offset, width } = Piece::decode(spec.ty, bytes, &mut run)?;
-        block.insert(offset, width, &run)?;
-    }
-    if block.is_covered() { Ok(block) } else { Err(Malformed("the pieces don't make a whole block").into()) }
 }

@@ -5,7 +5,7 @@ use crate::agenda::{Draw, Due, Pid, us};
 use crate::disk::Health;
 use crate::mangle;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
+use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest};
 use coscatter_core::node::Event;
 
 const MAX_SAVED_BYTES: usize = 60 << 10;
@@ -19,7 +19,7 @@ impl Job {
                 self.cue(pid, Cue::Save);
             }
             DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
-            DiskRequest::Load(_) => self.cue(pid, Cue::Load),
+            DiskRequest::Load(..) => self.cue(pid, Cue::Load),
             _ => {}
         }
         self.processes[pid].disk.queue.push_back(request);
@@ -54,7 +54,9 @@ impl Job {
         let is_sound = process.disk.health == Health::Sound;
         match &mut reply {
             DiskReply::Loaded(id, Err(_)) if !is_sound => self.judge.losses.spoil(*id),
-            DiskReply::Loaded(_, Ok(records)) if self.forger.is_some() && self.agenda.rng.one_in(4) => {
+            DiskReply::Loaded(_, Ok(Batch { records, .. }))
+                if self.forger.is_some() && !records.is_empty() && self.agenda.rng.one_in(4) =>
+            {
                 let at = self.agenda.rng.u32(..records.len() as u32) as usize;
                 records[at] = mangle::mutate(&mut self.agenda.rng, &records[at]);
             }

@@ -15,6 +15,8 @@ fn move_rank_0(seed: u64, weather: Weather) -> Result<Duration> {
         trial.commit(round)?;
     }
     let (start, failed) = (trial.now(), trial.job.judge.witnesses[0].decided.next());
+    if std::env::var("TR").is_ok() {
+        trial.job.trace = 2;
     trial.job.kill(0);
     let disk = std::mem::take(&mut trial.job.processes[0].disk);
     trial.job.start(Rank(0), 1, disk);

@@ -2,22 +2,35 @@
 //!
 //! Rounds can fail for other reasons while a disk hangs. Each would leave its blocks waiting here, without
 //! limit. So the records of a block are dropped as soon as it is to be removed.
+//!
+//! Records alone need no answer, so they wait here until they are worth waking the thread for.
 
-use coscatter_core::model::DiskRequest::{self, Append, Remove};
+use coscatter_core::model::DiskRequest::{self, Append, Remove, Save, Seal};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+const WAKE_BYTES: usize = 512 << 10;
+const WAKE_REQUESTS: usize = 1024;
+
 #[derive(Default)]
-pub(super) struct Backlog(Mutex<Vec<DiskRequest>>);
+pub(super) struct Backlog(Mutex<Waiting>);
+
+#[derive(Default)]
+struct Waiting {
+    requests: Vec<DiskRequest>,
+    /// Of the records that have been added.
+    bytes: usize,
+    is_due: bool,
+}
 
 impl Backlog {
-    fn lock(&self) -> MutexGuard<'_, Vec<DiskRequest>> {
+    fn lock(&self) -> MutexGuard<'_, Waiting> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// True if nothing was waiting before, so that the thread must be told.
+    /// True if what waits has just become due, so that somebody must take it.
     pub fn add(&self, requests: Vec<DiskRequest>) -> bool {
-        let mut waiting = self.lock();
-        let was_empty = waiting.is_empty();
+        let Waiting { requests: waiting, bytes, is_due } = &mut *self.lock();
+        let was_due = *is_due;
         for request in requests {
             if let Remove(id) = request {
                 let is_its = |other: &DiskRequest| matches!(other, Append(its, _) if *its == id);
@@ -27,12 +40,25 @@ impl Backlog {
                     waiting.retain(|other| !is_its(other));
                 }
             }
+            match &request {
+                Append(_, record) => *bytes += record.len(),
+                _ => *is_due = true,
+            }
             waiting.push(request);
         }
-        was_empty
+        *is_due |= *bytes >= WAKE_BYTES || waiting.len() >= WAKE_REQUESTS;
+        *is_due && !was_due
     }
 
     pub fn take(&self) -> Vec<DiskRequest> {
-        std::mem::take(&mut self.lock())
+        std::mem::take(&mut *self.lock()).requests
+    }
+
+    /// Takes what waits, if it is only the work of rounds and has at most so many bytes of records.
+    pub fn take_light(&self, most_bytes: usize) -> Option<Vec<DiskRequest>> {
+        let mut waiting = self.lock();
+        let is_light = |request: &DiskRequest| matches!(request, Append(..) | Seal(_) | Save(_) | Remove(_));
+        (waiting.bytes <= most_bytes && waiting.requests.iter().all(is_light))
+            .then(|| std::mem::take(&mut *waiting).requests)
     }
 }

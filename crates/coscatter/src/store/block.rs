@@ -7,13 +7,16 @@
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
-use coscatter_core::model::{BlockId, EpochId, Rank, Round};
-use std::io::{self, ErrorKind, Read, Write};
+use coscatter_core::model::{BATCH_BYTES, Batch, BlockId, EpochId, Rank, Round};
+use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
 
 pub(super) const TITLE_BYTES: usize = 28;
 pub(super) const HEADER_BYTES: usize = 12;
 /// The length that marks the trailer.
 const TRAILER: u32 = u32::MAX;
+/// Records are gathered up to this size or number for one system call. They are not copied for that.
+const GATHER_BYTES: usize = 512 << 10;
+const GATHER_RECORDS: usize = 256;
 
 /// A block's id, and a stamp that tells this writing of the file from earlier ones.
 #[derive(Clone, Copy)]
@@ -37,47 +40,91 @@ impl Title {
 
     fn header(&self, number: u64, length: u32, record_sum: u32) -> [u8; HEADER_BYTES] {
         let (length, record_sum) = (length.to_le_bytes(), record_sum.to_le_bytes());
-        let covered = [&self.0[..], &number.to_le_bytes(), &length, &record_sum].concat();
+        let mut covered = [0; TITLE_BYTES + 16];
+        let mut out = &mut covered[..];
+        [&self.0[..], &number.to_le_bytes(), &length, &record_sum].iter().for_each(|it| out.put_slice(it));
         bytemuck::cast([length, record_sum, checksum(&covered).to_le_bytes()])
+    }
+}
+
+/// A sparse index of a block's file: it has the place of one record in each batch.
+#[derive(Debug, PartialEq)]
+pub(super) struct Index {
+    /// Numbers of records and their offsets, ascending.
+    starts: Vec<(u64, u64)>,
+    records: u64,
+    /// Where the last record ends.
+    end: u64,
+}
+
+impl Index {
+    fn new() -> Index {
+        let end = (FORMAT_BYTES + TITLE_BYTES) as u64;
+        Index { starts: vec![(0, end)], records: 0, end }
+    }
+
+    fn push(&mut self, length: usize) {
+        self.records += 1;
+        self.end += (HEADER_BYTES + length) as u64;
+        if self.starts.last().is_some_and(|&(_, start)| self.end - start >= BATCH_BYTES as u64) {
+            self.starts.push((self.records, self.end));
+        }
+    }
+
+    /// The size of the block, with its trailer.
+    pub fn bytes(&self) -> u64 {
+        self.end + HEADER_BYTES as u64
     }
 }
 
 pub(super) struct Encoder<W> {
     pub out: W,
+    pub index: Index,
+    pub written_bytes: u64,
     title: Title,
-    records: u64,
-    bytes: usize,
+    /// The records that have yet to be written, each with its header.
+    gathered: Vec<([u8; HEADER_BYTES], Bytes)>,
 }
 
 impl<W: Write> Encoder<W> {
     pub fn new(out: W, id: BlockId, stamp: u64) -> Encoder<W> {
-        Encoder { out, title: Title::new(id, stamp), records: 0, bytes: 0 }
+        let (index, title) = (Index::new(), Title::new(id, stamp));
+        Encoder { out, index, written_bytes: 0, title, gathered: Vec::new() }
     }
 
-    pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
+    pub fn append(&mut self, record: Bytes) -> io::Result<()> {
         let length = u32::try_from(record.len()).ok().filter(|&length| length != TRAILER);
-        self.put_header(length.ok_or_else(|| io::Error::other("a record is too long"))?, checksum(record))?;
-        self.put(record)
+        let length = length.ok_or_else(|| io::Error::other("a record is too long"))?;
+        let header = self.title.header(self.index.records, length, checksum(&record));
+        self.index.push(record.len());
+        self.gathered.push((header, record));
+        let is_full = self.index.end - self.written_bytes >= GATHER_BYTES as u64;
+        if is_full || self.gathered.len() == GATHER_RECORDS { self.write() } else { Ok(()) }
     }
 
-    /// Writes the trailer, and gives the block's size.
-    pub fn finish(&mut self) -> io::Result<usize> {
-        self.put_header(TRAILER, 0).and_then(|()| self.out.flush()).map(|()| self.bytes)
+    /// Writes the rest, and the trailer.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.gathered.push((self.title.header(self.index.records, TRAILER, 0), Bytes::new()));
+        self.write()
     }
 
-    fn put_header(&mut self, length: u32, record_sum: u32) -> io::Result<()> {
-        let (title, number) = (self.title, self.records);
-        self.records += 1;
-        if number == 0 {
-            self.put(&BLOCK_FORMAT.header())?;
-            self.put(&title.0)?;
+    fn write(&mut self) -> io::Result<()> {
+        let format = BLOCK_FORMAT.header();
+        let start = [&format[..], &self.title.0].into_iter().filter(|_| self.written_bytes == 0);
+        let records = self.gathered.iter().flat_map(|(header, record)| [&header[..], record]);
+        let mut slices: Vec<_> = start.chain(records).map(IoSlice::new).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            let bytes = match self.out.write_vectored(rest) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                written => written?,
+            };
+            self.written_bytes += bytes as u64;
+            IoSlice::advance_slices(&mut rest, bytes);
         }
-        self.put(&title.header(number, length, record_sum))
-    }
-
-    fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.bytes += bytes.len();
-        self.out.write_all(bytes)
+        self.gathered.clear();
+        Ok(())
     }
 }
 
@@ -91,31 +138,67 @@ pub(super) fn damaged() -> io::Error {
 }
 
 /// Hands over the records one at a time. They belong to an intact block only if its id follows.
-pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::Result<BlockId> {
-    let cut_short =
-        |error: io::Error| if error.kind() == ErrorKind::UnexpectedEof { damaged() } else { error };
+pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::Result<(BlockId, Index)> {
+    let (title, mut index) = (read_title(&mut input)?, Index::new());
+    while let Some(record) = read_record(&mut input, &title, index.records)? {
+        index.push(record.len());
+        take(record);
+    }
+    Ok((title.id(), index))
+}
+
+/// The records of a block from number `first` until the index's next entry.
+pub(super) fn decode_batch(
+    mut input: impl Read + Seek,
+    id: BlockId,
+    index: &Index,
+    first: u64,
+) -> io::Result<Batch> {
+    let title = Some(read_title(&mut input)?).filter(|title| title.id() == id).ok_or_else(damaged)?;
+    let next = index.starts.partition_point(|&(number, _)| number <= first);
+    let ((start, offset), total) = (index.starts[next - 1], index.records);
+    let end = index.starts.get(next).map_or(total, |&(number, _)| number);
+    input.seek(SeekFrom::Start(offset))?;
+    let mut records = Vec::new();
+    for number in start..end {
+        let record = read_record(&mut input, &title, number)?.ok_or_else(damaged)?;
+        records.extend((number >= first).then_some(record));
+    }
+    if end == total && read_record(&mut input, &title, total)?.is_some() {
+        return Err(damaged());
+    }
+    Ok(Batch { records, total })
+}
+
+fn cut_short(error: io::Error) -> io::Error {
+    if error.kind() == ErrorKind::UnexpectedEof { damaged() } else { error }
+}
+
+fn read_title(input: &mut impl Read) -> io::Result<Title> {
     let (mut format, mut title) = ([0; FORMAT_BYTES], Title([0; TITLE_BYTES]));
     input.read_exact(&mut format).map_err(cut_short)?;
     BLOCK_FORMAT.body(&format).ok_or_else(damaged)?;
     input.read_exact(&mut title.0).map_err(cut_short)?;
-    for number in 0.. {
-        let mut header = [0; HEADER_BYTES];
-        input.read_exact(&mut header).map_err(cut_short)?;
-        let mut fields = &header[..];
-        let (length, record_sum) = (fields.get_u32_le(), fields.get_u32_le());
-        if header != title.header(number, length, record_sum) {
-            return Err(damaged());
-        }
-        if length == TRAILER {
-            break;
-        }
-        let mut record = Vec::new();
-        record.try_reserve_exact(length as usize)?;
-        input.by_ref().take(length.into()).read_to_end(&mut record)?;
-        if record.len() != length as usize || checksum(&record) != record_sum {
-            return Err(damaged());
-        }
-        take(record.into());
+    Ok(title)
+}
+
+/// Gives nothing for the trailer.
+fn read_record(input: &mut impl Read, title: &Title, number: u64) -> io::Result<Option<Bytes>> {
+    let mut header = [0; HEADER_BYTES];
+    input.read_exact(&mut header).map_err(cut_short)?;
+    let mut fields = &header[..];
+    let (length, record_sum) = (fields.get_u32_le(), fields.get_u32_le());
+    if header != title.header(number, length, record_sum) {
+        return Err(damaged());
     }
-    Ok(title.id())
+    if length == TRAILER {
+        return Ok(None);
+    }
+    let mut record = Vec::new();
+    record.try_reserve_exact(length as usize)?;
+    input.take(length.into()).read_to_end(&mut record)?;
+    if record.len() != length as usize || checksum(&record) != record_sum {
+        return Err(damaged());
+    }
+    Ok(Some(record.into()))
 }

@@ -1,40 +1,54 @@
 //! The files of a store's blocks, one block to a file.
 //!
-//! Overwriting a file and syncing it is several times cheaper than making one, which is most of what
-//! a small round costs. So files have numbers for names, and the small ones are used again.
+//! Overwriting a file and syncing it is several times cheaper than making one, whose pages and extents must be
+//! allocated, and later freed. So files have numbers for names, and are used again.
+//!
+//! A block is written back while it grows, so that its seal has only the tail to wait for.
 
-use super::block::{self, Encoder};
+use super::block::{self, Encoder, Index};
 use super::folder::{Folder, unreadable};
 use super::quarantine::Quarantine;
 use bytes::Bytes;
-use coscatter_core::model::BlockId;
+use coscatter_core::model::{Batch, BlockId};
 use rustix::fs::OFlags;
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 
 pub(super) const PREFIX: &str = "block-";
-/// A block up to this size takes one write, and its file is used again.
-const SMALL_BYTES: usize = 64 << 10;
+/// A file up to this size is always worth keeping for another block.
+const SMALL_BYTES: u64 = 64 << 10;
 const MAX_SPARES: usize = 4;
+const READ_BYTES: usize = 16 << 10;
+/// Write-back is started for aligned ranges of this size: large enough for a disk, and no page is written twice.
+const WRITE_BACK_BYTES: u64 = 256 << 10;
+
+/// A file, which may be longer than the block in it.
+struct Named {
+    name: String,
+    bytes: u64,
+}
 
 /// A block that is being written.
 struct Draft {
-    name: String,
-    encoder: Encoder<BufWriter<File>>,
+    file: Named,
+    encoder: Encoder<File>,
+    /// How far write-back has been started.
+    written_back: u64,
 }
 
 struct Sealed {
-    name: String,
-    small: bool,
+    file: Named,
+    index: Index,
 }
 
 pub(super) struct Files {
     /// The blocks that are being written, or the first error that each met.
     drafts: HashMap<BlockId, io::Result<Draft>>,
     sealed: HashMap<BlockId, Sealed>,
-    /// Small files that hold no block.
-    spares: Vec<String>,
+    /// Files that hold no block.
+    spares: Vec<Named>,
     /// Counts on from a random start, and gives the stamps and the names of new files.
     stamp: u64,
     /// Files have been made since the folder was last synced.
@@ -51,11 +65,16 @@ impl Files {
         let (mut sealed, mut blocks) = (HashMap::new(), Vec::new());
         for name in folder.names()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
             let mut first = None;
-            let verified = read(folder, &name, |record| _ = first.get_or_insert(record));
-            // A process may have crashed between writing the trailer and syncing it.
-            match verified.and_then(|(id, file)| file.sync_data().map(|()| id)) {
-                Ok(id) if !sealed.contains_key(&id) => {
-                    sealed.insert(id, Sealed { name, small: false });
+            let verify = |file: File| {
+                let input = BufReader::with_capacity(READ_BYTES, &file);
+                let (id, index) = block::decode(input, |record| _ = first.get_or_insert(record))?;
+                // A process may have crashed between writing the trailer and syncing it.
+                file.sync_data()?;
+                Ok((id, index, file.metadata()?.len()))
+            };
+            match folder.open(&name, OFlags::RDONLY).and_then(verify) {
+                Ok((id, index, bytes)) if !sealed.contains_key(&id) => {
+                    sealed.insert(id, Sealed { file: Named { name, bytes }, index });
                     blocks.push((id, first.unwrap_or_default()));
                 }
                 Err(error) if !is_beyond_repair(&error) => return Err(unreadable(&name, &error)),
@@ -69,48 +88,46 @@ impl Files {
         Ok((Files { drafts: HashMap::new(), sealed, spares: Vec::new(), stamp, new_names: false }, blocks))
     }
 
-    pub fn append(&mut self, folder: &Folder, id: BlockId, record: &[u8]) {
+    pub fn append(&mut self, folder: &Folder, id: BlockId, record: Bytes) {
         let draft = self.drafts.remove(&id).unwrap_or_else(|| self.start(folder, id));
-        // The disk may be full, so after an error the space is given back now, and not at the seal.
-        let draft = draft.and_then(|mut draft| match draft.encoder.append(record) {
-            Ok(()) => Ok(draft),
-            Err(error) => {
-                draft.abandon(folder);
-                Err(error)
-            }
-        });
-        self.drafts.insert(id, draft);
+        self.drafts.insert(id, draft.and_then(|draft| draft.attempt(folder, |it| it.append(record))));
+    }
+
+    /// Writes the end of a block, and sets the disk to work on it. An error shows in [`Files::seal`].
+    pub fn finish(&mut self, folder: &Folder, id: BlockId) {
+        if let Some(draft) = self.drafts.remove(&id) {
+            self.drafts.insert(id, draft.and_then(|draft| draft.attempt(folder, Draft::finish)));
+        }
     }
 
     fn start(&mut self, folder: &Folder, id: BlockId) -> io::Result<Draft> {
         self.stamp = self.stamp.wrapping_add(1);
-        let spare = self.spares.pop().and_then(|name| Some((folder.open(&name, OFlags::WRONLY).ok()?, name)));
-        let (file, name) = match spare {
+        let spare = self.spares.pop().and_then(|it| Some((folder.open(&it.name, OFlags::WRONLY).ok()?, it)));
+        let (out, file) = match spare {
             Some(spare) => spare,
             None => {
                 let name = format!("{PREFIX}{:016x}", self.stamp);
                 self.new_names = true;
-                (folder.open(&name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?, name)
+                (
+                    folder.open(&name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?,
+                    Named { name, bytes: 0 },
+                )
             }
         };
-        Ok(Draft { name, encoder: Encoder::new(BufWriter::with_capacity(SMALL_BYTES, file), id, self.stamp) })
+        Ok(Draft { file, encoder: Encoder::new(out, id, self.stamp), written_back: 0 })
     }
 
-    /// Syncs a block's file, or removes it. The block is durable after [`Files::sync_names`].
+    /// Syncs a finished block's file, or removes it. The block is durable after [`Files::sync_names`].
     pub fn seal(&mut self, folder: &Folder, id: BlockId) -> io::Result<()> {
-        let mut draft =
-            self.drafts.remove(&id).ok_or_else(|| io::Error::other("the block has no records"))??;
-        let synced = draft.encoder.finish().and_then(|bytes| {
-            draft.encoder.out.get_ref().sync_data()?;
+        let draft = self.drafts.remove(&id).ok_or_else(|| io::Error::other("the block has no records"))??;
+        let draft = draft.attempt(folder, |draft| {
+            draft.encoder.out.sync_data()?;
             // An earlier writing of this block must stand until this one can be found.
-            if self.sealed.contains_key(&id) {
-                self.sync_names(folder)?;
-            }
-            Ok(Sealed { name: draft.name.clone(), small: bytes <= SMALL_BYTES })
-        });
-        let sealed = synced.inspect_err(|_| draft.abandon(folder))?;
-        if let Some(earlier) = self.sealed.insert(id, sealed) {
-            self.release(folder, earlier);
+            if self.sealed.contains_key(&id) { self.sync_names(folder) } else { Ok(()) }
+        })?;
+        if let Some(earlier) = self.sealed.insert(id, Sealed { file: draft.file, index: draft.encoder.index })
+        {
+            self.release(folder, id, earlier.file);
         }
         Ok(())
     }
@@ -123,54 +140,100 @@ impl Files {
         folder.check_present()
     }
 
-    /// The records of a sealed block, verified.
-    pub fn load(&self, folder: &Folder, id: BlockId) -> io::Result<Vec<Bytes>> {
+    /// A batch of a sealed block, verified.
+    pub fn load(&self, folder: &Folder, id: BlockId, first: u64) -> io::Result<Batch> {
         let sealed = self
             .sealed
             .get(&id)
             .ok_or_else(|| io::Error::new(ErrorKind::NotFound, "there is no such block"))?;
-        let mut records = Vec::new();
-        let explain = |error| if is_beyond_repair(&error) { error } else { unreadable(&sealed.name, &error) };
-        let (found, _) = read(folder, &sealed.name, |record| records.push(record)).map_err(explain)?;
-        if found == id { Ok(records) } else { Err(block::damaged()) }
+        let (name, index) = (&sealed.file.name, &sealed.index);
+        let read = |file| block::decode_batch(BufReader::with_capacity(READ_BYTES, file), id, index, first);
+        let batch = folder.open(name, OFlags::RDONLY).and_then(read);
+        batch.map_err(|error| if is_beyond_repair(&error) { error } else { unreadable(name, &error) })
+    }
+
+    /// The size of the largest file, which bounds what it costs to cut or remove one.
+    pub fn largest_bytes(&self) -> u64 {
+        let drafts = self.drafts.values().flatten().map(|it| it.file.bytes.max(it.encoder.index.bytes()));
+        let others = self.sealed.values().map(|it| &it.file).chain(&self.spares).map(|it| it.bytes);
+        drafts.chain(others).max().unwrap_or(0)
+    }
+
+    pub fn remove_spares(&mut self, folder: &Folder) {
+        self.spares.drain(..).for_each(|spare| folder.remove(&spare.name));
     }
 
     pub fn remove(&mut self, folder: &Folder, id: BlockId) {
         if let Some(Ok(draft)) = self.drafts.remove(&id) {
-            draft.abandon(folder);
+            folder.remove(&draft.file.name);
         }
         if let Some(sealed) = self.sealed.remove(&id) {
-            self.release(folder, sealed);
+            self.release(folder, id, sealed.file);
         }
     }
 
     pub fn set_aside(&mut self, folder: &Folder, quarantine: &mut Quarantine, id: BlockId) {
         if let Some(sealed) = self.sealed.remove(&id) {
-            quarantine.take(folder, &sealed.name);
+            quarantine.take(folder, &sealed.file.name);
         }
     }
 
-    fn release(&mut self, folder: &Folder, Sealed { name, small }: Sealed) {
-        let erase = || folder.open(&name, OFlags::WRONLY)?.write_all(&block::erased());
-        if small && self.spares.len() < MAX_SPARES && erase().is_ok() {
-            self.spares.push(name);
+    /// A large file is kept only if a later round had a use for as much. So the room of a failed round, which may
+    /// have filled the disk, comes back at once.
+    fn release(&mut self, folder: &Folder, id: BlockId, file: Named) {
+        let later = self.sealed.iter().filter(|(other, _)| other.round > id.round);
+        let is_wanted = fits(file.bytes, later.map(|(_, it)| it.index.bytes()).max().unwrap_or(0));
+        let erase = || folder.open(&file.name, OFlags::WRONLY)?.write_all(&block::erased());
+        if is_wanted && self.spares.len() < MAX_SPARES && erase().is_ok() {
+            self.spares.push(file);
         } else {
-            folder.remove(&name);
+            folder.remove(&file.name);
         }
     }
+}
+
+/// Whether a file wastes little room on a block. Cutting it to fit each would cost what reuse saves.
+fn fits(file_bytes: u64, block_bytes: u64) -> bool {
+    file_bytes <= SMALL_BYTES.max(block_bytes + block_bytes / 4)
 }
 
 impl Draft {
-    fn abandon(self, folder: &Folder) {
-        // Taking the writer apart drops its buffer unwritten.
-        drop(self.encoder.out.into_parts());
-        folder.remove(&self.name);
+    /// The disk may be full, so after an error the space is given back now, and not at the seal.
+    fn attempt(
+        mut self,
+        folder: &Folder,
+        step: impl FnOnce(&mut Draft) -> io::Result<()>,
+    ) -> io::Result<Draft> {
+        step(&mut self).inspect_err(|_| folder.remove(&self.file.name)).map(|()| self)
     }
-}
 
-fn read(folder: &Folder, name: &str, take: impl FnMut(Bytes)) -> io::Result<(BlockId, File)> {
-    let file = folder.open(name, OFlags::RDONLY)?;
-    Ok((block::decode(BufReader::with_capacity(SMALL_BYTES, &file), take)?, file))
+    fn append(&mut self, record: Bytes) -> io::Result<()> {
+        self.encoder.append(record)?;
+        self.write_back(self.encoder.written_bytes / WRITE_BACK_BYTES * WRITE_BACK_BYTES);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
+        self.encoder.finish()?;
+        let bytes = self.encoder.index.bytes();
+        self.file.bytes = self.file.bytes.max(bytes);
+        if !fits(self.file.bytes, bytes) {
+            self.encoder.out.set_len(bytes)?;
+            self.file.bytes = bytes;
+        }
+        self.write_back(bytes);
+        Ok(())
+    }
+
+    /// Only starts it. This waits for no result, so it leaves any error for the sync to report.
+    fn write_back(&mut self, end: u64) {
+        let start = std::mem::replace(&mut self.written_back, end);
+        if start < end {
+            let (file, flags) = (self.encoder.out.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
+            // SAFETY: it takes no pointer, and the file is open.
+            unsafe { libc::sync_file_range(file, start as _, (end - start) as _, flags) };
+        }
+    }
 }
 
 /// Whether a file is empty, or is a spare.

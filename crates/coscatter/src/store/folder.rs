@@ -117,6 +117,12 @@ impl Folder {
         self.directory.sync_all()
     }
 
+    /// Whether it is on a tmpfs, where no call waits for a device.
+    pub fn is_in_memory(&self) -> bool {
+        rustix::fs::fstatfs(&self.directory)
+            .is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord)
+    }
+
     /// Writing to a deleted file succeeds, and stores nothing.
     pub fn check_present(&self) -> io::Result<()> {
         if self.lock.metadata()?.nlink() > 0 {

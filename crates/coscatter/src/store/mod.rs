@@ -11,6 +11,7 @@ mod folder;
 mod format;
 mod job;
 mod quarantine;
+mod serving;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -18,11 +19,9 @@ mod tests;
 pub(crate) use folder::Place;
 pub(crate) use job::MAX_NAME_BYTES;
 pub use job::holds_unclosed_job;
+pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};
-use crate::logs::Logs;
-use crate::threads;
-use backlog::Backlog;
 use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use files::{Files, is_beyond_repair};
@@ -31,9 +30,6 @@ use job::JobRecord;
 use quarantine::Quarantine;
 use state::StateFile;
 use std::io;
-use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread::JoinHandle;
 
 /// What a store held when it was opened. All of it is verified and durable.
 #[derive(Debug, PartialEq)]
@@ -85,31 +81,6 @@ impl Store {
         open().map_err(|error| Error::from_io(doing, error))
     }
 
-    /// Starts the store's thread. It reports each reply, or an error if it has died.
-    pub fn serve(mut self, report: impl Fn(Result<DiskReply>) + Send + 'static) -> Result<Serving> {
-        let ((orders, inbox), backlog) = (channel(), Arc::new(Backlog::default()));
-        let (waiting, subscriber) = (backlog.clone(), tracing::dispatcher::get_default(Clone::clone));
-        let thread = threads::spawn("coscatter-store", move || {
-            let _logs = Logs::share(subscriber);
-            if let Err(error) =
-                threads::contain(|| self.run(&inbox, &waiting, &mut |reply| report(Ok(reply))))
-            {
-                report(Err(error));
-            }
-        })?;
-        Ok(Serving { orders, backlog, thread: Some(thread) })
-    }
-
-    fn run(&mut self, inbox: &Receiver<Order>, backlog: &Backlog, reply: &mut impl FnMut(DiskReply)) {
-        for order in inbox {
-            match order {
-                Order::Work => self.carry_out(backlog.take(), reply),
-                Order::Close => self.close(),
-                Order::Stop => return,
-            }
-        }
-    }
-
     fn close(&mut self) {
         self.job.is_closed = true;
         // If this fails, a launcher keeps a store that it could have removed.
@@ -117,30 +88,36 @@ impl Store {
         self.folder.discard_if_temporary();
     }
 
-    /// Carries out requests in order. Seals with no other reply between them share one sync of the folder.
+    /// Carries out requests in order. Seals with only other blocks' records between them are a group commit:
+    /// the disk is given all those blocks before the first is waited for, and they share one sync of the folder.
     fn carry_out(&mut self, requests: Vec<DiskRequest>, reply: &mut impl FnMut(DiskReply)) {
         let mut sealed = Vec::new();
         for request in requests {
+            if !matches!(&request, DiskRequest::Append(id, _) | DiskRequest::Seal(id) if !sealed.contains(id))
+            {
+                self.confirm(&mut sealed, reply);
+            }
             match request {
-                DiskRequest::Append(id, record) => self.files.append(&self.folder, id, &record),
-                DiskRequest::Seal(id) => sealed.push((id, self.files.seal(&self.folder, id))),
+                DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
+                DiskRequest::Seal(id) => {
+                    self.files.finish(&self.folder, id);
+                    sealed.push(id);
+                }
                 DiskRequest::Remove(id) => self.files.remove(&self.folder, id),
                 DiskRequest::SetAside(id) => self.files.set_aside(&self.folder, &mut self.quarantine, id),
                 DiskRequest::DropDamaged => self.quarantine.delete(&self.folder),
                 DiskRequest::KeepDamaged => self.quarantine.keep(&self.folder),
                 DiskRequest::Save(state) => {
-                    self.confirm(&mut sealed, reply);
                     self.folder.keep_for_restart();
                     let saved = self.state.save(&state).and_then(|()| self.folder.check_present());
                     reply(DiskReply::Saved(saved.map_err(|error| self.explain(&error))));
                 }
-                DiskRequest::Load(id) => {
-                    self.confirm(&mut sealed, reply);
-                    reply(match self.files.load(&self.folder, id) {
+                DiskRequest::Load(id, first) => {
+                    reply(match self.files.load(&self.folder, id, first) {
                         Err(error) if !is_beyond_repair(&error) => {
                             DiskReply::NotNow(id, self.explain(&error))
                         }
-                        records => DiskReply::Loaded(id, records.map_err(|error| self.explain(&error))),
+                        batch => DiskReply::Loaded(id, batch.map_err(|error| self.explain(&error))),
                     });
                 }
             }
@@ -148,13 +125,14 @@ impl Store {
         self.confirm(&mut sealed, reply);
     }
 
-    /// Makes the names of sealed blocks durable, and only then answers for them.
-    fn confirm(&mut self, sealed: &mut Vec<(BlockId, io::Result<()>)>, reply: &mut impl FnMut(DiskReply)) {
+    /// Makes finished blocks and their names durable, and only then answers for them.
+    fn confirm(&mut self, sealed: &mut Vec<BlockId>, reply: &mut impl FnMut(DiskReply)) {
         if sealed.is_empty() {
             return;
         }
+        let written = Vec::from_iter(sealed.drain(..).map(|id| (id, self.files.seal(&self.folder, id))));
         let synced = self.files.sync_names(&self.folder);
-        for (id, written) in sealed.drain(..) {
+        for (id, written) in written {
             let outcome = written.as_ref().and(synced.as_ref()).copied();
             reply(DiskReply::Sealed(id, outcome.map_err(|error| self.explain(error))));
         }
@@ -163,43 +141,5 @@ impl Store {
     /// The cause comes first, because a fault's text is cut short.
     fn explain(&self, error: &io::Error) -> String {
         format!("{error}, in {}", self.folder.path().display())
-    }
-}
-
-enum Order {
-    /// There is a backlog.
-    Work,
-    Close,
-    Stop,
-}
-
-/// A store at work. Dropping this waits for the requests made so far, and gives up the lock.
-pub(crate) struct Serving {
-    orders: Sender<Order>,
-    backlog: Arc<Backlog>,
-    thread: Option<JoinHandle<()>>,
-}
-
-impl Serving {
-    /// Queues requests. The core's memory bound covers what waits here.
-    pub fn request(&self, requests: Vec<DiskRequest>) {
-        if self.backlog.add(requests) {
-            // If the thread has died, it has reported that.
-            let _ = self.orders.send(Order::Work);
-        }
-    }
-
-    /// The job is over: nobody will look for a temporary store again.
-    pub fn close(self) {
-        let _ = self.orders.send(Order::Close);
-    }
-}
-
-impl Drop for Serving {
-    fn drop(&mut self) {
-        let _ = self.orders.send(Order::Stop);
-        if let Some(thread) = self.thread.take() {
-            let _ = thread.join();
-        }
     }
 }

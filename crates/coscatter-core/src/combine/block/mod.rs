@@ -32,6 +32,8 @@ const SPAN_VALUES: usize = 1 << 16;
 const THIN_RATIO: usize = u16::BITS as usize;
 /// Values stay packed up to one in so many of the block. It bounds what is copied, and briefly held twice.
 const PACKED_RATIO: u64 = 16;
+/// Fewer values than these say too little about the rest of a block.
+const SAMPLE_VALUES: usize = 1 << 18;
 
 /// Evaluates `$body` with `$T` as the element type that `$ty` names.
 macro_rules! with_element {
@@ -135,10 +137,7 @@ impl Block {
     /// If the range overlaps an earlier one or the block's end, if the run is unsound, or if memory runs out.
     pub fn insert(&mut self, offset: u64, width: u64, run: &Run) -> Result<(), BlockError> {
         let (mut slots, mut words) = (&run.slots[..], &run.words[..]);
-        if slots.len() != words.len() || run.entries() != slots.len() || !lie_in_order(slots, width) {
-            return Err(Malformed("a run is not the finished values of its range").into());
-        }
-        self.cover(offset, width)?;
+        self.skip(offset, width, run)?;
         while let Some(&lowest) = slots.first() {
             let window = |slot: u32| slot as usize / SPAN_VALUES;
             let count = slots.partition_point(|&slot| window(slot) == window(lowest));
@@ -154,6 +153,31 @@ impl Block {
             (slots, words) = (&slots[count..], &words[count..]);
         }
         Ok(())
+    }
+
+    /// Checks and records a range as [`insert`](Self::insert) does, but leaves its values untouched.
+    ///
+    /// # Errors
+    /// If the range overlaps an earlier one or the block's end, or if the run is unsound.
+    pub fn skip(&mut self, offset: u64, width: u64, run: &Run) -> Result<(), Malformed> {
+        let slots = &run.slots[..];
+        if slots.len() != run.words.len() || run.entries() != slots.len() || !lie_in_order(slots, width) {
+            return Err(Malformed("a run is not the finished values of its range"));
+        }
+        self.cover(offset, width)
+    }
+
+    /// Says that the block will hold about `factor` times what it does. If that will outgrow packing, the values
+    /// move now, while they are few: moving a sixteenth of a large block would hold up its rank.
+    pub fn expect_growth(&mut self, factor: u64) {
+        let values = self.slots.len() + self.bits.len() * 64;
+        if values >= SAMPLE_VALUES
+            && self.outgrows_packing(
+                (values as u64).saturating_mul(factor.saturating_sub(1)).min(1 << 62) as usize
+            )
+        {
+            with_element!(self.ty, T => self.move_to_dense::<T>());
+        }
     }
 
     /// Takes a range of at most 65,536 values, which `write` sets wholly: the untouched ones to the fill.

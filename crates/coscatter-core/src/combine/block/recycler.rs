@@ -1,12 +1,16 @@
 //! A pool of one block's memory. A page fault costs several times as much as writing the page.
 
 use super::{Block, Packed};
-use crate::model::memory::Buffer;
+use crate::model::memory::{Buffer, Mapping};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+/// How much one turn unmaps: a millisecond or so in small pages, and several times what a turn can fault in.
+const QUANTUM_WORDS: usize = 2 << 20;
 
 /// Keeps the memory of one dropped block for the next of its size, so that a steady job takes no page faults.
 ///
 /// That is at most a dense array with its bitmaps, and room for packed values of a sixteenth of that.
+/// A large array that it cannot use waits for [`free_some`](Recycler::free_some).
 #[derive(Clone, Debug, Default)]
 pub struct Recycler(Arc<Mutex<Spares>>);
 
@@ -22,9 +26,33 @@ struct Spares {
     array: Option<(Buffer<u64>, Vec<u64>)>,
     /// Empty.
     thin: Vec<u64>,
+    unwanted: Vec<Mapping<u64>>,
+}
+
+impl Spares {
+    /// Gives back what is small enough to be freed at once.
+    fn discard(&mut self, words: Buffer<u64>) -> Option<Buffer<u64>> {
+        match words {
+            Buffer::Mapped(mapping) if mapping.len() > QUANTUM_WORDS => {
+                self.unwanted.push(mapping);
+                None
+            }
+            small => Some(small),
+        }
+    }
 }
 
 impl Recycler {
+    /// Unmaps a quantum of the arrays that nobody needs. True if more is left.
+    pub fn free_some(&self) -> bool {
+        let take = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(mut mapping) = take().unwanted.pop() else { return false };
+        mapping.truncate(mapping.len().saturating_sub(QUANTUM_WORDS));
+        let mut spares = take();
+        spares.unwanted.extend((!mapping.is_empty()).then_some(mapping));
+        !spares.unwanted.is_empty()
+    }
+
     pub(super) fn downgrade(&self) -> WeakRecycler {
         WeakRecycler(Arc::downgrade(&self.0))
     }
@@ -36,7 +64,11 @@ impl Block {
         let block_words = self.dense_words();
         let other = |spares: &mut Spares| {
             let is_other = spares.block_words != block_words;
-            is_other.then(|| std::mem::replace(spares, Spares { block_words, ..Spares::default() }))
+            is_other.then(|| {
+                spares.block_words = block_words;
+                let array = spares.array.take().map(|(words, bits)| (spares.discard(words), bits));
+                (array, std::mem::take(&mut spares.thin))
+            })
         };
         drop(self.recycler.with(other));
         let thin = self.with_spares(|spares| Some(std::mem::take(&mut spares.thin)));
@@ -59,7 +91,11 @@ impl Block {
     pub(super) fn give_up_array(&mut self, words: Buffer<u64>) {
         let mut bits = std::mem::take(&mut self.bits);
         bits.clear();
-        self.with_spares(|spares| spares.array.replace((words, bits)));
+        self.recycler.with(|spares| {
+            let fits = spares.block_words == self.dense_words();
+            let (words, bits) = if fits { spares.array.replace((words, bits))? } else { (words, bits) };
+            Some((spares.discard(words), bits))
+        });
     }
 
     pub(super) fn give_up_packed(&self) {

@@ -1,11 +1,15 @@
 //! Catching up, and replies that outlive the incarnation that asked for them.
 
+mod large;
+
 use super::*;
 use crate::channel::{self, Channels};
 use crate::combine::{Piece, Run};
 use crate::model::{
-    Card, Durability, EpochId, HostName, Op, Outcome, Policy, Roster, Round, Spec, Terms, Type,
+    Batch, Card, DiskRequest, Durability, EpochId, HostName, Op, Outcome, Policy, Roster, Round, Spec, Terms,
+    Type,
 };
+use bytes::Bytes;
 
 /// Rank 0, alone on its host, which has just begun an epoch with an empty disk. All others are on one host.
 struct Asker {
@@ -54,7 +58,7 @@ impl Asker {
         for round in (1..=rounds).map(Round) {
             ledger.push(Outcome::Committed(Record { round, ..record }), terms.keep);
         }
-        let mut results = Results::new(&settings, Shelf::default());
+        let mut results = Results::new(&settings, Shelf::default(), Recycler::default());
         results.start(&mut mail, Holders { roster, durability, strays: Vec::new() }, ledger.into());
         Asker { settings, mail, results, record }
     }
@@ -72,6 +76,7 @@ impl Asker {
 
     fn hear(&mut self, message: Message) {
         self.results.handle(&mut self.mail, Rank(1), &encode(&message)).unwrap();
+        self.results.work(&mut self.mail, false);
     }
 
     /// The fetches that have been sent since the last call.
@@ -79,7 +84,7 @@ impl Asker {
         let fetch = |output| {
             let channel::Output::Send(_, frame, _) = output else { panic!("no frame") };
             let message = decode(&Topic::read(&frame.payload).unwrap().1);
-            let Ok(Message::Fetch(nonce, id)) = message else { panic!("no fetch") };
+            let Ok(Message::Fetch(nonce, id, _)) = message else { panic!("no fetch") };
             (nonce, id)
         };
         std::iter::from_fn(|| self.mail.channels.poll()).map(fetch).collect()
@@ -91,9 +96,13 @@ impl Asker {
         let mut piece = Vec::new();
         Piece { offset: 0, width: 1 }.encode(Type::F64, &Run::default(), &mut piece);
         let records = [label].into_iter().chain(is_whole.then_some(piece));
-        for message in records.map(|it| Message::Record(nonce, it.into())).chain([Message::End(nonce)]) {
+        for message in records
+            .map(|it| Message::Record(nonce, it.into()))
+            .chain([Message::End(nonce, 1 + u64::from(is_whole))])
+        {
             self.results.handle(&mut self.mail, holder(id), &encode(&message)).unwrap();
         }
+        self.results.work(&mut self.mail, false);
     }
 
     /// The blocks that the disk has been told to seal since the last call.
@@ -109,7 +118,7 @@ impl Asker {
     /// Lets time pass until the next timer, and gives the fetches that follow.
     fn wait(&mut self, is_in_round: bool) -> Vec<(Nonce, BlockId)> {
         self.mail.now = self.results.wake_at().expect("no timer");
-        self.results.tick(&mut self.mail, is_in_round);
+        self.results.work(&mut self.mail, is_in_round);
         self.fetches()
     }
 
@@ -156,11 +165,11 @@ fn the_values_that_a_predecessor_asked_for_answer_no_read() {
 #[test]
 fn a_fetch_that_a_new_name_has_cut_short_is_repeated() {
     let mut asker = Asker::start(1, Durability::Stored);
-    let Message::Fetch(nonce, block) = asker.sent() else { panic!("no fetch") };
+    let Message::Fetch(nonce, block, _) = asker.sent() else { panic!("no fetch") };
     asker.mail.channels.rename(&asker.settings, Incarnation(2));
     asker.mail.channels.set_roster(Time::ZERO, roster(asker.settings.terms, 2));
-    asker.hear(Message::End(nonce));
-    assert!(matches!(asker.sent(), Message::Fetch(_, again) if again == block));
+    asker.hear(Message::End(nonce, 0));
+    assert!(matches!(asker.sent(), Message::Fetch(_, again, 0) if again == block));
 }
 
 #[test]
@@ -252,7 +261,7 @@ fn a_block_that_the_disk_refuses_is_fetched_again_until_it_is_stored() {
 fn a_block_that_no_holder_has_leaves_the_rank_short_and_its_damaged_files_kept() {
     let (mut asker, _) = after_a_refusal();
     let fetch = asker.wait(false)[0];
-    asker.hear(Message::End(fetch.0));
+    asker.hear(Message::End(fetch.0, 0));
     assert!(asker.results.has_caught_up() && asker.results.is_short_of_copies());
     assert_eq!(asker.verdict(), Some("keep"));
 }
@@ -263,8 +272,9 @@ fn a_copy_that_turns_out_damaged_is_set_aside_and_fetched_again_between_rounds()
     let first = asker.fetches();
     asker.serve_all(first);
     let copy = asker.record.block(Rank(1));
+    asker.results.load(Load { id: copy, first: 0, purpose: Purpose::Nothing });
     asker.results.loaded(&mut asker.mail, copy, Err("damaged".to_owned()));
-    assert!(matches!(asker.results.shelf.disk.pop_front(), Some(DiskRequest::SetAside(id)) if id == copy));
+    assert!(matches!(asker.results.shelf.disk.pop_back(), Some(DiskRequest::SetAside(id)) if id == copy));
     assert!(asker.wait(true).is_empty() && asker.results.is_short_of_copies() && asker.verdict().is_none());
     let again = asker.wait(false);
     asker.serve_all(again);
@@ -278,13 +288,18 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     asker.serve_all(first);
     // More than any address space holds.
     let (width, pieces) = (1 << 31, 1_u64 << 17);
-    let label = Label { spec: asker.record.spec, values: u64::from(width) * pieces, memory: Bytes::new() };
+    let label = Label { spec: asker.record.spec, values: width * pieces, memory: Bytes::new() };
     let piece = |at| {
         let mut bytes = Vec::new();
-        Piece { offset: at * u64::from(width), width }.encode(Type::F64, &Run::default(), &mut bytes);
+        Piece { offset: at * width, width }.encode(Type::F64, &Run::default(), &mut bytes);
         bytes
     };
     let records = [encode(&label)].into_iter().chain((0..pieces).map(piece)).map(Bytes::from).collect();
-    asker.results.loaded(&mut asker.mail, asker.record.block(Rank(1)), Ok(records));
+    let copy = asker.record.block(Rank(1));
+    asker.results.loads.want(copy);
+    asker.results.work(&mut asker.mail, false);
+    asker.results.shelf.disk.clear();
+    asker.results.loaded(&mut asker.mail, copy, Ok(Batch { records, total: pieces + 1 }));
+    while asker.results.work(&mut asker.mail, false) {}
     assert_eq!((asker.results.shelf.stored().count(), asker.results.shelf.disk.len()), (2, 0));
 }

@@ -1,3 +1,5 @@
+mod large;
+
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
 use super::state::Slot;
@@ -29,7 +31,7 @@ fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Ve
         replies.push(match reply {
             DiskReply::Saved(Ok(())) => "saved".into(),
             DiskReply::Sealed(id, Ok(())) => format!("sealed {}", id.round),
-            DiskReply::Loaded(_, Ok(records)) => String::from_utf8_lossy(&records.join(&b'|')).into(),
+            DiskReply::Loaded(_, Ok(batch)) => String::from_utf8_lossy(&batch.records.join(&b'|')).into(),
             DiskReply::NotNow(..) => "later".into(),
             _ => "error".into(),
         });
@@ -66,7 +68,7 @@ fn a_small_file_is_used_again_and_nothing_of_its_old_block_shows() {
     ask(&mut store, [block(1, &["a", "b", "c"]), vec![Remove(id(1))]].concat());
     let before = names(folder.path());
     assert_eq!(
-        ask(&mut store, [block(2, &["d"]), vec![Load(id(1)), Load(id(2))]].concat()),
+        ask(&mut store, [block(2, &["d"]), vec![Load(id(1), 0), Load(id(2), 0)]].concat()),
         ["sealed 2", "error", "d"]
     );
     assert_eq!(names(folder.path()), before);
@@ -89,7 +91,8 @@ fn a_restart_finds_the_id_the_last_state_and_the_sealed_blocks_only() {
     let folder = tempdir().unwrap();
     let (mut store, first) = open(folder.path());
     assert_eq!((&first.saved, first.blocks.len()), (&None, 0));
-    let rest = vec![Save("old".into()), Append(id(3), "unsealed".into()), Remove(id(2)), Save("new".into())];
+    let unsealed = Append(id(3), vec![1; 1 << 20].into());
+    let rest = vec![Save("old".into()), unsealed, Remove(id(2)), Save("new".into())];
     let replies = ask(&mut store, [block(1, &["a", "", "b"]), block(2, &["c"]), rest].concat());
     assert_eq!(replies, ["sealed 1", "sealed 2", "saved", "saved"]);
     drop(store);
@@ -100,7 +103,7 @@ fn a_restart_finds_the_id_the_last_state_and_the_sealed_blocks_only() {
         Found { saved: Some("new".into()), blocks: vec![(id(1), "a".into())], has_damaged: true, ..first }
     );
     assert_eq!(
-        ask(&mut store, [Load(id(1)), Load(id(2)), Load(id(3)), DropDamaged]),
+        ask(&mut store, [Load(id(1), 0), Load(id(2), 0), Load(id(3), 0), DropDamaged]),
         ["a||b", "error", "error"]
     );
     assert_eq!(files(folder.path()), 2);
@@ -111,7 +114,7 @@ fn a_sealed_block_stands_until_its_replacement_is_sealed() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
     let requests =
-        [block(1, &["old"]), vec![Append(id(1), "new".into()), Load(id(1)), Seal(id(1)), Load(id(1))]];
+        [block(1, &["old"]), vec![Append(id(1), "new".into()), Load(id(1), 0), Seal(id(1)), Load(id(1), 0)]];
     assert_eq!(ask(&mut store, requests.concat()), ["sealed 1", "old", "sealed 1", "new"]);
     ask(&mut store, [Append(id(1), "unsealed".into())]);
     drop(store);
@@ -167,7 +170,7 @@ fn a_block_damaged_later_fails_to_load_and_is_no_block_after_a_restart() {
     ask(&mut store, block(1, &["first", "second"]));
     flip(&names(folder.path())[0], FORMAT_BYTES + TITLE_BYTES + HEADER_BYTES);
     fs::write(folder.path().join("notes.txt"), "not ours").unwrap();
-    assert_eq!(ask(&mut store, [Load(id(1))]), ["error"]);
+    assert_eq!(ask(&mut store, [Load(id(1), 0)]), ["error"]);
     drop(store);
     assert_eq!(open(folder.path()).1.blocks, []);
     assert_eq!(files(folder.path()), 3);
@@ -217,7 +220,7 @@ fn a_block_that_is_set_aside_keeps_its_bytes_while_its_replacement_is_written() 
     let (mut store, _) = open(folder.path());
     ask(&mut store, block(1, &["unusable"]));
     let bytes = fs::read(&names(folder.path())[0]).unwrap();
-    let requests = [vec![SetAside(id(1)), Load(id(1))], block(1, &["good"]), vec![Load(id(1))]];
+    let requests = [vec![SetAside(id(1)), Load(id(1), 0)], block(1, &["good"]), vec![Load(id(1), 0)]];
     assert_eq!(ask(&mut store, requests.concat()), ["error", "sealed 1", "good"]);
     assert!(has_file(folder.path(), "damaged-block", &bytes));
 }
@@ -270,9 +273,9 @@ fn a_file_that_cannot_be_read_is_neither_removed_nor_taken_for_damaged() {
     let (mut store, _) = open(folder.path());
     ask(&mut store, [block(1, &["a"]), vec![Save("state".into())]].concat());
     let mend = fail_reads(&names(folder.path())[0]);
-    assert_eq!(ask(&mut store, [Load(id(1))]), ["later"]);
+    assert_eq!(ask(&mut store, [Load(id(1), 0)]), ["later"]);
     mend();
-    assert_eq!(ask(&mut store, [Load(id(1))]), ["a"]);
+    assert_eq!(ask(&mut store, [Load(id(1), 0)]), ["a"]);
     drop(store);
 
     let intact = open(folder.path()).1;
@@ -340,7 +343,8 @@ fn a_temporary_store_is_private_and_stays_only_for_a_restart() {
 fn the_blocks_of_failed_rounds_do_not_wait_in_memory_for_a_disk_that_hangs() {
     let (folder, (replies, heard)) = (tempdir().unwrap(), std::sync::mpsc::sync_channel(0));
     // The thread stands still in its first reply, until that is taken.
-    let serving = open(folder.path()).0.serve(move |reply| replies.send(reply.unwrap()).unwrap()).unwrap();
+    let serving =
+        open(folder.path()).0.serve(move |reply| replies.send(reply.unwrap()).unwrap()).unwrap().on_disk();
     serving.request(vec![Append(id(1), "begun".into()), Save("a".into()), Save("b".into())]);
     heard.recv().unwrap();
     let record = Bytes::from(vec![7; 1000]);
@@ -359,14 +363,15 @@ fn the_blocks_of_failed_rounds_do_not_wait_in_memory_for_a_disk_that_hangs() {
 
 fn encoded(stamp: u64, records: &[Bytes]) -> Vec<u8> {
     let mut encoder = Encoder::new(Vec::new(), id(1), stamp);
-    records.iter().for_each(|record| encoder.append(record).unwrap());
-    assert_eq!(encoder.finish().unwrap(), encoder.out.len());
+    records.iter().for_each(|record| encoder.append(record.clone()).unwrap());
+    encoder.finish().unwrap();
+    assert_eq!(encoder.index.bytes(), encoder.out.len() as u64);
     encoder.out
 }
 
 fn decoded(bytes: &[u8]) -> Option<(BlockId, Vec<Bytes>)> {
     let mut records = Vec::new();
-    block::decode(bytes, |record| records.push(record)).ok().map(|id| (id, records))
+    block::decode(bytes, |record| records.push(record)).ok().map(|(id, _)| (id, records))
 }
 
 proptest! {

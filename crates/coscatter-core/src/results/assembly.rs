@@ -1,0 +1,115 @@
+//! Builds a block from its stored records, or only checks them, a quantum at a time.
+//!
+//! The records come in batches, from the disk or from a holder. The next batch is asked for while the last is being
+//! decoded, and no sooner. Invariant: at most two batches wait here, however large the block is.
+
+use super::shelf::Label;
+use crate::combine::{Block, BlockError, Piece, Recycler, Run};
+use crate::model::codec::decode;
+use crate::model::{BATCH_BYTES, Malformed};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+/// How many values one turn may write: about a millisecond, with the page faults of a new array.
+pub(super) const QUANTUM_VALUES: u64 = 1 << 17;
+/// A record counts as at least so many values, and as no more untouched ones than the second.
+const RECORD_VALUES: [u64; 2] = [1 << 6, 1 << 16];
+
+/// What is left of a turn, for all the blocks that share it.
+pub(super) struct Quantum {
+    values: u64,
+    run: Run,
+}
+
+impl Quantum {
+    pub fn new() -> Quantum {
+        Quantum { values: QUANTUM_VALUES, run: Run::default() }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.values == 0
+    }
+}
+
+pub(super) struct Assembly {
+    /// Without one, the records are only checked, and the block stays empty.
+    recycler: Option<Recycler>,
+    /// From the label on.
+    block: Option<Block>,
+    waiting: VecDeque<Bytes>,
+    waiting_bytes: usize,
+    received: u64,
+    /// How many records the block has, as the last batch said.
+    total: u64,
+    /// The first record of the batch that is on its way.
+    asked: Option<u64>,
+}
+
+impl Assembly {
+    pub fn building(recycler: &Recycler) -> Assembly {
+        Assembly { recycler: Some(recycler.clone()), ..Assembly::checking() }
+    }
+
+    pub fn checking() -> Assembly {
+        let (waiting, total) = (VecDeque::new(), u64::MAX);
+        Assembly { recycler: None, block: None, waiting, waiting_bytes: 0, received: 0, total, asked: None }
+    }
+
+    /// The first record of the next batch, if it is time to ask for that.
+    pub fn ask(&mut self) -> Option<u64> {
+        let is_due = self.asked.is_none() && self.received < self.total && self.waiting_bytes <= BATCH_BYTES;
+        is_due.then(|| *self.asked.insert(self.received))
+    }
+
+    pub fn push(&mut self, record: Bytes) {
+        self.received += 1;
+        self.waiting_bytes += record.len();
+        self.waiting.push_back(record);
+    }
+
+    /// A batch has ended. After an empty one no more is asked for.
+    pub fn end_batch(&mut self, total: u64) {
+        self.total = if self.asked.take() == Some(self.received) { self.received } else { total };
+    }
+
+    /// Decodes records, and passes the sound ones on. Gives the block once it is whole.
+    ///
+    /// Lack of memory says nothing against the records, and may pass.
+    pub fn work(
+        &mut self,
+        quantum: &mut Quantum,
+        mut sound: impl FnMut(Bytes),
+    ) -> Result<Option<Block>, BlockError> {
+        while let Some(record) = self.waiting.pop_front_if(|_| !quantum.is_spent()) {
+            self.waiting_bytes -= record.len();
+            let width = self.add(&record, &mut quantum.run)?;
+            let values = width.clamp(RECORD_VALUES[0], RECORD_VALUES[1]).max(quantum.run.slots.len() as u64);
+            quantum.values = quantum.values.saturating_sub(values);
+            sound(record);
+        }
+        if !self.waiting.is_empty() || self.asked.is_some() || self.received < self.total {
+            return Ok(None);
+        }
+        let whole = self.block.take().filter(Block::is_covered);
+        Ok(Some(whole.ok_or(Malformed("the pieces don't make a whole block"))?))
+    }
+
+    /// Gives the number of values that the record covers.
+    fn add(&mut self, record: &[u8], run: &mut Run) -> Result<u64, BlockError> {
+        let Some(block) = &mut self.block else {
+            let Label { spec, values, .. } = decode(record)?;
+            self.block =
+                Some(Block::new(spec.ty, values, spec.fill, &self.recycler.clone().unwrap_or_default()));
+            return Ok(0);
+        };
+        let Piece { offset, width } = Piece::decode(block.shape().0, record, run)?;
+        if self.recycler.is_none() {
+            return Ok(block.skip(offset, width, run).map(|()| width)?);
+        }
+        block.insert(offset, width, run)?;
+        if self.total != u64::MAX {
+            block.expect_growth(self.total / (self.received - self.waiting.len() as u64));
+        }
+        Ok(width)
+    }
+}

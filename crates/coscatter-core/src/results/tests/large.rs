@@ -1,0 +1,125 @@
+//! A large block is loaded, served, received and dropped a quantum at a time.
+
+use super::*;
+use crate::model::BATCH_BYTES;
+use crate::results::assembly::QUANTUM_VALUES;
+
+const WIDTH: u64 = 1 << 14;
+const PIECES: u64 = 96;
+const IN_BATCH: usize = BATCH_BYTES / 8 / WIDTH as usize;
+
+/// The records of a block of 12 MB in which value `n` has the bits `mix(n) >> 2`.
+fn records(asker: &Asker) -> Vec<Bytes> {
+    let label = Label { spec: asker.record.spec, values: WIDTH * PIECES, memory: Bytes::new() };
+    let piece = |nth| {
+        let (offset, mut run, mut bytes) = (nth * WIDTH, Run::default(), Vec::new());
+        run.slots.extend(0..WIDTH as u32);
+        run.words.extend((offset..offset + WIDTH).map(|at| crate::model::mix(at) >> 2));
+        Piece { offset, width: WIDTH }.encode(Type::F64, &run, &mut bytes);
+        bytes
+    };
+    [encode(&label)].into_iter().chain((0..PIECES).map(piece)).map(Bytes::from).collect()
+}
+
+fn batch(all: &[Bytes], first: u64) -> Batch {
+    Batch {
+        records: all.iter().skip(first as usize).take(IN_BATCH).cloned().collect(),
+        total: all.len() as u64,
+    }
+}
+
+fn assert_whole(asker: &Asker, id: BlockId) {
+    let block = asker.results.shelf.block(id).unwrap();
+    assert!((0..WIDTH * PIECES).step_by(999).all(|at| block.raw(at) == Some(crate::model::mix(at) >> 2)));
+}
+
+#[test]
+fn a_fetched_block_is_stored_a_quantum_a_turn_and_never_over_two_batches_wait() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let all = records(&asker);
+    for id in [Rank(0), Rank(1)].map(|owner| asker.record.block(owner)) {
+        let (mut sent, mut stored) = (0, Vec::new());
+        while stored.len() < all.len() {
+            // The holder answers at once, and so is always ahead of the decoding.
+            for (nonce, _) in asker.fetches() {
+                let Batch { records, total } = batch(&all, sent as u64);
+                sent += records.len();
+                let records = records.into_iter().map(|record| Message::Record(nonce, record));
+                for message in records.chain([Message::End(nonce, total)]) {
+                    asker.results.handle(&mut asker.mail, Rank(1), &encode(&message)).unwrap();
+                }
+            }
+            assert!(asker.results.shelf.disk.is_empty() && sent - stored.len() <= 2 * IN_BATCH);
+            asker.results.work(&mut asker.mail, false);
+            let requests = std::mem::take(&mut asker.results.shelf.disk);
+            assert!((1..=2 + QUANTUM_VALUES / WIDTH).contains(&(requests.len() as u64)));
+            for request in requests {
+                match request {
+                    DiskRequest::Append(its, record) if its == id => stored.push(record),
+                    other => assert!(matches!(other, DiskRequest::Seal(its) if its == id && stored == all)),
+                }
+            }
+        }
+        asker.sync(id);
+    }
+    assert!(asker.results.has_caught_up() && asker.results.shelf.blocks.len() == 1);
+    assert_whole(&asker, asker.record.block(Rank(0)));
+}
+
+#[test]
+fn a_fetch_that_a_new_epoch_cuts_short_leaves_nothing_on_the_disk() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (nonce, id) = asker.fetches()[0];
+    asker.hear(Message::Record(nonce, records(&asker).remove(0)));
+    let (holders, ledger) = (asker.results.holders.take().unwrap(), asker.results.ledger.clone());
+    asker.results.start(&mut asker.mail, holders, ledger);
+    let requests = asker.results.shelf.disk.make_contiguous();
+    assert!(matches!(requests, [DiskRequest::Append(..), DiskRequest::Remove(its)] if *its == id));
+}
+
+#[test]
+fn a_holder_loads_only_the_batch_that_is_asked_for() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (all, first, copy) = (records(&asker), asker.fetches(), asker.record.block(Rank(1)));
+    asker.serve_all(first);
+    asker.hear(Message::Fetch(7, copy, 40));
+    assert!(matches!(asker.results.shelf.disk.pop_front(), Some(DiskRequest::Load(id, 40)) if id == copy));
+    asker.results.loaded(&mut asker.mail, copy, Ok(batch(&all, 40)));
+    assert!(matches!(asker.results.outbox.back(), Some((_, Message::End(7, total))) if *total == 1 + PIECES));
+    assert_eq!(asker.results.outbox.len(), IN_BATCH + 1);
+    asker.results.work(&mut asker.mail, false);
+    assert!(asker.results.shelf.disk.is_empty() && asker.results.shelf.cached.is_none());
+}
+
+#[test]
+fn a_copy_is_built_for_a_read_in_as_many_turns_as_it_has_quanta() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (all, first, copy) = (records(&asker), asker.fetches(), asker.record.block(Rank(1)));
+    asker.serve_all(first);
+    asker.hear(Message::Read { nonce: 7, block: copy, components: 1, places: vec![5] });
+    let turn = |_: &u64| {
+        while let Some(DiskRequest::Load(id, first)) = asker.results.shelf.disk.pop_front() {
+            asker.results.loaded(&mut asker.mail, id, Ok(batch(&all, first)));
+        }
+        asker.results.work(&mut asker.mail, false);
+        asker.results.shelf.cached.is_some()
+    };
+    assert!((1..100).find(turn).unwrap() >= WIDTH * PIECES / QUANTUM_VALUES);
+    assert_whole(&asker, copy);
+}
+
+#[test]
+fn a_dropped_array_that_is_of_no_more_use_is_unmapped_16_mib_a_turn() {
+    let mut asker = Asker::start(1, Durability::Bare);
+    let dense = || {
+        let block = Block::new(Type::U64, 8 << 20, 1, &asker.results.recycler);
+        block.values::<u64>().unwrap();
+        block
+    };
+    drop([dense(), dense()]);
+    let turns = |asker: &mut Asker| (1..100).find(|_| !asker.results.work(&mut asker.mail, false));
+    // One is kept for the next block of its size, until a block of another size comes.
+    assert_eq!(turns(&mut asker), Some(4));
+    drop(Block::new(Type::U64, 1, 0, &asker.results.recycler));
+    assert_eq!([turns(&mut asker), turns(&mut asker)], [Some(4), Some(1)]);
+}

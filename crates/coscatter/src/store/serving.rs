@@ -1,0 +1,113 @@
+//! A store at work: its thread, and the short cut past it.
+//!
+//! A disk can hang, so the engine never touches one. A store in memory cannot, and there a small request costs
+//! less than waking a thread and being woken by it. So the engine carries those out itself.
+//!
+//! Invariant: requests leave the backlog, and replies are reported, only under the store's lock. That keeps their order.
+
+use super::Store;
+use super::backlog::Backlog;
+use crate::error::Result;
+use crate::logs::Logs;
+use crate::threads;
+use coscatter_core::model::{DiskReply, DiskRequest};
+use rustix::process::{Resource, getrlimit};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::JoinHandle;
+
+/// The most that the engine writes or frees at once: a fraction of a turn.
+const LIGHT_BYTES: usize = 256 << 10;
+
+enum Order {
+    /// There is a backlog.
+    Work,
+    Close,
+    Stop,
+}
+
+struct Shared {
+    store: Mutex<Store>,
+    backlog: Backlog,
+    report: Box<dyn Fn(Result<DiskReply>) + Send + Sync>,
+}
+
+/// Dropping this waits for the requests made so far, and gives up the folder's lock.
+pub(crate) struct Serving {
+    orders: Sender<Order>,
+    shared: Arc<Shared>,
+    is_in_memory: bool,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Store {
+    /// Starts the store's thread. It reports each reply, or an error if it has died.
+    pub fn serve(self, report: impl Fn(Result<DiskReply>) + Send + Sync + 'static) -> Result<Serving> {
+        let ((orders, inbox), is_in_memory) = (channel(), self.folder.is_in_memory());
+        let shared =
+            Arc::new(Shared { store: self.into(), backlog: Backlog::default(), report: Box::new(report) });
+        let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
+        let thread = threads::spawn("coscatter-store", move || {
+            let _logs = Logs::share(subscriber);
+            if let Err(error) = threads::contain(|| its.run(&inbox)) {
+                (its.report)(Err(error));
+            }
+        })?;
+        Ok(Serving { orders, shared, is_in_memory, thread: Some(thread) })
+    }
+}
+
+impl Shared {
+    fn run(&self, inbox: &Receiver<Order>) {
+        for order in inbox {
+            let store = &mut *self.store.lock().unwrap_or_else(PoisonError::into_inner);
+            store.carry_out(self.backlog.take(), &mut |reply| (self.report)(Ok(reply)));
+            match order {
+                Order::Work => {}
+                Order::Close => store.close(),
+                Order::Stop => return store.files.remove_spares(&store.folder),
+            }
+        }
+    }
+
+    /// Carries out the backlog on this thread, if that is quick.
+    fn try_here(&self) -> Option<()> {
+        let mut store =
+            self.store.try_lock().ok().filter(|it| it.files.largest_bytes() <= LIGHT_BYTES as u64)?;
+        // A write beyond that limit raises a signal, which this thread may not have blocked.
+        getrlimit(Resource::Fsize).current.is_none().then_some(())?;
+        store.carry_out(self.backlog.take_light(LIGHT_BYTES)?, &mut |reply| (self.report)(Ok(reply)));
+        Some(())
+    }
+}
+
+impl Serving {
+    /// Has requests carried out, without waiting for a disk. The core's memory bound covers those that wait.
+    pub fn request(&self, requests: Vec<DiskRequest>) {
+        if self.shared.backlog.add(requests) && !(self.is_in_memory && self.shared.try_here().is_some()) {
+            // If the thread has died, it has reported that.
+            let _ = self.orders.send(Order::Work);
+        }
+    }
+
+    /// Treats the store as a disk, wherever it is.
+    #[cfg(test)]
+    pub fn on_disk(mut self) -> Serving {
+        self.is_in_memory = false;
+        self
+    }
+
+    /// The job is over: nobody will look for a temporary store again.
+    pub fn close(self) {
+        let _ = self.orders.send(Order::Close);
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        let _ = self.orders.send(Order::Stop);
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
+        }
+    }
+}
