@@ -49,11 +49,15 @@ fn height(x: f32, y: f32) -> f32 {
     let inland = x - 0.46 + 0.10 * noise(1, 0.5, y * 4.0) + 0.05 * rough(2, x * 7.0, y * 7.0);
     let plain = if inland < 0.0 { 45.0 * inland } else { 17.0 * inland + 150.0 * inland * inland * inland };
     let hills = rough(3, x * 11.0, y * 11.0) * (1.6 + 38.0 * inland.max(0.0) * inland.max(0.0).sqrt());
-    let river = 0.33 + 0.10 * noise(4, x * 5.0, 0.5) + 0.025 * noise(5, x * 19.0, 0.5);
-    let valley = bump(y - river, 0.008 + 0.22 * (0.9 - x).max(0.0) * (0.9 - x).max(0.0));
+    let valley = bump(y - river(x), 0.008 + 0.22 * (0.9 - x).max(0.0) * (0.9 - x).max(0.0));
     let islands = bump(inland + 0.13, 0.022) * (7.0 + 7.0 * noise(6, x * 6.0, y * 15.0));
     let ground = plain + hills + islands;
     ground + valley * (ground.min(-5.0 + 24.0 * inland) - ground)
+}
+
+/// How far south the river's channel lies. It goes on under the bay.
+pub fn river(x: f32) -> f32 {
+    0.33 + 0.10 * noise(4, x * 5.0, 0.5) + 0.025 * noise(5, x * 19.0, 0.5)
 }
 
 /// Five octaves of noise, each finer and fainter.

@@ -4,9 +4,10 @@
 //! the whole field: it is its own checkpoint, and its tag says how far it has come.
 
 use coscatter::{Commit, Element, Layout, Op, Options, Pending, Result, Scattered, World};
+use std::time::Duration;
 
 /// The number of fields. A round's tag is `step * FIELDS + field`.
-pub const FIELDS: u32 = 4;
+pub const FIELDS: u32 = 5;
 
 pub struct Field<'a, T> {
     world: &'a World,
@@ -35,8 +36,10 @@ impl<'a, T: Element> Field<'a, T> {
         }
         let mut cells = cells.to_vec();
         if let Some(latest) = &self.latest {
-            cells.extend(latest.local_cells().map(|cell| cell as u32));
-            values.extend(latest.local());
+            for (cell, value) in latest.touched() {
+                cells.push(cell as u32);
+                values.push(value);
+            }
         }
         let tag = u64::from(step) * u64::from(FIELDS) + self.number;
         self.world.begin(self.grid, self.op, cells, values, Options::new().tag(tag)).map(Some)
@@ -48,6 +51,12 @@ impl<'a, T: Element> Field<'a, T> {
             self.latest = Some(round.wait()?);
         }
         Ok(())
+    }
+
+    /// How long its last round ran, once those before it had been decided.
+    pub fn round_time(&self) -> Duration {
+        let Some(stats) = self.latest.as_ref().map(Scattered::stats) else { return Duration::ZERO };
+        stats.sampling + stats.waiting + stats.exchanging + stats.storing + stats.committing
     }
 
     /// Every cell, whichever rank owns it. Not collective.

@@ -28,10 +28,6 @@ impl Flood {
         let land = coast.heights.iter().filter(|&&height| height > 0.0).count();
         let flooded = self.flags.iter().filter(|&&flags| flags & FLOODED != 0).count();
         println!("flooded: {flooded} of {land} land cells");
-        let mut mass = self.mass.clone();
-        mass.sort_by(|a, b| b.total_cmp(a));
-        let piled = mass[..mass.len() / 1000].iter().sum::<f64>() / mass.iter().sum::<f64>();
-        println!("hot spot: {:.0}% of the silt lies on 0.1% of the cells", 100.0 * piled);
         println!("digest: {:016x}", self.digest());
     }
 

@@ -4,11 +4,13 @@
 //! computing, retries, and resuming after a crash. The rest is physics and drawing.
 
 mod coast;
+mod crowding;
 mod field;
 mod flood;
 mod particles;
 mod picture;
 mod progress;
+mod timing;
 
 use clap::Parser;
 use coast::Coast;
@@ -17,7 +19,8 @@ use field::{FIELDS, Field};
 use flood::Flood;
 use particles::{Particle, Particles};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use timing::StepTime;
 
 /// Floods a coast. Run it alone, or as the ranks of `coscatter run`, `mpirun` or `srun`.
 #[derive(Parser)]
@@ -39,7 +42,7 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let mut config = Config::from_env()?;
-    config.keep = config.keep.max(FIELDS + 1); // A round for each field is open at once.
+    config.keep = config.keep.max(FIELDS); // The last round of each field.
     let stored = config.durability == Durability::Stored;
     let world = World::join(config)?;
 
@@ -49,7 +52,7 @@ fn main() -> anyhow::Result<()> {
     let resume = || Fields::open(&world, &grid, &if stored { world.kept() } else { Vec::new() });
     let mut fields = resume()?;
 
-    while let Err(trouble) = run(&args, &world, &coast, &mut fields) {
+    while let Err(trouble) = run(&args, &world, &coast, &grid, &mut fields) {
         match trouble.downcast_ref::<Error>() {
             Some(error) if error.fault().is_some_and(Fault::is_restart) => fields = resume()?,
             Some(error) if may_pass(error) => std::thread::sleep(Duration::from_millis(500)),
@@ -69,36 +72,45 @@ fn may_pass(error: &Error) -> bool {
 }
 
 /// Takes the job from wherever the fields stand to its end. After a failure, call it again.
-fn run(args: &Args, world: &World, coast: &Coast, fields: &mut Fields) -> anyhow::Result<()> {
+fn run(args: &Args, world: &World, coast: &Coast, grid: &Layout, fields: &mut Fields) -> anyhow::Result<()> {
     // Particles need no checkpoint: each is a function of its number and the step.
     let mine = Layout::blocks(args.particles, world.size()).block(world.rank());
     let mut particles = Particles::new(coast, mine, args.steps);
-    let first = fields.flags.steps_done();
-    particles.advance_to(first);
+    let (first, last, mut times) = (fields.flags.steps_done(), args.steps - 1, Vec::new());
+    particles.advance_to(first.min(last));
 
-    for step in first..args.steps {
+    for step in first..=last {
+        let began = Instant::now();
         let cells = particles.map(|particle| particle.cell);
         let mass = fields.mass.begin(step, &cells, particles.map(Particle::mass_dropped))?;
         let depth = fields.depth.begin(step, &cells, particles.map(|particle| particle.depth))?;
         let arrival = fields.arrival.begin(step, &cells, particles.map(|_| step))?;
         let flags = fields.flags.begin(step, &cells, particles.map(|particle| particle.flags))?;
 
-        particles.advance_to(step + 1); // Meanwhile, the four rounds run.
+        particles.advance_to((step + 1).min(last)); // Meanwhile, the four rounds run.
 
         fields.mass.wait(mass)?;
         fields.depth.wait(depth)?;
         fields.arrival.wait(arrival)?;
         fields.flags.wait(flags)?;
+        if timing::is_timed(step, args.steps) {
+            times.push(StepTime { whole: began.elapsed(), scatter: fields.scatter_time() });
+        }
         if world.rank() == 0 {
             progress::show(step + 1, args.steps);
         }
     }
 
+    let crowds = fields.crowds.begin(0, &particles.map(|particle| particle.cell), particles.map(|_| 1))?;
+    fields.crowds.wait(crowds)?;
+
     if world.rank() == 0 {
-        let flood = fields.read_all()?;
+        let (flood, crowds) = (fields.read_all()?, fields.crowds.read_all()?);
         flood.check_mass(particles::mass_dropped_by_all(args.particles, args.steps))?;
         picture::write(&args.picture, coast, &flood)?;
         flood.print_summary(coast);
+        crowding::print(&crowds, grid, world.size());
+        timing::print(&times);
         println!("picture: {}", args.picture.display());
     }
     Ok(world.close()?)
@@ -110,6 +122,8 @@ struct Fields<'a> {
     depth: Field<'a, f32>,
     arrival: Field<'a, u32>,
     flags: Field<'a, u32>,
+    /// How many particles were over it in the last step. It is deposited once, at the end.
+    crowds: Field<'a, u32>,
 }
 
 impl<'a> Fields<'a> {
@@ -119,7 +133,12 @@ impl<'a> Fields<'a> {
             depth: Field::open(world, grid, kept, 1, Max)?,
             arrival: Field::open(world, grid, kept, 2, Min)?,
             flags: Field::open(world, grid, kept, 3, Or)?,
+            crowds: Field::open(world, grid, kept, 4, Sum)?,
         })
+    }
+
+    fn scatter_time(&self) -> Duration {
+        self.mass.round_time() + self.depth.round_time() + self.arrival.round_time() + self.flags.round_time()
     }
 
     fn read_all(&self) -> Result<Flood, Error> {

@@ -1,7 +1,10 @@
 //! Parcels of silty water. The wind drives them east, the rising sea lifts them over the land,
 //! and dry ground stops them: so they crowd along the water's edge.
+//!
+//! Coarse silt sinks into the salt water along the bed. That runs down into the river's channel and up the
+//! estuary, until the river's outflow stops it. There the silt is trapped, in what is called a turbidity maximum.
 
-use crate::coast::{Coast, SOUTH, noise, random};
+use crate::coast::{Coast, SOUTH, noise, random, river};
 use std::ops::Range;
 
 /// A flag: the water covered ground that is dry in a calm.
@@ -13,6 +16,8 @@ pub const BREAKING: u32 = 2;
 const SURGE: f32 = 5.0;
 /// How far the wind carries a particle in the whole storm, in map widths.
 const FETCH: f32 = 0.95;
+/// Where the river's outflow balances the current along the bed.
+const SALT_LIMIT: f32 = 0.66;
 /// A step is several short moves, so that particles don't jump over islands.
 const MOVES_IN_A_STEP: u32 = 4;
 
@@ -50,8 +55,14 @@ impl Particle {
         let eddy = noise(7, x * 9.0, y * 9.0);
         let jostle = [0, 1].map(|axis| 0.085 * time.sqrt() * random(dice + axis, number));
 
-        let to_x = x + FETCH * time * (1.0 + 0.5 * shallow * downhill[0]) + jostle[0];
-        let to_y = y + FETCH * time * (0.25 * eddy + 0.45 * shallow * downhill[1]) + jostle[1];
+        let surface = [1.0 + 0.5 * shallow * downhill[0], 0.25 * eddy + 0.45 * shallow * downhill[1]];
+        let bed = [(8.0 * (SALT_LIMIT - x)).min(1.2), 14.0 * (river(x) - y)];
+        // The heavier it is, the more of its time it spends at the bed, where the channel damps eddies across it.
+        let sunk = (12.0 * (self.mass_dropped() as f32 - 1.02)).clamp(0.0, 1.0);
+        let current = [0, 1].map(|axis| surface[axis] + sunk * (bed[axis] - surface[axis]));
+
+        let to_x = x + FETCH * time * current[0] + jostle[0];
+        let to_y = y + FETCH * time * current[1] + jostle[1] * (1.0 - 0.65 * sunk);
         let (to_x, to_y) = (to_x.clamp(0.0, 1.0), SOUTH - (SOUTH - to_y.abs()).abs());
         self.flags = 0;
         if coast.height_at(to_x, to_y) < sea_level {

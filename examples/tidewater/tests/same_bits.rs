@@ -64,14 +64,19 @@ impl Job {
         }
     }
 
-    fn digest(mut self) -> String {
+    fn digest(self) -> String {
+        self.line("digest")
+    }
+
+    /// Waits for the job's end, and gives the line of its summary that begins so.
+    fn line(mut self, start: &str) -> String {
         let output = self.ranks.remove(0).wait_with_output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         assert!(self.ranks.iter_mut().all(|rank| rank.wait().unwrap().success()));
         assert!(std::fs::read(self.folder.path().join("flood.png")).unwrap().starts_with(b"\x89PNG"));
         let printed = String::from_utf8(output.stdout).unwrap();
         assert!(printed.contains("mass is conserved"));
-        printed.lines().find(|line| line.starts_with("digest")).unwrap().to_owned()
+        printed.lines().find(|line| line.starts_with(start)).unwrap().to_owned()
     }
 }
 
@@ -90,6 +95,13 @@ fn the_digest_is_the_same_for_any_rank_count_and_policy() {
     assert_eq!(Job::start(7, 12, &[]).digest(), alone);
     assert_eq!(Job::start(2, 12, &[("COSCATTER_POLICY", "direct")]).digest(), alone);
     assert_eq!(Job::start(5, 12, &[("COSCATTER_POLICY", "dealt")]).digest(), alone);
+}
+
+#[test]
+fn the_skew_that_is_printed_counts_each_particle_once_for_any_rank_count() {
+    let [alone, five] = [1, 5].map(|size| Job::start(size, 12, &[]).line("skew"));
+    assert!(alone.contains("6000 writes hit 5 of 5760 cells"), "{alone}");
+    assert_eq!(alone.split(';').next(), five.split(';').next());
 }
 
 #[test]

@@ -89,7 +89,10 @@ fn figures(run: &Run, series: &Series) -> String {
         (median(steps().map(Step::seconds)).map(seconds), format!("the median step, of {writes} writes")),
         (Some(seconds(slowest.seconds())), format!("the slowest, round {}", slowest.round)),
         (over_floor.map(times), format!("the floor at {}, median", speed(run.link_bytes_a_second))),
-        (relief.map(times), "the worst link&#39;s load without the plan (estimate)".into()),
+        (
+            relief.map(|it| format!("≈{}", times(it))),
+            "the worst link&#39;s load without the plan: an estimate, not a measured gain".into(),
+        ),
     ];
     let card =
         |(figure, words): (Option<String>, String)| Some(format!("<div><b>{}</b>{words}</div>", figure?));
