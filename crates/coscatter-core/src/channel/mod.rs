@@ -21,6 +21,7 @@ pub use buffers::Buffers;
 pub use frame::{Frame, HEADER_BYTES, Urgency};
 pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};
+pub(crate) use silence::PING_WAIT;
 
 use crate::model::codec::{checksum, decode};
 use crate::model::{Incarnation, Rank, Region, Roster, Settings, Time};
@@ -202,8 +203,8 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
-    /// Whether the links to other hosts take data as fast as a core can encode it, as far as is known.
-    pub fn is_fast(&self) -> bool {
+    /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
+    pub fn is_fast(&self) -> Option<bool> {
         self.pacer.is_fast()
     }
 
@@ -259,6 +260,7 @@ impl Channels {
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
         }
+        let silent_at = peer.silent_at(&self.patience);
         let freed = peer.acknowledge(now, header.acks);
         if freed > 0 {
             self.pacer.delivered(now, freed);
@@ -288,7 +290,7 @@ impl Channels {
                 }
             }
         }
-        self.note_answer(now, from);
+        self.note_answer(now, from, silent_at);
         message
     }
 

@@ -134,7 +134,10 @@ impl Terms {
 
     /// The size of the pool, where a rank's writes are partitioned.
     pub fn staging_bytes(&self) -> usize {
-        self.share(STAGING)
+        // What the slack of a small budget can't hold: the library's code, its threads' stacks and malloc's spares.
+        const FIXED_BYTES: usize = 2 << 20;
+        let share = self.share(STAGING);
+        share.saturating_sub(FIXED_BYTES).max(share.min(FIXED_BYTES))
     }
 
     /// Room for what partitioning needs beside the pool.
@@ -167,9 +170,9 @@ impl Terms {
         self.share(FLIGHT)
     }
 
-    /// How much an aggregator may have sent to a merger and not seen merged.
+    /// How much an aggregator may have sent to a merger and not seen merged. More would only wait outside the cache.
     pub fn credit_bytes(&self, hosts: usize) -> usize {
-        (self.share(CREDIT) / hosts).clamp(4 << 10, 8 << 20)
+        (self.share(CREDIT) / hosts).clamp(4 << 10, 2 << 20)
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.

@@ -15,6 +15,8 @@ pub(super) const QUANTUM_VALUES: u64 = 1 << 17;
 /// A record counts as at least so many values, and as no more untouched ones than the second.
 const RECORD_VALUES: [u64; 2] = [1 << 6, 1 << 16];
 
+const NOT_WHOLE: Malformed = Malformed("the records don't make a whole block");
+
 /// What is left of a turn, for all the blocks that share it.
 pub(super) struct Quantum {
     values: u64,
@@ -36,6 +38,7 @@ pub(super) struct Assembly {
     recycler: Option<Recycler>,
     /// From the label on.
     block: Option<Block>,
+    /// The records that have not been decoded. Those of a batch that is still coming wait for its end.
     waiting: VecDeque<Bytes>,
     waiting_bytes: usize,
     received: u64,
@@ -80,18 +83,25 @@ impl Assembly {
         quantum: &mut Quantum,
         mut sound: impl FnMut(Bytes),
     ) -> Result<Option<Block>, BlockError> {
-        while let Some(record) = self.waiting.pop_front_if(|_| !quantum.is_spent()) {
+        while !quantum.is_spent() && self.decoded() < self.asked.unwrap_or(self.received) {
+            let record = self.waiting.pop_front().expect("it has been received");
             self.waiting_bytes -= record.len();
+            if self.decoded() == self.total {
+                let mut block = self.block.take().filter(Block::is_covered).ok_or(NOT_WHOLE)?;
+                block.first_index = decode(&record)?;
+                sound(record);
+                return Ok(Some(block));
+            }
             let width = self.add(&record, &mut quantum.run)?;
             let values = width.clamp(RECORD_VALUES[0], RECORD_VALUES[1]).max(quantum.run.slots.len() as u64);
             quantum.values = quantum.values.saturating_sub(values);
             sound(record);
         }
-        if !self.waiting.is_empty() || self.asked.is_some() || self.received < self.total {
-            return Ok(None);
-        }
-        let whole = self.block.take().filter(Block::is_covered);
-        Ok(Some(whole.ok_or(Malformed("the pieces don't make a whole block"))?))
+        if self.decoded() < self.total { Ok(None) } else { Err(NOT_WHOLE.into()) }
+    }
+
+    fn decoded(&self) -> u64 {
+        self.received - self.waiting.len() as u64
     }
 
     /// Gives the number of values that the record covers.
@@ -107,9 +117,7 @@ impl Assembly {
             return Ok(block.skip(offset, width, run).map(|()| width)?);
         }
         block.insert(offset, width, run)?;
-        if self.total != u64::MAX {
-            block.expect_growth(self.total / (self.received - self.waiting.len() as u64));
-        }
+        block.expect_growth(self.total / (self.received - self.waiting.len() as u64));
         Ok(width)
     }
 }

@@ -1,6 +1,7 @@
 //! Committed results: keeping them, reading them, and getting them back after a restart.
 
 mod assembly;
+mod census;
 mod deaths;
 mod debts;
 mod holders;
@@ -20,8 +21,11 @@ pub(crate) use shelf::{Label, Shelf};
 use crate::channel::{Lane, Mail, Topic};
 use crate::combine::{Block, Recycler};
 use crate::model::codec::{decode, encode};
-use crate::model::{BlockId, Bug, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time};
+use crate::model::{
+    BlockId, Bug, Durability, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
+};
 use assembly::Quantum;
+use census::Census;
 use deaths::Deaths;
 use loads::{Load, Loads, Purpose};
 use message::{Message, Nonce, Refusal};
@@ -41,6 +45,7 @@ pub(crate) struct Results {
     reader: Reader,
     repair: Repair,
     shortage: Shortage,
+    census: Census,
     loads: Loads,
     recycler: Recycler,
     /// Records for ranks that are catching up, waiting for room on the links.
@@ -57,6 +62,7 @@ impl Results {
             reader: Reader::new(settings),
             repair: Repair::default(),
             shortage: Shortage::default(),
+            census: Census::default(),
             loads: Loads::default(),
             recycler,
             outbox: VecDeque::new(),
@@ -97,10 +103,17 @@ impl Results {
     }
 
     /// Has damaged files deleted once all that they can have held is durable again, or kept if it never will be.
-    pub fn settle_damaged(&mut self, is_state_saved: bool) {
-        if self.repair.lost() > 0 {
+    pub fn settle_damaged(&mut self, mail: &mut Mail, is_state_saved: bool) {
+        let Some(holders) = self.holders.as_ref().filter(|it| it.durability == Durability::Stored) else {
+            return;
+        };
+        if self.repair.is_done() {
+            self.census.report(mail, holders, self.repair.lost() > 0);
+        }
+        let has_loss = self.census.has_loss(holders);
+        if self.repair.lost() > 0 || has_loss == Some(true) {
             self.shelf.keep_damaged();
-        } else if is_state_saved && self.has_caught_up() {
+        } else if has_loss == Some(false) && is_state_saved && self.repair.is_done() {
             self.shelf.drop_damaged();
         }
     }
@@ -144,7 +157,10 @@ impl Results {
             (Message::End(nonce, total), _) => self.repair.end_batch(from, nonce, total),
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
-            (Message::Values(..), None) | (Message::Nudge, _) => {}
+            (Message::FirstIndex(id, first), _) => self.shelf.index(BlockId { owner: from, ..id }, first),
+            (Message::CaughtUp(count), _) => self.census.hear_subtree(from, count),
+            (Message::AllCaughtUp(total), Some(holders)) => self.census.hear_total(mail, holders, total),
+            (Message::Values(..) | Message::AllCaughtUp(_), None) | (Message::Nudge, _) => {}
         }
         Ok(())
     }

@@ -243,7 +243,7 @@ impl Repair {
                     if id.owner == mail.me {
                         shelf.hold(id, block);
                     }
-                    shelf.seal(id);
+                    shelf.seal_fetched(id);
                     self.sealing.insert(id);
                 }
                 Err(BlockError::NoMemory(_)) => {

@@ -2,7 +2,7 @@
 
 use super::{Current, Letter, Parts, Stage};
 use crate::exchange::ToStore;
-use crate::model::{BlockId, Bug, Fault, Rank};
+use crate::model::{BlockId, Bug, Durability, Fault, Rank};
 use crate::results::Label;
 use std::collections::BTreeSet;
 
@@ -27,6 +27,14 @@ impl Current {
 
     fn block_id(&self, owner: Rank) -> BlockId {
         BlockId { round: self.round, epoch: self.epoch, owner }
+    }
+
+    /// The first index stays with the block, and with its copy.
+    pub(super) fn count_from(&mut self, parts: &mut Parts, first_index: u64) {
+        let (me, is_stored) = (self.settings.rank, self.settings.terms.durability == Durability::Stored);
+        let partner = self.roster.topology().partner(me).filter(|_| is_stored);
+        parts.shelf.called(parts.mail, partner, self.block_id(me), first_index);
+        self.first_index = first_index;
     }
 
     /// Begins the files of this rank's block and of its wards' copies.
@@ -78,9 +86,10 @@ impl Current {
     fn vote(&mut self, parts: &mut Parts) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Waiting) {
             Stage::Exchanging(mut exchange) => {
-                let (block, balance) = exchange.take_result().expect("a rank votes once");
+                let (mut block, balance) = exchange.take_result().expect("a rank votes once");
+                block.first_index = self.first_index;
                 parts.shelf.hold(self.block_id(self.settings.rank), block);
-                parts.commit.vote_yes(exchange.call().0, balance, self.first_index);
+                parts.commit.vote_yes(exchange.call().0, balance);
                 self.meter.voted = Some(parts.mail.now);
                 Stage::Voted(exchange)
             }

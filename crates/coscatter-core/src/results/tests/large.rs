@@ -18,7 +18,12 @@ fn records(asker: &Asker) -> Vec<Bytes> {
         Piece { offset, width: WIDTH }.encode(Type::F64, &run, &mut bytes);
         bytes
     };
-    [encode(&label)].into_iter().chain((0..PIECES).map(piece)).map(Bytes::from).collect()
+    [encode(&label)]
+        .into_iter()
+        .chain((0..PIECES).map(piece))
+        .chain([encode(&1_u64)])
+        .map(Bytes::from)
+        .collect()
 }
 
 fn batch(all: &[Bytes], first: u64) -> Batch {
@@ -30,6 +35,7 @@ fn batch(all: &[Bytes], first: u64) -> Batch {
 
 fn assert_whole(asker: &Asker, id: BlockId) {
     let block = asker.results.shelf.block(id).unwrap();
+    assert_eq!(block.first_index, 1);
     assert!((0..WIDTH * PIECES).step_by(999).all(|at| block.raw(at) == Some(crate::model::mix(at) >> 2)));
 }
 
@@ -52,7 +58,7 @@ fn a_fetched_block_is_stored_a_quantum_a_turn_and_never_over_two_batches_wait() 
             assert!(asker.results.shelf.disk.is_empty() && sent - stored.len() <= 2 * IN_BATCH);
             asker.results.work(&mut asker.mail, false);
             let requests = std::mem::take(&mut asker.results.shelf.disk);
-            assert!((1..=2 + QUANTUM_VALUES / WIDTH).contains(&(requests.len() as u64)));
+            assert!((1..=3 + QUANTUM_VALUES / WIDTH).contains(&(requests.len() as u64)));
             for request in requests {
                 match request {
                     DiskRequest::Append(its, record) if its == id => stored.push(record),
@@ -71,6 +77,7 @@ fn a_fetch_that_a_new_epoch_cuts_short_leaves_nothing_on_the_disk() {
     let mut asker = Asker::start(1, Durability::Stored);
     let (nonce, id) = asker.fetches()[0];
     asker.hear(Message::Record(nonce, records(&asker).remove(0)));
+    asker.hear(Message::End(nonce, 9));
     let (holders, ledger) = (asker.results.holders.take().unwrap(), asker.results.ledger.clone());
     asker.results.start(&mut asker.mail, holders, ledger);
     let requests = asker.results.shelf.disk.make_contiguous();
@@ -85,7 +92,7 @@ fn a_holder_loads_only_the_batch_that_is_asked_for() {
     asker.hear(Message::Fetch(7, copy, 40));
     assert!(matches!(asker.results.shelf.disk.pop_front(), Some(DiskRequest::Load(id, 40)) if id == copy));
     asker.results.loaded(&mut asker.mail, copy, Ok(batch(&all, 40)));
-    assert!(matches!(asker.results.outbox.back(), Some((_, Message::End(7, total))) if *total == 1 + PIECES));
+    assert!(matches!(asker.results.outbox.back(), Some((_, Message::End(7, total))) if *total == 2 + PIECES));
     assert_eq!(asker.results.outbox.len(), IN_BATCH + 1);
     asker.results.work(&mut asker.mail, false);
     assert!(asker.results.shelf.disk.is_empty() && asker.results.shelf.cached.is_none());
