@@ -75,6 +75,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
 | [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |
+| [write-back](write-back.md) | How does a large block reach its disk without the vote waiting, and what does a store in memory cost? |
 | [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |
 | [repairs-and-formats](repairs-and-formats.md) | How did a full disk and an upgrade lose committed rounds, and why did no check see it? |
 | [runtime](runtime.md) | Which thread drives the protocol? |
@@ -88,7 +89,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [bindings](bindings.md) | How do four languages offer one contract? |
 | [callers-process](callers-process.md) | What may the program around the library do, and why had no check tried it? |
 | [observing](observing.md) | How does a user learn whom a job waits for? |
-| [tidewater](tidewater.md) | How does the example resume after any crash? |
+| [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |
 
 ## Checking
 

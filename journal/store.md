@@ -30,7 +30,7 @@ can't outlive the state that it vouches for.
 file is what costs. The first store (8289f7d) named each file after its block, and so made one for each.
 Now files have numbers, the block's id is inside, and up to four files of up to 64 KiB wait to be
 overwritten (94f9221). A stamp in every record's checksum keeps the leftovers of an earlier writing
-from passing as part of a torn one. Larger files are removed at once, so that their space comes back.
+from passing as part of a torn one. [Larger files are now used again too](write-back.md).
 
 `cargo run --release -p coscatter --example hand_off`, three runs each, taking turns:
 
