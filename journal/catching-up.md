@@ -18,9 +18,9 @@ disk and the rank's own took turns.
 
 Each holder has a queue, and is asked for one block at a time. All are asked at once, and the next block is asked for while the last is being synced.
 
-- **The holder's memory is as before.** It has a block in memory until that is sent, and each rank still asks it for only one.
+- **The holder has one batch in memory** for each rank that asks: see [below](#a-block-of-several-gb).
 - **The rank has wards + 2 blocks in transit**, from the request until the sync. It is in no round meanwhile, so the bound leaves it 6 blocks and 2 for each ward.
-  Of those it may be sending wards + 1 to others that catch up, have one cached for reads, and be assembling one. One is spare. This is calculated; a test counts the blocks in transit.
+  The rest is for one block cached for reads, and for batches. This is calculated; a test counts the blocks in transit.
 - **At most 16**, since a write of the log waits behind every block that the disk has been given.
 - **Syncs under way outlast an epoch.** Before, a new epoch forgot them and fetched the block again. From reading: the disk's answer to the first seal could then pass for
   the second's, and the rank would count as caught up while that block was being written again.
@@ -39,9 +39,38 @@ each seed's ranks, rounds and hardware: `cargo test -p coscatter-sim --lib catch
 
 An earlier draft, which fetched in another order, happened to keep seed 4263's faults. There the rank joined after 2.8 s, and a round committed after 3.2.
 
+## A block of several GB
+
+**Decision.** The rank that wants a block pulls it in batches of 2 MiB, from a holder or from its own disk, and names the first record of
+each. It asks for the next while it decodes the last, 131,072 values a turn. Checked records go to its disk at once. A copy is only
+checked, and never built. An array that is of no more use is unmapped 16 MiB a turn.
+
+Before, the holder loaded the block, decoded it to check it, and queued all of it. The receiver decoded it in one turn.
+
+| option | |
+|---|---|
+| decode on the store's thread | The log's writes would wait behind it, and the simulator would not run that code. |
+| the holder pushes, with credit | It needs a cursor and a window for each asker, and must notice when that dies. |
+| the asker names a file offset | A wrong offset would read as damage, and have a good copy set aside. |
+| **the asker names a record** | The holder keeps no state. Its store has an index of 16 bytes a batch. |
+
+Two real processes on loopback with blocks of 3 GB, and stores in memory. Rank 1 is killed and restarted, and checks every value.
+A throwaway probe took the processor time of each turn of both engines, since the machine was overloaded. One run each.
+
+| | longest turn before | now | by the clock, now | join before | now |
+|---|--:|--:|--:|--:|--:|
+| an empty disk: two blocks are loaded, served and received | 3,133 ms | 8.6 ms | 12 ms | 17.6 s | 11.7 s |
+| an intact disk: one block is loaded | 1,649 ms | 4.7 ms | 9.6 ms | 5.3 s | 3.9 s |
+| both blocks expire, among small rounds | 28 ms | 17 ms | 70 ms | | |
+
+A block keeps its values packed until they are a sixteenth of its dense array, and moving that many is a long turn too. The number of records is
+known from the first batch, so a block that will be dense moves after 262,144 values.
+
 ## Left
 
 - The 184 syncs of the second scene take 18.4 s on average, whatever the order. Fewer would need several blocks in one file, or a store that syncs several files at once.
 - A record travels in a frame of its own. Those of the first scene average 130 bytes, and each has a header of 56. Packing them would save about a third there, and nothing on large pieces.
 - A rank with one ward has at most two holders, so it gains at most the overlap of two transfers and its disk. That was not timed with real processes.
-- A rank that holds stray copies of many former wards can be asked by all of them at once, as before. The bound counts only its present wards.
+- A new epoch starts the fetch of a block from its beginning.
+- A store is verified at the start, and its rank's blocks are then read a second time.
+- A round itself still moves a sixteenth of a block to its dense array in one turn. The longest turn in the round that made the blocks of 3 GB took 390 ms, probably for that.

@@ -8,12 +8,38 @@ by its owner. It also makes the digest depend on every step, so a lost or double
 
 The first design, dropped on paper, redid a whole step after a failure. A step is four rounds, and repeated failures
 of the later ones would push the last whole step out of the kept rounds, however many are kept. Now each field knows
-its own step from its tag, and skips one that has committed. So the last four rounds are always the four fields.
+its own step from its tag, and skips one that has committed. So the last rounds are always one of each field.
 Without that skip, `cargo test -p tidewater killed` failed 6 runs of 6. At first it passed: it killed ranks only
 between steps, where no step is half done.
 
 **Particles** are a function of their number and the step, and are recomputed. That costs all steps so far at each
 retry, which a real code with coupled particles would replace with a checkpoint.
+
+## Its skew comes from an estuary
+
+**Decision.** Coarse silt sinks into a current along the bed, which runs into the river's channel and up it until the river's outflow
+stops it. Real estuaries trap silt so. No particle is placed: all start evenly at sea, and a particle's weight says how much of the time it is at the bed.
+
+The brief has 30% of a step's writes on under 0.1% of the cells, at a few owners. With wind and shore alone, that came only in the last steps, and all along the coast.
+A throwaway count, at a width of 640 with 320,000 particles, gives the share of the fullest 0.1% and how many of 64 owners have nine tenths of that:
+
+| after this much of the storm | 1/2 | 2/3 | 3/4 | 5/6 | 11/12 | all |
+|---|--:|--:|--:|--:|--:|--:|
+| wind and shore | 13%, 8 | 17%, 11 | 22%, 12 | 27%, 11 | 34%, 13 | 46%, 12 |
+| **with the current along the bed** | 25%, 3 | 33%, 2 | 34%, 4 | 34%, 4 | 34%, 3 | 39%, 5 |
+
+The program counts the last step's writes exactly, with one more scatter, and prints the skew. A count in every step would add a fifth round to what is timed.
+It times the last quarter of the steps, on rank 0. The *scatter* is the sum of a step's four rounds, which run while the particles move.
+
+A field's old values are now taken from `touched`, so cells that no particle has reached cost nothing.
+
+| on one overloaded machine, stores in memory | skew | a whole step, adaptive | direct |
+|---|--:|--:|--:|
+| the demo: 32 hosts of one rank | 41.2%, 3 owners | 0.12 s | |
+| 32 hosts of 2 at 250 Mbit/s, `--width 3200 --particles 8000000 --steps 24` | 36.9%, 5 owners | 1.38 s, and again 0.46 s | 0.54 s |
+| 32 hosts of 2 at 50 Mbit/s, `--width 1600 --particles 2000000 --steps 24` | 36.9%, 6 owners | 0.35 s | 0.70 s |
+
+These are rehearsals, and no measure of the gain: single steps under one policy varied by a factor of up to six with the machine's other load.
 
 ## A bug that it found in the library
 
@@ -24,7 +50,7 @@ as open until the engine had answered them, so a quick retry was refused for hav
 
 ## How many hosts the demo needs
 
-It ran on 6 pretend hosts, and its page then said that the plan had gained 1%. A hot cell reaches its owner once from each host, so
+This section and the next are from before the estuary. The demo ran on 6 pretend hosts, and its page then said that the plan had gained 1%. A hot cell reaches its owner once from each host, so
 few hosts make no hot link. The page's figure for the worst link without the plan, over that with it, and the run's processor time:
 
 | `coscatter run` | `-n 12 --hosts 6` | `-n 16 --hosts 16` | **`-n 32 --hosts 32`** | `-n 48 --hosts 48` |
