@@ -39,6 +39,21 @@ each seed's ranks, rounds and hardware: `cargo test -p coscatter-sim --lib catch
 
 An earlier draft, which fetched in another order, happened to keep seed 4263's faults. There the rank joined after 2.8 s, and a round committed after 3.2.
 
+## A rank loads its own blocks while it waits to be taken in
+
+The scene with 23 wards came to take 23.2 s, against its limit of 23.4, and the new data path was suspected. It was not the cause. A trace shows 1.2 s
+for the election and the founding, and then 208 loads and syncs in a row on the rank's disk, with no gap. Each takes from 0 to 200 ms by chance,
+and any change deals those afresh. So the scene was run with 40 other deals, from the kill on:
+
+| | mean | standard deviation | over the limit |
+|---|--:|--:|--:|
+| the old data path | 22.3 s | 0.7 s | 4 |
+| the new one, with batches | 22.2 s | 0.8 s | 2 |
+| **and the rank's own blocks are loaded from its start** | 21.6 s | 0.8 s | 2 |
+
+The disk was idle during the election, so the 8 loads now go there. They are a guess, so an error in one sets nothing aside until an epoch has begun.
+The test can still fail by an unlucky deal. The real store now syncs waiting blocks [as a group](write-back.md), which halves their time, but the simulator's disk does not.
+
 ## A block of several GB
 
 **Decision.** The rank that wants a block pulls it in batches of 2 MiB, from a holder or from its own disk, and names the first record of
@@ -68,7 +83,7 @@ known from the first batch, so a block that will be dense moves after 262,144 va
 
 ## Left
 
-- The 184 syncs of the second scene take 18.4 s on average, whatever the order. Fewer would need several blocks in one file, or a store that syncs several files at once.
+- The 184 syncs of the second scene take 18.4 s on average, whatever the order.
 - A record travels in a frame of its own. Those of the first scene average 130 bytes, and each has a header of 56. Packing them would save about a third there, and nothing on large pieces.
 - A rank with one ward has at most two holders, so it gains at most the overlap of two transfers and its disk. That was not timed with real processes.
 - A new epoch starts the fetch of a block from its beginning.

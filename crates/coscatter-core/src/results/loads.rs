@@ -170,7 +170,9 @@ impl Results {
 
     /// Sets a stored block aside, and has it fetched again. One that has expired meanwhile is gone already.
     fn unusable(&mut self, mail: &mut Mail, id: BlockId, error: &str) {
-        if self.shelf.sealed.contains(&id) {
+        let is_building = self.loads.building.as_ref().is_some_and(|(its, _)| *its == id);
+        // Before the first epoch a build is only a guess. If the block is kept, it is loaded again and judged then.
+        if self.shelf.sealed.contains(&id) && (self.holders.is_some() || !is_building) {
             tracing::warn!(
                 "the stored block of rank {} of round {} is unusable: {error}",
                 id.owner,
@@ -184,7 +186,7 @@ impl Results {
                 self.shelf.keep_damaged();
             }
         }
-        if self.loads.building.as_ref().is_some_and(|(its, _)| *its == id) {
+        if is_building {
             self.built(mail, id, None);
         }
     }

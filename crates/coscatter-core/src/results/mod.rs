@@ -54,6 +54,9 @@ pub(crate) struct Results {
 
 impl Results {
     pub fn new(settings: &Settings, shelf: Shelf, recycler: Recycler) -> Results {
+        // The disk is idle while the rank waits to be taken in, and these are likely to be kept.
+        let (mut loads, own) = (Loads::default(), shelf.sealed.iter().filter(|id| id.owner == settings.rank));
+        own.rev().take(settings.terms.keep as usize).for_each(|&id| _ = loads.want(id));
         Results {
             settings: *settings,
             shelf,
@@ -63,7 +66,7 @@ impl Results {
             repair: Repair::default(),
             shortage: Shortage::default(),
             census: Census::default(),
-            loads: Loads::default(),
+            loads,
             recycler,
             outbox: VecDeque::new(),
         }

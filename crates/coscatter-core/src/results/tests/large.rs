@@ -130,3 +130,23 @@ fn a_dropped_array_that_is_of_no_more_use_is_unmapped_16_mib_a_turn() {
     drop(Block::new(Type::U64, 1, 0, &asker.results.recycler));
     assert_eq!([turns(&mut asker), turns(&mut asker)], [Some(4), Some(1)]);
 }
+
+#[test]
+fn a_rank_loads_its_own_blocks_while_it_waits_for_an_epoch_and_gives_none_up_meanwhile() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (all, own) = (records(&asker), asker.record.block(Rank(0)));
+    let (unreadable, copy) = (BlockId { round: Round(2), ..own }, asker.record.block(Rank(1)));
+    let shelf = Shelf::new([own, unreadable, copy].into_iter());
+    asker.results = Results::new(&asker.settings, shelf, Recycler::default());
+    for _ in 0..100 {
+        asker.results.work(&mut asker.mail, false);
+        while let Some(request) = asker.results.shelf.disk.pop_front() {
+            let DiskRequest::Load(id, first) = request else { panic!("{request:?}") };
+            assert_ne!(id, copy);
+            let batch = if id == own { Ok(batch(&all, first)) } else { Err("damaged".to_owned()) };
+            asker.results.loaded(&mut asker.mail, id, batch);
+        }
+    }
+    assert_whole(&asker, own);
+    assert_eq!(asker.results.shelf.stored().count(), 3);
+}
