@@ -45,9 +45,9 @@ those calls itself. It does not under a limit on file sizes, whose signal a call
 
 | processor time for a write, over that of a bare round beside it | |
 |---|--:|
-| before | 1.23, 1.36 |
+| before | 1.23, 1.36, 1.17, 1.17 |
 | the new store, through its thread | 1.36 |
-| **through the engine** | 1.05 |
+| **through the engine** | 1.05, 1.04, 1.08 |
 
 ## The room that it takes
 
