@@ -2,9 +2,9 @@
 
 use super::message::Message;
 use crate::channel::{Mail, Topic};
-use crate::combine::{Block, BlockError, Piece, Recycler, Run};
-use crate::model::codec::{decode, encode};
-use crate::model::{BlockId, DiskRequest, Ledger, Malformed, Rank, Spec};
+use crate::combine::Block;
+use crate::model::codec::encode;
+use crate::model::{BlockId, DiskRequest, Ledger, Rank, Spec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -91,10 +91,8 @@ impl Shelf {
         }
     }
 
-    /// Stores a block from all its records, as another holder had them.
-    pub(super) fn store(&mut self, id: BlockId, records: Vec<Bytes>) {
-        self.remove_stored(id);
-        records.into_iter().for_each(|record| self.append(id, record));
+    /// Ends a block that has all its records, as another holder had them.
+    pub(super) fn seal_fetched(&mut self, id: BlockId) {
         self.disk.push_back(DiskRequest::Seal(id));
     }
 
@@ -102,7 +100,7 @@ impl Shelf {
         self.sealed.extend(self.written.get(&id));
     }
 
-    fn remove_stored(&mut self, id: BlockId) {
+    pub(super) fn remove_stored(&mut self, id: BlockId) {
         self.unindexed.remove(&id);
         self.sealed.remove(&id);
         self.disk.extend(self.written.take(&id).map(DiskRequest::Remove));
@@ -141,19 +139,4 @@ impl Shelf {
 
 pub(super) fn is_kept(ledger: &Ledger, id: BlockId) -> bool {
     ledger.kept().iter().any(|record| record.block(id.owner) == id)
-}
-
-/// The block that these records of a store describe. Lack of memory says nothing against them, and may pass.
-pub(super) fn assemble(records: &[Bytes]) -> Result<Block, BlockError> {
-    let [label, pieces @ .., first_index] = records else {
-        return Err(Malformed("a block without a label or an end").into());
-    };
-    let Label { spec, values, .. } = decode(label)?;
-    let (mut block, mut run) = (Block::new(spec.ty, values, spec.fill, &Recycler::default()), Run::default());
-    for bytes in pieces {
-        let Piece { offset, width } = Piece::decode(spec.ty, bytes, &mut run)?;
-        block.insert(offset, width, &run)?;
-    }
-    block.first_index = decode(first_index)?;
-    if block.is_covered() { Ok(block) } else { Err(Malformed("the pieces don't make a whole block").into()) }
 }
