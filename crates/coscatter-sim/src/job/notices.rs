@@ -16,6 +16,7 @@ impl Job {
         match notice {
             Notice::Roster(roster) => {
                 self.judge.losses.placed(roster.topology());
+                self.judge.outcasts.begin(&roster);
                 process.roster = Some(roster.clone());
                 self.enrol(pid, &roster)?;
                 self.cue(pid, Cue::Roster);
@@ -74,7 +75,7 @@ impl Job {
         let (roster, earlier) =
             (process.roster.clone().expect("a roster comes first"), &process.caller.ledger);
         let (topology, had_losses) = (roster.topology(), !self.judge.losses.is_empty());
-        let commits = self.judge.heard((pid, rank), [earlier, &ledger], topology)?;
+        let commits = self.judge.heard((pid, rank), [earlier, &ledger], &roster)?;
         process.caller.hear(ledger.clone());
         self.check_pools(pid)?;
         self.spoil_pools(&ledger, &roster);

@@ -2,6 +2,7 @@
 
 mod block;
 mod losses;
+mod outcasts;
 mod reference;
 
 use crate::agenda::Pid;
@@ -9,9 +10,12 @@ use crate::scenario::{Scenario, Weather};
 use crate::workload::{Batch, Shape};
 use anyhow::{Context, Result, bail, ensure};
 use coscatter_core::combine::Block;
-use coscatter_core::model::{Fault, Ledger, Outcome, Rank, Record, Round, Spec, Stats, Terms, Topology};
+use coscatter_core::model::{
+    Fault, Ledger, Outcome, Rank, Record, Roster, Round, Spec, Stats, Terms, Topology,
+};
 use coscatter_core::node::Answer;
 use losses::Losses;
+use outcasts::Outcasts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -61,6 +65,7 @@ pub struct Judge {
     scenario: Rc<Scenario>,
     pub witnesses: Vec<Witness>,
     pub losses: Losses,
+    pub outcasts: Outcasts,
     shapes: BTreeMap<Round, Rc<Shape>>,
     calls: BTreeMap<Round, BTreeMap<Rank, (Pid, Submission)>>,
     gave_up: BTreeSet<(Round, Rank)>,
@@ -100,6 +105,7 @@ impl Judge {
             witnesses: vec![Witness::default(); scenario.size()],
             enrolled: vec![None; scenario.size()],
             losses: Losses::new(!scenario.is_stored()),
+            outcasts: Outcasts::default(),
             scenario,
             shapes: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -193,7 +199,7 @@ impl Judge {
         &mut self,
         (pid, rank): (Pid, Rank),
         [earlier, ledger]: [&Ledger; 2],
-        topology: &Topology,
+        roster: &Roster,
     ) -> Result<Vec<Record>> {
         let mut news = Vec::new();
         if !self.checks_answers() {
@@ -206,10 +212,22 @@ impl Judge {
         // The last rounds are looked at again, in case a new epoch has changed them.
         let first =
             ledger.kept().first().map_or(1, |kept| kept.round.0).max(earlier.decided().0.saturating_sub(2));
+        let is_left_over = self.has_outlived_log && self.witnesses[rank.index()].pid != pid;
+        let is_outcast = is_left_over && self.outcasts.include(rank, roster);
         for round in (first..=ledger.decided().0).map(Round) {
             let Some(outcome) = ledger.outcome(round) else { continue };
+            // Such a failure needs a cause, and binds the writes of those who hear it, but not the job's numbers.
+            if let (true, Outcome::Failed(fault)) =
+                (is_outcast && !self.outcomes.contains_key(&round), &outcome)
+            {
+                let has_cause =
+                    self.has_cause(round, fault, self.calls.get(&round).unwrap_or(&BTreeMap::new()));
+                let is_first = self.outcasts.hear_failure(round, pid);
+                ensure!(has_cause || !is_first, "round {round}: {outcome:?}: it failed without cause");
+                continue;
+            }
             if self.is_news((pid, rank), round, &outcome)? {
-                self.justify(round, &outcome, topology)
+                self.justify(round, &outcome, roster.topology())
                     .with_context(|| format!("round {round}: {outcome:?}"))?;
                 news.extend(ledger.kept().iter().filter(|record| record.round == round));
                 self.outcomes.insert(round, outcome.clone());
@@ -294,6 +312,8 @@ impl Judge {
                 return Ok(());
             }
         };
+        let is_disowned = calls.values().any(|(pid, _)| self.outcasts.has_heard_fail(round, *pid));
+        ensure!(!is_disowned, "promise 4: it has the writes of a process that heard it fail");
         all(&|call| matches!(call, Submission::Scatter(spec, _) if *spec == record.spec))?;
         let batches = calls.values().filter_map(|(_, call)| match call {
             Submission::Scatter(_, batch) => Some(batch),

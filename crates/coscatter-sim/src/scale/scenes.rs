@@ -5,7 +5,7 @@ use super::*;
 use crate::Options;
 use crate::agenda::Pid;
 use crate::job::Exit;
-use coscatter_core::model::Stop;
+use coscatter_core::model::{Ledger, Outcome, Record, Stop};
 
 /// A job that has committed a round. Its ranks are on the machines in `places`, with right clocks.
 fn job(places: &[usize], seed_machine: usize) -> Trial {
@@ -240,4 +240,36 @@ fn a_death_is_heard_with_time_to_spare_also_if_it_parts_the_leader_from_the_tree
         let took = trial.until("a failure", have_heard).unwrap();
         assert!(took < ms(750), "the death of rank {victim} took {took:?} of the promised 1 s");
     }
+}
+
+/// Two of three voters are cut off and replaced. They fail rounds up to 5, while the job's callers sleep.
+fn leave_a_replaced_majority_ahead() -> Trial {
+    let mut trial = job(&[0, 1, 2], 2);
+    trial.sever(&[0, 1], &[2, 3, 4]);
+    let members = [trial.start_afresh(0, 3), trial.start_afresh(1, 4), 2];
+    members.iter().for_each(|&pid| trial.await_join(pid));
+    members.iter().for_each(|&pid| trial.job.set_paused(pid, true));
+    trial.call();
+    trial.job.habits.rest_after = Some(Round(5));
+    trial.until("failures", |job| job.processes[0].caller.ledger.decided() >= Round(5)).unwrap();
+    members.iter().for_each(|&pid| trial.job.set_paused(pid, false));
+    trial
+}
+
+#[test]
+fn a_replaced_majority_commits_nothing_and_the_job_commits_under_the_numbers_that_it_failed() {
+    let mut trial = leave_a_replaced_majority_ahead();
+    trial.commit(Round(5)).unwrap();
+    assert_eq!(trial.job.processes[0].caller.ledger.kept().last().unwrap().round, Round(1));
+}
+
+#[test]
+fn a_commit_of_writes_that_a_replaced_majority_heard_fail_is_caught() {
+    let Trial { mut job } = leave_a_replaced_majority_ahead();
+    let (earlier, roster) =
+        (job.processes[2].caller.ledger.clone(), job.processes[2].roster.clone().unwrap());
+    let (mut forged, record) = (Ledger::clone(&earlier), earlier.kept()[0]);
+    forged.push(Outcome::Committed(Record { round: earlier.decided().next(), ..record }), 2);
+    let error = job.judge.heard((2, Rank(2)), [&earlier, &forged], &roster).unwrap_err();
+    assert!(format!("{error:#}").contains("heard it fail"), "{error:#}");
 }

@@ -1,0 +1,46 @@
+//! "If most voters were replaced on empty disks while their older processes still run, those go on failing rounds
+//! among themselves, and can be any number of rounds ahead of the job. They commit none." (docs/guarantees.md)
+
+use crate::agenda::Pid;
+use coscatter_core::model::{Card, Rank, Roster, Round};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Outcasts {
+    /// By rank: the greatest name in any epoch that has begun.
+    members: BTreeMap<Rank, Card>,
+    /// The processes that have heard each round fail, before the job got there.
+    hearers: BTreeMap<Round, BTreeSet<Pid>>,
+}
+
+impl Outcasts {
+    pub fn begin(&mut self, roster: &Roster) {
+        for card in roster.cards() {
+            if self.members.get(&card.rank).is_none_or(|known| known.incarnation < card.incarnation) {
+                self.members.insert(card.rank, card.clone());
+            }
+        }
+    }
+
+    /// Whether later epochs have begun with other disks for `rank`, and for most voters of its `roster`.
+    pub fn include(&self, rank: Rank, roster: &Roster) -> bool {
+        let is_replaced = |rank: &Rank| {
+            let old = &roster.cards()[rank.index()];
+            self.members
+                .get(rank)
+                .is_some_and(|new| new.incarnation > old.incarnation && new.store != old.store)
+        };
+        let voters = roster.topology().voters();
+        is_replaced(&rank) && voters.iter().filter(|voter| is_replaced(voter)).count() > voters.len() / 2
+    }
+
+    /// One of them has heard `round` fail. True if it is the first.
+    pub fn hear_failure(&mut self, round: Round, pid: Pid) -> bool {
+        let hearers = self.hearers.entry(round).or_default();
+        hearers.insert(pid) && hearers.len() == 1
+    }
+
+    pub fn has_heard_fail(&self, round: Round, pid: Pid) -> bool {
+        self.hearers.get(&round).is_some_and(|hearers| hearers.contains(&pid))
+    }
+}
