@@ -52,6 +52,12 @@ impl Memory {
         self.epoch.as_ref().map(|epoch| (epoch.number, epoch.id))
     }
 
+    /// Whether the two remember different epochs of one number. No disk took part in both foundings, so one
+    /// of them was made by newcomers with a process that had been replaced.
+    fn has_rival_epoch(&self, other: &Memory) -> bool {
+        self.age().zip(other.age()).is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 != theirs.1)
+    }
+
     /// Keeps the newest of each thing that either remembers, and says how our epoch compared with the other's.
     pub fn absorb(&mut self, other: Memory) -> Ordering {
         let (promised, order) = (self.promised.max(other.promised), self.age().cmp(&other.age()));
@@ -78,6 +84,8 @@ pub struct Evidence {
     /// The newest that any of them remembers, and a rank that does.
     memory: Memory,
     source: Rank,
+    /// Whether a rank that remembers it is a running member, and no newcomer.
+    is_from_member: bool,
     /// Of the ranks that have been running since they stored that epoch: the least of their last yes votes.
     witness: Option<Round>,
     /// Some ranks that have not been in any epoch since they started.
@@ -102,10 +110,11 @@ impl Evidence {
         stray_owners: &[Rank],
     ) -> Evidence {
         let strays = stray_owners.iter().map(|&owner| (owner, rank)).collect();
-        let fresh = if fresh { vec![rank] } else { Vec::new() };
+        let (is_from_member, fresh) = (!fresh, if fresh { vec![rank] } else { Vec::new() });
         Evidence {
             memory,
             source: rank,
+            is_from_member,
             witness: last_yes,
             fresh,
             strays,
@@ -147,19 +156,27 @@ impl Evidence {
 
     /// Adds the evidence of other ranks.
     pub fn merge(&mut self, mut other: Evidence) {
+        let forget =
+            |it: &mut Evidence| it.memory = Memory { promised: it.memory.promised, ..Memory::default() };
         if self.history().zip(other.history()).is_some_and(|(ours, theirs)| ours != theirs) {
-            let forget =
-                |it: &mut Evidence| it.memory = Memory { promised: it.memory.promised, ..Memory::default() };
             match (self.matters(), other.matters()) {
                 (true, true) => self.clash = Some((other.source, self.source)),
                 (true, false) => forget(&mut other),
                 (false, true) => forget(self),
                 (false, false) => {}
             }
+        } else if self.is_from_member != other.is_from_member && self.memory.has_rival_epoch(&other.memory) {
+            forget(if self.is_from_member { &mut other } else { &mut *self });
         }
         match self.memory.absorb(other.memory) {
-            Ordering::Less => (self.source, self.witness) = (other.source, other.witness),
-            Ordering::Equal => self.witness = self.witness.into_iter().chain(other.witness).min(),
+            Ordering::Less => {
+                (self.source, self.witness) = (other.source, other.witness);
+                self.is_from_member = other.is_from_member;
+            }
+            Ordering::Equal => {
+                self.witness = self.witness.into_iter().chain(other.witness).min();
+                self.is_from_member |= other.is_from_member;
+            }
             Ordering::Greater => {}
         }
         self.clash = self.clash.or(other.clash);
@@ -209,10 +226,11 @@ impl Evidence {
         let meets_every_majority = lost.len() <= old.voters.len() / 2;
         // A log that lacks what somebody heard has come from an old disk.
         let is_current = tail.extends(heard);
-        // But the last that was heard may be a failure that no disk could take.
+        // But the last that were heard may be vetoes, which failing disks acknowledge unsaved.
         let lacks_only_the_unsaved = heard.is_vetoed(heard.decided())
             && tail.outcome(heard.decided()) != heard.outcome(heard.decided())
-            && tail.decided().0.abs_diff(heard.decided().0) <= 1
+            && tail.decided() <= heard.decided().next()
+            && heard.has_only_vetoes_after(tail.decided())
             && tail.kept() == heard.kept();
         // Nothing commits without every rank's yes, so nothing has committed after a witness's last.
         let is_witnessed = self.witness.is_some_and(|last_yes| last_yes <= heard.decided());

@@ -87,6 +87,11 @@ impl Ledger {
         matches!(self.outcome(round), Some(Outcome::Failed(fault)) if fault.is_veto())
     }
 
+    /// Whether every failure after `round` whose reason is kept was a veto.
+    pub fn has_only_vetoes_after(&self, round: Round) -> bool {
+        self.reasons.iter().all(|(_, last, fault)| *last <= round || fault.is_veto())
+    }
+
     /// The epoch to which the log has handed over.
     pub fn successor(&self) -> Option<EpochId> {
         self.successor
