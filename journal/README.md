@@ -73,6 +73,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
 | [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
+| [replaced-majority](replaced-majority.md) | Can replaced voters be kept from using the job's round numbers? |
 | [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |
 | [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |

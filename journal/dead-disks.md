@@ -30,6 +30,7 @@ Three rules, each a pure function in `commit/evidence.rs`, so that the model che
    position known to be on any disk. A founding fails one round beyond the newest saved log anyway, so the one unsaved number is never used again.
    With one sound voter, retries fail for ever. With none, the first round fails and the retry waits.
 3. **A founding accepts a log that lacks just that failure**, if a survivor or a block's label has heard of it. Otherwise it would take the log for an old disk, and stop.
+   [Later](fencing.md#three-more-faults-of-the-system) that became any run of such failures.
 
 | not built | why not |
 |---|---|

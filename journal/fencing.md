@@ -24,8 +24,8 @@ all seeds afresh, so a failing seed passed after any commit, cured or not. Each 
 | 7027698 | A rank began an epoch with a process that had been shut out. | It had slept through one handover, and promised the next. It then heard of the first from a stale neighbour, after the others had begun the second. Nothing could commit there, but its caller was shown that roster. |
 | 7123255 | The newest stopped. | Two starts were 0.44 s apart. A partition used up the newer one's 3 s to prove its age, so wall clocks decided at the first news after it. |
 | earlier 32686 | The newest stopped. | Its dead predecessor's age was known only from a post that had been 3.5 s late. |
-| 7114910, 7116010, 7117760, 7127051; earlier 4306 | A replaced majority had failed a number that the job then used. | [No implementation can avoid it.](#what-no-implementation-can-avoid) |
-| 7059872 | A read was *unavailable*. | [The umpire's own restart.](#what-no-implementation-can-avoid) |
+| 7114910, 7116010, 7117760, 7127051; earlier 4306 | A replaced majority had failed a number that the job then used. | [No implementation can avoid it.](replaced-majority.md) |
+| 7059872 | A read was *unavailable*. | [The umpire's own restart.](#two-faults-of-the-check) |
 
 ## Options for remembering the members
 
@@ -46,13 +46,9 @@ The members follow the old state in the same record, and a state without them is
 that nobody has heard from may have started before the member, or after its death. No clock spans the reboot, so the two runs look alike to every process. In
 the second the claimant must be let in (promise 9). Promise 11 keeps this one corner.
 
-**Round numbers of a replaced majority.** Two of three voters are cut off from the third and from the seed, and are started again on empty disks while they still run.
+**Round numbers of a replaced majority** have [a page of their own](replaced-majority.md).
 
-1. To the old two, this run is the same as one in which the third has died. There they must fail every retry, each under the next number (promises 4 and 6, and the table of faults).
-2. To the new three, it is the same as one in which the old two died with their disks. There they must go on by the survivor's word, from the next number (Durability, and promise 10).
-
-So both use the same numbers. The guarantees have always said so, and the judge allows it if the job's outcome is heard first. It fails the same history if the
-old processes hear theirs first, though no message passes between the two.
+## Two faults of the check
 
 **The umpire's own restart.** Promise 11 lets an older process win if the starts are under a second apart and the wall clocks are the wrong way round. The umpire
 then restarts the rank, as a launcher would. If it had already counted its two commits, it went on to read all blocks at once, from a process that had not yet joined.
@@ -60,18 +56,26 @@ then restarts the rank, as a launcher would. If it had already counted its two c
 **A twin that only seemed to win** (20061096). An older process began its own old epoch late, so the judge took its newer twin for beaten. It then held a commit against the
 writes of a dead process from an earlier history, and reported a wrong value. With the right writes every value matches.
 
-These three are faults of the check, and correcting the first allows one more order of events. The judge is unchanged until somebody else has reviewed that.
+Both were corrected, and reviewed by somebody else. In 7059872 the job was bare and the dead rank alone on its host, so *unavailable* is the promised answer;
+the umpire now demands one more commit, and then makes the same reads. The twin's correction only takes an excuse away. Each has a scene.
 
 ## Afterwards
 
-With that judge, 4 of the 100,000 feuds from 20,000,000 failed: two by a replaced majority's numbers, one by the umpire's restart, and the twin. None let an older process in or
+Before those corrections, 4 of the 100,000 feuds from 20,000,000 failed: two by a replaced majority's numbers, one by the umpire's restart, and the twin. None let an older process in or
 stopped the newest. Before, such failures were about 1 in 40,000, so this run alone is modest evidence, and the scenes are the better one. 100,000 blights from 40,000,000 passed, and so did `cargo xtask model`.
 
-**Open: feud 653.** Moving the first index to the blocks dealt the seeds afresh, and this one now fails, within the share that CI runs on 14 cores or more. It is the replaced
-majority again: the old ranks 0 and 1 fail round 30 among themselves at 19.4 s, and the job commits its own round 30 at 29.7 s. The guarantees have always allowed that.
-Neither the seed nor the judge has been changed for it.
+## Three more faults of the system
 
-Of 100,000 more feuds, from 40,000,000, two failed. One was the umpire's restart. **The other is a hang that is not cured** (40043122). A rank 0 connected to rank 1, and died
-behind a cut before its roll call arrived. Rank 1 has nothing to send, and keepalives end with the handshake, so it keeps that link for good. It then refuses the dials of every successor with a
-lesser name (`net/link.rs` has the same rule as the simulator). That needs a wall clock that is behind, and a rank that has no roster yet. A cure to try: close a link to a process
-that is on no roster, when it is the reason for a refusal.
+| seed | what showed | cause | rule |
+|---|---|---|---|
+| feud 40043122 at 1fa4409 | A hang. | A rank 0 connected, and died behind a cut before its roll call arrived. Its neighbour had nothing to send, so it kept the link, and refused every successor with a lesser name. | A link keeps out lesser names on its own word for 2 s only (`NAME_LEASE`). After that only a card does. |
+| storm 1102 | **A commit was lost**, in a job of two ranks. | Both ranks were replaced within a second. The new rank 0 stored a charter with the old rank 1, which then stopped. That epoch never began, but had the number of the real one, and the greater id won. | Of two epochs with one number, the one that a running member remembers wins. |
+| blight 3096 | *Log lost.* | Four voters' disks failed, and the fifth, which alone had saved a run of vetoes, was lost. The logs lacked what a rank had heard, and were taken for old. | A log is current if all that it lacks are vetoes. Before, it could lack one. |
+
+The guarantees allowed the last two, and the judge did not. The system was changed, and the judge was not. Each has a scene that failed first.
+
+- To close the link at the first refusal would let a living older process break its successor's link every 50 ms. TCP's keepalives would cost packets on every idle link.
+- To let the later commit win between any two epochs would be wrong: a charter that never began can hold a commit that the job then failed, and a non-voter's disk may bring it back.
+- The rule for vetoes has a price. Old disks beyond the tolerance, of which nothing is promised, are no longer noticed if only vetoes have happened since their backup.
+
+**Left.** If the new rank 0 *begins* an epoch with the old process before it hears from the newer, that is an old disk beyond the tolerance, as the guarantees say.

@@ -84,5 +84,5 @@ without them. Now the FUSE layer counts the room. The third scene found that a d
 - `close` is a round, so it too fails as *disk* while a repair is refused.
 - The new fault deals the simulator's seeds afresh, and two then failed, alike on the code before these fixes. In seed 1102 a restarted
   rank 0 founded an epoch with a replaced process. In `--weather blight` seed 3096, four of five voters' disks were failing and the fifth
-  was lost, and the job stopped as *log lost*. The guarantees allow that, and the judge does not. Neither has been changed for it.
-  Both seeds pass since the later changes to the founding, but those dealt them afresh again, which proves nothing.
+  was lost, and the job stopped as *log lost*. The guarantees allow that, and the judge does not.
+  Both are now [cured in the system](fencing.md#three-more-faults-of-the-system).

@@ -38,10 +38,11 @@ The first 1,000 seeds now pass. So did `cargo xtask chaos --seconds 60 --testbed
 - A silence is heard up to 0.6 s later: that is how long a suspect has to answer a voter. It takes the place of the old 0.6 s in the budget of
   the timeout plus 2 s. A dead process refuses the dials of the voters next to it, which confirm at once. A voter that reaches it through a relay waits 0.2 s.
   That was 0.35 s at first, and 1 of 10,000 `single` seeds (40002682) then missed the 1 s: the dead rank was the leader's parent, so the outcome waited for the log's next heartbeat too.
+  The shorter wait left only 79 ms in a sweep of that scene. Now the leader tells all voters of a failure at once, and the sweep holds it to 0.75 s.
 - Reports go up the tree, and each rank passes on a suspect at most twice a second. So the voters do not hear from every rank.
 - It assumes that a healthy rank answers a voter of its own side in that time. A second fault there, such as a pause, can still get it named.
 - Two ranks can lack any way to each other while most voters reach both, which takes several cuts. The voters believe a report that is kept up for 10 s,
-  so such a round still fails, but 10 s later than before.
+  so such a round still fails, but 10 s later than before. The table of faults had no time for that case, and now has one.
 - A rank that is known to have *restarted* is no suspect: its successor would answer the pings. That is still a plain vote.
 
 ## A suspect that answers at once

@@ -4,18 +4,24 @@
 use super::*;
 use crate::Options;
 use crate::agenda::Pid;
+use crate::disk::Health;
 use crate::job::Exit;
+use crate::umpire::{Ending, Umpire};
 use coscatter_core::model::{Ledger, Outcome, Record, Stop};
 
 /// A job that has committed a round. Its ranks are on the machines in `places`, with right clocks.
 fn job(places: &[usize], seed_machine: usize) -> Trial {
+    job_with(Durability::Stored, places, seed_machine)
+}
+
+fn job_with(durability: Durability, places: &[usize], seed_machine: usize) -> Trial {
     let any = Scenario::new(1, &Options { ranks: Some(places.len() as u32), ..Options::default() });
     let (latency, turn, sync) = (us(200), us(50), ms(2));
     let mut trial = Trial::start(Scenario {
         weather: Weather::Storm,
         places: places.to_vec(),
         seeds: vec![seed_machine],
-        terms: Terms { durability: Durability::Stored, ..any.terms },
+        terms: Terms { durability, ..any.terms },
         timeout: ms(2000),
         hardware: Hardware {
             latency,
@@ -45,6 +51,12 @@ impl Trial {
         self.job.start(Rank(rank), machine, disk);
         self.job.lose_disk(Rank(rank), false);
         self.job.newest(Rank(rank))
+    }
+
+    /// The wall clocks of the processes that start from now on are ahead by up to this.
+    fn skew(&mut self, skew: Duration) {
+        let hardware = Hardware { skew, ..self.job.scenario.hardware };
+        self.job.scenario = Scenario { hardware, ..Scenario::clone(&self.job.scenario) }.into();
     }
 
     fn await_join(&mut self, pid: Pid) {
@@ -154,7 +166,8 @@ fn a_round_fails_when_two_ranks_have_no_way_to_each_other_though_most_voters_rea
     trial.sever(&[0], &[1, 3, 4]);
     trial.sever(&[1], &[2]);
     trial.call();
-    trial.until("a failure", |job| job.judge.failures > 0).unwrap();
+    let took = trial.until("a failure", |job| job.judge.failures > 0).unwrap();
+    assert!(took < trial.job.scenario.timeout + ms(12_000), "{took:?}");
 }
 
 #[test]
@@ -199,9 +212,7 @@ fn a_half_open_link_from_a_dead_process_does_not_keep_out_a_successor_whose_cloc
     trial.job.kill(0);
     trial.job.kill(1);
     let restart = |trial: &mut Trial, old: Pid, skew| {
-        let scenario = &trial.job.scenario;
-        let hardware = Hardware { skew, ..scenario.hardware };
-        trial.job.scenario = Scenario { hardware, ..Scenario::clone(scenario) }.into();
+        trial.skew(skew);
         restart(&mut trial.job, old, Fate::Intact, false);
         trial.job.processes.len() - 1
     };
@@ -272,4 +283,108 @@ fn a_commit_of_writes_that_a_replaced_majority_heard_fail_is_caught() {
     forged.push(Outcome::Committed(Record { round: earlier.decided().next(), ..record }), 2);
     let error = job.judge.heard((2, Rank(2)), [&earlier, &forged], &roster).unwrap_err();
     assert!(format!("{error:#}").contains("heard it fail"), "{error:#}");
+}
+
+#[test]
+fn a_job_goes_on_when_the_only_disk_that_saved_a_run_of_vetoes_is_lost() {
+    for (fate, phase) in [Fate::Empty, Fate::Old].into_iter().flat_map(|it| (0..12).map(move |nth| (it, nth)))
+    {
+        // Rank 5 is no voter. It survives, but cannot vouch for a round in which it has voted yes.
+        let mut trial = job(&[0, 1, 2, 3, 4, 4], 0);
+        for pid in 0..4 {
+            trial.job.processes[pid].disk.health = Health::Failing;
+            trial.job.judge.bad_disks.insert(Rank(pid as u32));
+            trial.job.judge.losses.fail(Rank(pid as u32));
+        }
+        trial.call();
+        trial.job.habits.rest_after = None;
+        trial.until("failures", |job| job.judge.failures > phase + 3).unwrap();
+        trial.pass(ms(8));
+        (0..5).for_each(|pid| trial.job.kill(pid));
+        (0..5)
+            .for_each(|pid| restart(&mut trial.job, pid, if pid == 4 { fate } else { Fate::Intact }, false));
+        trial.await_join(6);
+        trial.until("a commit", |job| job.judge.commits > 1).unwrap();
+    }
+}
+
+#[test]
+fn a_charter_made_with_a_replaced_process_and_never_begun_does_not_undo_its_successors_commits() {
+    for phase in 0..12 {
+        let mut trial = job(&[0, 1], 0);
+        // Which of two epochs has the greater id is chance, so each run has another rank 0.
+        trial.pass(ms(50 * phase));
+        trial.job.kill(0);
+        restart(&mut trial.job, 0, Fate::Intact, false);
+        trial.await_join(2);
+        trial.job.set_paused(1, true);
+        trial.pass(ms(1500));
+        let member = trial.start_afresh(1, 1);
+        trial.await_join(member);
+        let round = trial.call();
+        trial.commit(round).unwrap();
+        // Nobody is left who remembers the member, and the replaced process reaches the new rank 0 first.
+        trial.job.set_paused(member, true);
+        trial.job.kill(2);
+        let founder = trial.start_afresh(0, 0);
+        trial.job.set_paused(1, false);
+        // Its first save is the promise, and its second the charter.
+        let is_installing = |disk: &Disk| disk.image.saved.is_some() && !disk.queue.is_empty();
+        while !is_installing(&trial.job.processes[founder].disk) {
+            trial.advance().unwrap();
+        }
+        trial.job.kill(1);
+        trial.job.set_paused(member, false);
+        trial.await_join(founder);
+        assert_eq!(trial.job.processes[founder].caller.ledger.kept().last().unwrap().round, round);
+    }
+}
+
+#[test]
+fn the_umpire_does_not_read_from_a_rank_that_it_has_just_restarted() {
+    let mut trial = job_with(Durability::Bare, &[0, 1, 2], 0);
+    trial.job.kill(1);
+    trial.skew(ms(1 << 30));
+    let twin = trial.start_afresh(1, 3);
+    trial.job.set_paused(twin, true);
+    trial.pass(ms(100));
+    trial.skew(ms(0));
+    let newer = trial.start_afresh(1, 1);
+    trial.await_join(newer);
+    trial.call();
+    trial.job.habits = Habits { think: ms(200), depth: 1, ..Habits::default() };
+    let (job, wake_at) = (&mut trial.job, ms(8000));
+    let mut umpire = Umpire::new(job);
+    let ending = loop {
+        let due = job.agenda.advance().unwrap();
+        if due == Due::Umpire {
+            job.set_paused(twin, job.agenda.now < wake_at);
+            if let Some(ending) = umpire.attend(job, true).unwrap() {
+                break ending;
+            }
+        }
+        job.attend(due).unwrap();
+    };
+    assert_eq!(ending, Ending::Closed);
+    assert!(job.newest(Rank(1)) > newer, "the twin should have stopped the newer process");
+}
+
+#[test]
+fn a_twin_that_begins_its_own_old_epoch_late_is_not_taken_for_the_winner() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.job.kill(1);
+    trial.skew(ms(1 << 30));
+    let twin = trial.start_afresh(1, 1);
+    while trial.job.judge.failures == 0 {
+        trial.advance().unwrap();
+    }
+    trial.job.set_paused(twin, true);
+    trial.pass(ms(1));
+    assert!(trial.job.processes[twin].roster.is_none());
+    trial.skew(ms(0));
+    let newer = trial.start_afresh(1, 3);
+    trial.await_join(newer);
+    trial.job.set_paused(twin, false);
+    trial.until("its epoch", |job| job.processes[twin].caller.next > Round(0)).unwrap();
+    assert!(trial.job.are_twins(twin, newer) && trial.job.judge.beaten.is_empty());
 }
