@@ -1,9 +1,10 @@
 //! The third stage: the writes of all hosts for a bucket meet here, and are rounded once.
 //!
-//! Entries for the oldest unfinished sweep are added as they come, so its tables stay in the cache. Later ones wait, and
-//! earn their senders no credit. Only streamed entries can't wait, since their source needs its pages back to go on.
+//! Raw entries for the oldest unfinished sweep are added as they come. Later ones wait, so that the tables in use stay in the
+//! cache, and earn their senders no credit. Two kinds are *prompt*, and are added as soon as there is memory for their
+//! tables: streamed ones, whose source needs its pages back to go on, and encoded ones, whose link must not stand idle.
 //!
-//! Invariant: only buckets of the oldest sweep's band have tables, and a sweep is finished only when all of it is added.
+//! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
 use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble};
@@ -64,7 +65,7 @@ pub(super) struct Tools<'a> {
 pub(super) struct Merger {
     /// By sweep.
     ordered: BTreeMap<u32, VecDeque<Delivery>>,
-    streamed: BTreeMap<u32, VecDeque<Delivery>>,
+    prompt: BTreeMap<u32, VecDeque<Delivery>>,
     inflows: BTreeMap<Rank, Inflow>,
     ended_hosts: usize,
     oldest: u32,
@@ -121,10 +122,14 @@ impl Merger {
         if sweep < self.oldest || delivery.bucket.merger != context.me() {
             return Err(Malformed("entries for a finished sweep, or for another merger"));
         }
-        if delivery.is_streamed { &mut self.streamed } else { &mut self.ordered }
-            .entry(sweep)
-            .or_default()
-            .push_back(delivery);
+        if delivery.is_streamed || matches!(delivery.payload, Payload::Run(_)) {
+            &mut self.prompt
+        } else {
+            &mut self.ordered
+        }
+        .entry(sweep)
+        .or_default()
+        .push_back(delivery);
         Ok(sweep)
     }
 
@@ -176,16 +181,17 @@ impl Merger {
     pub fn work(&mut self, context: &Context, tally: &Tally, tools: &mut Tools) -> Result<bool, Trouble> {
         let mut effort = 0;
         while effort < 2 * QUANTUM && !self.is_done(context) {
-            let band_end = if context.is_planned { context.band_end(self.oldest) } else { self.oldest + 1 };
-            let next = take_before(&mut self.ordered, self.oldest + 1)
-                .or_else(|| take_before(&mut self.streamed, band_end));
+            let oldest = take_before(&mut self.ordered, self.oldest + 1)
+                .or_else(|| take_before(&mut self.prompt, self.oldest + 1));
             effort += 64
-                + match next {
-                    Some(delivery) => self.add(context, tools, delivery)?,
-                    None if self.has_oldest_sweep(context, tally, tools.loans)? => {
-                        self.finish(context, tools)?
-                    }
-                    None => break,
+                + if let Some(delivery) = oldest {
+                    self.add(context, tools, delivery)?
+                } else if self.has_oldest_sweep(context, tally, tools.loans)? {
+                    self.finish(context, tools)?
+                } else if let Some(delivery) = take_before(&mut self.prompt, self.oldest + context.band()) {
+                    self.add(context, tools, delivery)?
+                } else {
+                    break;
                 };
         }
         Ok(effort > 0)
