@@ -347,7 +347,6 @@ fn the_umpire_does_not_read_from_a_rank_that_it_has_just_restarted() {
     trial.skew(ms(1 << 30));
     let twin = trial.start_afresh(1, 3);
     trial.job.set_paused(twin, true);
-    trial.pass(ms(100));
     trial.skew(ms(0));
     let newer = trial.start_afresh(1, 1);
     trial.await_join(newer);
@@ -362,6 +361,8 @@ fn the_umpire_does_not_read_from_a_rank_that_it_has_just_restarted() {
             if let Some(ending) = umpire.attend(job, true).unwrap() {
                 break ending;
             }
+            let is_reading = job.processes[0].caller.has_errands();
+            assert!(!is_reading || job.processes[job.newest(Rank(1))].caller.has_joined);
         }
         job.attend(due).unwrap();
     };
