@@ -98,12 +98,14 @@ impl ExactSum {
                 // A bit for each write that is not a slot's first, or not finite. A branch on that would wait for the pair.
                 let mut later = [0u64; (1 << 16) / SLOTS_A_LISTED_ENTRY / 64];
                 for (entries, later) in list.chunks(64).zip(&mut later) {
-                    *later = entries.iter().rev().fold(0, |later, &Entry { slot, word }| {
+                    (0..64).step_by(6).for_each(|at| entries.fetch(2 * 64 + at));
+                    let bits = entries.iter().fold(0, |bits, &Entry { slot, word }| {
                         let slot = usize::from(slot) & mask;
                         let is_later = (touched[slot / 64] >> (slot % 64) & 1 == 1) | !is_finite(word);
                         mark(touched, slot);
-                        later << 1 | u64::from(is_later)
+                        bits << 1 | u64::from(is_later)
                     });
+                    *later = bits.reverse_bits() >> (64 - entries.len());
                 }
                 for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
                     if words.iter().fold(0, |any, word| any | word) != 0 {
@@ -117,13 +119,11 @@ impl ExactSum {
                     usize::from(ranks[slot / 64]) + below.count_ones() as usize
                 };
                 // In the opposite order, so that each pair is left with its first term. A sum starts at +0.
-                for entries in list.chunks(64).rev() {
-                    for &Entry { slot, word } in entries {
-                        let (slot, term) = (usize::from(slot) & mask, if is_finite(word) { word } else { 0 });
-                        let rank = rank(slot);
-                        (slots[rank], pairs[rank]) =
-                            (slot as u16, Pair::of((f64::from_bits(term) + 0.0).to_bits()));
-                    }
+                for &Entry { slot, word } in list.iter().rev() {
+                    let (slot, term) = (usize::from(slot) & mask, if is_finite(word) { word } else { 0 });
+                    let rank = rank(slot);
+                    (slots[rank], pairs[rank]) =
+                        (slot as u16, Pair::of((f64::from_bits(term) + 0.0).to_bits()));
                 }
                 for (nth, &later) in later[..list.len().div_ceil(64)].iter().enumerate() {
                     for at in ones(later).map(|bit| 64 * nth + bit) {

@@ -45,6 +45,8 @@ struct Pass {
     /// The writes that have been read, and the entries that have been put since pages were last given up.
     read: usize,
     held: usize,
+    /// Whether its last quantum ran out of pages.
+    is_stalled: bool,
 }
 
 pub(super) struct Passes {
@@ -105,7 +107,7 @@ impl Passes {
             radix.begin(&context.routes.tiling.positions(&window));
         }
         self.count += 1;
-        Pass { window, streams: is_long && self.count > 1, read: 0, held: 0 }
+        Pass { window, streams: is_long && self.count > 1, read: 0, held: 0, is_stalled: false }
     }
 
     /// Does one quantum. Says whether it could, and gives pages if any are ready.
@@ -115,6 +117,13 @@ impl Passes {
         (writes, observer): (&Writes, Option<&mut Observer>),
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
+        // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
+        if self.pass.as_ref().is_some_and(|pass| pass.is_stalled)
+            && pool.lent_extents() > 0
+            && pool.is_nearly_full()
+        {
+            return Ok((false, None));
+        }
         let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context));
         let before = (pass.read, pass.held);
         let has_room = with_simd(
@@ -143,6 +152,7 @@ impl Passes {
             self.narrow(context, writes, pool, &mut pass);
         }
         let worked = overflows || before != (pass.read, pass.held);
+        pass.is_stalled = !self.batch.is_empty();
         self.pass = Some(pass);
         Ok((worked, staged))
     }

@@ -97,6 +97,11 @@ impl Pool {
         self.lent_extents
     }
 
+    /// Whether less than a sixteenth of the pages are free.
+    pub fn is_nearly_full(&self) -> bool {
+        self.pages.len() - self.free.len() > self.most_pages - self.most_pages / 16
+    }
+
     /// The memory of the pages in use.
     pub fn bytes(&self) -> usize {
         ((self.pages.len() - self.free.len()) << self.shift) * size_of::<Entry>()
