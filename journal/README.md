@@ -51,6 +51,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
+| [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
 | [marks](marks.md) | How can one sifting of the input serve all its passes? |
 | [gates](gates.md) | How do hundreds of hosts exchange small parcels in full packets? |
