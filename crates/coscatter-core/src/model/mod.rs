@@ -17,7 +17,7 @@ mod stop;
 mod writes;
 
 pub use codec::Malformed;
-pub use disk::{BlockId, DiskReply, DiskRequest};
+pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{Layout, LayoutError};
