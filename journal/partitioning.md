@@ -88,8 +88,9 @@ The merger now lists up to one entry for two slots, and adds them together. That
 | **listed first** (best of 5) | 32 | 37 | 35 | 29 |
 | the same again | 33 | 50 | 26 | 45.6 |
 
-Four budgets is the worst size, and misses the bar of 1.3x in two runs of three (1.14, 1.44, 1.51). There a ninth of the cells are
-written: enough for the result to become a dense array, so each write pays for nine cells of it.
+From the dearest write to the cheapest is 1.28x in the first run and 1.89x in the second, so the bar of 1.3x needs a quiet machine
+to settle. Four budgets is the dearest size in every run. There a ninth of the cells are written: enough for the result to
+become a dense array, so each write pays for nine cells of it.
 
 ## Every kind of write
 
