@@ -52,6 +52,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
+| [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
 | [marks](marks.md) | How can one sifting of the input serve all its passes? |
 | [gates](gates.md) | How do hundreds of hosts exchange small parcels in full packets? |
@@ -74,6 +75,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
 | [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
+| [replaced-majority](replaced-majority.md) | Can replaced voters be kept from using the job's round numbers? |
 | [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |
 | [write-back](write-back.md) | How does a large block reach its disk without the vote waiting, and what does a store in memory cost? |
