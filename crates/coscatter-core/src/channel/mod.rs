@@ -203,6 +203,11 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
+    /// A round's data begins to flow.
+    pub fn begin_round(&mut self, now: Time) {
+        self.pacer.round_began = now;
+    }
+
     /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
     pub fn is_fast(&self) -> Option<bool> {
         self.pacer.is_fast()

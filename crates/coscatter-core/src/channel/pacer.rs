@@ -13,12 +13,15 @@
 use crate::model::Time;
 use std::time::Duration;
 
-/// The time in flight beyond the fixed amount, and the longest over which the rate is measured.
-const TARGET: Duration = Duration::from_millis(30);
+/// The longest over which the rate is measured.
+const SAMPLE_TIME: Duration = Duration::from_millis(30);
 /// A fast link is measured over so many bytes, so that short rounds tell something too.
 const SAMPLE_BYTES: usize = 1 << 20;
-/// On a fast link the fixed amount is soon sent, and ranks that share cores acknowledge late.
-const LEAST_FLIGHT: Duration = Duration::from_millis(75);
+/// The least and the most time in flight, beyond the fixed amount. Ranks that share cores acknowledge late, so more
+/// keeps a link fuller. But it loses more packets, and a loss at the end holds up a round for TCP's timeout of 200 ms.
+const FLIGHT: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(70)];
+/// So a round has in flight this part of the time that it has lasted: only a long one can afford a loss.
+const FLIGHT_PART: u32 = 32;
 /// The fixed amount, for all the ranks of a host together.
 const HOST_FLOOR_BYTES: usize = 768 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
@@ -32,6 +35,7 @@ pub(super) struct Pacer {
     window: usize,
     floor: usize,
     ceiling: usize,
+    pub round_began: Time,
     /// Since when enough is in flight to be acknowledged at once.
     busy_since: Option<Time>,
     /// The sample that is being taken.
@@ -49,6 +53,7 @@ impl Pacer {
             window: floor,
             floor,
             ceiling,
+            round_began: Time::ZERO,
             busy_since: None,
             busy,
             delivered: 0,
@@ -90,8 +95,10 @@ impl Pacer {
         let Some(since) = self.busy_since else { return };
         self.busy_since = self.is_busy().then_some(now);
         (self.busy, self.delivered) = (self.busy + now.saturating_sub(since), self.delivered + bytes);
-        if self.busy < TARGET && self.delivered < SAMPLE_BYTES {
-            self.window = self.window.max(self.floor + self.delivered);
+        if self.busy < SAMPLE_TIME && self.delivered < SAMPLE_BYTES {
+            // Slow start, but only for as long as the flight is to be.
+            let early = if self.busy < FLIGHT[0] { self.delivered } else { 0 };
+            self.window = self.window.max(self.floor + early);
         } else {
             let rate = std::mem::take(&mut self.delivered) as f64
                 / std::mem::take(&mut self.busy).as_secs_f64().max(1e-6);
@@ -100,9 +107,9 @@ impl Pacer {
                 true => (score + 2).min(2 * FAST_SCORE),
                 false => score.saturating_sub(1),
             });
-            let sent_in = |time: Duration| (rate * time.as_secs_f64()) as usize;
+            let flight = (now.saturating_sub(self.round_began) / FLIGHT_PART).clamp(FLIGHT[0], FLIGHT[1]);
             // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
-            let wanted = (self.floor + sent_in(TARGET)).max(sent_in(LEAST_FLIGHT));
+            let wanted = self.floor + (rate * flight.as_secs_f64()) as usize;
             self.window = wanted.clamp(self.window / 2, self.window.saturating_mul(4));
         }
         self.window = self.window.min(self.ceiling);
