@@ -205,6 +205,11 @@ impl Exchange {
         (self.context.spec, self.context.routes.tiling.layout())
     }
 
+    /// The cells of each block that a sweep has.
+    pub fn sweep_cells(&self) -> u64 {
+        self.context.routes.tiling.sweep_values().div_ceil(self.call().1.components().into())
+    }
+
     /// Takes in a message, without its address. A sender of this host comes with its pool.
     pub fn handle(
         &mut self,

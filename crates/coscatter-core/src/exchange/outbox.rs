@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A message with less than this waits for more, while more is being made.
 const LEAST_MESSAGE_BYTES: usize = 16 << 10;
+/// A slow link takes several times as long over so much as a core takes over a message.
+const LEAST_MEAN_BYTES: usize = 4 << 10;
 /// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
 const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
 /// So many keep a slow link busy, beside those in flight.
@@ -167,13 +169,17 @@ impl Outbox {
         } else if !std::mem::replace(&mut stream.is_waiting_for_more, true) {
             self.waiting_for_more.push(key);
         }
+        // Were each to wait for its own length, all hosts would send to the heaviest mergers first, and flood them.
+        if !self.link_is_fast && self.are_long_enough() {
+            self.flush();
+        }
     }
 
     fn start_bytes(&self, kind: Kind) -> usize {
         self.address.len() + 1 + usize::from(kind == Kind::Data)
     }
 
-    /// Nothing more is being made for now, so short messages may leave.
+    /// Lets short messages leave, in the order in which they were begun.
     pub fn flush(&mut self) {
         for key in std::mem::take(&mut self.waiting_for_more) {
             self.streams.entry(key).and_modify(|stream| stream.is_waiting_for_more = false);
@@ -222,7 +228,13 @@ impl Outbox {
     /// Whether several messages are ready for the link, and are long enough not to gain from waiting for more.
     fn has_lead(&self) -> bool {
         let [_, _, ready] = &self.ready;
-        ready.len() >= LEAD_MESSAGES && self.data_bytes >= ready.len() * LEAST_MESSAGE_BYTES / 4
+        ready.len() >= LEAD_MESSAGES && self.are_long_enough()
+    }
+
+    /// Whether the messages that wait are, on average, worth sending over a slow link.
+    fn are_long_enough(&self) -> bool {
+        let [_, _, ready] = &self.ready;
+        self.data_bytes >= (ready.len() + self.waiting_for_more.len()) * LEAST_MEAN_BYTES
     }
 
     pub fn bytes(&self) -> usize {

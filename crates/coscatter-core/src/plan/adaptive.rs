@@ -2,13 +2,16 @@
 //!
 //! Moving adds traffic, since merged values must be forwarded, so the even load is not known beforehand.
 //! We look for the lowest *level*, a multiple of the fair share, at which what is shed fits the room left.
+//!
+//! Entries travel a sweep at a time, so a link that is even only over the whole round is flooded in one sweep and idle in
+//! another. Each *phase*, which is one or more sweeps, is therefore shed and dealt in the same proportions.
 
 use super::loads::{Load, Loads};
 use super::stretch::{Sliver, Stretches};
 use super::summary::Summary;
 use super::weights::Weights;
 use crate::model::{Durability, HotRange, Layout, Rank, Topology};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Density is judged over at least this part of a fair share.
 const SHORTEST_STRETCH: f64 = 0.25;
@@ -26,11 +29,15 @@ const LIKE_KIND: f64 = 1.4;
 /// If everything moved and nothing merged, the traffic would only double.
 const HIGHEST_LEVEL: f64 = 3.0;
 const BISECTIONS: usize = 10;
+/// A taker is dealt a range in each phase, and every rank must hold them all.
+const MOST_PHASES: u64 = 8;
+/// A taker's load is split by phase only into parts of at least so many of the smallest pieces.
+const PHASE_PIECES: f64 = 2.0;
 
 /// The ranges to move, in order.
 pub(super) fn moves(
     (summary, weights): (&Summary, &Weights),
-    layout: &Layout,
+    (layout, sweep_cells): (&Layout, u64),
     topology: &Topology,
     durability: Durability,
 ) -> Vec<HotRange> {
@@ -51,7 +58,7 @@ pub(super) fn moves(
     let mut draft = planner.draft(high);
     // A host's takers are dealt cells far apart. Those of a thin stretch would all have much to forward.
     draft.across_hosts.takers.sort_by_key(|&(rank, _)| topology.seat(rank));
-    planner.deal(draft, layout)
+    planner.deal(draft, layout, sweep_cells)
 }
 
 fn smallest_piece(loads: &Loads) -> f64 {
@@ -219,57 +226,108 @@ impl<'a> Planner<'a> {
         all.portions.chunk_by(|a, b| kind(a) == kind(b)).map(part).collect()
     }
 
-    /// Gives the portions, in the order of their cells, to the takers in proportion to their room.
-    fn deal(&self, draft: Draft, layout: &Layout) -> Vec<HotRange> {
-        let mut cell_room = vec![layout.largest_block(); layout.ranks()];
-        let mut moves: Vec<(Rank, HotRange)> = Vec::new();
+    /// Gives the portions to the takers in proportion to their room, one phase at a time.
+    fn deal(&self, draft: Draft, layout: &Layout, sweep_cells: u64) -> Vec<HotRange> {
+        let (mut cell_room, mut moves) = (vec![layout.largest_block(); layout.ranks()], Vec::new());
         let smallest = smallest_piece(&self.loads);
-        for handover in draft.within_hosts.into_iter().chain(self.by_kind(draft.across_hosts)) {
-            let (mut shed, mut room) = (handover.shed(), handover.room());
-            let mut queue = self.slivers(handover.portions);
-            let mut owed = 0.0;
-            for (merger, its_room) in handover.takers {
-                // What one taker could not hold is shared among all the later ones, within their room.
-                let quota = its_room * ((shed - owed) / room).min(1.0);
-                room -= its_room;
-                owed += quota;
-                if owed < smallest.min(shed) {
-                    continue;
-                }
-                let cell_room = &mut cell_room[merger.index()];
-                while let Some((owner, sliver)) = queue.front_mut().filter(|_| owed > 0.0 && *cell_room > 0) {
-                    let piece = split_off(sliver, owed, *cell_room);
-                    moves.push((*owner, HotRange { start: piece.start, end: piece.end, merger }));
-                    *cell_room -= piece.end - piece.start;
-                    (owed, shed) = (owed - piece.entries, shed - piece.entries);
-                    if sliver.start == sliver.end {
-                        queue.pop_front();
-                    }
-                }
-                owed = 0.0;
+        let mut handovers = draft.within_hosts;
+        let pieces =
+            draft.across_hosts.shed() / draft.across_hosts.takers.len() as f64 / (PHASE_PIECES * smallest);
+        let phase_cells = phase_cells(layout, sweep_cells, pieces as u64);
+        handovers.extend(self.by_kind(draft.across_hosts));
+        for handover in handovers {
+            let (shed, room) = (handover.shed(), handover.room());
+            for queue in self.slivers(handover.portions, layout, phase_cells) {
+                let share = entries(&queue) / shed;
+                let takers = handover.takers.iter().map(|&(merger, room)| (merger, room * share));
+                deal_out(queue, (takers, room * share), smallest * share, &mut cell_room, &mut moves);
             }
         }
         joined(moves)
     }
 
-    /// The cells of `portions`, in order, with their owners.
-    fn slivers(&self, mut portions: Vec<Portion>) -> VecDeque<(Rank, Sliver)> {
+    /// The cells of `portions`, by phase and in order, with their owners. A portion is the same part of each phase of its
+    /// stretch, so what the owner keeps is spread over the round as well.
+    fn slivers(&self, mut portions: Vec<Portion>, layout: &Layout, phase_cells: u64) -> Vec<Queue> {
         portions.sort_by_key(|portion| portion.stretch);
-        let mut slivers = VecDeque::new();
+        let mut phases = BTreeMap::<u64, Queue>::new();
         for Portion { stretch, from, to } in portions {
-            let (stretch, mut before) = (&self.cut.stretches[stretch], 0.0);
-            for sliver in self.cut.slivers(stretch) {
-                // Two portions that meet get the same cell from this, so they can't overlap.
-                let cell_at = |entries: f64| sliver.start + cells_for(&sliver, entries - before);
-                let (start, end) = (cell_at(from), cell_at(to));
-                if start < end {
-                    slivers.push_back((stretch.owner, sliver.part(start..end)));
+            let stretch = &self.cut.stretches[stretch];
+            let first = layout.block(stretch.owner.index()).start;
+            let phase = |sliver: &Sliver| (sliver.start - first) / phase_cells;
+            let slivers: Vec<_> =
+                self.cut.slivers(stretch).flat_map(|it| cut_at_phases(it, first, phase_cells)).collect();
+            for slivers in slivers.chunk_by(|a, b| phase(a) == phase(b)) {
+                let share = slivers.iter().map(|sliver| sliver.entries).sum::<f64>() / stretch.entries;
+                let mut before = 0.0;
+                for sliver in slivers {
+                    // Two portions that meet get the same cell from this, so they can't overlap.
+                    let cell_at = |entries: f64| sliver.start + cells_for(sliver, entries * share - before);
+                    let (start, end) = (cell_at(from), cell_at(to));
+                    if start < end {
+                        phases
+                            .entry(phase(sliver))
+                            .or_default()
+                            .push_back((stretch.owner, sliver.part(start..end)));
+                    }
+                    before += sliver.entries;
                 }
-                before += sliver.entries;
             }
         }
-        slivers
+        phases.into_values().collect()
     }
+}
+
+/// Slivers in the order of their cells, with their owners.
+type Queue = VecDeque<(Rank, Sliver)>;
+
+fn entries(queue: &Queue) -> f64 {
+    queue.iter().map(|(_, sliver)| sliver.entries).sum()
+}
+
+/// Gives each taker the next cells of the queue, in proportion to its part of all their `room`.
+fn deal_out(
+    mut queue: Queue,
+    (takers, mut room): (impl Iterator<Item = (Rank, f64)>, f64),
+    smallest: f64,
+    cell_room: &mut [u64],
+    moves: &mut Vec<(Rank, HotRange)>,
+) {
+    let (mut shed, mut owed) = (entries(&queue), 0.0);
+    for (merger, its_room) in takers {
+        // What one taker could not hold is shared among all the later ones, within their room.
+        owed += its_room * ((shed - owed) / room).min(1.0);
+        room -= its_room;
+        if owed < smallest.min(shed) {
+            continue;
+        }
+        let cell_room = &mut cell_room[merger.index()];
+        while let Some((owner, sliver)) = queue.front_mut().filter(|_| owed > 0.0 && *cell_room > 0) {
+            let piece = split_off(sliver, owed, *cell_room);
+            moves.push((*owner, HotRange { start: piece.start, end: piece.end, merger }));
+            *cell_room -= piece.end - piece.start;
+            (owed, shed) = (owed - piece.entries, shed - piece.entries);
+            if sliver.start == sliver.end {
+                queue.pop_front();
+            }
+        }
+        owed = 0.0;
+    }
+}
+
+/// The cells of a block in a phase: one sweep, or as many as it takes to give no taker more than so many `pieces`.
+fn phase_cells(layout: &Layout, sweep_cells: u64, pieces: u64) -> u64 {
+    let sweeps = layout.largest_block().div_ceil(sweep_cells).max(1);
+    sweeps.div_ceil(pieces.clamp(1, MOST_PHASES)).saturating_mul(sweep_cells)
+}
+
+/// Cuts a sliver of the block that begins at `first` wherever a phase ends.
+fn cut_at_phases(sliver: Sliver, first: u64, phase_cells: u64) -> impl Iterator<Item = Sliver> {
+    let end =
+        move |start: u64| sliver.end.min(start.saturating_add(phase_cells - (start - first) % phase_cells));
+    std::iter::successors(Some(sliver.start), move |&start| Some(end(start)))
+        .take_while(move |&start| start < sliver.end)
+        .map(move |start| sliver.part(start..end(start)))
 }
 
 /// How many of the sliver's cells hold `entries`.

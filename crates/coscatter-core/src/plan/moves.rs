@@ -37,10 +37,11 @@ struct Move {
 
 impl Plan {
     /// The plan for a round. It gives no rank more than one largest block's worth of others' cells.
+    /// A sweep has `sweep_cells` of every block.
     pub fn new(
         terms: &Terms,
         (summary, weights): (&Summary, Weights),
-        layout: &Layout,
+        (layout, sweep_cells): (&Layout, u64),
         topology: &Topology,
     ) -> Plan {
         if layout.ranks() != topology.size() || layout.ranks() < 2 {
@@ -53,7 +54,8 @@ impl Plan {
                 Plan { form: Form::Dealt { runs_per_block }, ..Plan::default() }
             }
             Policy::Adaptive => {
-                let moves = adaptive::moves((summary, &weights), layout, topology, terms.durability);
+                let moves =
+                    adaptive::moves((summary, &weights), (layout, sweep_cells), topology, terms.durability);
                 Plan { weights, ..Plan::listing(&moves) }
             }
         }

@@ -169,8 +169,12 @@ impl Running {
         };
         let members = (0..).zip(workspaces).map(member).collect();
         let terms = Terms { policy: if job.moves { Policy::Dealt } else { Policy::Direct }, ..terms };
-        let plan =
-            Plan::new(&terms, (&Summary::default(), Default::default()), &job.layout(), roster.topology());
+        let plan = Plan::new(
+            &terms,
+            (&Summary::default(), Default::default()),
+            (&job.layout(), u64::MAX),
+            roster.topology(),
+        );
         let (awaited, random, pairs) = (job.ranks, mix(job.seed), BTreeSet::new());
         Running {
             job,

@@ -49,8 +49,14 @@ impl Current {
                     self.meter.estimates.direct_entries = summary.direct_entries(&layout, roster.topology());
                     self.meter.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);
                 }
+                let sweep_cells = self.exchange().map_or(u64::MAX, |exchange| exchange.sweep_cells());
                 let mut plan = match needs_plan {
-                    true => Plan::new(&self.settings.terms, (&summary, weights), &layout, roster.topology()),
+                    true => Plan::new(
+                        &self.settings.terms,
+                        (&summary, weights),
+                        (&layout, sweep_cells),
+                        roster.topology(),
+                    ),
                     false => Plan::default(),
                 };
                 plan.exponents = exponents;

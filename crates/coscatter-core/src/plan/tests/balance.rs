@@ -1,8 +1,9 @@
 //! The loads that plans give, for many kinds of input.
 
 use super::Rng;
-use super::jobs::{Counts, Job, Workload, Writer};
+use super::jobs::{Counts, Job, Workload, Writer, terms};
 use crate::model::{Layout, Policy, Topology};
+use crate::plan::{Plan, Weights};
 
 pub fn calm(w: &mut Writer) -> Vec<u64> {
     let cells = w.cells;
@@ -102,6 +103,21 @@ fn no_link_or_rank_takes_much_more_than_its_share() {
         assert!(planned.busiest_link() < direct.busiest_link(), "{name} gains nothing");
         assert!(written.plan(Policy::Adaptive).ranges(&job.layout).unwrap().len() <= 8 * 256);
     }
+}
+
+#[test]
+fn a_wide_hot_spot_is_spread_over_the_links_in_every_sweep() {
+    let job = Job::new(64, 4, 60_000);
+    let written = job.write(|w| shoreline(w, 1, w.cells / 20, 1), 1);
+    let cells = job.sweep_cells();
+    let worst_skew = |told_cells| {
+        let (summary, blocks) = ((&written.summary, Weights::default()), (&job.layout, told_cells));
+        let plan = Plan::new(&terms(Policy::Adaptive), summary, blocks, &job.topology);
+        let skew = |sweep| written.counts_within(&plan, sweep * cells..(sweep + 1) * cells).link_skew();
+        (0..3).map(skew).fold(0.0, f64::max)
+    };
+    let (phased, whole) = (worst_skew(cells), worst_skew(u64::MAX));
+    assert!(phased <= 1.5 && whole > 2.0, "a link takes {phased:.2} shares of a sweep, against {whole:.2}");
 }
 
 #[test]

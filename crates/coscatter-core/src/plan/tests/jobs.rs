@@ -129,7 +129,17 @@ impl Job {
     }
 
     pub fn plan(&self, policy: Policy, summary: &Summary) -> Plan {
-        Plan::new(&terms(policy), (summary, Weights::default()), &self.layout, &self.topology)
+        Plan::new(
+            &terms(policy),
+            (summary, Weights::default()),
+            (&self.layout, self.sweep_cells()),
+            &self.topology,
+        )
+    }
+
+    /// A block has three sweeps.
+    pub fn sweep_cells(&self) -> u64 {
+        self.layout.largest_block().div_ceil(3)
     }
 }
 
@@ -144,6 +154,11 @@ impl Written<'_> {
     }
 
     pub fn counts_under(&self, plan: &Plan) -> Counts {
+        self.counts_within(plan, 0..u64::MAX)
+    }
+
+    /// Those of some offsets of every block.
+    pub fn counts_within(&self, plan: &Plan, within: std::ops::Range<u64>) -> Counts {
         let Job { topology, layout, .. } = self.job;
         let routes = Routes::new(Tiling::new(layout, 15).unwrap(), plan, u64::MAX).unwrap();
         let (mut counts, mut by_any) = (Counts::none(topology), vec![0; self.touched[0].len()]);
@@ -151,6 +166,8 @@ impl Written<'_> {
         for owner in topology.ranks() {
             for (offsets, merger) in routes.ranges_of(owner) {
                 let start = layout.block(owner.index()).start;
+                let offsets = offsets.start.clamp(within.start, within.end)
+                    ..offsets.end.clamp(within.start, within.end);
                 let ones = |bits: &[u64]| {
                     ones(bits, (start + offsets.start) as usize, (start + offsets.end) as usize)
                 };

@@ -23,7 +23,7 @@ fn dealt(layout: &Layout) -> Plan {
     Plan::new(
         &terms(Policy::Dealt),
         (&Summary::default(), Weights::default()),
-        layout,
+        (layout, 64),
         &Topology::new(0..layout.ranks()),
     )
 }
@@ -46,7 +46,7 @@ fn adaptive(rng: &mut Rng, layout: &Layout) -> Plan {
     Plan::new(
         &Terms { durability: Durability::Stored, ..terms(Policy::Adaptive) },
         (&summary, Weights::default()),
-        layout,
+        (layout, 64),
         &topology,
     )
 }
@@ -314,7 +314,7 @@ fn damaged_messages_give_a_valid_plan_or_an_error() {
         let plan = Plan::new(
             &Terms { durability: Durability::Stored, ..terms(Policy::Adaptive) },
             (&summary, damaged(&Weights([(Host(1), 40)].into()), &mut rng).unwrap_or_default()),
-            &layout,
+            (&layout, 4096),
             &topology,
         );
         check(&plan, &layout, (12, u64::MAX), &mut rng);

@@ -69,7 +69,7 @@ fn no_rank_merges_much_more_than_its_weight_even_where_nothing_is_hot() {
         let plan = Plan::new(
             &terms(Policy::Adaptive),
             (&written.summary, weights.clone()),
-            &job.layout,
+            (&job.layout, job.sweep_cells()),
             &job.topology,
         );
         let merged = written.counts_under(&plan).ranks;
