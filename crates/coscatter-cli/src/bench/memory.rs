@@ -70,13 +70,18 @@ pub(super) fn status(field: &str) -> u64 {
 fn watch(done: &mpsc::Receiver<()>, high_water: &mut HighWater) -> u64 {
     const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
     const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-    let (mut peak, mut pause) = (0, SHORTEST_PAUSE);
+    /// The meter is too high by what the views grow between two looks.
+    const PAUSE_WHILE_GROWING: Duration = Duration::from_millis(2);
+    let (mut peak, mut pause, mut next_count) = (0, SHORTEST_PAUSE, Instant::now());
     while done.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-        let began = Instant::now();
-        high_water.look();
-        peak = peak.max((0..status("FDSize:") as i32).map(socket_bytes).sum());
+        let (began, is_growing) = (Instant::now(), high_water.look());
         // Looking may take a five-hundredth of a core, so as not to slow the step.
-        pause = (began.elapsed() * 500).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let rest = || (began.elapsed() * 500).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        pause = if is_growing { PAUSE_WHILE_GROWING } else { rest().min(2 * pause) };
+        if began >= next_count {
+            peak = peak.max((0..status("FDSize:") as i32).map(socket_bytes).sum());
+            next_count = began + rest();
+        }
     }
     peak
 }

@@ -1,7 +1,8 @@
 //! The peak of this process's resident memory, without its read-only views of its neighbours' page pools.
 //!
 //! The kernel's peak includes the views. So a step is cut into stretches, and from each stretch's peak goes
-//! the smaller of the views at its two ends. That is exact while they stay, and too high while they grow.
+//! the views at its start. That is exact while they stay, and too high while they grow. They shrink only when a round's
+//! data has all moved. What is left of that stretch is judged by its end.
 
 use super::memory::status;
 use std::fs;
@@ -31,9 +32,10 @@ impl HighWater {
     }
 
     fn begin_stretch(&mut self) {
+        let before = self.shared_beside_pool();
         // Resets VmHWM. Where that is refused, the peak is that of the whole run.
         let _ = fs::write("/proc/self/clear_refs", "5");
-        self.beside_pool_bytes = self.shared_beside_pool();
+        self.beside_pool_bytes = before.max(self.shared_beside_pool());
     }
 
     fn shared_beside_pool(&self) -> u64 {
@@ -42,13 +44,17 @@ impl HighWater {
         shared.saturating_sub(pool.map_or(0, |file| file.blocks() * 512))
     }
 
-    pub fn look(&mut self) {
+    /// True if the views have changed since the last look.
+    pub fn look(&mut self) -> bool {
         let beside_pool = self.shared_beside_pool();
-        let peak = (status("VmHWM:") << 10).saturating_sub(beside_pool.min(self.beside_pool_bytes));
-        self.peak_bytes = self.peak_bytes.max(peak);
-        if beside_pool != self.beside_pool_bytes {
+        let peak = (status("VmHWM:") << 10).saturating_sub(self.beside_pool_bytes);
+        let now = (status("VmRSS:") << 10).saturating_sub(beside_pool);
+        self.peak_bytes = self.peak_bytes.max(peak).max(now);
+        let has_changed = beside_pool != self.beside_pool_bytes;
+        if has_changed {
             self.begin_stretch();
         }
+        has_changed
     }
 
     /// The peak, and the shared memory that is its own now. Both count the rings at the most that they can hold:

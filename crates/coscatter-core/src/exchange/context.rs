@@ -177,6 +177,12 @@ impl Context {
         self.topology().speaker(host, merger)
     }
 
+    /// The seat that reads this host's entries for a position, as far as the routes are known.
+    pub fn reader(&self, position: u64) -> usize {
+        let seat = |bucket: Bucket| self.topology().seat(self.aggregator(self.host, bucket.merger));
+        self.routes.bucket(position).map_or(0, seat)
+    }
+
     /// The ranks that keep `owner`'s block: its partner, if blocks are stored, and itself.
     pub fn keepers(&self, owner: Rank) -> impl Iterator<Item = Rank> + use<> {
         let is_stored = self.settings.terms.durability == Durability::Stored;

@@ -6,6 +6,7 @@
 use super::context::Context;
 use super::message::{Extent, Handoff, Message, Span, list};
 use super::outbox::Outbox;
+use super::views::Views;
 use crate::combine::Entry;
 use crate::model::{Malformed, Region};
 use bytes::Bytes;
@@ -47,12 +48,15 @@ pub(super) struct Loans {
     until: Option<u32>,
     sweeps: u32,
     has_returns: bool,
+    own_seat: usize,
+    views: Views,
 }
 
 impl Loans {
     pub fn new(context: &Context) -> Loans {
         let lenders = context.neighbours().iter().map(|_| Lender::default()).collect();
-        Loans { lenders, until: None, sweeps: context.sweeps(), has_returns: false }
+        let (own_seat, views) = (context.topology().seat(context.me()), Views::default());
+        Loans { lenders, until: None, sweeps: context.sweeps(), has_returns: false, own_seat, views }
     }
 
     /// Checks a handoff from the source in `seat`, and gives `each` the position and the entries of each span.
@@ -63,7 +67,7 @@ impl Loans {
         mut each: impl FnMut(u64, Entries) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         const OUTSIDE: Malformed = Malformed("a span lies outside its pool or message");
-        let lender = &mut self.lenders[seat];
+        let (seats, lender) = (self.lenders.len(), &mut self.lenders[seat]);
         if !(lender.until.unwrap_or(0)..=self.sweeps).contains(&handoff.until)
             || lender.until == Some(self.sweeps)
         {
@@ -76,6 +80,9 @@ impl Loans {
             let entries = match handoff.is_copy {
                 true => Entries::copied(take(extent.len as usize * size_of::<Entry>())?)?,
                 false if extent.len > 0 && extent.start as usize + extent.len as usize <= room => {
+                    if let Some(pool) = lender.pool.as_ref().filter(|_| seat != self.own_seat) {
+                        self.views.add((seat, seats), pool, extent);
+                    }
                     Entries::Lent(seat as u32, extent)
                 }
                 false => return Err(OUTSIDE),
@@ -125,6 +132,11 @@ impl Loans {
             self.lenders[seat as usize].read.push(extent);
             self.has_returns = true;
         }
+    }
+
+    /// Adds what this round has read to the `views` of earlier ones, and unmaps what is too much.
+    pub fn end(self, views: &mut Views) {
+        views.trim(self.views, &Vec::from_iter(self.lenders.iter().map(|lender| lender.pool.as_deref())));
     }
 
     pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {

@@ -27,6 +27,7 @@ mod tally;
 mod tests;
 #[cfg(test)]
 mod timing;
+mod views;
 
 pub use cargo::Cargo;
 pub(crate) use context::Trouble;
@@ -50,15 +51,17 @@ use merger::{Merger, Tools};
 use message::{Handoff, Header, Message, list, take_record};
 use outbox::Outbox;
 use owner::Owner;
-use source::{Buffer, MOST_COMPONENTS, Source};
+use source::{Kept, MOST_COMPONENTS, Source};
 use std::sync::Arc;
 use tally::{Step, Tally};
+use views::Views;
 
 /// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
 pub(crate) struct Workspace {
     pub pool: Arc<Region>,
     messages: Buffers,
-    buffers: Vec<Buffer>,
+    source: Kept,
+    views: Views,
     accumulators: Accumulators,
     pub recycler: Recycler,
 }
@@ -68,7 +71,8 @@ impl Workspace {
         Workspace {
             pool,
             messages,
-            buffers: Vec::new(),
+            source: Kept::default(),
+            views: Views::default(),
             accumulators: Accumulators::default(),
             recycler: Recycler::default(),
         }
@@ -157,7 +161,7 @@ impl Exchange {
         deposit.check(settings.terms.size)?;
         let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
         workspace.accumulators.prepare(&context);
-        let memory = (workspace.pool.clone(), &mut workspace.buffers);
+        let memory = (workspace.pool.clone(), &mut workspace.source);
         Ok(Exchange {
             source: Source::new(&context, (name.1, deposit.input, may_start_early), memory),
             routed: Routed::new(&context, name, workspace.messages.clone()),
@@ -348,7 +352,8 @@ impl Exchange {
 
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
-        self.source.into_buffers().into_iter().for_each(|buffers| workspace.buffers = buffers);
+        self.source.end(&mut workspace.source);
+        self.routed.loans.end(&mut workspace.views);
         self.routed.outbox.stats
     }
 }

@@ -9,7 +9,7 @@ use rustix::param::page_size;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
-pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// An array in a private anonymous mapping. Pages are resident from their first write until they are given up.
 ///

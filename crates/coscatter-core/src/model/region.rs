@@ -4,6 +4,7 @@ use super::memory::HUGE_PAGE_BYTES;
 use rustix::fd::BorrowedFd;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 use rustix::param::page_size;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -109,6 +110,15 @@ impl Region {
                 _ = madvise(self.start.add(at).cast(), 1, Advice::LinuxPopulateWrite);
             }
             libc::madvise(self.start.add(from).cast(), end - from, MADV_COLLAPSE);
+        }
+    }
+
+    /// Takes a part of a neighbour's pool out of this process's resident memory. The next read maps it again.
+    pub fn unmap_view(&self, bytes: Range<usize>) {
+        let (start, end) = (bytes.start / page_size() * page_size(), bytes.end.min(self.bytes));
+        if self.release.is_none() && start < end {
+            // SAFETY: the range lies in the mapping. It is a shared one, so its contents stay in the file.
+            _ = unsafe { madvise(self.start.add(start).cast(), end - start, Advice::LinuxDontNeed) };
         }
     }
 

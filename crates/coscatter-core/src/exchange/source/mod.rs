@@ -11,11 +11,12 @@ mod passes;
 mod pool;
 mod radix;
 mod sorter;
+mod stripes;
 #[cfg(test)]
 mod tests;
 
 pub(super) use input::MOST_COMPONENTS;
-pub(super) use radix::Buffer;
+pub(super) use stripes::stripe_bytes;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM, Trouble};
@@ -28,8 +29,10 @@ use buckets::Cutter;
 use input::Observer;
 use passes::{Passes, Staged};
 use pool::Pool;
+use radix::Buffer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use stripes::Claims;
 
 /// The spans in one message.
 const MOST_SPANS: usize = 4096;
@@ -45,6 +48,13 @@ pub(crate) struct Findings {
     pub sample: Option<Sample>,
     pub exponents: Exponents,
     pub needs_plan: bool,
+}
+
+/// What a source leaves for that of the next round.
+#[derive(Default)]
+pub(super) struct Kept {
+    buffers: Vec<Buffer>,
+    claims: Claims,
 }
 
 /// Pages on their way from the partitioner to their readers.
@@ -78,7 +88,7 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, buffers): (Arc<Region>, &mut Vec<Buffer>),
+        (region, Kept { buffers, claims }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let (indices, values) = (input.writes().cells.count(), input.writes().values.shape().1);
@@ -96,7 +106,7 @@ impl Source {
                 && is_adaptive
                 && values as u64 <= terms.small_values() / u64::from(terms.size),
             passes,
-            pool: Pool::new(region, page_entries),
+            pool: Pool::new(region, page_entries, (claims.clone(), context.neighbours().len())),
             cutter: Cutter::default(),
             lot: None,
             has_read_once: false,
@@ -280,9 +290,9 @@ impl Source {
         self.pool.bytes()
     }
 
-    /// The write-combining buffers, if it had them.
-    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
-        self.passes.into_buffers()
+    pub fn end(self, kept: &mut Kept) {
+        self.passes.into_buffers().into_iter().for_each(|buffers| kept.buffers = buffers);
+        kept.claims = self.pool.into_claims();
     }
 }
 

@@ -104,7 +104,7 @@ impl Passes {
         };
         let window = start..start + width.min(self.widest);
         if let Partitioner::Radix(radix) = &mut self.partitioner {
-            radix.begin(&context.routes.tiling.positions(&window));
+            radix.begin(&context.routes.tiling.positions(&window), |tile| context.reader(tile));
         }
         self.count += 1;
         Pass { window, streams: is_long && self.count > 1, read: 0, held: 0, is_stalled: false }
@@ -118,10 +118,7 @@ impl Passes {
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
-        if self.pass.as_ref().is_some_and(|pass| pass.is_stalled)
-            && pool.lent_extents() > 0
-            && pool.is_nearly_full()
-        {
+        if self.pass.as_ref().is_some_and(|pass| pass.is_stalled) && pool.is_refilling() {
             return Ok((false, None));
         }
         let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context));

@@ -3,6 +3,7 @@
 //! Invariant: each entry of a page in use is either held by the source or lent to one reader. A lent entry is
 //! never written, and a page is used again only when all its entries have come back.
 
+use super::stripes::{Claims, Stripes};
 use crate::combine::{Accumulator, Entry};
 use crate::exchange::message::{Extent, Span};
 use crate::model::{Malformed, Region};
@@ -11,6 +12,9 @@ use std::sync::Arc;
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
 const SMALL_PAGED_BYTES: usize = 4 << 20;
 
+const MOST_ENTRIES: usize = u32::MAX as usize / 2;
+const LEAF_PAGES: usize = 1024;
+
 #[derive(Clone, Copy, Default)]
 struct Page {
     /// The entries that are held or lent, and those of them that are lent.
@@ -18,76 +22,111 @@ struct Page {
     lent: u32,
     /// For whoever chains pages together.
     link: u32,
+    /// The seat whose stripe it lies in.
+    arena: u32,
 }
 
 pub(super) struct Pool {
     region: Arc<Region>,
     shift: u32,
-    /// Those that have been used in this round. They begin at the front, so small rounds touch little memory.
-    pages: Vec<Page>,
+    /// A table of two levels, so that a small round pays only for the pages that it uses, however far apart they lie.
+    pages: Vec<Vec<Page>>,
+    stripes: Stripes,
     most_pages: usize,
-    free: Vec<u32>,
+    used_pages: usize,
+    /// The last reader for whom there was no page.
+    starved: usize,
     lent_extents: usize,
 }
 
 impl Pool {
     /// The entries that `region` can hold.
     pub fn capacity(region: &Region) -> usize {
-        (region.bytes() / size_of::<Entry>()).min(u32::MAX as usize / 2)
+        (region.bytes() / size_of::<Entry>()).min(MOST_ENTRIES)
     }
 
     /// Takes over the whole region. No earlier round can commit any more, so nobody needs what it held.
-    pub fn new(region: Arc<Region>, page_entries: usize) -> Pool {
+    pub fn new(region: Arc<Region>, page_entries: usize, (claims, seats): (Claims, usize)) -> Pool {
         debug_assert!(page_entries.is_power_of_two());
         let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(&region) / page_entries);
-        Pool { region, shift, pages: Vec::new(), most_pages, free: Vec::new(), lent_extents: 0 }
+        let pool_bytes = region.bytes().min(MOST_ENTRIES * size_of::<Entry>());
+        let stripes = Stripes::new(claims, seats, pool_bytes, page_entries * size_of::<Entry>());
+        let pages = vec![Vec::new(); most_pages.div_ceil(LEAF_PAGES)];
+        Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
+    }
+
+    /// Who has which stripe, for the next round.
+    pub fn into_claims(self) -> Claims {
+        self.stripes.claims
     }
 
     pub fn page_entries(&self) -> u32 {
         1 << self.shift
     }
 
-    /// A whole page, which remembers `link`.
-    pub fn allocate(&mut self, link: u32) -> Option<Extent> {
-        let number = self.free.pop().or_else(|| {
-            let fresh = Some(self.pages.len()).filter(|&fresh| fresh < self.most_pages)?;
-            self.pages.push(Page::default());
-            let bytes = (self.pages.len() << self.shift) * size_of::<Entry>();
-            if bytes > SMALL_PAGED_BYTES {
-                self.region.prefer_huge_pages(bytes);
-            }
-            Some(fresh as u32)
-        })?;
-        self.pages[number as usize] = Page { live: self.page_entries(), lent: 0, link };
-        Some(Extent { start: number << self.shift, len: self.page_entries() })
+    /// A whole page for the reader in `seat`, which remembers `link`.
+    pub fn allocate(&mut self, seat: usize, link: u32) -> Option<Extent> {
+        let Some((number, arena)) = self.stripes.take(seat) else {
+            self.starved = seat;
+            return None;
+        };
+        self.used_pages += 1;
+        if let Some(bytes) =
+            self.stripes.huge_bytes(self.bytes()).filter(|_| self.bytes() > SMALL_PAGED_BYTES)
+        {
+            self.region.prefer_huge_pages(bytes);
+        }
+        let (len, at) = (self.page_entries(), number as usize % LEAF_PAGES);
+        let leaf = &mut self.pages[number as usize / LEAF_PAGES];
+        leaf.resize(leaf.len().max(at + 1), Page::default());
+        leaf[at] = Page { live: len, lent: 0, link, arena: arena as u32 };
+        Some(Extent { start: number << self.shift, len })
+    }
+
+    /// The page that holds entry `at`, unless it has never been used.
+    fn page(&mut self, at: u32) -> Option<&mut Page> {
+        let number = (at >> self.shift) as usize;
+        self.pages.get_mut(number / LEAF_PAGES)?.get_mut(number % LEAF_PAGES)
+    }
+
+    fn held(&mut self, at: u32) -> &mut Page {
+        self.page(at).expect("the source holds only what was allocated")
     }
 
     /// The link of the page that holds entry `at`.
-    pub fn link(&self, at: u32) -> u32 {
-        self.pages[(at >> self.shift) as usize].link
+    pub fn link(&mut self, at: u32) -> u32 {
+        self.held(at).link
     }
 
     /// Frees entries that the source holds.
     pub fn release(&mut self, extent: Extent) {
         if extent.len > 0 {
-            let number = extent.start >> self.shift;
-            let page = &mut self.pages[number as usize];
+            let page = self.held(extent.start);
             debug_assert!(page.live >= page.lent + extent.len, "only what is held is released");
             page.live -= extent.len;
-            self.free.extend((page.live == 0).then_some(number));
+            if let Page { live: 0, arena, .. } = *page {
+                self.stripes.free(extent.start >> self.shift, arena as usize);
+                self.used_pages -= 1;
+            }
         }
     }
 
     /// Freezes entries until their reader gives them back.
     pub fn lend(&mut self, extent: Extent) {
-        self.pages[(extent.start >> self.shift) as usize].lent += extent.len;
+        let page = self.held(extent.start);
+        page.lent += extent.len;
+        let arena = page.arena as usize;
+        self.stripes.count_lent(arena, 1);
         self.lent_extents += 1;
     }
 
     pub fn take_back(&mut self, extent: Extent) -> Result<(), Malformed> {
-        let page = self.pages.get_mut((extent.start >> self.shift) as usize);
-        let page = page.filter(|page| (1..=page.lent).contains(&extent.len) && self.lent_extents > 0);
-        page.ok_or(Malformed("entries came back that were not lent"))?.lent -= extent.len;
+        let has_lent = self.lent_extents > 0;
+        let page = self.page(extent.start).filter(|page| (1..=page.lent).contains(&extent.len) && has_lent);
+        let page = page.ok_or(Malformed("entries came back that were not lent"))?;
+        page.lent -= extent.len;
+        let arena = page.arena as usize;
+        self.stripes.count_lent(arena, -1);
         self.lent_extents -= 1;
         self.release(extent);
         Ok(())
@@ -97,14 +136,14 @@ impl Pool {
         self.lent_extents
     }
 
-    /// Whether less than a sixteenth of the pages are free.
-    pub fn is_nearly_full(&self) -> bool {
-        self.pages.len() - self.free.len() > self.most_pages - self.most_pages / 16
+    /// Whether the last reader who had no page still has few, and will get more back.
+    pub fn is_refilling(&self) -> bool {
+        self.stripes.is_refilling(self.starved)
     }
 
     /// The memory of the pages in use.
     pub fn bytes(&self) -> usize {
-        ((self.pages.len() - self.free.len()) << self.shift) * size_of::<Entry>()
+        (self.used_pages << self.shift) * size_of::<Entry>()
     }
 
     /// Starts to fetch the first of some spans that the source holds.

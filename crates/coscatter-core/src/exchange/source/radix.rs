@@ -20,10 +20,11 @@ pub(super) const PARTITION_BYTES: usize = size_of::<Buffer>() + size_of::<u32>()
 pub(in crate::exchange) struct Buffer([Entry; BUFFER_ENTRIES]);
 
 /// The pages of a partition. Each links to the end of the one before, and all but the last are full.
-#[derive(Clone, Copy, Default)]
 struct Chain {
     end: u32,
     entries: u32,
+    /// The seat that is expected to read them.
+    reader: u32,
 }
 
 pub(super) struct Radix {
@@ -42,14 +43,15 @@ impl Radix {
         Radix { shift, first_tile: 0, buffers, cursors: Vec::new(), chains: Vec::new(), bypasses_cache }
     }
 
-    /// Begins a pass with a partition for each tile of `window`.
-    pub fn begin(&mut self, window: &Range<u64>) {
+    /// Begins a pass with a partition for each tile of `window`. `reader` gives a seat for a tile's position.
+    pub fn begin(&mut self, window: &Range<u64>, reader: impl Fn(u64) -> usize) {
         let partitions = ((window.end - window.start) >> self.shift) as usize;
         self.first_tile = window.start >> self.shift;
         self.buffers.reserve_exact(partitions.saturating_sub(self.buffers.len()));
         self.buffers.resize(self.buffers.len().max(partitions), Buffer::zeroed());
         self.cursors = (0..partitions).map(|partition| (partition * BUFFER_ENTRIES) as u32).collect();
-        self.chains = vec![Chain::default(); partitions];
+        let chain = |tile: u64| Chain { end: 0, entries: 0, reader: reader(tile << self.shift) as u32 };
+        self.chains = (self.first_tile..window.end >> self.shift).map(chain).collect();
     }
 
     /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
@@ -178,14 +180,15 @@ impl Chain {
     #[inline(always)]
     fn extend(&mut self, pool: &mut Pool, len: u32) -> Option<Extent> {
         if self.end & (pool.page_entries() - 1) == 0 {
-            self.end = pool.allocate(self.end)?.start;
+            self.end = pool.allocate(self.reader as usize, self.end)?.start;
         }
         (self.end, self.entries) = (self.end + len, self.entries + len);
         Some(Extent { start: self.end - len, len })
     }
 
     fn take(&mut self, pool: &mut Pool, mut each: impl FnMut(Extent)) {
-        let (Chain { mut end, mut entries }, page) = (std::mem::take(self), pool.page_entries());
+        let (mut end, mut entries) = (std::mem::take(&mut self.end), std::mem::take(&mut self.entries));
+        let page = pool.page_entries();
         pool.release(Extent { start: end, len: end.next_multiple_of(page) - end });
         while entries > 0 {
             let start = (end - 1) & !(page - 1);

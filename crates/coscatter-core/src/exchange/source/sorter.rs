@@ -43,7 +43,7 @@ impl Sorter {
         }
         let (shift, mut done) = (self.shift, 0);
         while done < self.unsorted.len()
-            && let Some(page) = pool.allocate(0)
+            && let Some(page) = pool.allocate(0, 0)
         {
             if done == 0 {
                 self.unsorted.sort_unstable_by_key(|&(position, _)| position >> shift);

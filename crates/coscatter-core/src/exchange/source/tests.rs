@@ -4,6 +4,7 @@ use super::buckets::has_many_repeats;
 use super::input::Batch;
 use super::pool::Pool;
 use super::radix::Radix;
+use super::stripes::Claims;
 use crate::combine::Entry;
 use crate::exchange::message::Span;
 use crate::model::cpu::Simd;
@@ -14,7 +15,11 @@ use std::sync::Arc;
 const SHIFT: u32 = 8;
 
 fn pool(entries: usize, page_entries: usize) -> Pool {
-    Pool::new(Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()), page_entries)
+    Pool::new(
+        Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()),
+        page_entries,
+        (Claims::default(), 1),
+    )
 }
 
 /// Empties the pages into `found`, as words and positions.
@@ -37,7 +42,7 @@ fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_ke
         let writes = Writes { cells: Cells::U64(&cells), values: Values::U64(&values), first_index: 0 };
         let (mut radix, mut pool) = (Radix::new(Vec::new(), SHIFT, true), pool(1024, 64));
         let (mut batch, mut read, mut found) = (Batch::new(), 0, Vec::new());
-        radix.begin(&window);
+        radix.begin(&window, |_| 0);
         while read < cells.len() || !batch.is_empty() {
             if batch.is_empty() {
                 read += batch.read((&writes, read), &tiling, None).unwrap();
@@ -63,7 +68,7 @@ fn a_tile_is_combined_only_if_that_leaves_under_a_third_of_its_entries() {
         let mut pool = pool(1 << 16, 256);
         let mut spans = Vec::new();
         for first in (0..1 << 16).step_by(256) {
-            let extent = pool.allocate(0).unwrap();
+            let extent = pool.allocate(0, 0).unwrap();
             for (entry, n) in pool.entries(extent).iter_mut().zip(first..) {
                 entry.slot = slot(n) as u16;
             }
@@ -79,11 +84,11 @@ fn a_tile_is_combined_only_if_that_leaves_under_a_third_of_its_entries() {
 fn a_pool_that_grows_into_huge_pages_keeps_what_it_holds() {
     let mut pool = pool(1 << 20, 2048);
     let mut pages = Vec::new();
-    while let Some(page) = pool.allocate(0) {
+    while let Some(page) = pool.allocate(0, 0) {
         pool.entries(page).fill(Entry { slot: 1, word: page.start.into() });
         pages.push(page);
     }
-    assert_eq!(pages.len(), 512);
+    assert_eq!(pages.len(), 512 - 4, "all but those across two huge pages");
     for page in pages {
         assert!(pool.entries(page).iter().all(|entry| { entry.word } == u64::from(page.start)));
     }

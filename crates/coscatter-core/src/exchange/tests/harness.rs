@@ -140,6 +140,8 @@ pub struct Running {
     pub pairs: BTreeSet<(Rank, Rank)>,
     /// The most bytes of entries that were ever on their way from one aggregator to one merger.
     pub most_in_flight: usize,
+    /// By reader and then by source: a mapping of the source's pool. Without one, a reader uses the source's own.
+    pub views: Vec<Vec<Arc<Region>>>,
 }
 
 /// What a test does to each message that is sent, without its address, and to the job.
@@ -183,6 +185,7 @@ impl Running {
             turn: Rank(0),
             pairs,
             most_in_flight: 0,
+            views: Vec::new(),
         }
     }
 
@@ -286,7 +289,8 @@ impl Running {
 
     fn deliver(&mut self, from: Rank, to: Rank, message: Bytes) -> Result<(), Trouble> {
         let is_near = self.roster.topology().host(from) == self.roster.topology().host(to);
-        let pool = is_near.then(|| self.members[from.index()].workspace.pool.clone());
+        let view = self.views.get(to.index()).map(|views| &views[from.index()]);
+        let pool = is_near.then(|| view.unwrap_or(&self.members[from.index()].workspace.pool).clone());
         let ((topic, body), member) = (Topic::read(&message)?, &mut self.members[to.index()]);
         if topic == member.exchange.topic() {
             member.exchange.handle((from, pool), &body)?;

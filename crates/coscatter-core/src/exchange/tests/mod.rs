@@ -4,6 +4,7 @@ mod harness;
 mod hostile;
 mod lagging;
 mod passes;
+mod views;
 
 use crate::model::{Durability, Stats};
 use harness::{Job, Link};

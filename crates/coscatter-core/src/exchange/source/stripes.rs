@@ -1,0 +1,127 @@
+//! Decides which page of a pool comes next, so that each reader's pages lie together, round after round.
+//!
+//! The kernel maps a whole huge page, or sixteen small ones, for a reader who touches one byte. Were pages mixed,
+//! every rank would have all its host's pools resident. So a pool is cut into *stripes*, and the first reader who needs
+//! one keeps it, as a thread keeps its arena in malloc. A reader gets another's pages only if it could not go on otherwise.
+//!
+//! Invariant: a stripe changes hands only before its first page of the round is taken.
+
+use crate::model::memory::HUGE_PAGE_BYTES;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A pool that is too small to give each seat a huge page has one stripe for each.
+pub(in crate::exchange) fn stripe_bytes(pool_bytes: usize, seats: usize) -> usize {
+    pool_bytes.div_ceil(seats).clamp(1, HUGE_PAGE_BYTES)
+}
+
+/// The seat that has each stripe, from the front of the pool. It outlasts the round.
+#[derive(Clone, Default)]
+pub(in crate::exchange) struct Claims {
+    seats: usize,
+    holders: Vec<u32>,
+}
+
+/// The pages of one reader's stripes, as far as this round has opened them.
+#[derive(Clone, Default)]
+struct Arena {
+    pages: usize,
+    free: Vec<u32>,
+    /// What is unused of the latest stripe.
+    fresh: Range<u32>,
+    lent_extents: usize,
+}
+
+impl Arena {
+    fn pop(&mut self) -> Option<u32> {
+        self.free.pop().or_else(|| self.fresh.next())
+    }
+}
+
+pub(super) struct Stripes {
+    pub claims: Claims,
+    arenas: Vec<Arena>,
+    /// By stripe: whether this round has used it.
+    is_open: Vec<bool>,
+    pool_bytes: usize,
+    stripe_bytes: usize,
+    page_bytes: usize,
+    /// Where the last open stripe ends.
+    reach_bytes: usize,
+}
+
+impl Stripes {
+    pub fn new(claims: Claims, seats: usize, pool_bytes: usize, page_bytes: usize) -> Stripes {
+        let claims = if claims.seats == seats { claims } else { Claims { seats, holders: Vec::new() } };
+        let stripe_bytes = stripe_bytes(pool_bytes, seats);
+        let (arenas, is_open) =
+            (vec![Arena::default(); seats], vec![false; pool_bytes.div_ceil(stripe_bytes)]);
+        Stripes { claims, arenas, is_open, pool_bytes, stripe_bytes, page_bytes, reach_bytes: 0 }
+    }
+
+    /// A page for the reader in `seat`, and the seat whose arena it is from. None also if its own will come back.
+    pub fn take(&mut self, seat: usize) -> Option<(u32, usize)> {
+        loop {
+            if let Some(page) = self.arenas[seat].pop() {
+                return Some((page, seat));
+            }
+            let Some(stripe) = self.unopened(seat) else { break };
+            self.open(stripe, seat);
+        }
+        // Always in the same order, so that a stripe has few thieves.
+        let mut others = (seat + 1..self.arenas.len()).chain(0..seat);
+        let may_steal = self.arenas[seat].lent_extents == 0;
+        may_steal.then(|| others.find_map(|other| Some((self.arenas[other].pop()?, other))))?
+    }
+
+    /// Its own next stripe, or else the first that nobody has, or else one of the seat that has the most to spare.
+    fn unopened(&self, seat: usize) -> Option<usize> {
+        let (holders, is_closed) = (&self.claims.holders, |&stripe: &usize| !self.is_open[stripe]);
+        let mut own = (0..holders.len()).filter(|&stripe| holders[stripe] as usize == seat);
+        let unclaimed = (holders.len()..self.is_open.len()).next();
+        own.find(is_closed).or(unclaimed).or_else(|| {
+            let mut spare = BTreeMap::<u32, usize>::new();
+            (0..holders.len()).filter(is_closed).max_by_key(|&stripe| {
+                *spare.entry(holders[stripe]).and_modify(|count| *count += 1).or_default()
+            })
+        })
+    }
+
+    fn open(&mut self, stripe: usize, seat: usize) {
+        let holders = &mut self.claims.holders;
+        holders.resize(holders.len().max(stripe + 1), 0);
+        (holders[stripe], self.is_open[stripe]) = (seat as u32, true);
+        let (start, end) =
+            (stripe * self.stripe_bytes, self.pool_bytes.min((stripe + 1) * self.stripe_bytes));
+        // A page across two huge ones would make its reader map both, so it stays unused.
+        let overhang = if self.are_huge() { 0 } else { self.page_bytes - 1 };
+        let pages = start.div_ceil(self.page_bytes)..self.pool_bytes.min(end + overhang) / self.page_bytes;
+        self.arenas[seat].pages += pages.len();
+        self.arenas[seat].fresh = pages.start as u32..pages.end as u32;
+        self.reach_bytes = self.reach_bytes.max(end);
+    }
+
+    fn are_huge(&self) -> bool {
+        self.stripe_bytes == HUGE_PAGE_BYTES
+    }
+
+    /// How much of the pool's front should be in huge pages, if the pages in use fill at least half of that.
+    pub fn huge_bytes(&self, used_bytes: usize) -> Option<usize> {
+        (self.are_huge() && 2 * used_bytes >= self.reach_bytes).then_some(self.reach_bytes)
+    }
+
+    pub fn free(&mut self, page: u32, arena: usize) {
+        self.arenas[arena].free.push(page);
+    }
+
+    pub fn count_lent(&mut self, arena: usize, change: isize) {
+        let lent = &mut self.arenas[arena].lent_extents;
+        *lent = lent.saturating_add_signed(change);
+    }
+
+    /// Whether less than a sixteenth of an arena is free, and more will come back.
+    pub fn is_refilling(&self, seat: usize) -> bool {
+        let Arena { pages, free, lent_extents, .. } = &self.arenas[seat];
+        *lent_extents > 0 && free.len() < pages / 16
+    }
+}

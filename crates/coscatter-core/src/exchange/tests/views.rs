@@ -1,0 +1,73 @@
+//! What the ranks of a host have resident of each other's pools, as the kernel counts it.
+
+use super::USUAL;
+use super::harness::{Job, Running};
+use crate::channel::Buffers;
+use crate::exchange::Workspace;
+use crate::model::{Access, Region};
+use rustix::fd::AsFd;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use std::sync::Arc;
+
+const RANKS: usize = 8;
+const HOST: Job = Job { ranks: RANKS as u32, host: |_| 0, cells: 1 << 24, ..USUAL };
+
+fn resident_bytes(regions: &[Arc<Region>]) -> usize {
+    let smaps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+    let kibibytes = |region: &Arc<Region>| -> usize {
+        let mapping = smaps.split_once(&format!("\n{:x}-", region.as_ptr().addr())).unwrap().1;
+        mapping.split_once("Rss:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    regions.iter().map(kibibytes).sum::<usize>() << 10
+}
+
+/// Runs the rounds with a mapping of each pool for each rank. Gives the largest pool, and the most that any rank's views took.
+fn weigh(rounds: &[Job]) -> (usize, usize) {
+    let terms = rounds[0].terms();
+    let files = Vec::from_iter((0..RANKS).map(|_| memfd_create("pool", MemfdFlags::CLOEXEC).unwrap()));
+    files.iter().for_each(|file| ftruncate(file, terms.staging_bytes() as u64).unwrap());
+    let map = |access| {
+        let region = |file: &_| Region::shared(AsFd::as_fd(file), terms.staging_bytes(), access);
+        Vec::from_iter(files.iter().map(|file| Arc::new(region(file).unwrap())))
+    };
+    let (pools, views) = (map(Access::Write), Vec::from_iter((0..RANKS).map(|_| map(Access::Read))));
+    let mut workspaces =
+        pools.iter().map(|pool| Workspace::new(pool.clone(), Buffers::new(&terms))).collect();
+    let mut most = 0;
+    for &job in rounds {
+        let mut running = Running::new(job, workspaces, |rank| Box::new(job.input(rank)));
+        running.views = views.clone();
+        workspaces = running.finish().1;
+        most = most.max(views.iter().map(|views| resident_bytes(views)).max().unwrap());
+    }
+    (pools.chunks(1).map(resident_bytes).max().unwrap(), most)
+}
+
+#[test]
+fn a_ranks_views_of_seven_pools_take_about_one() {
+    // Huge stripes in one pass, and small ones whose pages come back and are used again.
+    let huge = Job { writes: |_| 1_000_000, budget_bytes: 64 << 20, ..HOST };
+    let small = Job { writes: |_| 700_000, budget_bytes: 16 << 20, ..HOST };
+    for job in [huge, small] {
+        let ((_, views), pool) = (weigh(&[job, Job { seed: 1, ..job }]), job.terms().staging_bytes());
+        assert!((pool / 4..pool * 3 / 2).contains(&views), "{views} bytes of pools of {pool}");
+    }
+}
+
+#[test]
+fn views_do_not_pile_up_when_the_skew_moves() {
+    fn towards<const RANK: u64>(n: u64, random: u64) -> u64 {
+        if n.is_multiple_of(4) { RANK << 21 | random >> 43 } else { random }
+    }
+    let aims = [towards::<0>, towards::<1>, towards::<2>, towards::<3>, towards::<4>, towards::<5>];
+    let job = Job { writes: |_| 250_000, budget_bytes: 16 << 20, ..HOST };
+    let rounds = Vec::from_iter(aims.iter().chain(&aims).map(|&aim| Job { aim, ..job }));
+    let (first, all) = (weigh(&rounds[..1]).1, weigh(&rounds).1);
+    assert!(all < first * 3 / 2, "{all} bytes, after {first} in the first round");
+}
+
+#[test]
+fn a_small_round_touches_little_of_a_large_pool() {
+    let (pool, views) = weigh(&[Job { writes: |_| 100, budget_bytes: 256 << 20, ..HOST }]);
+    assert!(pool + views < 1 << 20, "{pool} and {views} bytes");
+}
