@@ -72,7 +72,7 @@ fn watch(done: &mpsc::Receiver<()>, high_water: &mut HighWater) -> u64 {
     const LONGEST_PAUSE: Duration = Duration::from_millis(500);
     /// The meter is too high by what the views grow between two looks.
     const PAUSE_WHILE_GROWING: Duration = Duration::from_millis(2);
-    let (mut peak, mut pause, mut next_count) = (0, SHORTEST_PAUSE, Instant::now());
+    let (mut peak, mut pause, mut next_count) = (0, PAUSE_WHILE_GROWING, Instant::now() + SHORTEST_PAUSE);
     while done.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
         let (began, is_growing) = (Instant::now(), high_water.look());
         // Looking may take a five-hundredth of a core, so as not to slow the step.

@@ -106,7 +106,7 @@ impl Source {
                 && is_adaptive
                 && values as u64 <= terms.small_values() / u64::from(terms.size),
             passes,
-            pool: Pool::new(region, page_entries, (claims.clone(), context.neighbours().len())),
+            pool: Pool::new(region, (page_entries, values), (claims.clone(), context.neighbours().len())),
             cutter: Cutter::default(),
             lot: None,
             has_read_once: false,

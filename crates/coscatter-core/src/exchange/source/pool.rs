@@ -46,11 +46,18 @@ impl Pool {
     }
 
     /// Takes over the whole region. No earlier round can commit any more, so nobody needs what it held.
-    pub fn new(region: Arc<Region>, page_entries: usize, (claims, seats): (Claims, usize)) -> Pool {
+    ///
+    /// The `readers` are the claims of the last round, and the number of seats.
+    pub fn new(
+        region: Arc<Region>,
+        (page_entries, input_entries): (usize, usize),
+        readers: (Claims, usize),
+    ) -> Pool {
         debug_assert!(page_entries.is_power_of_two());
         let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(&region) / page_entries);
-        let pool_bytes = region.bytes().min(MOST_ENTRIES * size_of::<Entry>());
-        let stripes = Stripes::new(claims, seats, pool_bytes, page_entries * size_of::<Entry>());
+        let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
+        let pool_bytes = region.bytes().min(bytes(MOST_ENTRIES));
+        let stripes = Stripes::new(readers, [pool_bytes, bytes(page_entries), bytes(input_entries)]);
         let pages = vec![Vec::new(); most_pages.div_ceil(LEAF_PAGES)];
         Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
     }

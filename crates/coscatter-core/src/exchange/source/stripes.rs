@@ -46,17 +46,23 @@ pub(super) struct Stripes {
     pool_bytes: usize,
     stripe_bytes: usize,
     page_bytes: usize,
+    /// So many stripes hold the round's input, with a last one for each seat that is not full.
+    enough: usize,
     /// Where the last open stripe ends.
     reach_bytes: usize,
 }
 
 impl Stripes {
-    pub fn new(claims: Claims, seats: usize, pool_bytes: usize, page_bytes: usize) -> Stripes {
+    pub fn new(
+        (claims, seats): (Claims, usize),
+        [pool_bytes, page_bytes, input_bytes]: [usize; 3],
+    ) -> Stripes {
         let claims = if claims.seats == seats { claims } else { Claims { seats, holders: Vec::new() } };
         let stripe_bytes = stripe_bytes(pool_bytes, seats);
         let (arenas, is_open) =
             (vec![Arena::default(); seats], vec![false; pool_bytes.div_ceil(stripe_bytes)]);
-        Stripes { claims, arenas, is_open, pool_bytes, stripe_bytes, page_bytes, reach_bytes: 0 }
+        let enough = input_bytes.div_ceil(stripe_bytes) + seats;
+        Stripes { claims, enough, arenas, is_open, pool_bytes, stripe_bytes, page_bytes, reach_bytes: 0 }
     }
 
     /// A page for the reader in `seat`, and the seat whose arena it is from. None also if its own will come back.
@@ -74,17 +80,19 @@ impl Stripes {
         may_steal.then(|| others.find_map(|other| Some((self.arenas[other].pop()?, other))))?
     }
 
-    /// Its own next stripe, or else the first that nobody has, or else one of the seat that has the most to spare.
+    /// Its own next stripe. Failing that, the pool grows until it has enough, and then the seat with the most to spare gives one.
     fn unopened(&self, seat: usize) -> Option<usize> {
-        let (holders, is_closed) = (&self.claims.holders, |&stripe: &usize| !self.is_open[stripe]);
-        let mut own = (0..holders.len()).filter(|&stripe| holders[stripe] as usize == seat);
+        let holders = &self.claims.holders;
+        let closed = || (0..holders.len()).filter(|&stripe| !self.is_open[stripe]);
         let unclaimed = (holders.len()..self.is_open.len()).next();
-        own.find(is_closed).or(unclaimed).or_else(|| {
-            let mut spare = BTreeMap::<u32, usize>::new();
-            (0..holders.len()).filter(is_closed).max_by_key(|&stripe| {
-                *spare.entry(holders[stripe]).and_modify(|count| *count += 1).or_default()
+        let spare = || {
+            let mut counts = BTreeMap::<u32, usize>::new();
+            closed().max_by_key(|&stripe| {
+                *counts.entry(holders[stripe]).and_modify(|count| *count += 1).or_default()
             })
-        })
+        };
+        let own = closed().find(|&stripe| holders[stripe] as usize == seat);
+        own.or(unclaimed.filter(|&stripe| stripe < self.enough)).or_else(spare).or(unclaimed)
     }
 
     fn open(&mut self, stripe: usize, seat: usize) {

@@ -17,7 +17,7 @@ const SHIFT: u32 = 8;
 fn pool(entries: usize, page_entries: usize) -> Pool {
     Pool::new(
         Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()),
-        page_entries,
+        (page_entries, entries),
         (Claims::default(), 1),
     )
 }
