@@ -49,12 +49,40 @@ A dial to a rank of the same host used to fall back on TCP whenever the local so
   is allocated at the start and never given back. That setting holds for a whole machine, and this path has not been run.
 - Pools are in 4 KiB pages unless `shmem_enabled` says otherwise, and each reader takes its own faults. So a new link keeps the old mapping.
 
+## Stripes: a rank maps about one pool of its neighbours'
+
+The kernel maps a huge page, or sixteen small ones, for a reader of one byte. While pages were handed out in any order, every rank
+had all pools of its host resident. That costs no memory, but a scheduler that adds up resident sizes would kill the job, and
+`coscatter bench` called it past its bound. Now a pool is cut into stripes of 2 MiB (`exchange/source/stripes.rs`). A tile's pages come
+from the stripes of the rank that is expected to read them, which keeps those from round to round. A reader whose views have outgrown
+one pool unmaps the stripes that the last round did not read (`exchange/views.rs`).
+
+| MiB, bare, default budget (a pool is 118) | mean rank's resident shared memory, with its own pool | the meter, in the first step |
+|---|--:|--:|
+| `storm`, 2 hosts of 8, 5e6 writes | 394 → 113 | 458 → 218 |
+| `wide-shore`, the same | 390 → 140 | 560 → 280 |
+| `storm`, 2e7 writes, in several passes | 952 → 294 | 730 → 417 |
+| `calm`, one host of 32, 1e7 writes | 3,292 → 250 | 3,318 → 277 |
+
+The last took 0.149 s a step before and 0.148 after, so the huge pages' gain is kept. A round of 100 writes peaks at 3.4 MiB, from 3.1.
+
+| option | why not |
+|---|---|
+| Stripe `c` for seat `c mod seats`, for ever | Weighed, not built. 59 stripes do not divide by 32, and a hot reader needs several shares. Who steals which would differ each round. |
+| A reader takes an unclaimed stripe before another's spare one | Built. As the storm moved, the pool grew until it was whole: 123 MiB of shared memory where 59 had done. Now 71. |
+| Stealing pages whenever a reader's own have run out | Weighed. Later passes run with a full pool, and would mix everything again. A source waits instead, if that reader has pages to return. |
+| Unmapping all views after each round | Weighed. A steady job would take its page faults again and again. |
+
+What is left: the first pass cannot know the plan, so the stripes of a range that it moves are mapped by all who read there. And the one reader
+of a hot block does map all that it reads. The front of a pool becomes huge pages only once the round fills half of the stripes that it reaches.
+
 ## Weighing
 
 A page is resident in every process that has read it, but promise 15 counts it once, at its owner. The chaos client adds
 up `smaps` without the read-only pools. `coscatter bench` needs the kernel's *peak*, which can't be had by mapping. Taking off
 the views at the end of a step would hide an early peak. So it restarts the peak whenever the views have changed, and
-takes off the smaller of their sizes at the two ends: exact in a steady job, and otherwise too high. Rings count at their
+takes off their size at that restart: exact in a steady job, and too high by what they grow between two looks, which then come every 2 ms.
+Where views shrink, at the end of an exchange, a peak before the next look is seen only as far as it lasts. Rings count at their
 full size. Reading `smaps` after each step to be exact about them took 2.6% of the benchmark's processor time.
 
 ## How it is tested
