@@ -79,3 +79,6 @@ The guarantees allowed the last two, and the judge did not. The system was chang
 - The rule for vetoes has a price. Old disks beyond the tolerance, of which nothing is promised, are no longer noticed if only vetoes have happened since their backup.
 
 **Left.** If the new rank 0 *begins* an epoch with the old process before it hears from the newer, that is an old disk beyond the tolerance, as the guarantees say.
+
+After these, with the exchange by tiles, 20,000 new feuds, 20,000 storms and 10,000 blights passed (from 60,000,000 and 61,000,000). That is too few to show
+faults as rare as these, so the scenes remain the evidence. The simulator's time has no hot spot: a release build that keeps its assertions saved 11%.
