@@ -61,8 +61,6 @@ impl Aggregator {
         let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(bucket.merger).0);
         let (sweep, hosts_on) =
             (context.routes.tiling.sweep(bucket.position), (to + hosts - context.host.0) % hosts);
-        // Hosts that have little to take are often neighbours, and senders that pass them would arrive together.
-        let hosts_on = hosts_on.reverse_bits();
         let queue = if is_streamed { &mut self.streamed } else { &mut self.ordered };
         let turn = Turn { sweep, hosts_on, merger: bucket.merger, position: bucket.position };
         queue.entry(turn).or_default().push_back(entries);
