@@ -7,6 +7,7 @@ mod convert;
 mod errors;
 mod join;
 mod layout;
+mod locking;
 mod pending;
 mod read_only;
 mod results;

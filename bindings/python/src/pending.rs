@@ -2,11 +2,12 @@
 
 use crate::convert;
 use crate::errors::{raise, usage};
+use crate::locking::lock;
 use crate::results::Scattered;
 use crate::waiting;
 use coscatter::Element;
 use pyo3::prelude::*;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// An open round, from `World.begin`. As a context manager, it is waited for at the end of the block.
@@ -97,8 +98,4 @@ impl Pending {
         }
         Ok(())
     }
-}
-
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

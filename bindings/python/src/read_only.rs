@@ -3,7 +3,7 @@
 //! NumPy's flag belongs to one view, and not to its memory. So this covers the view that was passed, and the
 //! arrays that it is a view of if it spans them, as `reshape` does. The rest of a larger one may be in other use.
 
-use crate::pending::lock;
+use crate::locking::lock;
 use numpy::PyUntypedArray;
 use numpy::npyffi::{_PyArray_GET_ITEM_DATA, NPY_ARRAY_WRITEABLE};
 use numpy::prelude::*;

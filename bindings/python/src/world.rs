@@ -3,7 +3,8 @@
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
-use crate::pending::{Pending, lock};
+use crate::locking::lock;
+use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call};
 use crate::waiting;

@@ -1,8 +1,7 @@
 //! The library's memory by the kernel's count: what the process holds, less the benchmark's own buffers and
 //! its views of its neighbours' pools, which count at their owners.
 
-use super::resident::HighWater;
-use crate::processes;
+use super::resident::{HighWater, status};
 use anyhow::{Context, Result};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -59,11 +58,6 @@ impl Meter {
             Peak { resident_bytes: all_bytes.saturating_sub(self.others_bytes), shared_bytes, socket_bytes },
         )
     }
-}
-
-pub(super) fn status(field: &str) -> u64 {
-    let number = |text: String| text.split_whitespace().next()?.parse().ok();
-    processes::field("self", field).and_then(number).unwrap_or(0)
 }
 
 /// Keeps `high_water` up to date, and gives the most that the sockets were seen to hold.

@@ -3,7 +3,7 @@
 //! The kernel's peak includes the views. So a step is cut into stretches, and from each stretch's peak goes
 //! the smaller of the views at its two ends. That is exact while they stay, and too high while they grow.
 
-use super::memory::status;
+use crate::processes;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -85,4 +85,9 @@ mod tests {
                     10-20 r--s 0 00:01 9 /dev/shm/other";
         assert_eq!(ring_bytes(maps), 2 + 16);
     }
+}
+
+pub(super) fn status(field: &str) -> u64 {
+    let number = |text: String| text.split_whitespace().next()?.parse().ok();
+    processes::field("self", field).and_then(number).unwrap_or(0)
 }

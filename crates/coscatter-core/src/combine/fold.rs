@@ -1,8 +1,8 @@
 //! Operations whose state is one word a slot. A new one is an impl of [`Fold`].
 
-use super::accumulator::{Dense, NoMemory, Table, table};
 use super::element::{Element, NAN_WORD, SIGN};
 use super::run::Run;
+use super::table::{Dense, NoMemory, Table, table};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
 use crate::model::cpu::at_full_speed;

@@ -12,11 +12,13 @@ mod fold;
 mod piece;
 mod run;
 mod sum;
+mod table;
 mod touched;
 mod writes;
 
-pub use accumulator::{Accumulator, NoMemory, slot_bytes};
+pub use accumulator::{Accumulator, slot_bytes};
 pub use block::{Block, BlockError, Recycler};
 pub use element::{Element, identity};
 pub use piece::Piece;
 pub use run::{Entry, Run};
+pub use table::NoMemory;

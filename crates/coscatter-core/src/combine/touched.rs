@@ -1,6 +1,6 @@
 //! A bitmap of the slots that hold something. Reading it gives them sorted, with no sort.
 
-use super::accumulator::{NoMemory, zeroed};
+use super::table::{NoMemory, zeroed};
 use crate::model::cpu::{Simd, with_simd};
 
 /// Words are counted, and skipped if empty, so many at a time.

@@ -4,18 +4,10 @@
 //! whole job can know that it is not the last. A rank reports up the tree when it and its subtree have caught up.
 
 use super::holders::Holders;
-use super::message::Message;
+use super::message::{Count, Message};
 use crate::channel::{Mail, Topic};
 use crate::model::{EpochId, Rank};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// What some ranks found when they had caught up.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Count {
-    pub epoch: EpochId,
-    pub has_loss: bool,
-}
 
 #[derive(Default)]
 pub(super) struct Census {

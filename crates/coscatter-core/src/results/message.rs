@@ -1,7 +1,6 @@
 //! The messages of reads and of catching up. They name blocks, not epochs, so they work between epochs too.
 
-use super::census::Count;
-use crate::model::{BlockId, Incarnation, Rank};
+use crate::model::{BlockId, EpochId, Incarnation, Rank};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -43,4 +42,11 @@ pub(super) enum Refusal {
     NotYet,
     Missing,
     Expired,
+}
+
+/// What some ranks found when they had caught up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Count {
+    pub epoch: EpochId,
+    pub has_loss: bool,
 }

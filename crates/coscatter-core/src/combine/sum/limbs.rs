@@ -4,7 +4,7 @@
 //! exponent moves nothing, and one stray value costs two planes however far away it lies.
 
 use super::wide::{DIGIT_BITS, DIGIT_MASK, DIGITS, Rounding, Wide, digits_of};
-use crate::combine::accumulator::NoMemory;
+use crate::combine::table::NoMemory;
 use crate::combine::touched::mark;
 use crate::combine::writes::Writes;
 use crate::model::Type;

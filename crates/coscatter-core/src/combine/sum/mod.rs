@@ -3,6 +3,7 @@
 //! Invariant: a slot's sum is exactly its pair, plus its limbs, plus its terms in the list.
 //! A tile passes through up to three stages as writes come, and returns to the first when it is emptied.
 
+mod kernel;
 mod limbs;
 mod output;
 mod pair;
@@ -10,9 +11,9 @@ mod wide;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use super::accumulator::{Dense, NoMemory, Table, table, zeroed};
 use super::element::Element;
 use super::run::{Entry, Run};
+use super::table::{Dense, NoMemory, Table, table, zeroed};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
 use crate::model::Type;
@@ -151,7 +152,7 @@ impl ExactSum {
                 for start in (0..self.list.len()).step_by(batch.len()) {
                     let count = batch.len().min(self.list.len() - start);
                     batch[..count].copy_from_slice(&self.list[start..start + count]);
-                    pair::add_all(&mut self.pairs, &batch[..count], &mut |leftover| {
+                    kernel::add_all(&mut self.pairs, &batch[..count], &mut |leftover| {
                         self.list[leftovers] = leftover;
                         leftovers += 1;
                     });
@@ -288,7 +289,7 @@ impl Table for ExactSum {
             // No more writes at a time than the list has room for leftovers.
             make_room(&mut self.list)?;
             let (now, later) = writes.split_at(writes.len().min(self.list.capacity() - self.list.len()));
-            pair::add_all(&mut self.pairs, now, &mut |leftover| self.list.push(leftover));
+            kernel::add_all(&mut self.pairs, now, &mut |leftover| self.list.push(leftover));
             (self.stage, writes) = (Stage::Pairs { marked: false }, later);
         }
         Ok(())

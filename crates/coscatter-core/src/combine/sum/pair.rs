@@ -3,9 +3,8 @@
 use super::wide::{is_special, round_to_f32};
 use crate::combine::element::{Element, SIGN};
 use crate::combine::run::Entry;
-use crate::combine::writes::{Write, Writes, slot_mask};
+use crate::combine::writes::{Write, slot_mask};
 use crate::model::Type;
-use crate::model::cpu::Simd;
 use bytemuck::{Pod, Zeroable};
 
 /// The rounded sum, and exactly what the rounding lost. The latter is NaN if anything is not finite.
@@ -90,21 +89,6 @@ pub(super) fn touched(pairs: &[Pair; 64]) -> u64 {
         bits |= u64::from(pair.is_touched()) << at;
     }
     bits
-}
-
-/// Adds `writes` to `pairs`, whose number is a power of two. There is at most one leftover for each write.
-pub(super) fn add_all(pairs: &mut [Pair], writes: impl Writes, leftover: &mut dyn FnMut(Entry)) {
-    writes.fetch_start();
-    let done = match Simd::current() {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has the current set, and both include AVX2.
-        Simd::Avx2 | Simd::Avx512 => unsafe { super::x86::add_fours(pairs, writes, leftover) },
-        _ => 0,
-    };
-    writes.split_at(done).1.for_each(
-        #[inline(always)]
-        |write| add_one(pairs, write, leftover),
-    );
 }
 
 #[inline(always)]

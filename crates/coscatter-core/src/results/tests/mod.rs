@@ -125,7 +125,7 @@ impl Asker {
 
     /// What the store is told to do with its damaged files, if anything, when the other rank is whole.
     fn verdict(&mut self) -> Option<&'static str> {
-        self.hear(Message::CaughtUp(census::Count { epoch: EpochId(1), has_loss: false }));
+        self.hear(Message::CaughtUp(message::Count { epoch: EpochId(1), has_loss: false }));
         self.results.settle_damaged(&mut self.mail, true);
         self.results.shelf.disk.drain(..).find_map(|request| match request {
             DiskRequest::DropDamaged => Some("drop"),
