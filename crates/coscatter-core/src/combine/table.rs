@@ -3,7 +3,7 @@
 use super::element::Element;
 use super::run::Run;
 use super::writes::Writes;
-use crate::model::cpu::{SOON, prefetch};
+use crate::model::cpu::prefetch;
 use crate::model::memory::{Buffer, Freed};
 use bytemuck::Pod;
 use std::hint::select_unpredictable;
@@ -45,7 +45,7 @@ impl<T: Element> Dense<'_, T> {
             *value = select_unpredictable(touched >> at & 1 == 1, T::from_word(word(state)), self.fill);
         }
         (0..size_of_val(&finished) / 64)
-            .for_each(|line| prefetch::<SOON, u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line));
+            .for_each(|line| prefetch::<u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line));
         match values.first_chunk_mut() {
             Some(whole) => *whole = finished,
             None => values.copy_from_slice(&finished[..count]),

@@ -1,7 +1,7 @@
 //! The two forms in which writes reach an accumulator, behind one trait, so that each loop is written once.
 
 use super::run::Entry;
-use crate::model::cpu::{SOON, prefetch};
+use crate::model::cpu::prefetch;
 
 /// A slot, which may be any number until it is masked, and a word.
 pub(super) type Write = (usize, u64);
@@ -73,7 +73,7 @@ impl Writes for &[Entry] {
 
     #[inline(always)]
     fn fetch(self, at: usize) {
-        prefetch::<SOON, _>(self.as_ptr(), at);
+        prefetch(self.as_ptr(), at);
     }
 
     #[inline(always)]

@@ -93,19 +93,14 @@ pub fn with_simd<R>(work: impl FnOnce(Simd) -> R) -> R {
     work(Simd::Plain)
 }
 
-/// For a line that is about to be used: it goes to the first-level cache.
-pub const SOON: i32 = 3;
-/// For a line that is not needed so soon. It stays out of the first-level cache, which streams would only flush.
-pub const LATER: i32 = 2;
-
-/// Starts to fetch the cache line at position `at` from `start`, which may lie anywhere. `WHEN` is [`SOON`] or [`LATER`].
+/// Starts to fetch the cache line at position `at` from `start`, which may lie anywhere.
 #[inline(always)]
-pub fn prefetch<const WHEN: i32, T>(start: *const T, at: usize) {
+pub fn prefetch<T>(start: *const T, at: usize) {
     let address = start.wrapping_add(at);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has this instruction, and it faults on no address.
     unsafe {
-        std::arch::x86_64::_mm_prefetch::<WHEN>(address.cast());
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
     let _ = address;
 }

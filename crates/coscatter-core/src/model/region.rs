@@ -3,7 +3,6 @@
 use super::memory::HUGE_PAGE_BYTES;
 use rustix::fd::BorrowedFd;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
-use rustix::param::page_size;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -21,8 +20,8 @@ const HUGE_STEP_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 pub struct Region {
     start: *mut u8,
     bytes: usize,
-    /// How its pages return to the kernel, if this process may return them.
-    release: Option<Advice>,
+    /// Whether this process may exchange its pages for huge ones.
+    may_collapse: bool,
     /// Huge pages have been asked for up to here.
     huge_bytes: AtomicUsize,
 }
@@ -37,7 +36,7 @@ unsafe impl Sync for Region {}
 pub enum Access {
     /// Only read it: it is a neighbour's.
     Read,
-    /// Write it, and give its pages back.
+    /// Write it.
     Write,
     /// Write it. Its pages have been allocated, and stay so: the kernel might refuse them a second time.
     WriteReserved,
@@ -46,14 +45,14 @@ pub enum Access {
 impl Region {
     /// Memory that no other process sees, unless there is no address space for it. It costs one system call.
     pub fn anonymous(bytes: usize) -> Option<Region> {
-        Region::map(bytes, READ_WRITE, Some(Advice::LinuxDontNeed))
+        Region::map(bytes, READ_WRITE, true)
     }
 
-    fn map(bytes: usize, protection: ProtFlags, release: Option<Advice>) -> Option<Region> {
+    fn map(bytes: usize, protection: ProtFlags, may_collapse: bool) -> Option<Region> {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start = unsafe { mmap_anonymous(null_mut(), bytes.max(1), protection, flags) }.ok()?;
-        Some(Region { start: start.cast(), bytes, release, huge_bytes: AtomicUsize::new(0) })
+        Some(Region { start: start.cast(), bytes, may_collapse, huge_bytes: AtomicUsize::new(0) })
     }
 
     /// The first `bytes` of `file`, which need not stay open. A forked child does not inherit the mapping.
@@ -62,20 +61,20 @@ impl Region {
     pub fn shared(file: BorrowedFd<'_>, bytes: usize, access: Access) -> Option<Region> {
         let protection = if access == Access::Read { ProtFlags::READ } else { READ_WRITE };
         // A file's huge pages can be mapped only at their own alignment, which the kernel does not choose by itself.
-        let room = Region::map(bytes.checked_add(HUGE_PAGE_BYTES)?, ProtFlags::empty(), None);
+        let room = Region::map(bytes.checked_add(HUGE_PAGE_BYTES)?, ProtFlags::empty(), false);
         let hint =
             room.map_or(null_mut(), |room| room.start.map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES)));
         // SAFETY: the address is only a hint, so nothing is replaced.
         let start = unsafe { mmap(hint.cast(), bytes.max(1), protection, MapFlags::SHARED, file, 0) }.ok()?;
         // SAFETY: the pages are ours, and this advice leaves their contents as they are.
         _ = unsafe { madvise(start, bytes, Advice::LinuxDontFork) };
-        let release = (access == Access::Write).then_some(Advice::LinuxRemove);
-        Some(Region { start: start.cast(), bytes, release, huge_bytes: AtomicUsize::new(0) })
+        let may_collapse = access == Access::Write;
+        Some(Region { start: start.cast(), bytes, may_collapse, huge_bytes: AtomicUsize::new(0) })
     }
 
     /// Whether this process has address space for `bytes` more of other processes' pools.
     pub fn would_fit(bytes: usize) -> bool {
-        Region::map(bytes, ProtFlags::empty(), None).is_some()
+        Region::map(bytes, ProtFlags::empty(), false).is_some()
     }
 
     /// Its size.
@@ -94,7 +93,7 @@ impl Region {
     /// Shared memory gets huge pages only on request (Linux 6.1). Where that is refused, the small ones stay.
     pub fn prefer_huge_pages(&self, bytes: usize) {
         let from = self.huge_bytes.load(Relaxed);
-        if bytes <= from || self.release.is_none() {
+        if bytes <= from || !self.may_collapse {
             return;
         }
         let end = bytes
@@ -109,18 +108,6 @@ impl Region {
                 _ = madvise(self.start.add(at).cast(), 1, Advice::LinuxPopulateWrite);
             }
             libc::madvise(self.start.add(from).cast(), end - from, MADV_COLLAPSE);
-        }
-    }
-
-    /// Returns the whole pages from `from_byte` on to the kernel, and everybody then reads zeros there.
-    ///
-    /// This does nothing to a neighbour's pool, or to a [reserved](Access::WriteReserved) one.
-    pub fn give_back(&self, from_byte: usize) {
-        let kept = from_byte.min(self.bytes).next_multiple_of(page_size());
-        if let Some(advice) = self.release.filter(|_| kept < self.bytes) {
-            self.huge_bytes.fetch_min(kept / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES, Relaxed);
-            // SAFETY: the pages are ours and stay mapped. This is as a write of zeros through `as_ptr`.
-            _ = unsafe { madvise(self.start.add(kept).cast(), self.bytes - kept, advice) };
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::combine::table::NoMemory;
 use crate::combine::touched::mark;
 use crate::combine::writes::Writes;
 use crate::model::Type;
-use crate::model::cpu::{SOON, prefetch};
+use crate::model::cpu::prefetch;
 use crate::model::memory::Mapping;
 use std::ops::Range;
 
@@ -72,7 +72,7 @@ impl Limbs {
         let mut indices = [[0; 2]; BATCH];
         for at in 0..count {
             indices[at] = [self.starts[places[at]] + slots[at], self.starts[places[at] + 1] + slots[at]];
-            indices[at].iter().for_each(|&index| prefetch::<SOON, _>(memory.as_ptr(), index));
+            indices[at].iter().for_each(|&index| prefetch(memory.as_ptr(), index));
             mark(touched, slots[at]);
         }
         let mut left = 0;

@@ -5,7 +5,7 @@
 use super::pair::{Pair, add_one};
 use crate::combine::run::Entry;
 use crate::combine::writes::{Writes, slot_mask};
-use crate::model::cpu::{SOON, prefetch};
+use crate::model::cpu::prefetch;
 use bytemuck::cast;
 use std::arch::x86_64::*;
 
@@ -21,8 +21,7 @@ pub(super) fn add_fours(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn
     let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
     while let Some(four) = writes.take::<4>() {
         if writes.len() >= TABLE_AHEAD + 4 {
-            (TABLE_AHEAD..TABLE_AHEAD + 4)
-                .for_each(|at| prefetch::<SOON, _>(pairs.as_ptr(), writes.get(at).0 & mask));
+            (TABLE_AHEAD..TABLE_AHEAD + 4).for_each(|at| prefetch(pairs.as_ptr(), writes.get(at).0 & mask));
         }
         let [a, b, c, d] = four.map(|(slot, _)| slot & mask);
         if a != b && a != c && a != d && b != c && b != d && c != d {

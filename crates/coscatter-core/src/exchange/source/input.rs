@@ -114,7 +114,7 @@ impl Batch {
 #[inline(always)]
 fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) -> u64) {
     for at in (first..first + out.len()).step_by(64 / size_of::<T>()) {
-        cpu::prefetch::<{ cpu::SOON }, _>(all.as_ptr(), at + AHEAD);
+        cpu::prefetch(all.as_ptr(), at + AHEAD);
     }
     out.iter_mut().zip(&all[first..]).for_each(|(out, &item)| *out = widen(item));
 }

@@ -28,12 +28,11 @@ fn a_local_link_brings_each_side_the_others_pool_before_any_frame_and_a_far_one_
         let [(view, 0)] = &reader.pools[..] else { panic!("{:?}", reader.pools) };
         assert_eq!((view.bytes(), read(view)), (TERMS.staging_bytes(), 0));
         write(owner, 7);
-        view.give_back(0);
         assert_eq!(read(view), 7);
         let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
         let line = maps.lines().find(|line| line.starts_with(&format!("{:x}-", view.as_ptr().addr())));
         assert_eq!(line.unwrap().split(' ').nth(1), Some("r--s"));
-        owner.net.pool().give_back(1);
+        write(owner, 0);
         assert_eq!(read(view), 0);
     }
 }
