@@ -28,6 +28,8 @@ const RELAYED_ENTRY_BYTES: usize = 48;
 pub(crate) enum Trouble {
     Malformed(Malformed),
     NoMemory(usize),
+    /// The array has more tiles than can be numbered. This rank owns its largest block.
+    TooLarge(Rank),
     BadInput(BadInput),
 }
 
@@ -63,6 +65,7 @@ impl Trouble {
         match self {
             Trouble::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
             Trouble::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
+            Trouble::TooLarge(rank) => Fault::OutOfMemory { rank, bytes: u64::MAX },
             Trouble::BadInput(what) => Fault::BadInput { rank, what },
         }
     }
@@ -118,7 +121,14 @@ impl Context {
         spec: Spec,
         layout: &Layout,
     ) -> Result<Context, Trouble> {
-        let routes = Routes::direct(tiling(settings, &spec, layout).ok_or(Trouble::NoMemory(usize::MAX))?);
+        let largest = || {
+            roster
+                .topology()
+                .ranks()
+                .max_by_key(|rank| layout.block(rank.index()).end - layout.block(rank.index()).start)
+        };
+        let too_large = || Trouble::TooLarge(largest().unwrap_or(settings.rank));
+        let routes = Routes::direct(tiling(settings, &spec, layout).ok_or_else(too_large)?);
         let (host, hosts) = (roster.topology().host(settings.rank), roster.topology().hosts());
         let row_hosts = (hosts >= FEWEST_HOSTS_FOR_RELAYS).then(|| (hosts - 1).isqrt() + 1);
         Ok(Context { settings: *settings, spec, routes, host, roster, is_planned: false, band: 1, row_hosts })
