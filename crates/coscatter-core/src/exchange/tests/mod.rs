@@ -5,6 +5,7 @@ mod hostile;
 mod lagging;
 mod passes;
 
+use super::message::Message;
 use crate::model::{Durability, Stats};
 use harness::{Job, Link};
 
@@ -106,5 +107,17 @@ fn relays_serve_uneven_hosts_short_rows_and_neighbours_with_many_writes() {
         let (ranks, budget_bytes) = (40 + seed as u32, [8 << 20, 64 << 20][seed as usize / 18]);
         let job = Job { ranks, host, writes, moves, may_start_early, budget_bytes, seed, ..SCATTERED };
         assert!(total(&job.run(), |stats| stats.entries_relayed) > 0, "{job:?}");
+    }
+}
+
+#[test]
+fn an_aggregator_waits_for_what_it_relays_and_sends_that_with_its_own_in_one_message() {
+    for seed in 0..4 {
+        let (mut running, mut messages) = (Job { seed, ..SCATTERED }.start(), 0);
+        let mut count = |_: &mut _, message: &mut _| {
+            messages += usize::from(matches!(Message::read(message), Ok((Message::Data { .. }, _))));
+        };
+        running.settle(&mut count).unwrap();
+        assert!(messages <= running.pairs.len(), "{messages} messages, {} pairs", running.pairs.len());
     }
 }

@@ -1,6 +1,7 @@
 //! Catching up, and replies that outlive the incarnation that asked for them.
 
 mod large;
+mod scarce;
 
 use super::*;
 use crate::channel::{self, Channels};
@@ -288,12 +289,13 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     let mut asker = Asker::start(1, Durability::Stored);
     let first = asker.fetches();
     asker.serve_all(first);
-    // More than any address space holds.
-    let (width, pieces) = (1 << 31, 1_u64 << 17);
+    // The block's values take 800 kB, and nothing else takes half of that.
+    let (width, pieces) = (1 << 31, 1000_u64);
+    let run = Run { slots: (0..100).collect(), words: vec![1; 100], ..Run::default() };
     let label = Label { spec: asker.record.spec, values: width * pieces, memory: Bytes::new() };
     let piece = |at| {
         let mut bytes = Vec::new();
-        Piece { offset: at * width, width }.encode(Type::F64, &Run::default(), &mut bytes);
+        Piece { offset: at * width, width }.encode(Type::F64, &run, &mut bytes);
         bytes
     };
     let records = [encode(&label)]
@@ -307,6 +309,7 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     asker.results.work(&mut asker.mail, false);
     asker.results.shelf.disk.clear();
     asker.results.loaded(&mut asker.mail, copy, Ok(Batch { records, total: pieces + 2 }));
-    while asker.results.work(&mut asker.mail, false) {}
+    scarce::refusing_over(400_000, || while asker.results.work(&mut asker.mail, false) {});
+    assert!(asker.results.shelf.cached.is_none() && asker.results.loads.wake_at().is_some(), "it is put off");
     assert_eq!((asker.results.shelf.stored().count(), asker.results.shelf.disk.len()), (2, 0));
 }
