@@ -8,7 +8,7 @@ use super::context::{Context, Trouble};
 use super::message::{Receipt, begin_record, take_record};
 use super::outbox::{Kind, Outbox};
 use super::tally::{Step, Tally};
-use crate::combine::{Accumulator, Block, Piece, Recycler, Run};
+use crate::combine::{Accumulator, Block, OpenRound, Piece, Recycler, Run};
 use crate::model::{Durability, Malformed, Rank};
 use crate::plan::Bucket;
 use bytes::Bytes;
@@ -30,6 +30,8 @@ pub(crate) enum ToStore {
 }
 
 pub(super) struct Owner {
+    /// It is dropped first, so that the block of a failed round is recycled.
+    _round: OpenRound,
     block: Option<Block>,
     /// For this rank and each ward: how many values of its block have not come yet.
     lacking: BTreeMap<Rank, u64>,
@@ -51,6 +53,7 @@ impl Owner {
         let is_stored = context.settings.terms.durability == Durability::Stored;
         let wards = if is_stored { context.topology().wards(me) } else { Vec::new() };
         let mut owner = Owner {
+            _round: recycler.open_round(),
             block: Some(Block::new(context.spec.ty, layout.values_of(me), context.spec.fill, recycler)),
             lacking: wards.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
             undelivered: Vec::new(),

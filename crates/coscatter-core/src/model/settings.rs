@@ -146,8 +146,13 @@ impl Terms {
     }
 
     /// Room for accumulators, when blocks hold up to `block_values` values.
+    ///
+    /// Their two blocks of the bound also pay for what blocks take beyond 8 bytes a value: 2% for the record of what was
+    /// touched, in each kept one, the one being made and a loaded copy, and an eighth of a block for packed values.
     pub fn accumulator_bytes(&self, block_values: u64) -> u64 {
-        (self.share(ACCUMULATORS) as u64).saturating_add(block_values.saturating_mul(2 * 8))
+        const _: () = assert!(2 * (Terms::MAX_KEEP + 2) + 13 < 150, "over half a block is left");
+        let percent = 200 - 2 * (u64::from(self.keep.min(Terms::MAX_KEEP)) + 2) - 13;
+        (self.share(ACCUMULATORS) as u64).saturating_add(block_values.saturating_mul(8 * percent) / 100)
     }
 
     /// Room for empty accumulators of sizes that are not in demand.
@@ -214,7 +219,7 @@ impl Terms {
 
     /// The most memory that a rank with `wards` wards uses, if no round has blocks larger than `layout`'s.
     ///
-    /// A block counts 8 bytes a value. Beside the kept ones there are: one being made, two for
+    /// A block counts 8 bytes a value. Beside the kept ones there are: one being made or recycled, two for
     /// accumulators, and three for results on their way from and to other mergers and the disk.
     /// Each ward adds its copy, in transit and once more when it is read.
     pub fn memory_bound_bytes(&self, layout: &Layout, wards: usize) -> u64 {

@@ -15,7 +15,7 @@ mod merge;
 mod read;
 mod recycler;
 
-pub use recycler::Recycler;
+pub use recycler::{OpenRound, Recycler};
 
 use super::element::Element;
 use super::run::Run;

@@ -2,6 +2,7 @@
 
 use super::{Block, Packed};
 use crate::model::memory::{Buffer, Mapping};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 /// How much one turn unmaps: a millisecond or so in small pages, and several times what a turn can fault in.
@@ -13,6 +14,12 @@ const QUANTUM_WORDS: usize = 2 << 20;
 /// A large array that it cannot use waits for [`free_some`](Recycler::free_some).
 #[derive(Clone, Debug, Default)]
 pub struct Recycler(Arc<Mutex<Spares>>);
+
+/// A round is open while this lives. Once its block has an array, no spare is kept: the memory bound has room for only one.
+#[derive(Debug)]
+pub struct OpenRound {
+    has_array: Arc<AtomicBool>,
+}
 
 /// A result that outlives its world must not keep spares alive.
 #[derive(Debug)]
@@ -27,6 +34,7 @@ struct Spares {
     /// Empty.
     thin: Vec<u64>,
     unwanted: Vec<Mapping<u64>>,
+    round_has_array: Weak<AtomicBool>,
 }
 
 impl Spares {
@@ -43,6 +51,14 @@ impl Spares {
 }
 
 impl Recycler {
+    /// See [`OpenRound`].
+    pub fn open_round(&self) -> OpenRound {
+        let round = OpenRound { has_array: Arc::default() };
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).round_has_array =
+            Arc::downgrade(&round.has_array);
+        round
+    }
+
     /// Unmaps a quantum of the arrays that nobody needs. True if more is left.
     pub fn free_some(&self) -> bool {
         let take = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
@@ -85,14 +101,18 @@ impl Block {
     }
 
     pub(super) fn take_spare_array(&self) -> Option<(Buffer<u64>, Vec<u64>)> {
-        self.with_spares(|spares| spares.array.take())
+        self.with_spares(|spares| {
+            spares.round_has_array.upgrade().inspect(|has| has.store(true, Relaxed));
+            spares.array.take()
+        })
     }
 
     pub(super) fn give_up_array(&mut self, words: Buffer<u64>) {
         let mut bits = std::mem::take(&mut self.bits);
         bits.clear();
         self.recycler.with(|spares| {
-            let fits = spares.block_words == self.dense_words();
+            let has_room = spares.round_has_array.upgrade().is_none_or(|has| !has.load(Relaxed));
+            let fits = has_room && spares.block_words == self.dense_words();
             let (words, bits) = if fits { spares.array.replace((words, bits))? } else { (words, bits) };
             Some((spares.discard(words), bits))
         });
@@ -115,4 +135,20 @@ impl WeakRecycler {
     fn with<R>(&self, work: impl FnOnce(&mut Spares) -> Option<R>) -> Option<R> {
         work(&mut *self.0.upgrade()?.try_lock().ok()?)
     }
+}
+
+#[test]
+fn a_block_that_is_dropped_while_a_round_has_its_array_is_not_kept_beside_it() {
+    let recycler = Recycler::default();
+    let dense = || {
+        let mut block = Block::new(crate::model::Type::U64, 64, 0, &recycler);
+        block.insert_dense(0, 64, |_, _| {}).unwrap();
+        block
+    };
+    let (held, expiring, round) = (dense(), dense(), recycler.open_round());
+    let made = dense();
+    drop(held);
+    assert!(!made.has_spare_array());
+    drop((round, expiring));
+    assert!(made.has_spare_array());
 }
