@@ -13,6 +13,8 @@ pub(super) const QUANTUM: usize = 128 << 10;
 pub(super) const COMBINING_SLOT_BYTES: usize = 96;
 /// What a merger's list of entries may take for a slot, beside its table: an entry for every second slot.
 pub(super) const LISTED_SLOT_BYTES: usize = size_of::<combine::Entry>() / 2;
+/// What a record takes at its merger, beside its bytes, while it waits. It costs that much more credit.
+pub(super) const WAITING_RECORD_BYTES: usize = 144;
 /// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
 const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.

@@ -7,9 +7,9 @@
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
-use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble};
+use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble, WAITING_RECORD_BYTES};
 use super::loans::{Entries, Loans};
-use super::message::{Form, Header, Message, take_record};
+use super::message::{Extent, Form, Header, Message, take_record};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::tally::{Step, Tally};
@@ -35,6 +35,32 @@ struct Delivery {
     is_streamed: bool,
     /// The aggregator that gets credit for it, and how much.
     credit: Option<(Rank, usize)>,
+    /// More of the same bucket in the same pool. A host's sources may lend all their pages to one merger.
+    more: VecDeque<Extent>,
+}
+
+const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
+
+impl Delivery {
+    fn lent(bucket: Bucket, entries: Entries, is_streamed: bool) -> Delivery {
+        let (counted, payload) = (entries.len() as u64, Payload::Raw(entries));
+        Delivery { bucket, payload, counted, is_streamed, credit: None, more: VecDeque::new() }
+    }
+
+    /// The seat of the source in whose pool its entries lie, and where.
+    fn loan(&self) -> Option<(u32, Extent)> {
+        if let Payload::Raw(Entries::Lent(seat, extent)) = self.payload { Some((seat, extent)) } else { None }
+    }
+
+    /// Takes off its first extent, if it has several.
+    fn split(&mut self) -> Option<Delivery> {
+        let next = Entries::Lent(self.loan()?.0, self.more.pop_front()?);
+        let more = std::mem::take(&mut self.more);
+        Some(std::mem::replace(
+            self,
+            Delivery { more, ..Delivery::lent(self.bucket, next, self.is_streamed) },
+        ))
+    }
 }
 
 /// A bucket that has had entries, and is not finished.
@@ -122,14 +148,15 @@ impl Merger {
         if sweep < self.oldest || delivery.bucket.merger != context.me() {
             return Err(Malformed("entries for a finished sweep, or for another merger"));
         }
-        if delivery.is_streamed || matches!(delivery.payload, Payload::Run(_)) {
-            &mut self.prompt
-        } else {
-            &mut self.ordered
+        let is_prompt = delivery.is_streamed || matches!(delivery.payload, Payload::Run(_));
+        let queue = if is_prompt { &mut self.prompt } else { &mut self.ordered }.entry(sweep).or_default();
+        let lender = |it: &Delivery| it.loan().map(|(seat, _)| (seat, it.bucket.position));
+        match (queue.back_mut(), delivery.loan()) {
+            (Some(last), Some((_, extent))) if lender(last) == lender(&delivery) => {
+                last.more.push_back(extent)
+            }
+            _ => queue.push_back(delivery),
         }
-        .entry(sweep)
-        .or_default()
-        .push_back(delivery);
         Ok(sweep)
     }
 
@@ -141,8 +168,7 @@ impl Merger {
         entries: Entries,
         is_streamed: bool,
     ) -> Result<(), Malformed> {
-        let (counted, payload) = (entries.len() as u64, Payload::Raw(entries));
-        self.push(context, Delivery { bucket, payload, counted, is_streamed, credit: None }).map(drop)
+        self.push(context, Delivery::lent(bucket, entries, is_streamed)).map(drop)
     }
 
     /// Takes a message from the aggregator of another host.
@@ -157,10 +183,11 @@ impl Merger {
         if std::mem::replace(&mut inflow.has_ended, is_last) {
             return Err(Malformed("entries after the last"));
         }
-        (self.ended_hosts, self.held_bytes) =
-            (self.ended_hosts + usize::from(is_last), self.held_bytes + records.len());
+        self.ended_hosts += usize::from(is_last);
         while !records.is_empty() {
             let (Header { position, counted, form, is_streamed }, data, bytes) = take_record(&mut records)?;
+            let bytes = bytes + WAITING_RECORD_BYTES;
+            self.held_bytes += bytes;
             let payload = match form {
                 Form::Raw => Payload::Raw(Entries::copied(data)?),
                 Form::Run => Payload::Run(data),
@@ -171,6 +198,7 @@ impl Merger {
                 counted,
                 is_streamed,
                 credit: Some((from, bytes)),
+                more: VecDeque::new(),
             };
             tally.receive(Step::Sweep(self.push(context, delivery)?), counted);
         }
@@ -204,7 +232,7 @@ impl Merger {
     }
 
     fn add(&mut self, context: &Context, tools: &mut Tools, delivery: Delivery) -> Result<usize, Trouble> {
-        let Delivery { bucket, payload, counted, is_streamed, credit } = delivery;
+        let Delivery { bucket, payload, counted, is_streamed, credit, .. } = delivery;
         let open = self.open.entry(bucket.position).or_insert(Open {
             bucket,
             listed: Vec::new(),
@@ -280,6 +308,11 @@ impl Merger {
         Ok(2 * entries.min(bucket.width))
     }
 
+    #[cfg(test)]
+    pub fn waiting_deliveries(&self) -> usize {
+        self.ordered.values().chain(self.prompt.values()).map(VecDeque::len).sum()
+    }
+
     pub fn has_finished_any(&self) -> bool {
         self.has_finished_any
     }
@@ -296,7 +329,7 @@ impl Merger {
 /// The first delivery of the first sweep, if that is before `end`.
 fn take_before(queues: &mut BTreeMap<u32, VecDeque<Delivery>>, end: u32) -> Option<Delivery> {
     let mut first = queues.first_entry().filter(|first| *first.key() < end)?;
-    let delivery = first.get_mut().pop_front();
+    let delivery = first.get_mut().front_mut()?.split().or_else(|| first.get_mut().pop_front());
     if first.get().is_empty() {
         first.remove();
     }

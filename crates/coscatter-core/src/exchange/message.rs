@@ -19,7 +19,7 @@ pub(super) enum Message {
     },
     /// Aggregator to relay: the same, for mergers further on.
     Relay,
-    /// Merger to aggregator: this many bytes of records have been merged.
+    /// Merger to aggregator: records that cost so much credit have been merged.
     Credit(u32),
     /// Merger to an owner or its partner: records follow, each a [`Receipt`] with a finished piece of a block.
     Results,

@@ -4,7 +4,7 @@
 //!
 //! Invariant: no merger is owed more than its credit, and a stream's records leave in the order in which they came.
 
-use super::context::Context;
+use super::context::{Context, WAITING_RECORD_BYTES};
 use super::message::Message;
 use crate::channel::{Buffers, Lane};
 use crate::model::codec::append;
@@ -41,8 +41,8 @@ pub(super) enum Pace {
 
 #[derive(Default)]
 struct Stream {
-    /// Only the last is still added to.
-    messages: VecDeque<Vec<u8>>,
+    /// Only the last is still added to. Each comes with the credit that it costs.
+    messages: VecDeque<(Vec<u8>, usize)>,
     /// Bytes sent and not yet credited.
     owed: usize,
     is_ready: bool,
@@ -65,7 +65,8 @@ pub(super) struct Outbox {
     data_bytes: usize,
     limit_bytes: usize,
     credit_bytes: usize,
-    certain_credit_bytes: usize,
+    /// The most that a message may cost. So much credit is certain to come back.
+    most_cost_bytes: usize,
     /// No more data will be added, and none of this host's has gone by way of a relay.
     pub is_closed: bool,
     /// The sources of this host have handed over everything.
@@ -98,7 +99,8 @@ impl Outbox {
             data_bytes: 0,
             limit_bytes: unless_planted(context.settings.terms.outbox_bytes()),
             credit_bytes: unless_planted(context.credit_bytes()),
-            certain_credit_bytes: context.credit_bytes() - context.withheld_bytes(),
+            most_cost_bytes: (context.credit_bytes() - context.withheld_bytes())
+                .min(MOST_MESSAGE_BYTES[1] + WAITING_RECORD_BYTES),
             is_closed: false,
             has_all_input: false,
             link_is_fast: false,
@@ -140,19 +142,23 @@ impl Outbox {
 
     /// The most in a message of data, and so in a record.
     pub fn message_bytes(&self) -> usize {
-        self.certain_credit_bytes.min(MOST_MESSAGE_BYTES[usize::from(self.link_is_fast)])
+        (self.most_cost_bytes - WAITING_RECORD_BYTES).min(MOST_MESSAGE_BYTES[usize::from(self.link_is_fast)])
     }
 
     /// Has `write` add a record of up to `most_bytes` to a stream.
     pub fn add(&mut self, key: (Rank, Kind), most_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
-        let fresh = open.is_none_or(|open| open.len() - start + most_bytes > limit).then(|| {
+        let surcharge = if key.1 == Kind::Data { WAITING_RECORD_BYTES } else { 0 };
+        let is_full = |(open, cost): &(Vec<u8>, usize)| {
+            open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.most_cost_bytes
+        };
+        let fresh = open.is_none_or(is_full).then(|| {
             self.begin(&[Message::Results, Message::Relay, Message::Data { is_last: false }][key.1 as usize])
         });
         let stream = self.streams.entry(key).or_default();
-        stream.messages.extend(fresh);
-        let message = stream.messages.back_mut().expect("one is open or has just been begun");
+        stream.messages.extend(fresh.map(|message| (message, 0)));
+        let (message, cost) = stream.messages.back_mut().expect("one is open or has just been begun");
         let before = message.len();
         if before + most_bytes > message.capacity() {
             let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
@@ -161,8 +167,9 @@ impl Outbox {
         }
         write(message);
         debug_assert!(message.len() - before <= most_bytes);
+        *cost += message.len() - before + surcharge;
         self.data_bytes += if key.1 == Kind::Results { 0 } else { message.len() - before };
-        if stream.messages[0].len() >= LEAST_MESSAGE_BYTES || stream.messages.len() > 1 {
+        if stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES || stream.messages.len() > 1 {
             self.offer(key);
         } else if !std::mem::replace(&mut stream.is_waiting_for_more, true) {
             self.waiting_for_more.push(key);
@@ -183,13 +190,11 @@ impl Outbox {
 
     /// Lists a stream as ready, if its credit covers its first message.
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
-        let start = self.start_bytes(kind);
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
-        let Some(first) = stream.messages.front() else { return };
+        let Some(&(_, cost)) = stream.messages.front() else { return };
         // A message can grow while it is listed, up to the credit that is certain to come back.
         let may_grow = stream.messages.len() == 1;
-        let cost =
-            if may_grow { self.certain_credit_bytes.min(MOST_MESSAGE_BYTES[1]) } else { first.len() - start };
+        let cost = if may_grow { self.most_cost_bytes } else { cost };
         stream.is_ready = kind != Kind::Data || stream.owed + cost <= self.credit_bytes;
         let queue = if self.near.contains(&to) { 0 } else { 1 + usize::from(kind != Kind::Results) };
         self.ready[queue].extend(stream.is_ready.then_some(key));
@@ -245,10 +250,11 @@ impl Outbox {
         let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
         let start = self.start_bytes(kind);
         let stream = self.streams.get_mut(&key).expect("only streams are listed");
-        let mut message = stream.messages.pop_front().expect("only streams with a message are listed");
+        let (mut message, cost) =
+            stream.messages.pop_front().expect("only streams with a message are listed");
         stream.is_ready = false;
         if kind == Kind::Data {
-            stream.owed += message.len() - start;
+            stream.owed += cost;
             debug_assert!(stream.owed <= self.credit_bytes, "a merger is sent no more than its credit");
             message[start - 1] = u8::from(self.is_closed && stream.messages.is_empty());
         }

@@ -3,6 +3,7 @@
 use super::USUAL;
 use super::harness::{Job, Link, Running};
 use crate::exchange::Workspace;
+use crate::exchange::context::WAITING_RECORD_BYTES;
 use crate::model::{Bug, Durability, Terms, mix};
 
 const AIMS: [fn(u64, u64) -> u64; 6] = [
@@ -117,4 +118,34 @@ fn a_record_that_is_merged_twice_or_a_sum_that_rounds_early_is_caught() {
             std::panic::catch_unwind(|| Job { planted: Some(bug), binades: 200, ..USUAL }.run()).unwrap_err();
         assert!(panic.downcast_ref::<String>().unwrap().ends_with("gives a wrong answer"));
     }
+}
+
+/// The most deliveries that ever wait at rank 0's merger.
+fn most_waiting(job: Job) -> usize {
+    let (mut running, mut most) = (job.start(), 0);
+    let mut look = |running: &mut Running, _: &mut _| {
+        most = most.max(running.members[0].exchange.routed.merger.waiting_deliveries());
+    };
+    running.settle(&mut look).unwrap();
+    running.finish();
+    most
+}
+
+#[test]
+fn records_of_one_entry_each_take_no_more_of_a_merger_than_its_credit() {
+    let aim = |_, random| random % (1 << 34);
+    let job =
+        Job { host: |rank| rank, writes: |rank| 5000 * u64::from(rank.min(1)), cells: 6 << 34, aim, ..USUAL };
+    for seed in 0..4 {
+        let bytes = most_waiting(Job { seed, link: Link::Fast, ..job }) * WAITING_RECORD_BYTES;
+        assert!((1..=5 * job.terms().credit_bytes(6)).contains(&bytes), "{bytes} bytes");
+    }
+}
+
+#[test]
+fn the_pages_that_a_source_lends_for_one_bucket_wait_as_one() {
+    let job = Job { host: |_| 0, aim: |_, random| random % 15_000, budget_bytes: 8 << 20, ..USUAL };
+    let tiles = 15_000_usize.div_ceil(job.start().members[0].exchange.context.routes.tiling.slots());
+    let most = most_waiting(job);
+    assert!((1..=6 * tiles).contains(&most), "{most} deliveries for {tiles} tiles");
 }
