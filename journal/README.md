@@ -24,9 +24,9 @@ nowhere while ranks crash and links break.
 | bare, stored | Without and with a disk and a second copy. |
 | promise 9, F1 | From [the guarantees](../docs/guarantees.md), and from [the outside check's list](../tests/chaos/PROMISES.md). |
 
-ARCHITECTURE.md has the rest: lot, sweep, speaker, merger, rail, epoch. A design that lost is often in the history, under the
+ARCHITECTURE.md has the rest: tile, sweep, aggregator, merger, rail, epoch. A design that lost is often in the history, under the
 hash that its page names. With half an hour, read [research](research-two-stage-routing.md), [planning](planning.md),
-[exchange](exchange.md), [founding](founding.md) and [full-size](full-size.md), in that order.
+[data-path](data-path.md), [founding](founding.md) and [full-size](full-size.md), in that order.
 
 ## Results
 
@@ -37,7 +37,6 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [scale](scale.md) | What broke at 2,048 ranks, and what would at 16,384? |
 | [small-rounds](small-rounds.md) | What does a tiny round cost? |
 | [slow-links](slow-links.md) | Where is a slow link idle, what made the odd step slow, and how do other inputs fare against MPI? |
-| [fast-links](fast-links.md) | What happens when the cores are the limit, and not the links? |
 | [keeping-the-core](keeping-the-core.md) | Why was a step slower than MPI's, at less processor time? |
 
 ## The way of a write
@@ -48,13 +47,9 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [sampling](sampling.md) | How are hot spots found without an all-to-all? |
 | [planning](planning.md) | Which ranges move, and where to? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
-| [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
+| [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
-| [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
-| [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
-| [marks](marks.md) | How can one sifting of the input serve all its passes? |
-| [gates](gates.md) | How do hundreds of hosts exchange small parcels in full packets? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
@@ -100,4 +95,19 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
+| [changed-tests](changed-tests.md) | Are the tests of the new data path as strict as those that they replaced? |
 | [bugs-found](bugs-found.md) | Which bugs did the tests find, and how were they cured? |
+
+## The data path up to 841e17a
+
+Pages of that time speak of a *speaker* (now the aggregator), of its *parcels* (messages of entries), and of a *lot* as all the buckets
+of one merger in one sweep.
+
+| page | question |
+|---|---|
+| [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
+| [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
+| [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |
+| [marks](marks.md) | How can one sifting of the input serve all its passes? |
+| [gates](gates.md) | How do hundreds of hosts exchange small parcels in full packets? |
+| [fast-links](fast-links.md) | What happens when the cores are the limit, and not the links? |

@@ -1,5 +1,7 @@
 # The exchange: sweeps, lots and credit
 
+*This design is gone, and 841e17a is the last commit with it. [data-path](data-path.md) has what replaced it.*
+
 ## The problem
 
 Tidewater's input is 480 MB a rank, and the budget 256 MiB. A cell should cross a host's link once, so the

@@ -1,5 +1,7 @@
 # When the cores are the limit
 
+*This design is gone, and 841e17a is the last commit with it. [data-path](data-path.md) has what replaced it.*
+
 On unthrottled links a round costs what its computing and copying cost. The bars for bare rounds are: no slower
 than the best MPI on calm and halo, and 1.3 times as fast on storm. MPI adds plain doubles, and we add exactly.
 

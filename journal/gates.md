@@ -1,5 +1,7 @@
 # Gates: fewer and fuller packets
 
+*This design is gone, and 841e17a is the last commit with it. [ending-an-exchange](ending-an-exchange.md) has what replaced it.*
+
 ## The problem
 
 On [256 real hosts](full-size.md#the-fourth-run-256-hosts) a storm step took 2.2 times its floor, with the links half empty. Of the slowest host's 124 core-seconds, 50 were

@@ -1,5 +1,7 @@
 # Grouping an input that is several times the budget
 
+*This design is gone, and 841e17a is the last commit with it. [partitioning](partitioning.md) has what replaced it.*
+
 ## The problem
 
 A rank of Tidewater has 480 MB of writes, and must put them in order of about 50,000 lots with a fifth of that

@@ -1,5 +1,7 @@
 # One sifting for all passes
 
+*This design is gone, and 841e17a is the last commit with it. [partitioning](partitioning.md) has what replaced it.*
+
 ## The problem
 
 A rank of Tidewater reads its input five times, and [sifted](grouping.md) all 40 million cells each time. That was the largest item of a write's cost: about 88 of 310 instructions (calculated), and 11 to 15 ns of 62 to 77

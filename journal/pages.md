@@ -1,5 +1,7 @@
 # Staging in pages, and the cores of a slow host
 
+*This design is gone, and 841e17a is the last commit with it. [partitioning](partitioning.md) has what replaced it.*
+
 ## The problem
 
 At [full size](full-size.md) the links stood idle for the first 2 to 3 s, and halved during each pass. A pass got all its memory at its start, from
