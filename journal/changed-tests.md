@@ -7,11 +7,11 @@ weaker, and are strict again. Two sizes that fail are on record as misses. The m
 |---|---|---|
 | The node's garbage (3c0c436) | Its topic is gone. | Yes for the address: nonsense for this call fails the round, and for another it does not. One of the six fuzzed topics had become the next round's, which a test of one round only queues. That case is new, and no case was lost: an early start now has the exchange's own topic. |
 | The plan's tests (6c8c48f) | Lots, sieves and gates are gone. | Yes, and stricter: every bucket of a small tiling is checked, with each merger's slots. A range may stay with its owner only under a limit on slots, whose exact effect has a test. The balance tests kept their limits, but have no such limit, so they don't show what it costs. |
-| The exchange's tests (8ab209a) | Most tested parts that are gone. | Yes. Every run checks the touched cells, their bits and conservation; 150 shapes of job lag, where 24 did. The test of slow and fast links no longer asks for several passes; the tests of passes run on each kind of link. One mutant survived: see below. |
+| The exchange's tests (8ab209a) | Most tested parts that are gone. | Yes. Every run checks the touched cells, their bits and conservation; 150 shapes of job lag, where 24 did. The test of slow and fast links no longer asks for several passes; the tests of passes run on a link that changes between the two. One mutant survived: see below. |
 | The check of credit (6b89ddb) | Yes: at 256 MiB its writes no longer drew any credit, so its premise failed. | Yes. It still asserts that credit flows, and only to senders of entries. The budget is a 16th, and the writes a quarter. |
 | A block too large (db44280) | In part: 2^50 cells now commit, and a test has that. | **No:** it had stopped asserting the rank, and any rank might be named. Now the owner of the largest block is, and that is asserted. |
 | A load without memory | No. | **No:** its empty block loaded sparsely, so nothing failed. Now the allocator refuses the block's values, and the load must be put off. |
-| Count 4 at 64 hosts and 2,000 writes (6b89ddb), and at 1,000 hosts and 10,000 (cfb0770) | **No.** | **No.** Both were taken out after they failed, at up to 1.20 and at 1.33 times the mean, against 1.15. The first went in a commit whose message does not say so. They are [misses](ending-an-exchange.md#the-four-counts), and are back as they were, in an ignored test that fails. |
+| Count 4 at 64 hosts and 2,000 writes (6b89ddb), and at 1,000 hosts and 10,000 (cfb0770) | **No.** | **No.** Both were taken out after they failed, at up to 1.20 and at 1.33 times the mean, against 1.15. The first went in a commit whose message does not say so. They are [misses](ending-an-exchange.md#the-four-counts), and are back as they were, in the ignored tests `known_miss_*`. |
 | Control frames to a partner's host (7651fce) | It knew only the tree and the voters. | **Wider:** a host may send control frames and bare acknowledgements to the hosts of its copies. It was already allowed a connection to those, and count 1 still bounds the frames. |
 
 **The mutant.** An aggregator that does not wait for the entries that it relays still gives the right answer: it only sends more

@@ -17,7 +17,7 @@ time.** So its times hide what empty messages cost most, and flatter whatever se
 
 ```sh
 cargo test --package coscatter-sim --test counts -- --nocapture               # 64, 256, and 1,000 hosts of one rank
-cargo test --package coscatter-sim --test counts -- --nocapture --ignored     # 1,000 hosts of two
+cargo test --package coscatter-sim --test counts -- --nocapture --ignored     # 1,000 hosts of two, and the known misses
 ```
 
 The same counting was patched into 6707c7e. Relays and marks were switched off by editing one line each.

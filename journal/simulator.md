@@ -8,7 +8,7 @@ seeded ones. What it found is in [bugs-found.md](bugs-found.md).
 cargo xtask sim --seeds 100000              # names each seed that breaks a promise
 cargo xtask sim --replay 448 [--frames]     # prints that run
 cargo xtask sim --seeds 8 --ranks 2048
-cargo xtask sim --seeds 200 --many-lots
+cargo xtask sim --seeds 200 --many-buckets      # --many-lots in the runs below
 cargo xtask sim --hosts 1000 --writes 20000
 ```
 

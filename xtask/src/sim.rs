@@ -20,7 +20,7 @@ pub fn share(sh: &Shell) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(32);
     let shares = [
         "--seeds=2 --ranks=128".into(),
-        format!("--seeds={} --many-lots", cores.div_ceil(4)),
+        format!("--seeds={} --many-buckets", cores.div_ceil(4)),
         format!("--seeds={cores} --many-hosts"),
         format!("--seeds={} --weather=disaster", 50 * cores),
         format!("--seeds={} --weather=feud", 50 * cores),

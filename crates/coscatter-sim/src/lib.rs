@@ -33,7 +33,7 @@ use umpire::Umpire;
 
 /// A job that takes more steps than this for each pair of ranks, beyond a first allowance, is spinning.
 const STEPS: (u64, u64) = (20_000_000, 2000);
-/// A round with thousands of lots takes up to this many more for each pair, and earns them by committing.
+/// A round with thousands of buckets takes up to this many more for each pair, and earns them by committing.
 const STEPS_A_LONG_ROUND: u64 = 200;
 
 /// What happened in one run.
@@ -82,7 +82,7 @@ pub fn run(seed: u64, options: &Options) -> Report {
 fn play(job: &mut Job, nemesis: &mut Nemesis) -> Result<Ending> {
     let mut umpire = Umpire::new(job);
     let pairs = (job.scenario.size() as u64).pow(2);
-    let earned = if job.scenario.inputs == Inputs::ManyLots { STEPS_A_LONG_ROUND * pairs } else { 0 };
+    let earned = if job.scenario.inputs == Inputs::ManyBuckets { STEPS_A_LONG_ROUND * pairs } else { 0 };
     let mut steps = 0;
     while steps < STEPS.0 + STEPS.1 * pairs + earned * job.judge.commits {
         steps += 1;

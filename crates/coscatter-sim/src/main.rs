@@ -32,11 +32,11 @@ struct Args {
     /// Gives every job this kind of faults
     #[arg(long)]
     weather: Option<Weather>,
-    /// Gives every job thousands of lots, which are staged in another way than a few are
+    /// Gives every job thousands of buckets, under a budget that is small for them
     #[arg(long, conflicts_with = "ranks")]
-    many_lots: bool,
+    many_buckets: bool,
     /// Gives every job enough hosts for relays, and ranks that set off before a plan that moves ranges
-    #[arg(long, conflicts_with_all = ["ranks", "many_lots"])]
+    #[arg(long, conflicts_with_all = ["ranks", "many_buckets"])]
     many_hosts: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
@@ -72,8 +72,8 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let Args { ranks, weather, many_lots, many_hosts, .. } = *args;
-    let options = Options { ranks, weather, many_lots, many_hosts, planted: None, trace };
+    let Args { ranks, weather, many_buckets, many_hosts, .. } = *args;
+    let options = Options { ranks, weather, many_buckets, many_hosts, planted: None, trace };
     let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (taken, (sender, reports)) = (AtomicU64::new(0), channel());

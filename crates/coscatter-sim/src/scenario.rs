@@ -45,8 +45,8 @@ pub struct Options {
     pub ranks: Option<u32>,
     /// The weather.
     pub weather: Option<Weather>,
-    /// Whether the job has thousands of lots in each round. No seed chooses this itself.
-    pub many_lots: bool,
+    /// Whether the job has thousands of buckets in each round. No seed chooses this itself.
+    pub many_buckets: bool,
     /// Whether the job has enough hosts for relays, and ranks that set off before a plan. No seed chooses this itself.
     pub many_hosts: bool,
     /// A bug for the checks to find.
@@ -91,7 +91,7 @@ pub enum Inputs {
     /// Of any size up to the scenario's.
     Any,
     /// Blocks far beyond the budget, so that they take nearly the most sweeps that there can be.
-    ManyLots,
+    ManyBuckets,
     /// Most calls have a few writes, and the others so many that a plan moves ranges.
     Lopsided,
     /// Tidewater's bad step, at exactly the scenario's sizes.
@@ -126,7 +126,9 @@ impl Scenario {
         let weather = options.weather.unwrap_or(weather);
         let places = match options.ranks {
             Some(ranks) => even_places(ranks as usize, 8),
-            None if options.many_lots => even_places(rng.pick(&[36, 40, 40, 64]), rng.pick(&[3, 4, 8, 12])),
+            None if options.many_buckets => {
+                even_places(rng.pick(&[36, 40, 40, 64]), rng.pick(&[3, 4, 8, 12]))
+            }
             None if options.many_hosts => {
                 let hosts = rng.usize(25..=31);
                 (0..hosts).chain((0..rng.usize(..8)).map(|_| rng.usize(..hosts))).collect()
@@ -134,7 +136,7 @@ impl Scenario {
             None => places(rng),
         };
         let (size, large) =
-            (places.len(), options.ranks.is_some() || options.many_lots || options.many_hosts);
+            (places.len(), options.ranks.is_some() || options.many_buckets || options.many_hosts);
         let heavy = !large && size <= 12 && rng.one_in(12);
         let terms = terms(rng, size as u32, heavy);
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
@@ -161,11 +163,11 @@ impl Scenario {
             let terms = Terms { budget_bytes, policy, ..terms };
             return Scenario { terms, cells, writes, inputs: Inputs::Lopsided, ..scenario };
         }
-        if options.many_lots { scenario.with_many_lots(rng) } else { scenario }
+        if options.many_buckets { scenario.with_many_buckets(rng) } else { scenario }
     }
 
     /// A round then has so many messages that only quick hardware keeps it within the promised times.
-    fn with_many_lots(self, rng: &mut Rng) -> Scenario {
+    fn with_many_buckets(self, rng: &mut Rng) -> Scenario {
         let (size, budget_bytes) = (self.size(), rng.pick(&[128 << 10, 256 << 10]));
         let hardware = Hardware { latency: us(rng.pick(&[20, 200])), turn: us(10), ..self.hardware };
         Scenario {
@@ -173,7 +175,7 @@ impl Scenario {
             hardware: Hardware { link_bytes_per_s: hardware.link_bytes_per_s.max(125_000_000), ..hardware },
             cells: size as u64 * budget_bytes / 12,
             writes: rng.pick(&[160, 160, 500]) * size,
-            inputs: Inputs::ManyLots,
+            inputs: Inputs::ManyBuckets,
             ..self
         }
     }

@@ -201,7 +201,7 @@ class Strike:
             self.job.signal(self.ranks, SIGCONT)
 
     def pause_in_turn(self):
-        """One rank of a host at a time, while parcels keep coming for the others."""
+        """One rank of a host at a time, while entries keep coming for the others."""
         for rank in self.dice.sample(self.ranks, min(2, len(self.ranks))):
             Strike(self.job, self.dice, [rank], self.alone, self.losable).short_pause()
             if self.alone:

@@ -133,22 +133,22 @@ HICCUPS = [
     Topology("3x2-hiccups", (2,) * 3, **LIGHT, scenes=("a_copy_cannot_be_read", OPENING)),
     Topology("alone-hiccups", (1,), **LIGHT, scenes=(OPENING,)),
 ]
-# Many hosts and even writes, so that parcels pass through gates. Every rank is the gate for some host.
-FIRST_GATE_SEED = 10_000_000
-AT_GATES = (
+# Many hosts and even writes, so that every rank aggregates for all other hosts.
+FIRST_SPREAD_SEED = 10_000_000
+SPREAD_FAULTS = (
     *("kill", "power_loss", "short_pause", "long_pause", "reset", "damage", "cut", "partition"),
     *("slow_link", "pause_in_turn", "asked_while_busy"),
 )
-GATED = {"spread": True, "kinds": AT_GATES}
+EVEN = {"spread": True, "kinds": SPREAD_FAULTS}
 SWEPT = {"cells": 120_000, "writes": 120_000, "budget": "9MiB", "keep": 3}
-GATES = [
-    Topology("8x2-gates", (2,) * 8, **GATED),
-    Topology("8x4-gates", (4,) * 8, cells=5000, writes=5000, **GATED),
-    Topology("12x3-gates", (3,) * 12, mbit=15, cells=4000, writes=4000, keep=3, **GATED),
-    Topology("uneven-gates", (4, 1, 3, 2, 2, 1, 3, 2, 1), cells=5000, writes=5000, **GATED),
-    Topology("6x3-bare-gates", (3,) * 6, cells=5000, writes=5000, durability="bare", deadline=1, **GATED),
-    Topology("8x2-tight-gates", (2,) * 8, mbit=100, timeout=4, **SWEPT, **GATED),
-    Topology("6x3-heavy-gates", (3,) * 6, mbit=300, timeout=4, **SWEPT | {"writes": 400_000}, **GATED),
+SPREAD = [
+    Topology("8x2-spread", (2,) * 8, **EVEN),
+    Topology("8x4-spread", (4,) * 8, cells=5000, writes=5000, **EVEN),
+    Topology("12x3-spread", (3,) * 12, mbit=15, cells=4000, writes=4000, keep=3, **EVEN),
+    Topology("uneven-spread", (4, 1, 3, 2, 2, 1, 3, 2, 1), cells=5000, writes=5000, **EVEN),
+    Topology("6x3-bare-spread", (3,) * 6, cells=5000, writes=5000, durability="bare", deadline=1, **EVEN),
+    Topology("8x2-tight-spread", (2,) * 8, mbit=100, timeout=4, **SWEPT, **EVEN),
+    Topology("6x3-heavy-spread", (3,) * 6, mbit=300, timeout=4, **SWEPT | {"writes": 400_000}, **EVEN),
 ]
 # A rank comes back on an empty disk, and a fault meets it while it fetches from several holders.
 FIRST_FETCH_SEED = 11_000_000
@@ -201,7 +201,7 @@ RANGES = {
     FIRST_CUT_STORM_SEED: CUT_STORMS,
     FIRST_UNHEARD_SEED: UNHEARD,
     FIRST_HICCUP_SEED: HICCUPS,
-    FIRST_GATE_SEED: GATES,
+    FIRST_SPREAD_SEED: SPREAD,
     FIRST_FETCH_SEED: FETCHES,
     FIRST_REPAIR_SEED: REPAIRS,
     FIRST_FORK_SEED: FORKS,

@@ -40,7 +40,7 @@ fn program() {
     }
 }
 
-/// Values that don't compress, so that a few lots of them are more than a merger's credit.
+/// Values that don't compress, so that a rank's writes are more than a merger's credit.
 fn value(cell: u64) -> u64 {
     cell.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
 }

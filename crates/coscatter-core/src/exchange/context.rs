@@ -186,7 +186,7 @@ impl Context {
 
     /// The rank of `host` that gathers what it has for `merger`: the merger itself, on its own host.
     pub fn aggregator(&self, host: Host, merger: Rank) -> Rank {
-        self.topology().speaker(host, merger)
+        self.topology().aggregator(host, merger)
     }
 
     /// The ranks that keep `owner`'s block: its partner, if blocks are stored, and itself.

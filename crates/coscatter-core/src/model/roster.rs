@@ -121,16 +121,16 @@ impl Topology {
         &self.members[host.index()]
     }
 
-    /// The rank of `host` that speaks to `rank`: the one in the same seat. These pairs are the rails.
-    pub fn speaker(&self, host: Host, rank: Rank) -> Rank {
+    /// The rank of `host` that gathers its entries for `rank`: the one in the same seat. These pairs are the rails.
+    pub fn aggregator(&self, host: Host, rank: Rank) -> Rank {
         let members = self.members(host);
         members[self.seat(rank) % members.len()]
     }
 
     /// The next rank on the way from `from` to `to`, keeping to one host or one rail at a time.
     pub fn next_hop(&self, from: Rank, to: Rank) -> Rank {
-        let speaker = self.speaker(self.host(from), to);
-        if speaker == from || self.speaker(self.host(to), from) == to { to } else { speaker }
+        let aggregator = self.aggregator(self.host(from), to);
+        if aggregator == from || self.aggregator(self.host(to), from) == to { to } else { aggregator }
     }
 
     /// The parent in the tree. A host's ranks hang below its first, and only first ranks cross links.

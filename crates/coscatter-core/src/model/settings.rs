@@ -49,7 +49,7 @@ pub enum Bug {
     NoCredit,
     /// Every host reports straight to rank 0.
     FlatTree,
-    /// A parcel is now and then merged twice, behind the back of the conservation check.
+    /// A record is now and then merged twice, behind the back of the conservation check.
     DoubledFrame,
     /// A rank votes yes before its block and copies are synced.
     VoteBeforeSync,

@@ -26,7 +26,7 @@ pub struct Stats {
     /// Waiting for this rank's earlier rounds to be decided.
     #[serde(with = "seconds")]
     pub queued: Duration,
-    /// Checking and sampling the input.
+    /// The first pass over the input, which checks, samples and partitions it.
     #[serde(with = "seconds")]
     pub sampling: Duration,
     /// Waiting for late ranks to call, and for the plan. A small round needs none, and exchanges meanwhile.
@@ -62,7 +62,7 @@ pub struct Stats {
     pub entries_rerouted: u64,
     /// How many times a pass ran out of pages, and left a part of its work to later ones.
     pub narrowings: u64,
-    /// How many times the input was read in order to group it within the budget.
+    /// How many times the input was read in order to partition it within the budget.
     pub passes: u64,
     /// How many sweeps the round had.
     pub sweeps: u64,
@@ -85,7 +85,7 @@ pub struct Stats {
     pub detours: u64,
     /// How often sending stopped for want of credit or of room in the outbox.
     pub credit_stalls: u64,
-    /// The most bytes held at once in staging, accumulators and queues: blocks are not counted.
+    /// The most bytes held at once in pages, accumulators and queues: blocks are not counted.
     pub peak_buffer_bytes: u64,
 
     /// The ranges of this rank's block that others merged.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 const FEWEST_CELLS: usize = 64;
 const MOST_CELLS_OF_RANK: usize = 4096;
 const MOST_CELLS_OF_HOST: usize = 65_536;
-/// A rank combines any lot that has more than this many writes for each of its cells.
+/// A rank combines any tile that has more than this many writes for each of its cells.
 const MOST_UNCOMBINED: u8 = 3;
 /// At this level a sample stands for more writes than any rank can hold.
 const TOP_LEVEL: u8 = 48;
@@ -32,7 +32,7 @@ fn survives(hash: u64, level: u8) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tally {
     pub writers: u16,
-    /// About how many entries they hand to their speaker.
+    /// About how many entries they hand to their aggregator.
     pub handed: u16,
 }
 

@@ -177,7 +177,7 @@ impl Weights {
         if at_home {
             return Weights { remote: 0.0, home: on_link, surplus: merged - on_link };
         }
-        // A merger is its own speaker, so its host's entries reach it unmerged. One host's sample has too
+        // A merger is its own aggregator, so its host's entries reach it unmerged. One host's sample has too
         // few cells of a block to show that, so each of the others vouches for a part of it.
         let unmerged = (handed - merged) / (hosts - 1) as f64;
         Weights { remote: on_link, home: 0.0, surplus: merged - on_link + unmerged }

@@ -22,7 +22,7 @@ use std::rc::Rc;
 /// What easy jobs never do. Counting it shows that the seeds get there.
 pub const RARE_PATHS: [&str; 12] = [
     "several sweeps",
-    "thousands of lots",
+    "thousands of buckets",
     "several passes",
     "narrowed passes",
     "streaming",

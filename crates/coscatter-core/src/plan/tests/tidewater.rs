@@ -92,7 +92,7 @@ impl Tidewater {
             }
         }
         for (merger, (hot, cold)) in topology.ranks().zip(cells) {
-            // The merger's own host is not merged first. Each rank combines the lot only if that pays.
+            // The merger's own host is not merged first. Each rank combines the tile only if that pays.
             let (raw, distinct) = (hot * HOT_WRITES + cold * COLD_WRITES, hot + cold * COLD_WRITES);
             let own = ranks * if raw > 3.0 * distinct { distinct + hot } else { raw };
             counts.ranks[merger.index()] = own + others * (2.0 * hot + cold * (written + remainders));

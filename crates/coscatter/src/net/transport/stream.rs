@@ -79,7 +79,7 @@ impl Transport for Stream {
         !self.readable
     }
 
-    /// With hundreds of hosts a link rests between parcels, and TCP would then acknowledge each by itself.
+    /// With hundreds of hosts a link rests between messages, and TCP would then acknowledge each by itself.
     fn tend(&mut self) {
         if let Some(fewer) = self.reminders.checked_sub(1) {
             self.reminders = fewer;
