@@ -73,6 +73,11 @@ fn ring_bytes(maps: &str) -> u64 {
     maps.lines().filter_map(bytes).sum()
 }
 
+pub(super) fn status(field: &str) -> u64 {
+    let number = |text: String| text.split_whitespace().next()?.parse().ok();
+    processes::field("self", field).and_then(number).unwrap_or(0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -85,9 +90,4 @@ mod tests {
                     10-20 r--s 0 00:01 9 /dev/shm/other";
         assert_eq!(ring_bytes(maps), 2 + 16);
     }
-}
-
-pub(super) fn status(field: &str) -> u64 {
-    let number = |text: String| text.split_whitespace().next()?.parse().ok();
-    processes::field("self", field).and_then(number).unwrap_or(0)
 }
