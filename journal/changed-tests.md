@@ -1,7 +1,7 @@
 # A review of the tests that changed with the data path
 
 **Decision.** A developer who wrote neither the new path nor its tests held each change against the test as it was. Two had become
-weaker, and are strict again. Two sizes that fail are on record as misses. The memory bound had three holes, which were closed in the system.
+weaker, and are strict again. Two sizes that fail are on record as misses. The memory bound had three holes: two are closed, and one is much smaller.
 
 | change | was the old test wrong? | is the new one as strict? |
 |---|---|---|
@@ -15,11 +15,12 @@ weaker, and are strict again. Two sizes that fail are on record as misses. The m
 | Control frames to a partner's host (7651fce) | It knew only the tree and the voters. | **Wider:** a host may send control frames and bare acknowledgements to the hosts of its copies. It was already allowed a connection to those, and count 1 still bounds the frames. |
 
 **The mutant.** An aggregator that does not wait for the entries that it relays still gives the right answer: it only sends more
-messages, which is what relays are there to save. A test now counts them.
+messages, which is what relays are there to save. A test now counts them: at most one for each of 720 pairs of ranks, where the mutant sends 1,357.
 
 ## What the memory bound did not cover
 
-The bound is as it was. These were found by adding up, not by a run that broke it.
+The bound is as it was. These were found by adding up, not by a run that broke it. The tests of the last two fail without their cures:
+2,220 notes waited for 15 tiles, and notes of 197 kB against a credit of 82 kB.
 
 | hole | size (calculated) | cure |
 |---|---|---|
