@@ -24,13 +24,13 @@ The bound is as it was. These were found by adding up, not by a run that broke i
 
 | hole | size (calculated) | cure |
 |---|---|---|
-| A block's record of what was touched, and its packed values | 0.25 blocks with 4 kept, and 1.45 with 64 | They come out of the accumulators' two blocks: first out of the room for moved ranges, so that tiles keep their size. |
+| A block's record of what was touched, and its packed values | 0.25 blocks with 4 kept, and 1.45 with 64 | They come out of the accumulators' two blocks. |
 | A spare array beside the block being made, if the caller drops an expired result in mid-round | A block | It is freed, not kept. |
 | A merger's note of each waiting record or span | Up to 144 bytes, for a record of under 20 or a page of a few hundred | A record costs that much more credit. A source's pages for one bucket share one note, and take 8 bytes each. |
 
 **Still open.** A source limits its spans by its own share of the budget, but all sources of a host can lend theirs to one reader. That takes
 144 bytes for each source and tile at a merger, and about 40 for each span at an aggregator. Only the bound's unused blocks cover it, and no limit.
 
-A first cure for the overhead made tiles smaller at the least budget. `slow_cores_that_keep_up_with_their_link_move_nothing` then failed: the
-[weights](weights.md) gave 0.54 to a host whose cores and link were like the others'. The test is unchanged, and passes with the tiles as they
-were. So the balancer can blame a sound host, at a cost in time. That is open too.
+**The weights can blame a sound host.** With a little less room for accumulators, `slow_cores_that_keep_up_with_their_link_move_nothing` failed: the
+[weights](weights.md) gave 0.54 to a host whose cores and link were like the others'. Smaller tiles were a wrong guess at the cause, since it also failed with
+the tiles as they were. The test is unchanged, and the cause was not found.

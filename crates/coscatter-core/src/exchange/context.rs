@@ -102,8 +102,6 @@ fn merging_slot_bytes(spec: &Spec, span_bits: u32) -> u64 {
 }
 
 /// The largest tiles that suit the cache, and of which a merger can hold a sweep and a half, whatever the values.
-///
-/// The half is for moved ranges, which can stay with their owners. So the blocks' overhead comes out of it first.
 fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<Tiling> {
     let block_values = layout.largest_block().checked_mul(layout.components().into())?;
     let are_many = (block_values >> CACHED_SHIFT).saturating_mul(layout.ranks() as u64) > MOST_CACHED_TILES;
@@ -111,10 +109,7 @@ fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<Tiling> {
     let slot_bytes = merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
     let fits = |shift: &u32| {
         let sweep_slots = Tiling::depth(block_values, *shift) << shift;
-        let (sweep_bytes, room) =
-            (sweep_slots.saturating_mul(slot_bytes), merging_bytes(settings, layout, 1 << shift));
-        let half = (sweep_bytes / 2).saturating_sub(settings.terms.block_overhead_bytes(block_values));
-        sweep_bytes.saturating_add(half) <= room
+        (sweep_slots / 2 * 3).saturating_mul(slot_bytes) <= merging_bytes(settings, layout, 1 << shift)
     };
     let widest = whole_block.min(CACHED_SHIFT + u32::from(are_many));
     Tiling::new(layout, (LEAST_SHIFT..=widest).rev().find(fits).unwrap_or(LEAST_SHIFT))

@@ -146,19 +146,13 @@ impl Terms {
     }
 
     /// Room for accumulators, when blocks hold up to `block_values` values.
-    pub fn accumulator_bytes(&self, block_values: u64) -> u64 {
-        let blocks = block_values.saturating_mul(2 * 8) - self.block_overhead_bytes(block_values);
-        (self.share(ACCUMULATORS) as u64).saturating_add(blocks)
-    }
-
-    /// What blocks take beyond 8 bytes a value. It comes out of the accumulators' two.
     ///
-    /// That is 2% for the record of what was touched, in each kept block, the one being made and a loaded copy, and an
-    /// eighth of a block for packed values.
-    pub fn block_overhead_bytes(&self, block_values: u64) -> u64 {
+    /// Their two blocks of the bound also pay for what blocks take beyond 8 bytes a value: 2% for the record of what was
+    /// touched, in each kept one, the one being made and a loaded copy, and an eighth of a block for packed values.
+    pub fn accumulator_bytes(&self, block_values: u64) -> u64 {
         const _: () = assert!(2 * (Terms::MAX_KEEP + 2) + 13 < 150, "over half a block is left");
-        let percent = 2 * (u64::from(self.keep.min(Terms::MAX_KEEP)) + 2) + 13;
-        block_values.saturating_mul(8 * percent) / 100
+        let percent = 200 - 2 * (u64::from(self.keep.min(Terms::MAX_KEEP)) + 2) - 13;
+        (self.share(ACCUMULATORS) as u64).saturating_add(block_values.saturating_mul(8 * percent) / 100)
     }
 
     /// Room for empty accumulators of sizes that are not in demand.
