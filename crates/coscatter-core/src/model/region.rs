@@ -3,6 +3,8 @@
 use super::memory::HUGE_PAGE_BYTES;
 use rustix::fd::BorrowedFd;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+use rustix::param::page_size;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -20,8 +22,8 @@ const HUGE_STEP_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 pub struct Region {
     start: *mut u8,
     bytes: usize,
-    /// Whether this process may exchange its pages for huge ones.
-    may_collapse: bool,
+    /// Whether this process may free its pages, as it does when it exchanges them for huge ones. If not, it is shared.
+    may_free_pages: bool,
     /// Huge pages have been asked for up to here.
     huge_bytes: AtomicUsize,
 }
@@ -48,11 +50,11 @@ impl Region {
         Region::map(bytes, READ_WRITE, true)
     }
 
-    fn map(bytes: usize, protection: ProtFlags, may_collapse: bool) -> Option<Region> {
+    fn map(bytes: usize, protection: ProtFlags, may_free_pages: bool) -> Option<Region> {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start = unsafe { mmap_anonymous(null_mut(), bytes.max(1), protection, flags) }.ok()?;
-        Some(Region { start: start.cast(), bytes, may_collapse, huge_bytes: AtomicUsize::new(0) })
+        Some(Region { start: start.cast(), bytes, may_free_pages, huge_bytes: AtomicUsize::new(0) })
     }
 
     /// The first `bytes` of `file`, which need not stay open. A forked child does not inherit the mapping.
@@ -68,8 +70,8 @@ impl Region {
         let start = unsafe { mmap(hint.cast(), bytes.max(1), protection, MapFlags::SHARED, file, 0) }.ok()?;
         // SAFETY: the pages are ours, and this advice leaves their contents as they are.
         _ = unsafe { madvise(start, bytes, Advice::LinuxDontFork) };
-        let may_collapse = access == Access::Write;
-        Some(Region { start: start.cast(), bytes, may_collapse, huge_bytes: AtomicUsize::new(0) })
+        let may_free_pages = access == Access::Write;
+        Some(Region { start: start.cast(), bytes, may_free_pages, huge_bytes: AtomicUsize::new(0) })
     }
 
     /// Whether this process has address space for `bytes` more of other processes' pools.
@@ -93,7 +95,7 @@ impl Region {
     /// Shared memory gets huge pages only on request (Linux 6.1). Where that is refused, the small ones stay.
     pub fn prefer_huge_pages(&self, bytes: usize) {
         let from = self.huge_bytes.load(Relaxed);
-        if bytes <= from || !self.may_collapse {
+        if bytes <= from || !self.may_free_pages {
             return;
         }
         let end = bytes
@@ -108,6 +110,15 @@ impl Region {
                 _ = madvise(self.start.add(at).cast(), 1, Advice::LinuxPopulateWrite);
             }
             libc::madvise(self.start.add(from).cast(), end - from, MADV_COLLAPSE);
+        }
+    }
+
+    /// Takes a part of a neighbour's pool out of this process's resident memory. The next read maps it again.
+    pub fn unmap_view(&self, bytes: Range<usize>) {
+        let (start, end) = (bytes.start / page_size() * page_size(), bytes.end.min(self.bytes));
+        if !self.may_free_pages && start < end {
+            // SAFETY: the range lies in the mapping. It is a shared one, so its contents stay in the file.
+            _ = unsafe { madvise(self.start.add(start).cast(), end - start, Advice::LinuxDontNeed) };
         }
     }
 }
