@@ -33,4 +33,4 @@ The bound is as it was. These were found by adding up, not by a run that broke i
 
 **The weights can blame a sound host.** With a little less room for accumulators, `slow_cores_that_keep_up_with_their_link_move_nothing` failed: the
 [weights](weights.md) gave 0.54 to a host whose cores and link were like the others'. Smaller tiles were a wrong guess at the cause, since it also failed with
-the tiles as they were. The test is unchanged, and the cause was not found.
+the tiles as they were. The test is unchanged, and has passed since the merge of cca1b62, which changed the plan and the order of messages. The cause was not found.
