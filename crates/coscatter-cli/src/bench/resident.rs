@@ -4,7 +4,7 @@
 //! the views at its start. That is exact while they stay, and too high while they grow. They shrink only when a round's
 //! data has all moved. What is left of that stretch is judged by its end.
 
-use super::memory::status;
+use crate::processes;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -77,6 +77,11 @@ fn ring_bytes(maps: &str) -> u64 {
         (rest.split(' ').next()?.ends_with('s') && !rest.contains(POOL)).then_some(size)
     };
     maps.lines().filter_map(bytes).sum()
+}
+
+pub(super) fn status(field: &str) -> u64 {
+    let number = |text: String| text.split_whitespace().next()?.parse().ok();
+    processes::field("self", field).and_then(number).unwrap_or(0)
 }
 
 #[cfg(test)]

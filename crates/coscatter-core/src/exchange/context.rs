@@ -13,6 +13,8 @@ pub(super) const QUANTUM: usize = 128 << 10;
 pub(super) const COMBINING_SLOT_BYTES: usize = 96;
 /// What a merger's list of entries may take for a slot, beside its table: an entry for every second slot.
 pub(super) const LISTED_SLOT_BYTES: usize = size_of::<combine::Entry>() / 2;
+/// What a record takes at its merger, beside its bytes, while it waits. It costs that much more credit.
+pub(super) const WAITING_RECORD_BYTES: usize = 144;
 /// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
 const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
@@ -28,6 +30,8 @@ const RELAYED_ENTRY_BYTES: usize = 48;
 pub(crate) enum Trouble {
     Malformed(Malformed),
     NoMemory(usize),
+    /// The array has more tiles than can be numbered. This rank owns its largest block.
+    TooLarge(Rank),
     BadInput(BadInput),
 }
 
@@ -63,6 +67,7 @@ impl Trouble {
         match self {
             Trouble::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
             Trouble::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
+            Trouble::TooLarge(rank) => Fault::OutOfMemory { rank, bytes: u64::MAX },
             Trouble::BadInput(what) => Fault::BadInput { rank, what },
         }
     }
@@ -118,7 +123,14 @@ impl Context {
         spec: Spec,
         layout: &Layout,
     ) -> Result<Context, Trouble> {
-        let routes = Routes::direct(tiling(settings, &spec, layout).ok_or(Trouble::NoMemory(usize::MAX))?);
+        let largest = || {
+            roster
+                .topology()
+                .ranks()
+                .max_by_key(|rank| layout.block(rank.index()).end - layout.block(rank.index()).start)
+        };
+        let too_large = || Trouble::TooLarge(largest().unwrap_or(settings.rank));
+        let routes = Routes::direct(tiling(settings, &spec, layout).ok_or_else(too_large)?);
         let (host, hosts) = (roster.topology().host(settings.rank), roster.topology().hosts());
         let row_hosts = (hosts >= FEWEST_HOSTS_FOR_RELAYS).then(|| (hosts - 1).isqrt() + 1);
         Ok(Context { settings: *settings, spec, routes, host, roster, is_planned: false, band: 1, row_hosts })
@@ -174,7 +186,7 @@ impl Context {
 
     /// The rank of `host` that gathers what it has for `merger`: the merger itself, on its own host.
     pub fn aggregator(&self, host: Host, merger: Rank) -> Rank {
-        self.topology().speaker(host, merger)
+        self.topology().aggregator(host, merger)
     }
 
     /// The seat that reads this host's entries for a position, as far as the routes are known.
