@@ -1,18 +1,103 @@
 # Pacing: a full link, but no flood
 
+## The decision
+
+On a slow link, four rules keep every link busy in both directions, and no queue overflowing.
+
+1. A rank keeps only a *window* of bytes in flight: a fixed amount, and what is delivered in a certain time.
+2. Within a sweep, host h visits the hosts from h + 1 on, and encodes only 8 messages ahead of its link.
+3. Messages leave in the order in which they were begun, once those that wait have 4 KB *on average*.
+4. The plan evens out each *phase*, and not only the whole round. A phase is one sweep, or several: there are at most 8, and a taker's part
+   of one is at least 4% of a fair share. An owner sheds the same part of each phase, and each is dealt over all takers.
+
 ## The problem
 
-The design notes found that sending to all peers at once takes up to four times as long as sending to four: queues
-overflow, and TCP stalls for whole timeouts. Credit does not prevent that, since it bounds each pair and not
-their sum.
+Sending to all peers at once takes up to four times as long as sending to four: queues overflow, and TCP stalls for whole
+timeouts. Credit does not prevent that, since it bounds each pair and not their sum.
 
-## What we built
+With rules 1 and 2 alone, `bench/run 64x4 100 W 4e5 2e7` took 1.17 floors on storm, but about 1.5 on zipf, wide-shore, surge, graph and
+wide-values. The bytes were right (1.01 to 1.04 floors on the busiest link), so links stood idle. We read every link's counters each 20 ms,
+counted the switch's drops, and noted when each merger closed each sweep. That showed two causes.
 
-Host h visits the hosts from h + 1 on, so at any moment each is sending to a different one. And a rank keeps only
-a *window* of bytes in flight. We limit bytes and not peers, because a parcel is anything from 100 bytes to 60 KB:
-the number of peers at once follows from it. The window is a fixed amount, plus what was delivered in the last period.
+**Sweeps were uneven.** An owner shed the front of a stretch and kept its end, and a taker got one contiguous range. Each lies in one sweep. On
+wide-shore some links received nothing for the first 450 ms. The mean link was below 70% from 1.0 s on, and a few worked alone until 1.45 s.
 
-## Choosing the two numbers
+**No sweep closed before the end.** Each message waited until it had 16 KB, and on zipf a sweep gives it 7. So only the messages for the
+heaviest mergers, on hosts 9 to 20, left early. All hosts sent those at once, and the switch dropped about 300 packets on each of those links.
+The other messages left with all three sweeps in them, so sweep 0 closed at 600 to 800 ms of 850, and all results came in a lump. Some steps ended with a timeout of 200 ms.
+With rule 3 nothing is dropped, and sweep 0 closes at about 380 ms.
+
+## The options
+
+Times the floor, with 256 ranks on 32 cores that other jobs were using too. Most are the median of three steps. Four runs of one build on surge gave 1.47 to 1.59, so small differences mean nothing.
+
+| | storm | zipf | wide-shore | graph | surge |
+|---|--:|--:|--:|--:|--:|
+| rules 1 and 2 | 1.17 | 1.54-1.91 | 1.57 | 1.44-1.49 | 1.54-1.62 |
+| deal each sweep over all takers, but shed as before | | 1.49 | 1.63 | | |
+| the same, with tiles of 16K values | | | 1.49 | | |
+| rule 4: shed and deal by phase | | 1.58 | 1.28 | | |
+| and hosts visited in bit-reversed order (dda813a, removed in ce9a195) | | 1.52 | | | |
+| or in a random order; or by the golden ratio | | 1.57; 1.59 | | | |
+| **rules 1 to 4** | 1.14 | 1.32 | | 1.34 | 1.47-1.62 |
+| and tiles of 16K values | | | | | 1.55 |
+| and a fixed amount of 384 KB for 768 | | | | | 1.47 |
+| and short results before long ones | | | | | 1.53 |
+
+On storm, before rules 3 and 4:
+
+| option | times the floor |
+|---|---|
+| encode everything at once, against **8 messages ahead** | 1.25, against 1.17: ranks that run ahead take cores from those that have yet to start |
+| hold results back, to fill the last gap | no gain |
+| seal messages at 8 KB | no gain |
+| a fixed amount of 320 KB and 40 ms; **768 KB**; 1 MB | 1.32; 1.17; the same |
+
+We did not build an aggregator that serves its destinations evenly by bytes across sweeps. A taker whose range lies in the last sweep would still
+return it at the very end, and raw entries out of order could deadlock on credit.
+
+Rule 4 costs ranges in the plan. With parts of 2% of a share, Tidewater's plan for 1,000 hosts outgrew its 20 KB. With 4% it has one phase, as before.
+
+**Wrong guesses.** We took zipf's drops for a convoy: senders pass hosts 0 to 8 quickly, since those take little, and would reach host 9 together. Three other orders
+dropped as many packets, on the same links. We also suspected the kernel's time for small packets, but rule 3 sends more packets and is faster.
+
+## Where it stands
+
+At ff28f80, on the same busy machine. Storm's link skew is 1.02, and its worst step 1.04 times the median or less.
+
+| | storm | calm | zipf | halo | surge | wide-values | graph | wide-shore | islands | stencil | ordered | unequal |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| times the floor | 1.17, 1.20 | 1.06 | 1.24 | **1.31** | **1.51** | 1.36 | 1.33 | 1.14 | 1.12 | 1.05 | 1.04 | 1.01 |
+| the aim | 1.2 | 1.15 | 1.3 | 1.25 | 1.45 | 1.45 | 1.45 | 1.45 | 1.45 | 1.45 | 1.45 | 1.45 |
+
+On faster links, with 5e6 writes a rank and 3.2e7 cells, in seconds against 6707c7e in the same run:
+
+| | 8x4 calm | 8x4 storm | 16x2 calm | 16x2 storm |
+|---|---|---|---|---|
+| 1 Gbit/s | 1.12 against 1.13 | 0.94 against 0.99 | 0.73 against 1.00 | 0.60 against 0.93 |
+| 10 Gbit/s | 0.25 against 0.39 | 0.20 against 0.37 | 0.26 against 0.32 | 0.28 against 0.46 |
+
+**Surge misses its 1.45.** Its floor is only 321 ms, and its links carry 302 ms of bytes. A step of 517 ms:
+
+| ms | the mean link | |
+|---|---|---|
+| 0-35 | idle | the ranks leave the benchmark's barrier |
+| 35-100 | idle | the first pass, the plan, cutting and the first encoding, with 8 ranks on a core |
+| 100-400 | 63-100% | entries, then results and copies |
+| 400-500 | 48%, then falling | a few links finish alone |
+| 500-517 | idle | the commit |
+
+Our reading is that nearly all that a hot owner's link receives is results and copies, which exist only once a sweep has closed. So it starts late, and has a full load.
+Sending before the plan, or a short first sweep, would address that. Neither was tried.
+
+**Halo misses too.** Stored, it took 1.25 to 1.31 floors. Bare, it takes 84 ms against `mpi-local`'s 42, where the aim is 1.25 times. Its links work for only 12 ms.
+A write takes 17 ns of a core against `mpi-local`'s 11. Of the samples, 27% are in exact
+addition, 24% in the vectorised passes, 6% in sampling, and 20% in the kernel.
+
+## The window
+
+We limit bytes and not peers, because a message is anything from 100 bytes to 64 KB. The figures from here on are of the first
+data path (6707c7e), whose messages were called parcels. Since e747955 the time in flight is no longer 30 and 75 ms: it grows from 10 to 70 ms as a round goes on.
 
 The testbed is `bench/throttled 64x4 100 storm --writes 4e5`, three steps each, on a very busy machine; its queues
 hold 100 ms. The machines are 16 hosts of 8 ranks at 500 Mbit/s, with `--writes 1e7 --cells 2.5e8`, one step each.
