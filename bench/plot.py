@@ -16,7 +16,7 @@ from statistics import median
 ROOT = Path(__file__).resolve().parent.parent
 HEADING = re.compile(r"# (?P<workload>\S+): (?P<setup>.*), seed \d+; floor \S+ MB, (?P<floor>\S+) s$")
 STORES = re.compile(r"# stores (?P<medium>.*)$")
-ROW = re.compile(r"(?P<name>[\w-]+) +(?P<seconds>[\d.]+)(?: +\S+){7} +(?P<wrong>\d+)$")
+ROW = re.compile(r"(?P<name>[\w-]+) +(?P<seconds>[\d.]+)(?: +\S+){7} +(?P<wrong>\d+)(?: +[\d.]+)?$")
 
 WORKLOADS = {"storm": "a hot shoreline", "zipf": "a power law", "calm": "no hot spot", "halo": "mostly local"}
 # A side is shown by the fastest of the contenders whose names match. The colours suit colour-blind readers.

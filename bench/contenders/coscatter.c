@@ -8,6 +8,7 @@
 
 #ifndef BUILD
 #define BUILD "coscatter"
+#define IS_NEWEST
 #endif
 
 typedef struct { coscatter_world *world; coscatter_layout *grid; } Side;
@@ -43,11 +44,12 @@ static void leave(Side *side) {
     coscatter_layout_free(side->grid), coscatter_world_free(side->world);
 }
 
-static void start_stored(const Job *job) {
+static void join_stored(Side *side, const Job *job, const char *folder) {
     char store[4096];
-    snprintf(store, sizeof store, "%s/" BUILD, getenv("TESTBED_STORES"));
-    join(&stored, job, "COSCATTER_STORE", store);
+    snprintf(store, sizeof store, "%s/%s", getenv("TESTBED_STORES"), folder);
+    join(side, job, "COSCATTER_STORE", store);
 }
+static void start_stored(const Job *job) { join_stored(&stored, job, BUILD); }
 static void start_bare(const Job *job) { join(&bare, job, "COSCATTER_DURABILITY", "bare"); }
 static void scatter_stored(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
     scatter(&stored, n, index, value, block);
@@ -60,3 +62,45 @@ static void stop_bare(void) { leave(&bare); }
 
 CONTENDER(BUILD, 1, start_stored, scatter_stored, stop_stored)
 CONTENDER(BUILD "-bare", 1, start_bare, scatter_bare, stop_bare)
+
+/* The same writes, far apart in a vast array. An older build may have no way to walk the touched cells. */
+#ifdef IS_NEWEST
+enum { STRIDE = 9600, WALKED = 256 };
+static Side vast_stored, vast_bare;
+
+static void scatter_vast(Side *side, const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
+    uint64_t *spread = malloc(n * sizeof *spread + 1), cursor = 0, cell[WALKED];
+    double sum[WALKED];
+    for (size_t i = 0; i < n; i++) spread[i] = index[i] * STRIDE;
+    coscatter_array cells = {spread, n, COSCATTER_U64}, values = {value, n, COSCATTER_F64};
+    coscatter_result *result;
+    check(coscatter_scatter(side->world, side->grid, COSCATTER_SUM, cells, values, NULL, &result));
+    memset(block, 0, job->owned * sizeof *block);
+    for (size_t count = 1; count;) {
+        check(coscatter_touched(result, &cursor, cell, COSCATTER_F64, sum, WALKED, &count));
+        for (size_t i = 0; i < count; i++) block[cell[i] / STRIDE - job->first] = sum[i];
+    }
+    coscatter_result_free(result), free(spread);
+}
+
+static Job widened(Job job) { return job.shape.cells = block_of(&job.shape) * job.shape.ranks * STRIDE, job; }
+static void start_vast_stored(const Job *job) {
+    Job wide = widened(*job);
+    join_stored(&vast_stored, &wide, "vast");
+}
+static void start_vast_bare(const Job *job) {
+    Job wide = widened(*job);
+    join(&vast_bare, &wide, "COSCATTER_DURABILITY", "bare");
+}
+static void scatter_vast_stored(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
+    scatter_vast(&vast_stored, job, n, index, value, block);
+}
+static void scatter_vast_bare(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
+    scatter_vast(&vast_bare, job, n, index, value, block);
+}
+static void stop_vast_stored(void) { leave(&vast_stored); }
+static void stop_vast_bare(void) { leave(&vast_bare); }
+
+CONTENDER("coscatter-vast", 1, start_vast_stored, scatter_vast_stored, stop_vast_stored)
+CONTENDER("coscatter-vast-bare", 1, start_vast_bare, scatter_vast_bare, stop_vast_bare)
+#endif
