@@ -8,7 +8,7 @@ use coscatter_core::model::Time;
 use std::time::Duration;
 
 /// A round is brief if it takes less than this, and no round is spun on for longer.
-pub(super) const BRIEF_ROUND: Duration = Duration::from_millis(4);
+pub(super) const BRIEF_ROUND: Duration = Duration::from_millis(12);
 /// Rounds can be slow just because nobody spins, so after this many slow ones it is tried again.
 const RETRY_ROUNDS: u32 = 32;
 /// How many slow rounds it takes to stop the spinning.
@@ -49,12 +49,12 @@ mod tests {
         let mut spins_in_round_of = |millis: u64| {
             let spins = spin.should_spin(now, true);
             now += Duration::from_millis(millis);
-            assert_eq!(spin.should_spin(now, true), spins && millis < 4);
+            assert_eq!(spin.should_spin(now, true), spins && millis < 12);
             assert!(!spin.should_spin(now, false));
             spins
         };
-        let spun: Vec<u32> = (0..40).filter(|_| spins_in_round_of(10)).collect();
+        let spun: Vec<u32> = (0..40).filter(|_| spins_in_round_of(20)).collect();
         assert_eq!(spun, [0, 1, 2, 32, 33, 34]);
-        assert_eq!([1, 10].map(spins_in_round_of), [false, true]);
+        assert_eq!([1, 20].map(spins_in_round_of), [false, true]);
     }
 }
