@@ -39,6 +39,8 @@ pub(super) struct Pacer {
     delivered: usize,
     /// Up by two for a fast sample, and down by one for a slow one. None before the first.
     score: Option<u8>,
+    /// The rate in the last few samples.
+    pub bytes_per_s: f64,
 }
 
 impl Pacer {
@@ -53,6 +55,7 @@ impl Pacer {
             busy,
             delivered: 0,
             score: None,
+            bytes_per_s: 0.0,
         }
     }
 
@@ -95,6 +98,7 @@ impl Pacer {
         } else {
             let rate = std::mem::take(&mut self.delivered) as f64
                 / std::mem::take(&mut self.busy).as_secs_f64().max(1e-6);
+            self.bytes_per_s = self.score.map_or(rate, |_| (self.bytes_per_s + rate) / 2.0);
             let score = self.score.unwrap_or(FAST_SCORE - 1);
             self.score = Some(match rate >= FAST_BYTES_PER_S {
                 true => (score + 2).min(2 * FAST_SCORE),

@@ -37,6 +37,8 @@ struct Lender {
     pool: Option<Arc<Region>>,
     /// It has handed over all of the sweeps before this. None until its first lot has come.
     until: Option<u32>,
+    /// Its last lot has begun to come, so it has no more use for its pages.
+    has_read_all: bool,
     read: Vec<Extent>,
 }
 
@@ -59,10 +61,9 @@ impl Loans {
     pub fn accept(
         &mut self,
         (seat, pool): (usize, Option<Arc<Region>>),
-        (handoff, mut bytes): (Handoff, Bytes),
+        (handoff, bytes): (Handoff, Bytes),
         mut each: impl FnMut(u64, Entries) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        const OUTSIDE: Malformed = Malformed("a span lies outside its pool or message");
         let lender = &mut self.lenders[seat];
         if !(lender.until.unwrap_or(0)..=self.sweeps).contains(&handoff.until)
             || lender.until == Some(self.sweeps)
@@ -71,16 +72,12 @@ impl Loans {
         }
         lender.pool = lender.pool.take().or(pool);
         let room = lender.pool.as_ref().map_or(0, |pool| pool.bytes() / size_of::<Entry>());
-        let mut take = |length: usize| (length <= bytes.len()).then(|| bytes.split_to(length)).ok_or(OUTSIDE);
-        for Span { position, extent } in list(&take(handoff.spans as usize * size_of::<Span>())?)? {
-            let entries = match handoff.is_copy {
-                true => Entries::copied(take(extent.len as usize * size_of::<Entry>())?)?,
-                false if extent.len > 0 && extent.start as usize + extent.len as usize <= room => {
-                    Entries::Lent(seat as u32, extent)
-                }
-                false => return Err(OUTSIDE),
-            };
-            each(position, entries)?;
+        lender.has_read_all = handoff.until == self.sweeps;
+        for Span { position, extent } in list(&bytes)? {
+            if extent.len == 0 || extent.start as usize + extent.len as usize > room {
+                return Err(Malformed("a span lies outside its pool"));
+            }
+            each(position, Entries::Lent(seat as u32, extent))?;
         }
         if handoff.is_last {
             lender.until = Some(handoff.until);
@@ -120,7 +117,7 @@ impl Loans {
     /// These entries are not needed any more. A source that has read all its input has no use for them either.
     pub fn finish(&mut self, entries: Entries) {
         if let Entries::Lent(seat, extent) = entries
-            && self.lenders[seat as usize].until < Some(self.sweeps)
+            && !self.lenders[seat as usize].has_read_all
         {
             self.lenders[seat as usize].read.push(extent);
             self.has_returns = true;

@@ -36,13 +36,10 @@ pub(super) enum Message {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Handoff {
-    pub spans: u32,
     /// With the message that `is_last` of its lot, the source has handed over all of the sweeps before this.
     pub until: u32,
     pub is_last: bool,
     pub is_relayed: bool,
-    /// The entries follow the spans, and are not to be looked for in the pool.
-    pub is_copy: bool,
 }
 
 /// Consecutive entries of one page, by their places in the pool.

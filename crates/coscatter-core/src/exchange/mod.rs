@@ -106,6 +106,8 @@ impl Deposit {
 pub(crate) struct Conditions {
     /// See `Channels::is_fast`.
     pub link_is_fast: bool,
+    /// See `Channels::fast_bytes_per_s`.
+    pub fast_bytes_per_s: Option<f64>,
     /// Whether the parent in the tree is ready to hear of this round.
     pub can_report: bool,
 }
@@ -188,6 +190,8 @@ impl Exchange {
             self.source.reroute(stats);
             self.owner.reroute(&self.context);
         }
+        // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
+        self.routed.tally.work(&self.context, &mut self.routed.outbox, false);
         Ok(())
     }
 
@@ -268,7 +272,8 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link_is_fast = conditions.link_is_fast;
-        let mut worked = self.source.work(&self.context, (outbox, tally, accumulators))?;
+        let mut worked =
+            self.source.work(&self.context, (outbox, tally, accumulators), conditions.fast_bytes_per_s)?;
         worked |= tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
 

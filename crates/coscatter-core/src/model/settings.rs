@@ -190,16 +190,14 @@ impl Terms {
         self.share(RELAYS)
     }
 
-    /// The most values that all ranks together write in a small round.
-    ///
-    /// A small round has no plan, so all of them may cross one link. See journal/small-rounds.md.
-    pub fn small_values(&self) -> u64 {
-        (self.budget_bytes >> 12).min(32 << 10)
+    /// The most entries that a merger is sent before there is a plan, which may void them. They come out of the slack.
+    pub fn void_entries(&self) -> usize {
+        self.share(1) / 16
     }
 
     /// The most values, of a rank's input and of a block together, for which a round's buffers are a small part of the slack.
     pub fn light_values(&self) -> u64 {
-        self.share(1) as u64 / 64
+        self.share(1) as u64 / 16
     }
 
     /// The most values in one request of a read, so that all ranks can ask one owner twice at once.

@@ -17,6 +17,7 @@ const AHEAD: usize = 512;
 const ROOM: usize = MOST_COMPONENTS + 8;
 
 /// What the first pass finds out for the plan.
+#[derive(Default)]
 pub(super) struct Observer {
     pub sampler: Option<Sampler>,
     /// Only a float sum needs them.
@@ -153,6 +154,25 @@ fn compact_with_avx512(positions: &mut [u64], words: &mut [u64], count: usize, w
         kept += keep.count_ones() as usize;
     }
     kept
+}
+
+/// Shows `sampler` all the writes, in a pass of its own.
+pub(super) fn sample(
+    writes: &Writes,
+    tiling: &Tiling,
+    sampler: Sampler,
+) -> Result<Option<Sampler>, BadInput> {
+    let (mut batch, mut read) = (Batch::new(), 0);
+    let mut observer = Observer { sampler: Some(sampler), exponents: None };
+    cpu::at_full_speed(
+        #[inline(always)]
+        move || {
+            while read < writes.cells.count() {
+                read += batch.read((writes, read), tiling, Some(&mut observer))?;
+            }
+            Ok(observer.sampler)
+        },
+    )
 }
 
 /// About how many binades some floats spread over: twice what the middle half of a few of them do.

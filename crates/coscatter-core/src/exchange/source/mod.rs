@@ -6,6 +6,7 @@
 //! Invariant: every entry that is handed over for another host has been counted, under the same routes.
 
 mod buckets;
+mod early;
 mod input;
 mod passes;
 mod pool;
@@ -22,7 +23,7 @@ use super::context::{Context, QUANTUM, Trouble};
 use super::message::{Extent, Handoff, Message, Span};
 use super::outbox::Outbox;
 use super::tally::{Step, Tally};
-use crate::model::{Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
+use crate::model::{BadInput, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use input::Observer;
@@ -33,8 +34,6 @@ use std::sync::Arc;
 
 /// The spans in one message.
 const MOST_SPANS: usize = 4096;
-/// The entries that a link of a gigabit takes in about the time that it takes to get a plan.
-const CROWD_ENTRIES: usize = 8 << 10;
 /// With more entries than this for each merger, a second hop costs more in bytes than it saves in messages.
 const MOST_RELAYED_ENTRIES: usize = 32;
 
@@ -56,21 +55,23 @@ struct Lot {
     routed: Vec<(Span, Rank)>,
     /// The relays that it uses, once it is counted.
     relays: Option<BTreeSet<Rank>>,
-    is_copied: bool,
+    /// It has been handed over before there was a plan.
+    has_left: bool,
 }
 
 pub(super) struct Source {
     input: Option<Box<dyn Input>>,
-    observer: Option<Observer>,
-    binades: u16,
+    round: Round,
+    observer: Observer,
+    findings: Option<Findings>,
     /// Whether it may hand over before there is a plan.
     is_early: bool,
     passes: Passes,
     pool: Pool,
     cutter: Cutter,
     lot: Option<Lot>,
-    /// Whether a pass has ended, and whether any lot has left.
-    has_read_once: bool,
+    /// Whether the findings have been made, and whether any lot has left.
+    has_found: bool,
     has_handed_over: bool,
 }
 
@@ -81,25 +82,25 @@ impl Source {
         (region, buffers): (Arc<Region>, &mut Vec<Buffer>),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
-        let (indices, values) = (input.writes().cells.count(), input.writes().values.shape().1);
-        let is_adaptive = terms.policy == Policy::Adaptive;
+        let values = input.writes().values.shape().1;
+        let is_early = may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers);
         let observer = Observer {
-            sampler: (is_adaptive && terms.size > 1).then(|| Sampler::new(context.host, round, indices)),
+            // A rank that may need no plan samples only once it knows that it does.
+            sampler: if is_early { None } else { sampler(context, round, &*input) },
             exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
         };
         Source {
-            binades: input::binades(input.writes().values),
             input: Some(input),
-            observer: Some(observer),
-            is_early: may_start_early
-                && is_adaptive
-                && values as u64 <= terms.small_values() / u64::from(terms.size),
+            round,
+            observer,
+            findings: None,
+            is_early,
             passes,
             pool: Pool::new(region, page_entries),
             cutter: Cutter::default(),
             lot: None,
-            has_read_once: false,
+            has_found: false,
             has_handed_over: false,
         }
     }
@@ -109,19 +110,20 @@ impl Source {
         &mut self,
         context: &Context,
         (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
+        fast_bytes_per_s: Option<f64>,
     ) -> Result<bool, Trouble> {
         let mut worked = false;
         if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
-            let (writes, observer) = (input.writes(), self.observer.as_mut().filter(|_| !self.has_read_once));
+            let (writes, observer) = (input.writes(), Some(&mut self.observer).filter(|_| !self.has_found));
             let staged;
             (worked, staged) =
                 self.passes.work(context, (&writes, observer), (&mut self.pool, &mut outbox.stats))?;
             let Some(staged) = staged else { return Ok(worked) };
-            self.input.take_if(|_| staged.until == context.sweeps());
-            self.is_early &= self.input.is_none();
-            self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), relays: None, is_copied: false });
+            let until = staged.until;
+            self.is_early &= until == context.sweeps();
+            self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), relays: None, has_left: false });
             // The plan is on the critical path, so the findings go before the routing.
-            if !std::mem::replace(&mut self.has_read_once, true) && !self.is_early {
+            if !self.is_early && self.finish_reading(context, until)? {
                 return Ok(true);
             }
         }
@@ -130,38 +132,60 @@ impl Source {
             worked = true;
             self.route(context, accumulators, &mut lot)?;
             if lot.next == lot.staged.spans.len() {
-                self.is_early = self.is_early && !crowds_a_link(context, &lot.routed);
+                // Should a plan move anything after all, the lot will need as many pages again.
+                self.is_early = self.is_early
+                    && lot.routed.len() <= self.pool.free_pages()
+                    && !early::needs_plan(context, &lot.routed, fast_bytes_per_s);
+                self.finish_reading(context, lot.staged.until)?;
                 self.count(context, outbox, tally, &mut lot);
             }
         }
-        if lot.relays.is_some() && !lot.is_copied && (context.is_planned || self.is_early) {
-            (worked, lot.is_copied) = (true, !context.is_planned);
+        if lot.relays.is_some() && !lot.has_left && (context.is_planned || self.is_early) {
+            (worked, lot.has_left) = (true, true);
             self.hand_over(context, outbox, &lot);
         }
-        // A copy that left early is all that is needed, unless the plan turns out to move something.
+        // A lot that left early is kept, in case the plan turns out to move something.
         self.has_handed_over |= lot.relays.is_some() && context.is_planned;
         self.lot = Some(lot).filter(|lot| lot.relays.is_none() || !context.is_planned);
         Ok(worked)
     }
 
+    /// Makes the findings, unless it has, and says so. With the last sweep, it lets go of the input.
+    fn finish_reading(&mut self, context: &Context, until: u32) -> Result<bool, BadInput> {
+        let is_first = !std::mem::replace(&mut self.has_found, true);
+        if let Some(input) = self.input.as_deref().filter(|_| is_first) {
+            let (writes, Observer { sampler: mut taken, exponents }) =
+                (input.writes(), std::mem::take(&mut self.observer));
+            if taken.is_none() && !self.is_early {
+                let empty = sampler(context, self.round, input);
+                taken =
+                    empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?.flatten();
+            }
+            let mut sample = taken.map(Sampler::finish);
+            sample.iter_mut().for_each(|sample| sample.binades = input::binades(writes.values));
+            let exponents = exponents.unwrap_or_default();
+            self.findings = Some(Findings { sample, exponents, needs_plan: !self.is_early });
+        }
+        self.input.take_if(|_| until == context.sweeps());
+        Ok(is_first)
+    }
+
     /// What the first pass found, once.
     pub fn take_findings(&mut self) -> Option<Findings> {
-        let is_routed = self.lot.as_ref().is_some_and(|lot| lot.relays.is_some());
-        let Observer { sampler, exponents } =
-            self.observer.take_if(|_| self.has_read_once && (is_routed || !self.is_early))?;
-        let mut sample = sampler.filter(|_| !self.is_early).map(Sampler::finish);
-        sample.iter_mut().for_each(|sample| sample.binades = self.binades);
-        Some(Findings { sample, exponents: exponents.unwrap_or_default(), needs_plan: !self.is_early })
+        self.findings.take()
     }
 
     /// The plan has moved something, so the first lot is routed again.
     pub fn reroute(&mut self, stats: &mut Stats) {
         if let Some(lot) = &mut self.lot {
-            if lot.is_copied {
-                stats.entries_rerouted = lot.routed.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
+            // Routing writes over the pages, and ranks that have yet to hear of the plan may still be reading them.
+            for (span, _) in lot.routed.iter_mut().filter(|_| lot.has_left) {
+                stats.entries_rerouted += u64::from(span.extent.len);
+                span.extent =
+                    self.pool.copy(span.extent).expect("only a lot with room for a copy leaves early");
             }
             lot.staged.spans.splice(..lot.next, lot.routed.drain(..).map(|(span, _)| span));
-            (lot.next, lot.relays, lot.is_copied) = (0, None, false);
+            (lot.next, lot.relays, lot.has_left) = (0, None, false);
         }
     }
 
@@ -239,7 +263,7 @@ impl Source {
             lists[context.topology().seat(context.aggregator(context.host, merger))][usize::from(is_relayed)]
                 .push(span);
         }
-        let (until, is_copy) = (lot.staged.until, lot.is_copied);
+        let until = lot.staged.until;
         for ([direct, relayed], &reader) in lists.iter().zip(context.neighbours()) {
             let parts = [(relayed, true), (direct, false)];
             let mut parts: Vec<(&[Span], bool)> = parts
@@ -249,14 +273,12 @@ impl Source {
             parts.resize(parts.len().max(1), (&[], false));
             for (at, &(spans, is_relayed)) in parts.iter().enumerate() {
                 let is_last = at + 1 == parts.len();
-                let handoff = Handoff { spans: spans.len() as u32, until, is_last, is_relayed, is_copy };
+                let handoff = Handoff { until, is_last, is_relayed };
                 let mut bytes = outbox.begin(&Message::Handoff(handoff));
                 bytes.extend_from_slice(bytemuck::cast_slice(spans));
-                for span in spans {
-                    match is_copy {
-                        true => bytes.extend_from_slice(bytemuck::cast_slice(self.pool.entries(span.extent))),
-                        false => self.pool.lend(span.extent),
-                    }
+                // The last lot's pages never come back.
+                if until < context.sweeps() {
+                    spans.iter().for_each(|span| self.pool.lend(span.extent));
                 }
                 outbox.send_now(reader, bytes);
             }
@@ -273,7 +295,7 @@ impl Source {
 
     /// Whether everything has been handed over.
     pub fn is_done(&self) -> bool {
-        self.input.is_none() && self.lot.as_ref().is_none_or(|lot| lot.is_copied)
+        self.input.is_none() && self.lot.as_ref().is_none_or(|lot| lot.has_left)
     }
 
     pub fn bytes(&self) -> usize {
@@ -286,23 +308,19 @@ impl Source {
     }
 }
 
-/// Whether a plan would pay if all ranks wrote as this one does.
-fn crowds_a_link(context: &Context, routed: &[(Span, Rank)]) -> bool {
-    let (topology, mut by_host) = (context.topology(), BTreeMap::<_, usize>::new());
-    for (span, merger) in routed {
-        *by_host.entry(topology.host(*merger)).or_default() += span.extent.len as usize;
-    }
-    let all: usize = by_host.values().sum();
-    by_host.remove(&context.host);
-    let most = by_host.into_values().max().unwrap_or(0);
-    most * topology.size() > CROWD_ENTRIES && most * topology.hosts() > 2 * all
+/// An empty sampler, if a plan has any use for one.
+fn sampler(context: &Context, round: Round, input: &dyn Input) -> Option<Sampler> {
+    let terms = &context.settings.terms;
+    let is_used = terms.policy == Policy::Adaptive && terms.size > 1;
+    is_used.then(|| Sampler::new(context.host, round, input.writes().cells.count()))
 }
 
 /// The relays that would spare this rank messages: each stands for several mergers, and for few entries.
 fn relays(context: &Context, routed: &[(Span, Rank)]) -> BTreeSet<Rank> {
     let mut behind = BTreeMap::<Rank, (BTreeSet<Rank>, usize)>::new();
-    if routed.iter().map(|(span, _)| span.extent.len as usize).sum::<usize>()
-        > 4 * MOST_RELAYED_ENTRIES * context.topology().size()
+    if !context.has_relays()
+        || routed.iter().map(|(span, _)| span.extent.len as usize).sum::<usize>()
+            > 4 * MOST_RELAYED_ENTRIES * context.topology().size()
     {
         return BTreeSet::new();
     }

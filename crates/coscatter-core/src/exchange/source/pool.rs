@@ -62,6 +62,19 @@ impl Pool {
         Some(Extent { start: number << self.shift, len: self.page_entries() })
     }
 
+    pub fn free_pages(&self) -> usize {
+        self.most_pages - self.pages.len() + self.free.len()
+    }
+
+    /// The same entries in a page of their own. The old ones stay as they are.
+    pub fn copy(&mut self, from: Extent) -> Option<Extent> {
+        let (mut page, entries) = (self.allocate(0)?, self.entries(from).to_vec());
+        let to = page.split_off(from.len);
+        self.release(page);
+        self.entries(to).copy_from_slice(&entries);
+        Some(to)
+    }
+
     /// The link of the page that holds entry `at`.
     pub fn link(&self, at: u32) -> u32 {
         self.pages[(at >> self.shift) as usize].link

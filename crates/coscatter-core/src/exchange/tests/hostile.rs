@@ -88,7 +88,7 @@ fn no_message_that_stands_in_for_another_causes_a_panic() {
 fn nothing_that_a_lent_page_turns_into_causes_a_panic() {
     let mut scribbled = 0;
     for seed in 0..600 {
-        endure(Job { may_start_early: false, ..small_job(seed) }.start(), |running, message| {
+        endure(small_job(seed).start(), |running, message| {
             let Ok((Message::Handoff(_), spans)) = Message::read(message) else { return };
             for Span { extent, .. } in spans.chunks_exact(size_of::<Span>()).map(bytemuck::pod_read_unaligned)
             {
@@ -113,12 +113,12 @@ fn a_span_is_read_only_if_it_lies_in_its_senders_pool() {
     let room = (USUAL.terms().staging_bytes() / 10) as u32;
     let is_accepted = |has_pool: bool, start, len| {
         let mut members = USUAL.start().members;
-        let handoff = Handoff { spans: 1, until: 0, is_last: true, is_relayed: false, is_copy: false };
+        let handoff = Handoff { until: 0, is_last: true, is_relayed: false };
         let span = Span { position: 0, extent: Extent { start, len } };
         let message = [&encode(&Message::Handoff(handoff))[..], bytemuck::bytes_of(&span)].concat().into();
         let pool = has_pool.then(|| members[1].workspace.pool.clone());
         match members[0].exchange.handle((Rank(1), pool), &message) {
-            Err(Trouble::Malformed(Malformed("a span lies outside its pool or message"))) => false,
+            Err(Trouble::Malformed(Malformed("a span lies outside its pool"))) => false,
             other => other.map(|()| true).unwrap(),
         }
     };

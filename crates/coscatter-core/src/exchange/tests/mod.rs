@@ -73,7 +73,7 @@ fn what_left_before_a_plan_that_moves_something_is_sent_again_and_counts_once() 
     let hosts: [fn(u32) -> u32; 3] = [USUAL.host, |_| 0, |rank| rank];
     for seed in 0..60 {
         // Only the last rank has too many writes to set off.
-        let writes = |rank| if rank == 5 { 20_000 } else { 300 };
+        let writes = |rank| if rank == 5 { 270_000 } else { 300 };
         let aim = [USUAL.aim, |_, random| random % 3 * 40_000][seed as usize % 2];
         let (host, budget_bytes) = (hosts[seed as usize % 3], 8 << 20);
         let job = Job { writes, aim, host, budget_bytes, may_start_early: true, seed, ..USUAL };

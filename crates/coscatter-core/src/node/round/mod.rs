@@ -143,7 +143,7 @@ impl Current {
             Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
             Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
             Some(Call::Scatter { spec, layout, input }) => {
-                self.count_from(parts, input.writes().first_index);
+                self.first_index = input.writes().first_index;
                 let (job, call) = (
                     (&self.settings, self.roster.clone()),
                     (Deposit { spec, layout, input }, self.may_start_early),
@@ -195,8 +195,10 @@ impl Current {
         let (rank, can_report) = (self.settings.rank, parts.commit.can_report(parts.mail));
         // On an unknown link, a round that is large enough for a plan saves bytes, and a small one time.
         let is_small = self.exchange().is_some_and(|exchange| !exchange.is_planned());
+        let (is_fast, fast_bytes_per_s) =
+            (parts.mail.channels.is_fast(), parts.mail.channels.fast_bytes_per_s());
         let conditions =
-            Conditions { link_is_fast: parts.mail.channels.is_fast().unwrap_or(is_small), can_report };
+            Conditions { link_is_fast: is_fast.unwrap_or(is_small), fast_bytes_per_s, can_report };
         let mut worked = false;
         if let Some(exchange) = self.exchange_mut() {
             let outcome = exchange.work(parts.workspace, conditions);
