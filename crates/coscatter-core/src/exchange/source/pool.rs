@@ -5,7 +5,7 @@
 
 use crate::combine::{Accumulator, Entry};
 use crate::exchange::message::{Extent, Span};
-use crate::model::{Malformed, Region};
+use crate::model::{Malformed, Region, cpu};
 use std::sync::Arc;
 
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
@@ -119,6 +119,20 @@ impl Pool {
     pub fn prefetch(&mut self, spans: &[Span]) {
         if let Some(span) = spans.first() {
             Accumulator::prefetch(self.entries(span.extent));
+        }
+    }
+
+    /// Starts to fetch as much room as `written` took: behind it and, if it began a page, in one that will soon be begun.
+    #[inline(always)]
+    pub fn prefetch_after(&self, written: Extent) {
+        const PAGES_AHEAD: usize = 4;
+        let (start, end) = (written.start as usize, (written.start + written.len) as usize);
+        let fresh =
+            start.is_multiple_of(1 << self.shift).then_some((self.pages.len() + PAGES_AHEAD) << self.shift);
+        for first in fresh.into_iter().chain(Some(end).filter(|end| !end.is_multiple_of(1 << self.shift))) {
+            for at in (0..written.len as usize * size_of::<Entry>()).step_by(64) {
+                cpu::prefetch::<{ cpu::LATER }, u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
+            }
         }
     }
 

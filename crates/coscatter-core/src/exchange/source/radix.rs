@@ -130,6 +130,9 @@ impl Radix {
         };
         self.cursors[partition] -= BUFFER_ENTRIES as u32;
         write_lines(simd, &self.buffers[partition], pool.entries(to), self.bypasses_cache);
+        if !self.bypasses_cache {
+            pool.prefetch_after(to);
+        }
         true
     }
 
