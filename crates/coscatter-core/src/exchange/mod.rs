@@ -131,7 +131,7 @@ impl Routed {
             (context.spec.digest() ^ u64::from(context.routes.is_direct())).to_le_bytes(),
         );
         let mut outbox = Outbox::new(context, encode(&topic), buffers);
-        outbox.stats.sweeps = context.sweeps().into();
+        (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
         outbox.stats.hot_ranges = context.routes.moved_from(context.me());
         let (loans, tally) = (Loans::new(context), Tally::new(context));
         Routed { loans, aggregator: Aggregator::default(), merger: Merger::default(), tally, outbox, topic }
@@ -189,6 +189,7 @@ impl Exchange {
                 (writes, passes, narrowings, entries_sorted);
             self.source.reroute(stats);
             self.owner.reroute(&self.context);
+            self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
         // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
         self.routed.tally.work(&self.context, &mut self.routed.outbox, false);
