@@ -35,10 +35,14 @@ pub(super) fn needs_plan(context: &Context, routed: &[(Span, Rank)], fast_bytes_
     let is_local = routed.iter().all(|&(_, merger)| hosts_apart(merger) <= 1);
     let sharers = if is_local { topology.size().min(4 * near) } else { topology.size() };
     let mut loads = BTreeMap::<_, usize>::new();
-    routed.iter().filter(|(_, merger)| *merger != context.me()).any(|&(span, merger)| {
+    routed.iter().any(|&(span, merger)| {
         let host = topology.host(merger);
-        let (place, share) =
-            if host == context.host { (Some(merger), for_merger / near) } else { (None, for_link / sharers) };
+        // Other input counts against this host's link too. So a hot host's own ranks are sampled, as the rest are.
+        let (place, share) = match is_local && host == context.host {
+            true if merger == context.me() => return false,
+            true => (Some(merger), for_merger / near),
+            false => (None, for_link / sharers),
+        };
         let load = loads.entry((host, place)).or_default();
         *load += span.extent.len as usize;
         *load > share
