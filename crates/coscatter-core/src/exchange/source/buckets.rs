@@ -10,7 +10,7 @@ use crate::exchange::message::{Extent, Span};
 use crate::plan::Bucket;
 
 /// Combining costs about as much as moving an entry does, so it must leave under a third.
-const LEAST_REPEATS: usize = 3;
+pub(super) const LEAST_REPEATS: usize = 3;
 const FEWEST_COMBINED: usize = 64;
 /// The most entries in which repeats are looked for, before they are counted.
 const GLANCE: usize = 256;

@@ -4,6 +4,7 @@
 //! overload a link together, whatever each of them writes, and a plan for the others need not know of them.
 //! journal/small-rounds.md has the figures.
 
+use super::buckets::LEAST_REPEATS;
 use crate::combine::Entry;
 use crate::exchange::context::Context;
 use crate::exchange::message::Span;
@@ -44,7 +45,8 @@ pub(super) fn needs_plan(context: &Context, routed: &[(Span, Rank)], fast_bytes_
             false => (None, for_link / sharers),
         };
         let load = loads.entry((host, place)).or_default();
-        *load += span.extent.len as usize;
+        // What stays with this rank is never combined. In other ranks' lots, the same hot cells would be.
+        *load += span.extent.len as usize / if merger == context.me() { LEAST_REPEATS } else { 1 };
         *load > share
     })
 }
