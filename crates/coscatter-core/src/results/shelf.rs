@@ -65,7 +65,7 @@ impl Shelf {
         self.disk.push_back(DiskRequest::Append(id, record));
     }
 
-    /// This rank begins to store a block. The partner, if there is to be a copy, needs the first index too.
+    /// This rank has called a round. The partner, if there is to be a copy, needs the first index too.
     pub fn called(&mut self, mail: &mut Mail, partner: Option<Rank>, id: BlockId, first_index: u64) {
         self.index(id, first_index);
         if let Some(partner) = partner {

@@ -2,7 +2,7 @@
 
 use super::{Current, Letter, Parts, Stage};
 use crate::exchange::ToStore;
-use crate::model::{BlockId, Bug, Fault, Rank};
+use crate::model::{BlockId, Bug, Durability, Fault, Rank};
 use crate::results::Label;
 use std::collections::BTreeSet;
 
@@ -29,16 +29,18 @@ impl Current {
         BlockId { round: self.round, epoch: self.epoch, owner }
     }
 
-    /// Begins the files of this rank's block and of its wards' copies. The first index goes with the first pieces.
+    /// The first index stays with the block, and with its copy.
+    pub(super) fn count_from(&mut self, parts: &mut Parts, first_index: u64) {
+        let (me, is_stored) = (self.settings.rank, self.settings.terms.durability == Durability::Stored);
+        let partner = self.roster.topology().partner(me).filter(|_| is_stored);
+        parts.shelf.called(parts.mail, partner, self.block_id(me), first_index);
+        self.first_index = first_index;
+    }
+
+    /// Begins the files of this rank's block and of its wards' copies.
     fn label_blocks(&self, parts: &mut Parts) -> Option<BTreeSet<BlockId>> {
         let (me, memory, (spec, layout)) =
             (self.settings.rank, parts.commit.memory_for_label(), self.exchange()?.call());
-        parts.shelf.called(
-            parts.mail,
-            self.roster.topology().partner(me),
-            self.block_id(me),
-            self.first_index,
-        );
         let begin = |owner| {
             let label = Label { spec, values: layout.values_of(owner), memory: memory.clone() };
             parts.shelf.begin(self.block_id(owner), &label);

@@ -151,7 +151,7 @@ impl Current {
             Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
             Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
             Some(Call::Scatter { spec, layout, input }) => {
-                self.first_index = input.writes().first_index;
+                self.count_from(parts, input.writes().first_index);
                 let (job, call) = (
                     (&self.settings, self.roster.clone()),
                     (Deposit { spec, layout, input }, self.may_start_early),
