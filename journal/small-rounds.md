@@ -1,5 +1,78 @@
 # Small rounds
 
+**A rank sets off without a plan if no link would take long, were all ranks to write as it does** (`exchange/source/early.rs`).
+It samples only if it then needs a plan. Its caller drives the round, and spins, for up to 12 ms. Each round is still agreed in the log.
+
+## Where the bars stand
+
+Milliseconds on a quiet virtual machine with 32 AMD cores: the median, and in brackets `p99_s`, which for 100 steps or fewer is the worst.
+*Before* is e747955, raced in the same run. The bars are multiples of MPI's time.
+
+| `bench/run` | steps | before | after | MPI | multiple | bar |
+|---|--:|--:|--:|--:|--:|--:|
+| `8x2 0 storm 1e5 5e6`, bare | 80 | 13.2 (24) | 7.9 (25) | direct 5.3 (19) | **1.49** | 1 |
+| `8x2 0 storm 1e3 5e4`, bare | 250 | 0.92 (5.9) | 0.86 (7.5) | host 0.46 (9.9) | **1.87** | 1.5 |
+| the same, stored | 250 | 1.19 (7.0) | 1.10 (6.6) | host 0.46 (9.9) | 2.39 | 2.5 |
+| `1x32 0 storm 1e3 5e4`, bare | 200 | 0.79 (1.7) | 0.70 (9.1) | direct 0.25 (19) | **2.8** | 2.5 |
+| `64x4 0 halo 1e3 5e5`, bare | 30 | 11.0 (14) | 11.0 (20) | local 7.1 (16) | 1.55 | 2 |
+
+Three are missed. The stored row and `1x32` lie near their bars: an earlier run of nearly the same code gave 2.39 and 2.5, and one before that 2.7 and 2.6.
+The slowest 1% take about ten times the median, and MPI's do too. We have not found out why.
+
+100 writes a rank into 4.8e8 cells took 1.31 ms bare and 1.99 stored, against 0.90 and 1.29 into 5e4. That is 1.5 times, and the bar is 2
+(`bench/run 8x2 0 storm 1e2 5e4 200 coscatter coscatter-bare coscatter-vast coscatter-vast-bare`, with the first version of the rule).
+
+## Where the time goes
+
+From a record of every frame and turn, patched in. Microseconds from the first call until the last rank gets there, as medians over rounds, all bare:
+
+| | 8x2, 1e3 | 8x2, 1e5 | 64x4, halo |
+|---|--:|--:|--:|
+| called | 36 | 26 | 3,220 |
+| handed its pages over | 166 | 2,150 | 3,370 |
+| has all its entries | 400 | 5,990 | 6,730 |
+| voted | 458 | 6,570 | 6,890 |
+| rank 0 has a majority of the log | 681 | 6,750 | 7,230 |
+| returned | 885 | 7,000 | 11,170 |
+
+- **At 1e3 the exchange takes MPI's whole time, and the commit as long again.** That is four hops between hosts and two within one, and rank 0 writes to eleven sockets in turn, at 10 µs each.
+  The profile is flat, since everything is cold: no function of the first pass takes a seventh of it, and the allocator takes over a quarter. The bar needs a commit of fewer hops, which we did not build.
+- **At 1e5** the median rank votes at 5.4 ms and the last at 6.6. The yardstick then copies the block, for about a millisecond that MPI does not spend.
+- **With eight ranks a core,** entering and leaving take 7 of the 11 ms.
+
+## The rule
+
+Each rank has a share of what a link takes while a plan is made: 8,192 entries on a slow or unmeasured link, and 12 ms at the measured rate on a fast one, up to 524,288.
+The shares add up, so the ranks that set off cannot overload a link together. Input that stays within the next host on either side gets a larger share, since few ranks can claim it.
+Early pages are lent like any others. They are copied only if a plan then moves something, because their readers may not have heard of it.
+
+The price is skew on fast links. On storm at 1e5 the busiest link takes 1.4 to 1.7 times the mean, where a plan gives 1.05. The round is still shorter: 12.6 ms against 14.0 at 2,500 Mbit/s,
+and 11.0 against 13.3 at 5,000. At 1,000 Mbit/s there is a plan as before. So a jump is caught in its own round only where that saves time.
+
+| option, on `8x2 0 storm 1e5 5e6` | ms | multiple of mpi-direct |
+|---|--:|--:|
+| always a plan, and the engine's thread sleeps between messages | 13.2 to 14.2 | 1.9 to 2.5 |
+| always a plan, and the caller drives | 9.6 | 1.75 |
+| never a plan, and the thread sleeps | 9.6 to 13.0 | 1.5 to 1.75 |
+| 5 ms of a fast link, and the thread sleeps: only some ranks set off, and what they send is void | 16.1 | 2.2 |
+| a hot owner counts its own entries in full, and alone calls for a plan (5b951af, mended in 5facedd) | 11.3 to 11.6 | 1.7 to 1.9 |
+| **the rule, and the caller drives** | 7.8 to 7.9 | 1.5 |
+
+A round in which only some ranks set off is the worst, so the rule must give ranks with like input the same answer.
+
+## What else was tried
+
+- **Leaving a rank's own host out of the rule** (2649258, mended in 5b951af). A hot host's ranks then set off unsampled. At 64 hosts its link took 1.13 to 1.17 times the mean; now it takes 1.08.
+- **Sending the first index with the first pieces** (2649258, removed in fa1eb38) saves a stored round one write to a socket, too little to show in its time.
+  The simulator's scene of a twin that begins its old epoch late then no longer reached that epoch. We did not find out why.
+- **Fetching pages before they are written** took the vector loops of the first pass at 1e5 from 850 µs to 660. Kept.
+- **One code generation unit** gained 3% at 1e3. Not kept, for the longer build.
+- **Not tried:** leaving out the totals where every merger has heard from every host, which costs rank 0 70 µs, and overlapping the log's round trip with the votes.
+
+# Earlier: the first data path
+
+The head start that follows has been replaced by the rule above.
+
 A round of 1,000 writes a rank moves next to nothing, so its time is a chain of messages. At first there were about
 14: the survey up the tree, the plan down, the exchange, the votes up, the log, and the outcome down. The bars are 3 times the
 best MPI's time when bare, and 5 times when stored.
