@@ -27,6 +27,7 @@ mod tally;
 mod tests;
 #[cfg(test)]
 mod timing;
+mod views;
 
 pub use cargo::Cargo;
 pub(crate) use context::Trouble;
@@ -50,15 +51,17 @@ use merger::{Merger, Tools};
 use message::{Handoff, Header, Message, list, take_record};
 use outbox::Outbox;
 use owner::Owner;
-use source::{Buffer, MOST_COMPONENTS, Source};
+use source::{Kept, MOST_COMPONENTS, Source};
 use std::sync::Arc;
 use tally::{Step, Tally};
+use views::Views;
 
 /// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
 pub(crate) struct Workspace {
     pub pool: Arc<Region>,
     messages: Buffers,
-    buffers: Vec<Buffer>,
+    source: Kept,
+    views: Views,
     accumulators: Accumulators,
     pub recycler: Recycler,
 }
@@ -68,7 +71,8 @@ impl Workspace {
         Workspace {
             pool,
             messages,
-            buffers: Vec::new(),
+            source: Kept::default(),
+            views: Views::default(),
             accumulators: Accumulators::default(),
             recycler: Recycler::default(),
         }
@@ -159,7 +163,7 @@ impl Exchange {
         deposit.check(settings.terms.size)?;
         let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
         workspace.accumulators.prepare(&context);
-        let memory = (workspace.pool.clone(), &mut workspace.buffers);
+        let memory = (workspace.pool.clone(), &mut workspace.source);
         Ok(Exchange {
             source: Source::new(&context, (name.1, deposit.input, may_start_early), memory),
             routed: Routed::new(&context, name, workspace.messages.clone()),
@@ -207,6 +211,11 @@ impl Exchange {
 
     pub fn call(&self) -> (Spec, &Layout) {
         (self.context.spec, self.context.routes.tiling.layout())
+    }
+
+    /// The cells of each block that a sweep has.
+    pub fn sweep_cells(&self) -> u64 {
+        self.context.routes.tiling.sweep_values().div_ceil(self.call().1.components().into())
     }
 
     /// Takes in a message, without its address. A sender of this host comes with its pool.
@@ -353,7 +362,8 @@ impl Exchange {
 
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
-        self.source.into_buffers().into_iter().for_each(|buffers| workspace.buffers = buffers);
+        self.source.end(&mut workspace.source);
+        self.routed.loans.end(&mut workspace.views);
         self.routed.outbox.stats
     }
 }

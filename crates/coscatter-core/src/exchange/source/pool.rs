@@ -3,6 +3,7 @@
 //! Invariant: each entry of a page in use is either held by the source or lent to one reader. A lent entry is
 //! never written, and a page is used again only when all its entries have come back.
 
+use super::stripes::{Claims, Stripes};
 use crate::combine::{Accumulator, Entry};
 use crate::exchange::message::{Extent, Span};
 use crate::model::{Malformed, Region, cpu};
@@ -11,6 +12,9 @@ use std::sync::Arc;
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
 const SMALL_PAGED_BYTES: usize = 4 << 20;
 
+const MOST_ENTRIES: usize = u32::MAX as usize / 2;
+const LEAF_PAGES: usize = 1024;
+
 #[derive(Clone, Copy, Default)]
 struct Page {
     /// The entries that are held or lent, and those of them that are lent.
@@ -18,57 +22,93 @@ struct Page {
     lent: u32,
     /// For whoever chains pages together.
     link: u32,
+    /// The seat whose stripe it lies in.
+    arena: u32,
 }
 
 pub(super) struct Pool {
     region: Arc<Region>,
     shift: u32,
-    /// Those that have been used in this round. They begin at the front, so small rounds touch little memory.
-    pages: Vec<Page>,
+    /// A table of two levels, so that a small round pays only for the pages that it uses, however far apart they lie.
+    pages: Vec<Vec<Page>>,
+    stripes: Stripes,
     most_pages: usize,
-    free: Vec<u32>,
+    used_pages: usize,
+    /// The last reader for whom there was no page.
+    starved: usize,
     lent_extents: usize,
 }
 
 impl Pool {
     /// The entries that `region` can hold.
     pub fn capacity(region: &Region) -> usize {
-        (region.bytes() / size_of::<Entry>()).min(u32::MAX as usize / 2)
+        (region.bytes() / size_of::<Entry>()).min(MOST_ENTRIES)
     }
 
     /// Takes over the whole region. No earlier round can commit any more, so nobody needs what it held.
-    pub fn new(region: Arc<Region>, page_entries: usize) -> Pool {
+    ///
+    /// The `readers` are the claims of the last round, and the number of seats.
+    pub fn new(
+        region: Arc<Region>,
+        (page_entries, input_entries): (usize, usize),
+        readers: (Claims, usize),
+    ) -> Pool {
         debug_assert!(page_entries.is_power_of_two());
         let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(&region) / page_entries);
-        Pool { region, shift, pages: Vec::new(), most_pages, free: Vec::new(), lent_extents: 0 }
+        let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
+        let pool_bytes = region.bytes().min(bytes(MOST_ENTRIES));
+        let stripes = Stripes::new(readers, [pool_bytes, bytes(page_entries), bytes(input_entries)]);
+        let pages = vec![Vec::new(); most_pages.div_ceil(LEAF_PAGES)];
+        Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
+    }
+
+    /// Who has which stripe, for the next round.
+    pub fn into_claims(self) -> Claims {
+        self.stripes.claims
     }
 
     pub fn page_entries(&self) -> u32 {
         1 << self.shift
     }
 
-    /// A whole page, which remembers `link`.
-    pub fn allocate(&mut self, link: u32) -> Option<Extent> {
-        let number = self.free.pop().or_else(|| {
-            let fresh = Some(self.pages.len()).filter(|&fresh| fresh < self.most_pages)?;
-            self.pages.push(Page::default());
-            let bytes = (self.pages.len() << self.shift) * size_of::<Entry>();
-            if bytes > SMALL_PAGED_BYTES {
-                self.region.prefer_huge_pages(bytes);
-            }
-            Some(fresh as u32)
-        })?;
-        self.pages[number as usize] = Page { live: self.page_entries(), lent: 0, link };
-        Some(Extent { start: number << self.shift, len: self.page_entries() })
+    /// A whole page for the reader in `seat`, which remembers `link`.
+    pub fn allocate(&mut self, seat: usize, link: u32) -> Option<Extent> {
+        let Some((number, arena)) = self.stripes.take(seat) else {
+            self.starved = seat;
+            return None;
+        };
+        self.used_pages += 1;
+        if let Some(bytes) =
+            self.stripes.huge_bytes(self.bytes()).filter(|_| self.bytes() > SMALL_PAGED_BYTES)
+        {
+            self.region.prefer_huge_pages(bytes);
+        }
+        let (len, at) = (self.page_entries(), number as usize % LEAF_PAGES);
+        let leaf = &mut self.pages[number as usize / LEAF_PAGES];
+        leaf.resize(leaf.len().max(at + 1), Page::default());
+        leaf[at] = Page { live: len, lent: 0, link, arena: arena as u32 };
+        Some(Extent { start: number << self.shift, len })
     }
 
+    /// The page that holds entry `at`, unless it has never been used.
+    fn page(&mut self, at: u32) -> Option<&mut Page> {
+        let number = (at >> self.shift) as usize;
+        self.pages.get_mut(number / LEAF_PAGES)?.get_mut(number % LEAF_PAGES)
+    }
+
+    fn held(&mut self, at: u32) -> &mut Page {
+        self.page(at).expect("the source holds only what was allocated")
+    }
+
+    /// At least so many pages can be had while nothing is lent. Each stripe may lose one at its end.
     pub fn free_pages(&self) -> usize {
-        self.most_pages - self.pages.len() + self.free.len()
+        (self.most_pages - self.used_pages).saturating_sub(self.stripes.count())
     }
 
     /// The same entries in a page of their own. The old ones stay as they are.
     pub fn copy(&mut self, from: Extent) -> Option<Extent> {
-        let (mut page, entries) = (self.allocate(0)?, self.entries(from).to_vec());
+        let seat = self.held(from.start).arena as usize;
+        let (mut page, entries) = (self.allocate(seat, 0)?, self.entries(from).to_vec());
         let to = page.split_off(from.len);
         self.release(page);
         self.entries(to).copy_from_slice(&entries);
@@ -76,31 +116,39 @@ impl Pool {
     }
 
     /// The link of the page that holds entry `at`.
-    pub fn link(&self, at: u32) -> u32 {
-        self.pages[(at >> self.shift) as usize].link
+    pub fn link(&mut self, at: u32) -> u32 {
+        self.held(at).link
     }
 
     /// Frees entries that the source holds.
     pub fn release(&mut self, extent: Extent) {
         if extent.len > 0 {
-            let number = extent.start >> self.shift;
-            let page = &mut self.pages[number as usize];
+            let page = self.held(extent.start);
             debug_assert!(page.live >= page.lent + extent.len, "only what is held is released");
             page.live -= extent.len;
-            self.free.extend((page.live == 0).then_some(number));
+            if let Page { live: 0, arena, .. } = *page {
+                self.stripes.free(extent.start >> self.shift, arena as usize);
+                self.used_pages -= 1;
+            }
         }
     }
 
     /// Freezes entries until their reader gives them back.
     pub fn lend(&mut self, extent: Extent) {
-        self.pages[(extent.start >> self.shift) as usize].lent += extent.len;
+        let page = self.held(extent.start);
+        page.lent += extent.len;
+        let arena = page.arena as usize;
+        self.stripes.count_lent(arena, 1);
         self.lent_extents += 1;
     }
 
     pub fn take_back(&mut self, extent: Extent) -> Result<(), Malformed> {
-        let page = self.pages.get_mut((extent.start >> self.shift) as usize);
-        let page = page.filter(|page| (1..=page.lent).contains(&extent.len) && self.lent_extents > 0);
-        page.ok_or(Malformed("entries came back that were not lent"))?.lent -= extent.len;
+        let has_lent = self.lent_extents > 0;
+        let page = self.page(extent.start).filter(|page| (1..=page.lent).contains(&extent.len) && has_lent);
+        let page = page.ok_or(Malformed("entries came back that were not lent"))?;
+        page.lent -= extent.len;
+        let arena = page.arena as usize;
+        self.stripes.count_lent(arena, -1);
         self.lent_extents -= 1;
         self.release(extent);
         Ok(())
@@ -110,14 +158,14 @@ impl Pool {
         self.lent_extents
     }
 
-    /// Whether less than a sixteenth of the pages are free.
-    pub fn is_nearly_full(&self) -> bool {
-        self.pages.len() - self.free.len() > self.most_pages - self.most_pages / 16
+    /// Whether the last reader who had no page still has few, and will get more back.
+    pub fn is_refilling(&self) -> bool {
+        self.stripes.is_refilling(self.starved)
     }
 
     /// The memory of the pages in use.
     pub fn bytes(&self) -> usize {
-        ((self.pages.len() - self.free.len()) << self.shift) * size_of::<Entry>()
+        (self.used_pages << self.shift) * size_of::<Entry>()
     }
 
     /// Starts to fetch the first of some spans that the source holds.
@@ -132,8 +180,7 @@ impl Pool {
     pub fn prefetch_after(&self, written: Extent) {
         const PAGES_AHEAD: usize = 4;
         let (start, end) = (written.start as usize, (written.start + written.len) as usize);
-        let fresh =
-            start.is_multiple_of(1 << self.shift).then_some((self.pages.len() + PAGES_AHEAD) << self.shift);
+        let fresh = start.is_multiple_of(1 << self.shift).then_some(start + (PAGES_AHEAD << self.shift));
         for first in fresh.into_iter().chain(Some(end).filter(|end| !end.is_multiple_of(1 << self.shift))) {
             for at in (0..written.len as usize * size_of::<Entry>()).step_by(64) {
                 cpu::prefetch::<{ cpu::LATER }, u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
