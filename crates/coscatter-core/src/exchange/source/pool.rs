@@ -183,7 +183,7 @@ impl Pool {
         let fresh = start.is_multiple_of(1 << self.shift).then_some(start + (PAGES_AHEAD << self.shift));
         for first in fresh.into_iter().chain(Some(end).filter(|end| !end.is_multiple_of(1 << self.shift))) {
             for at in (0..written.len as usize * size_of::<Entry>()).step_by(64) {
-                cpu::prefetch::<{ cpu::LATER }, u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
+                cpu::prefetch::<u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
             }
         }
     }
