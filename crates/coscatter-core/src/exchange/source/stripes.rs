@@ -109,6 +109,10 @@ impl Stripes {
         self.reach_bytes = self.reach_bytes.max(end);
     }
 
+    pub fn count(&self) -> usize {
+        self.is_open.len()
+    }
+
     fn are_huge(&self) -> bool {
         self.stripe_bytes == HUGE_PAGE_BYTES
     }

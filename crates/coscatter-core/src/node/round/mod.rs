@@ -145,6 +145,8 @@ impl Current {
         let rank = self.settings.rank;
         parts.commit.called(parts.mail.now);
         self.meter.start(parts.mail);
+        // Data may leave before there is a plan, and in some rounds none comes.
+        parts.mail.channels.begin_round(parts.mail.now);
         self.stage = Stage::Waiting;
         match call {
             None => self.refuse(parts, Fault::GaveUp { rank }),
@@ -203,8 +205,10 @@ impl Current {
         let (rank, can_report) = (self.settings.rank, parts.commit.can_report(parts.mail));
         // On an unknown link, a round that is large enough for a plan saves bytes, and a small one time.
         let is_small = self.exchange().is_some_and(|exchange| !exchange.is_planned());
+        let (is_fast, fast_bytes_per_s) =
+            (parts.mail.channels.is_fast(), parts.mail.channels.fast_bytes_per_s());
         let conditions =
-            Conditions { link_is_fast: parts.mail.channels.is_fast().unwrap_or(is_small), can_report };
+            Conditions { link_is_fast: is_fast.unwrap_or(is_small), fast_bytes_per_s, can_report };
         let mut worked = false;
         if let Some(exchange) = self.exchange_mut() {
             let outcome = exchange.work(parts.workspace, conditions);
