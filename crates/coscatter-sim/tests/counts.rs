@@ -32,12 +32,13 @@ impl Job {
     }
 }
 
+fn share_control(counts: &Counts, a: usize, b: usize) -> bool {
+    counts.are_joined_by_tree(a, b) || counts.both_vote(a, b)
+}
+
 /// The few hosts with which one works in every round: by the tree, as voters, or for the copies of their blocks.
 fn are_always_in_touch(counts: &Counts, a: usize, b: usize) -> bool {
-    counts.are_joined_by_tree(a, b)
-        || counts.both_vote(a, b)
-        || counts.keeps_copy(a, b)
-        || counts.keeps_copy(b, a)
+    share_control(counts, a, b) || counts.keeps_copy(a, b) || counts.keeps_copy(b, a)
 }
 
 /// Only the copy of a block may be empty, since its partner must store it. All else answers entries, or follows the tree.
@@ -45,16 +46,15 @@ fn nobody_says_that_it_has_nothing(counts: &Counts) {
     let sent = |from, to, cargo| counts.traffic.frames.contains_key(&(from, to, Purpose::Exchange(cargo)));
     let has_sent_any = |from, to| counts.traffic.purposes(from, to).any(|it| it != Purpose::Acknowledgement);
     for (&(from, to, purpose), &frames) in &counts.traffic.frames {
+        let is_one_for_each_copy = counts.keeps_copy(to, from) && frames <= counts.ranks_each() as u64;
         let has_reason = match purpose {
             Purpose::Exchange(Cargo::Entries | Cargo::Results) => true,
-            Purpose::Exchange(Cargo::Nothing) => {
-                counts.keeps_copy(to, from) && frames <= counts.ranks_each() as u64
-            }
+            Purpose::Exchange(Cargo::Nothing) => is_one_for_each_copy,
             Purpose::Exchange(Cargo::Credit) => sent(to, from, Cargo::Entries),
             Purpose::Exchange(Cargo::Counts) => counts.are_joined_by_tree(from, to),
             Purpose::Exchange(Cargo::Pages) => false,
-            Purpose::Control => are_always_in_touch(counts, from, to),
-            Purpose::Acknowledgement => has_sent_any(to, from) || are_always_in_touch(counts, from, to),
+            Purpose::Control => share_control(counts, from, to) || is_one_for_each_copy,
+            Purpose::Acknowledgement => has_sent_any(to, from) || share_control(counts, from, to),
         };
         assert!(has_reason, "host {from} sent host {to} {frames} frames of {purpose:?}: {counts}");
     }
@@ -118,7 +118,7 @@ fn costs_follow_what_moves_at_1000_hosts() {
 #[test]
 #[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
 fn costs_follow_what_moves_and_jumps_are_caught_at_1000_hosts_of_two() {
-    costs_follow_what_moves((1000, 2), &[(40_000, 5000)]);
+    costs_follow_what_moves((1000, 2), &[(40_000, 5000), (60_000, 10_000)]);
 }
 
 /// The sizes that miss 1.15 times the mean, as they were asserted until they failed.

@@ -226,6 +226,10 @@ impl Judge {
                 ensure!(has_cause || !is_first, "round {round}: {outcome:?}: it failed without cause");
                 continue;
             }
+            ensure!(
+                matches!(outcome, Outcome::Failed(_)) || !self.outcasts.has_heard_fail(round, pid),
+                "promise 4: rank {rank} hears {outcome:?} of round {round}, and has heard it fail"
+            );
             if self.is_news((pid, rank), round, &outcome)? {
                 self.justify(round, &outcome, roster.topology())
                     .with_context(|| format!("round {round}: {outcome:?}"))?;
@@ -300,6 +304,9 @@ impl Judge {
             let lacking = topology.ranks().find(|rank| calls.get(rank).is_none_or(|(_, call)| !wanted(call)));
             lacking.map_or(Ok(()), |rank| bail!("promise 5: rank {rank} made no such call"))
         };
+        let is_disowned = calls.values().any(|(pid, _)| self.outcasts.has_heard_fail(round, *pid));
+        let is_failure = matches!(outcome, Outcome::Failed(_));
+        ensure!(is_failure || !is_disowned, "promise 4: it has the call of a process that heard it fail");
         let record = match outcome {
             Outcome::Committed(record) => record,
             Outcome::Closed => {
@@ -312,8 +319,6 @@ impl Judge {
                 return Ok(());
             }
         };
-        let is_disowned = calls.values().any(|(pid, _)| self.outcasts.has_heard_fail(round, *pid));
-        ensure!(!is_disowned, "promise 4: it has the writes of a process that heard it fail");
         all(&|call| matches!(call, Submission::Scatter(spec, _) if *spec == record.spec))?;
         let batches = calls.values().filter_map(|(_, call)| match call {
             Submission::Scatter(_, batch) => Some(batch),

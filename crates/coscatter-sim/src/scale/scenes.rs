@@ -6,6 +6,7 @@ use crate::Options;
 use crate::agenda::Pid;
 use crate::disk::Health;
 use crate::job::Exit;
+use crate::judge::Submission;
 use crate::umpire::{Ending, Umpire};
 use coscatter_core::model::{Ledger, Outcome, Record, Stop};
 
@@ -283,6 +284,28 @@ fn a_commit_of_writes_that_a_replaced_majority_heard_fail_is_caught() {
     forged.push(Outcome::Committed(Record { round: earlier.decided().next(), ..record }), 2);
     let error = job.judge.heard((2, Rank(2)), [&earlier, &forged], &roster).unwrap_err();
     assert!(format!("{error:#}").contains("heard it fail"), "{error:#}");
+}
+
+#[test]
+fn a_close_with_the_calls_that_a_replaced_majority_heard_fail_is_caught() {
+    let Trial { mut job } = leave_a_replaced_majority_ahead();
+    let (earlier, roster) =
+        (job.processes[2].caller.ledger.clone(), job.processes[2].roster.clone().unwrap());
+    let mut forged = Ledger::clone(&earlier);
+    forged.push(Outcome::Closed, 2);
+    (0..3).for_each(|pid| job.judge.called(pid, Rank(pid as u32), forged.decided(), Submission::Close));
+    let error = job.judge.heard((2, Rank(2)), [&earlier, &forged], &roster).unwrap_err();
+    assert!(format!("{error:#}").contains("heard it fail"), "{error:#}");
+}
+
+#[test]
+fn a_replaced_process_that_hears_a_round_fail_and_then_commit_is_caught() {
+    let mut trial = leave_a_replaced_majority_ahead();
+    trial.commit(Round(5)).unwrap();
+    let Trial { mut job } = trial;
+    let (old, jobs) = (&job.processes[0], &job.processes[2].caller.ledger);
+    let heard = job.judge.heard((0, Rank(0)), [&old.caller.ledger, jobs], old.roster.as_ref().unwrap());
+    assert!(format!("{:#}", heard.unwrap_err()).contains("heard it fail"));
 }
 
 #[test]
