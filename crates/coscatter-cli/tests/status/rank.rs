@@ -6,6 +6,8 @@
 use crate::common::eventually;
 use coscatter::{Config, Layout, Options, Sum, World};
 use std::alloc::{self, GlobalAlloc, System};
+use std::backtrace::Backtrace;
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -47,7 +49,7 @@ fn value(cell: u64) -> u64 {
 
 static DISK_HANGS: AtomicBool = AtomicBool::new(false);
 
-/// Only root can hang a real disk. This stops the store's thread where it takes a buffer for a
+/// Only root can hang a real disk. This stops the store's thread where it takes memory for a
 /// block's file, and lets it go on saving the log.
 #[global_allocator]
 static ALLOCATOR: HangingDisk = HangingDisk;
@@ -56,7 +58,7 @@ struct HangingDisk;
 // SAFETY: all is passed on to the system's allocator.
 unsafe impl GlobalAlloc for HangingDisk {
     unsafe fn alloc(&self, layout: alloc::Layout) -> *mut u8 {
-        while layout.size() >= 32 << 10 && DISK_HANGS.load(Ordering::SeqCst) && is_store_thread() {
+        while DISK_HANGS.load(Ordering::SeqCst) && is_at_a_blocks_file() {
             thread::sleep(Duration::from_secs(1));
         }
         // SAFETY: the caller's promises are the same.
@@ -69,6 +71,14 @@ unsafe impl GlobalAlloc for HangingDisk {
     }
 }
 
-fn is_store_thread() -> bool {
-    fs::read("/proc/thread-self/comm").is_ok_and(|name| name == b"coscatter-store\n")
+/// Looking allocates too, and those allocations pass.
+fn is_at_a_blocks_file() -> bool {
+    thread_local!(static IS_LOOKING: Cell<bool> = const { Cell::new(false) });
+    if IS_LOOKING.replace(true) {
+        return false;
+    }
+    let is_store = fs::read("/proc/thread-self/comm").is_ok_and(|name| name == b"coscatter-store\n");
+    let is_there = is_store && Backtrace::force_capture().to_string().contains("store/files.rs");
+    IS_LOOKING.set(false);
+    is_there
 }
