@@ -336,6 +336,11 @@ impl Exchange {
         self.owner.to_store.pop_front()
     }
 
+    /// The entries that this rank has written and merged so far.
+    pub fn entries(&self) -> u64 {
+        self.routed.outbox.stats.writes + self.routed.outbox.stats.entries_merged
+    }
+
     /// Whether the caller's input is still needed.
     pub fn holds_input(&self) -> bool {
         self.source.holds_input()

@@ -48,6 +48,9 @@ pub struct Strain {
 }
 
 impl Strain {
+    /// If a rank with fewer entries than this takes long, it has waited for something else than its core or its link.
+    pub const FEWEST_ENTRIES: u64 = 16 << 10;
+
     fn from_fn(figure: impl Fn(fn(&Strain) -> f32) -> f32) -> Strain {
         Strain {
             reading: figure(|it| it.reading),

@@ -9,7 +9,7 @@ use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
 use crate::exchange::{Conditions, Deposit, Exchange, Findings, Intent, Report, Trouble, Workspace};
 use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
-use crate::plan::Balancer;
+use crate::plan::{Balancer, Strain};
 use crate::results::Shelf;
 use bytes::Bytes;
 use meter::Meter;
@@ -112,7 +112,8 @@ impl Current {
         if ledger.decided() == self.round && ledger.kept().last().is_some_and(|last| last.round == self.round)
         {
             (next.may_start_early, next.early) = (true, std::mem::take(&mut self.for_next));
-            if let Some(strain) = self.meter.strain() {
+            let is_large = self.exchange().is_some_and(|it| it.entries() >= Strain::FEWEST_ENTRIES);
+            if let Some(strain) = self.meter.strain().filter(|_| is_large) {
                 next.report.strains.add(self.roster.topology().host(self.settings.rank), strain);
             }
         }
