@@ -96,7 +96,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
-| [changed-tests](changed-tests.md) | Are the tests of the new data path as strict as those that they replaced? |
+| [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
 | [bugs-found](bugs-found.md) | Which bugs did the tests find, and how were they cured? |
 
 ## The data path up to 841e17a

@@ -12,7 +12,7 @@ weaker, and are strict again. Two sizes that fail are on record as misses. The m
 | A block too large (db44280) | In part: 2^50 cells now commit, and a test has that. | **No:** it had stopped asserting the rank, and any rank might be named. Now the owner of the largest block is, and that is asserted. |
 | A load without memory | No. | **No:** its empty block loaded sparsely, so nothing failed. Now the allocator refuses the block's values, and the load must be put off. |
 | Count 4 at 64 hosts and 2,000 writes (6b89ddb), and at 1,000 hosts and 10,000 (cfb0770) | **No.** | **No.** Both were taken out after they failed, at up to 1.20 and at 1.33 times the mean, against 1.15. The first went in a commit whose message does not say so. They are [misses](ending-an-exchange.md#the-four-counts), and are back as they were, in the ignored tests `known_miss_*`. |
-| Control frames to a partner's host (7651fce) | It knew only the tree and the voters. | **Wider:** a host may send control frames and bare acknowledgements to the hosts of its copies. It was already allowed a connection to those, and count 1 still bounds the frames. |
+| Control frames to a partner's host (7651fce) | It knew only the tree and the voters. | It had to be wider, since a block's first index now goes to its copy. But it allowed any number of frames, both ways. Now it is one for each copy, and acknowledgements are as they were. |
 
 **The mutant.** An aggregator that does not wait for the entries that it relays still gives the right answer: it only sends more
 messages, which is what relays are there to save. A test now counts them: at most one for each of 720 pairs of ranks, where the mutant sends 1,357.
@@ -34,3 +34,32 @@ The bound is as it was. These were found by adding up, not by a run that broke i
 **The weights can blame a sound host.** With a little less room for accumulators, `slow_cores_that_keep_up_with_their_link_move_nothing` failed: the
 [weights](weights.md) gave 0.54 to a host whose cores and link were like the others'. Smaller tiles were a wrong guess at the cause, since it also failed with
 the tiles as they were. The test is unchanged, and has passed since the merge of cca1b62, which changed the plan and the order of messages. The cause was not found.
+
+## A second review: the judge and the contract
+
+**Decision.** Another developer, who wrote none of the changes, held the simulator and docs/guarantees.md against 6707c7e. The proof about
+[a replaced majority](replaced-majority.md) stands. The judge had lost two checks with it, and has them again. The system does worse than before in four cases, listed last.
+
+| change | finding |
+|---|---|
+| A replaced majority's numbers (d5fa96d) | The proof is right: its run 3 is run 1 to one side and run 2 to the other, and the old guarantees fixed what each side does. They also allowed this history in words. So the old judge was wrong, and the new one does allow one history more. |
+| The same | **Too wide twice.** Such a process could hear a round fail and later commit, and a `close` could go through on a call that its maker had heard fail. The old judge refused both. Each has a test with a forged ledger, which failed first. |
+| The twin (ed59a39), the audit of copies (ef30d70), blocks, first indices and names in a partition | All stricter. |
+| The umpire's restart (589ec48) | As strict: the same reads follow one more commit, and the time limit does not start anew. |
+| A disk that gives a block in batches (3e8912b) | As strict. A block still waits once for the device, and each batch can fail. That later batches are read ahead is assumed, so no time of catching up is shown for a cold disk. |
+| Count 4 at 1,000 hosts and 60,000 writes | It was dropped in 7651fce, whose message does not say so. It is back. |
+
+### Where the system does worse than at 6707c7e
+
+| | before | now | did the old words allow it? |
+|---|---|---|---|
+| **Old disks after vetoes** (blight 3096). Staged with 6 ranks: back up the five voters, fail three rounds as *disk*, commit one that the sixth rank has not yet heard of, and restart the voters on the backups. | *Log lost.* | **The commit is lost unnoticed.** With one veto or none it always was. | Yes: it is beyond the tolerance. |
+| Several cuts leave two ranks no detour. | The round failed after about the timeout. | [10 s later.](suspicion.md) | They gave no time. |
+| A sandbox parts the local sockets of two ranks of a host. | They used TCP. | They are unreachable, until given other host names. | They were silent. |
+| Resident memory, as a scheduler adds it up. | All of a rank's counted against its bound. | Neighbours' pools don't, in promise 15 or in the outside check, so it can pass the bound. A dead rank's pool counts nowhere while neighbours hold it. | They did not say where a shared page counts. |
+
+The first is a trade, and it could be undone by one line in `Evidence::adopt`: a job whose failing disks hid several vetoes would then stop
+as *log lost* again. The disks look alike in both cases. To tell them apart, ranks would have to hear which vetoes went unsaved.
+
+Both corners of promise 11 lie within the old ones. The other new exceptions are on purpose, and in the changelog: a store of another
+job or format is refused, damaged files can stay on the disk, more worlds are bare, and an input that changes under a round can give wrong values.

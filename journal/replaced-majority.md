@@ -38,6 +38,6 @@ So the old judge alone can be met, but only by breaking a written promise in a r
 | Record no failure of a process whose successor has joined, once the log's tolerance was ever passed. | Too wide: one old process would do, and its writes could then commit unnoticed. |
 | **Record none of a process that later epochs have replaced, with most voters of its own roster, on other disks.** | Chosen (`judge/outcasts.rs`). It is the guarantees' own sentence. |
 
-Such a failure must still have a cause. A commit that such a process hears is judged as ever, and no commit may have the writes of a process that heard that
-round fail. `a_replaced_majority_commits_nothing_and_the_job_commits_under_the_numbers_that_it_failed` stages run 3, and
+Such a failure must still have a cause. A commit that such a process hears is judged as ever. No process that heard a round fail may hear it commit or close,
+or have its call in it. `a_replaced_majority_commits_nothing_and_the_job_commits_under_the_numbers_that_it_failed` stages run 3, and
 `a_commit_of_writes_that_a_replaced_majority_heard_fail_is_caught` shows that the rest still bites.

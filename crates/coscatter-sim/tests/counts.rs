@@ -41,7 +41,8 @@ fn are_always_in_touch(counts: &Counts, a: usize, b: usize) -> bool {
     share_control(counts, a, b) || counts.keeps_copy(a, b) || counts.keeps_copy(b, a)
 }
 
-/// Only the copy of a block may be empty, since its partner must store it. All else answers entries, or follows the tree.
+/// Only the copy of a block may be empty, since its partner must store it. Its first index goes there too.
+/// All else answers entries, or follows the tree.
 fn nobody_says_that_it_has_nothing(counts: &Counts) {
     let sent = |from, to, cargo| counts.traffic.frames.contains_key(&(from, to, Purpose::Exchange(cargo)));
     let has_sent_any = |from, to| counts.traffic.purposes(from, to).any(|it| it != Purpose::Acknowledgement);
