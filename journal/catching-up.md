@@ -88,4 +88,6 @@ known from the first batch, so a block that will be dense moves after 262,144 va
 - A rank with one ward has at most two holders, so it gains at most the overlap of two transfers and its disk. That was not timed with real processes.
 - A new epoch starts the fetch of a block from its beginning.
 - A store is verified at the start, and its rank's blocks are then read a second time.
-- A round itself still moves a sixteenth of a block to its dense array in one turn. The longest turn in the round that made the blocks of 3 GB took 390 ms, probably for that.
+- The longest turn in the round that made the blocks of 3 GB took 390 ms, probably to move a sixteenth of a block to its dense array. An owner now
+  foretells the size from its first sweeps, so an even block moves about a 128th. That was not timed again. A block that begins thin still moves a sixteenth,
+  and a sparse one with a hot stretch in its first sixteenth may become dense for nothing.

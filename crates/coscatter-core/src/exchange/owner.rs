@@ -19,6 +19,8 @@ use std::ops::Range;
 const PIECE_ENTRIES: usize = 7 << 10;
 /// From one entry for so many slots on, it is quicker to write a whole bucket than to look for the touched slots.
 const SLOTS_A_DENSE_ENTRY: usize = 4;
+/// A block's size is foretold only in its first sweeps, up to one in so many. By then a full one has become dense anyway.
+const FORETELLING_RATIO: u64 = 16;
 /// What stands for a piece in the conservation check, where entries have their sweep.
 const PIECES: u64 = u64::MAX;
 
@@ -40,6 +42,8 @@ pub(super) struct Owner {
     /// What has not come of the moved ranges of those blocks, in order, and the entries whose results have just come.
     moved: Vec<(Rank, Range<u64>)>,
     counted: u64,
+    /// The sweep of the latest bucket of its own block.
+    sweep: u32,
     is_stored: bool,
     run: Run,
     part: Run,
@@ -59,6 +63,7 @@ impl Owner {
             undelivered: Vec::new(),
             moved: Vec::new(),
             counted: 0,
+            sweep: 0,
             is_stored,
             run: Run::default(),
             part: Run::default(),
@@ -100,6 +105,7 @@ impl Owner {
             let at = self.undelivered.partition_point(|offsets| offsets.end <= offset);
             let untouched = std::mem::replace(&mut self.undelivered[at].start, offset + width as u64)..offset;
             self.send_untouched(context, outbox, untouched)?;
+            self.foretell(context, context.routes.tiling.sweep(bucket.position))?;
         }
         let (block, run) = self.block()?;
         if owner == context.me() && entries >= width / SLOTS_A_DENSE_ENTRY {
@@ -137,6 +143,18 @@ impl Owner {
                 return Ok(());
             }
         }
+    }
+
+    /// Tells the block, as a sweep begins, what the earlier ones promise. So it becomes dense while that is a short move.
+    fn foretell(&mut self, context: &Context, sweep: u32) -> Result<(), Malformed> {
+        let (tiling, is_new) = (&context.routes.tiling, sweep > self.sweep);
+        let (done, values) =
+            (u64::from(sweep) * tiling.sweep_values(), tiling.layout().values_of(context.me()));
+        self.sweep = self.sweep.max(sweep);
+        if is_new && done <= values / FORETELLING_RATIO {
+            self.block()?.0.expect_growth(values / done);
+        }
+        Ok(())
     }
 
     /// The merger has finished. So every rank has made this call, and even an empty block can be stored.

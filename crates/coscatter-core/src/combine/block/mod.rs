@@ -129,6 +129,12 @@ impl Block {
         (self.ty, self.len)
     }
 
+    /// Whether its values have moved to the dense array.
+    #[cfg(test)]
+    pub fn is_dense(&self) -> bool {
+        self.dense.get().is_some()
+    }
+
     /// Whether the inserted ranges leave no gap.
     pub fn is_covered(&self) -> bool {
         self.covered.get(&0).copied().unwrap_or(0) == self.len

@@ -122,3 +122,17 @@ fn an_aggregator_waits_for_what_it_relays_and_sends_that_with_its_own_in_one_mes
         assert!(messages <= running.pairs.len(), "{messages} messages, {} pairs", running.pairs.len());
     }
 }
+
+#[test]
+fn a_block_becomes_dense_as_soon_as_its_first_sweeps_promise_that() {
+    // The writes end after a 32nd of the block, so its size alone would never make it dense.
+    let is_dense = |aim| {
+        let job = Job { ranks: 1, writes: |_| 1 << 18, cells: 1 << 26, budget_bytes: 64 << 20, aim, ..USUAL };
+        let mut running = job.start();
+        running.settle(&mut |_, _| {}).unwrap();
+        running.members[0].exchange.take_result().unwrap().0.is_dense()
+    };
+    assert!(is_dense(|n, _| 8 * n));
+    // Thin writes promise nothing, and neither does a hot stretch further on.
+    assert!(!is_dense(|n, _| 32 * n) && !is_dense(|n, _| (1 << 23) + 8 * n));
+}
