@@ -21,8 +21,8 @@ fn resident_bytes(regions: &[Arc<Region>]) -> usize {
     regions.iter().map(kibibytes).sum::<usize>() << 10
 }
 
-/// Runs the rounds with a mapping of each pool for each rank. Gives the largest pool, and the most that any rank's views took.
-fn weigh(rounds: &[Job]) -> (usize, usize) {
+/// Runs the rounds with a mapping of each pool for each rank. Gives the largest pool, and what each rank's views take in the end.
+fn weigh(rounds: &[Job]) -> (usize, Vec<usize>) {
     let terms = rounds[0].terms();
     let files = Vec::from_iter((0..RANKS).map(|_| memfd_create("pool", MemfdFlags::CLOEXEC).unwrap()));
     files.iter().for_each(|file| ftruncate(file, terms.staging_bytes() as u64).unwrap());
@@ -33,14 +33,15 @@ fn weigh(rounds: &[Job]) -> (usize, usize) {
     let (pools, views) = (map(Access::Write), Vec::from_iter((0..RANKS).map(|_| map(Access::Read))));
     let mut workspaces =
         pools.iter().map(|pool| Workspace::new(pool.clone(), Buffers::new(&terms))).collect();
-    let mut most = 0;
     for &job in rounds {
         let mut running = Running::new(job, workspaces, |rank| Box::new(job.input(rank)));
         running.views = views.clone();
         workspaces = running.finish().1;
-        most = most.max(views.iter().map(|views| resident_bytes(views)).max().unwrap());
     }
-    (pools.chunks(1).map(resident_bytes).max().unwrap(), most)
+    (
+        pools.chunks(1).map(resident_bytes).max().unwrap(),
+        views.iter().map(|views| resident_bytes(views)).collect(),
+    )
 }
 
 #[test]
@@ -50,24 +51,26 @@ fn a_ranks_views_of_seven_pools_take_about_one() {
     let small = Job { writes: |_| 700_000, budget_bytes: 16 << 20, ..HOST };
     for job in [huge, small] {
         let ((_, views), pool) = (weigh(&[job, Job { seed: 1, ..job }]), job.terms().staging_bytes());
-        assert!((pool / 4..pool * 3 / 2).contains(&views), "{views} bytes of pools of {pool}");
+        assert!(
+            views.iter().all(|bytes| (pool / 4..pool * 3 / 2).contains(bytes)),
+            "{views:?} bytes of pools of {pool}"
+        );
     }
 }
 
 #[test]
 fn views_do_not_pile_up_when_the_skew_moves() {
-    fn towards<const RANK: u64>(n: u64, random: u64) -> u64 {
-        if n.is_multiple_of(4) { RANK << 21 | random >> 43 } else { random }
+    fn towards<const RANK: u64>(_: u64, random: u64) -> u64 {
+        RANK << 21 | random >> 43
     }
-    let aims = [towards::<0>, towards::<1>, towards::<2>, towards::<3>, towards::<4>, towards::<5>];
     let job = Job { writes: |_| 250_000, budget_bytes: 16 << 20, ..HOST };
-    let rounds = Vec::from_iter(aims.iter().chain(&aims).map(|&aim| Job { aim, ..job }));
-    let (first, all) = (weigh(&rounds[..1]).1, weigh(&rounds).1);
-    assert!(all < first * 3 / 2, "{all} bytes, after {first} in the first round");
+    let rounds = [towards::<0>, towards::<1>, towards::<2>].map(|aim| Job { aim, ..job });
+    let ((_, views), pool) = (weigh(&rounds), job.terms().staging_bytes());
+    assert!(views[2] > 2 * pool && views[0].max(views[1]) < pool, "{views:?} bytes of pools of {pool}");
 }
 
 #[test]
 fn a_small_round_touches_little_of_a_large_pool() {
     let (pool, views) = weigh(&[Job { writes: |_| 100, budget_bytes: 256 << 20, ..HOST }]);
-    assert!(pool + views < 1 << 20, "{pool} and {views} bytes");
+    assert!(views.iter().all(|views| pool + views < 1 << 20), "{pool} and {views:?} bytes");
 }
