@@ -5,7 +5,7 @@ as it is full. Its pool lies in huge pages once it outgrows 4 MiB. An input of u
 streams, and its merger lists what comes until that is worth a sweep of a table. A pass that has run out of pages waits for
 a sixteenth of the pool.
 
-**One host of Tidewater takes 56 to 68% of 6707c7e's user time, for the same bytes. The bar was 40%, and is missed.**
+**One host of Tidewater takes 49 to 59% of 6707c7e's user time, for the same bytes. The bar was 40%, and is missed.**
 
 All figures come from a Zen 5 virtual machine of 32 cores at a load of 60 to 200. Single runs differ by a third.
 Loops were therefore compared in turn within one process, as the median of 21 runs of the thread's processor time.
@@ -32,6 +32,22 @@ figure is the process's, less the 5.1 s that making the plan and the input take 
 
 What is left is mostly the passes. Each reads all 480 MB to keep a quarter, and 8,192 buffers take 2.6 MB, where the
 second-level cache has one. Stores to the buffers and flushes are at least a third of the passes' time.
+
+Later that version's report was given the same line for user time, and both were run in turn, at a load near 100:
+
+| user ns a write | | | |
+|---|--:|--:|--:|
+| 6707c7e | 44.5 | 44.5 | 46.1 |
+| now, with stripes in the pool | 26.3 | 21.8 | 24.3 |
+
+That is 59, 49 and 53%. The ratio fell by measuring alike, and by no change to the loops. Three more designs were built, run side by side twice, and dropped:
+
+| user ns a write | | | |
+|---|--:|--:|---|
+| **As it is** | 29.8 | 26.6 | |
+| Later passes filter 16 indices at a time, before they widen and locate them (AVX-512, this input's types only) | 29.2 | 27.3 | probably the passes wait for memory, not for arithmetic |
+| Hot tiles left uncombined at the source | 29.2 | 29.3 | the same bytes; the aggregator does the work |
+| Tiles of 2^15 values in place of 2^16 | 34.4 | 33.0 | twice the buffers, and 61,234 messages |
 
 ## The loop
 
@@ -89,7 +105,8 @@ The merger now lists up to one entry for two slots, and adds them together. That
 | the same again | 33 | 50 | 26 | 45.6 |
 
 From the dearest write to the cheapest is 1.28x in the first run and 1.89x in the second, so the bar of 1.3x needs a quiet machine
-to settle. Four budgets is the dearest size in every run. There a ninth of the cells are written: enough for the result to
+to settle. Three later runs, at loads of 33 to 65, gave 1.82x (35, 63, 42, 37 ns), 1.84x (62, 52, 41, 34) and 1.69x (47, 48, 49, 29), so **the bar has not been shown to hold**.
+Time does not grow with the input: 64 budgets was the cheapest, or within 6% of it. Four budgets is dear in most runs. There a ninth of the cells are written: enough for the result to
 become a dense array, so each write pays for nine cells of it.
 
 ## Every kind of write
@@ -109,5 +126,4 @@ Max and min cannot be told from sum in this noise. Uneven blocks still pay 3 ns 
 
 ## Not tried
 
-One fused kernel that filters before it locates and converts; buffers of a single cache line, which would fit the cache;
-other sizes of tile and page; and leaving hot tiles to the aggregator.
+Buffers of a single cache line, which would fit the cache; other sizes of page; and cheaper sorting of sparse tiles, draining and coding at the aggregator.
