@@ -110,6 +110,8 @@ impl Deposit {
 pub(crate) struct Conditions {
     /// See `Channels::is_fast`.
     pub link_is_fast: bool,
+    /// See `Channels::fast_bytes_per_s`.
+    pub fast_bytes_per_s: Option<f64>,
     /// Whether the parent in the tree is ready to hear of this round.
     pub can_report: bool,
 }
@@ -193,6 +195,8 @@ impl Exchange {
             self.owner.reroute(&self.context);
             self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
+        // Counts that rank 0 has already go down with the plan, and wake nobody a second time.
+        self.routed.tally.work(&self.context, &mut self.routed.outbox, false);
         Ok(())
     }
 
@@ -278,7 +282,8 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link_is_fast = conditions.link_is_fast;
-        let mut worked = self.source.work(&self.context, (outbox, tally, accumulators))?;
+        let mut worked =
+            self.source.work(&self.context, (outbox, tally, accumulators), conditions.fast_bytes_per_s)?;
         worked |= tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
 
@@ -329,6 +334,11 @@ impl Exchange {
     /// The next thing to store.
     pub fn poll_store(&mut self) -> Option<ToStore> {
         self.owner.to_store.pop_front()
+    }
+
+    /// The entries that this rank has written and merged so far.
+    pub fn entries(&self) -> u64 {
+        self.routed.outbox.stats.writes + self.routed.outbox.stats.entries_merged
     }
 
     /// Whether the caller's input is still needed.

@@ -6,7 +6,7 @@
 use super::stripes::{Claims, Stripes};
 use crate::combine::{Accumulator, Entry};
 use crate::exchange::message::{Extent, Span};
-use crate::model::{Malformed, Region};
+use crate::model::{Malformed, Region, cpu};
 use std::sync::Arc;
 
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
@@ -100,6 +100,21 @@ impl Pool {
         self.page(at).expect("the source holds only what was allocated")
     }
 
+    /// At least so many pages can be had while nothing is lent. Each stripe may lose one at its end.
+    pub fn free_pages(&self) -> usize {
+        (self.most_pages - self.used_pages).saturating_sub(self.stripes.count())
+    }
+
+    /// The same entries in a page of their own. The old ones stay as they are.
+    pub fn copy(&mut self, from: Extent) -> Option<Extent> {
+        let seat = self.held(from.start).arena as usize;
+        let (mut page, entries) = (self.allocate(seat, 0)?, self.entries(from).to_vec());
+        let to = page.split_off(from.len);
+        self.release(page);
+        self.entries(to).copy_from_slice(&entries);
+        Some(to)
+    }
+
     /// The link of the page that holds entry `at`.
     pub fn link(&mut self, at: u32) -> u32 {
         self.held(at).link
@@ -157,6 +172,19 @@ impl Pool {
     pub fn prefetch(&mut self, spans: &[Span]) {
         if let Some(span) = spans.first() {
             Accumulator::prefetch(self.entries(span.extent));
+        }
+    }
+
+    /// Starts to fetch as much room as `written` took: behind it and, if it began a page, in one that will soon be begun.
+    #[inline(always)]
+    pub fn prefetch_after(&self, written: Extent) {
+        const PAGES_AHEAD: usize = 4;
+        let (start, end) = (written.start as usize, (written.start + written.len) as usize);
+        let fresh = start.is_multiple_of(1 << self.shift).then_some(start + (PAGES_AHEAD << self.shift));
+        for first in fresh.into_iter().chain(Some(end).filter(|end| !end.is_multiple_of(1 << self.shift))) {
+            for at in (0..written.len as usize * size_of::<Entry>()).step_by(64) {
+                cpu::prefetch::<u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
+            }
         }
     }
 
