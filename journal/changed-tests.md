@@ -13,6 +13,7 @@ weaker, and are strict again. Two sizes that fail are on record as misses. The m
 | A load without memory | No. | **No:** its empty block loaded sparsely, so nothing failed. Now the allocator refuses the block's values, and the load must be put off. |
 | Count 4 at 64 hosts and 2,000 writes (6b89ddb), and at 1,000 hosts and 10,000 (cfb0770) | **No.** | **No.** Both were taken out after they failed, at up to 1.20 and at 1.33 times the mean, against 1.15. The first went in a commit whose message does not say so. They are [misses](ending-an-exchange.md#the-four-counts), and are back as they were, in the ignored tests `known_miss_*`. |
 | Control frames to a partner's host (7651fce) | It knew only the tree and the voters. | It had to be wider, since a block's first index now goes to its copy. But it allowed any number of frames, both ways. Now it is one for each copy, and acknowledgements are as they were. |
+| The hanging disk of `coscatter status` (d47857c) | Its hook was: it waited for a buffer of 32 KiB, which the store no longer takes. | Yes. No assertion, limit or workload changed. The hang now begins at any allocation for a block's file, and saving the log still passes. With the hook aimed at no file, both tests that use it fail, so slow backtraces alone do not pass them. It needs line tables and the name `store/files.rs`. |
 
 **The mutant.** An aggregator that does not wait for the entries that it relays still gives the right answer: it only sends more
 messages, which is what relays are there to save. A test now counts them: at most one for each of 720 pairs of ranks, where the mutant sends 1,357.
