@@ -82,3 +82,13 @@ The guarantees allowed the last two, and the judge did not. The system was chang
 
 After these, with the exchange by tiles, 20,000 new feuds, 20,000 storms and 10,000 blights passed (from 60,000,000 and 61,000,000). That is too few to show
 faults as rare as these, so the scenes remain the evidence. The simulator's time has no hot spot: a release build that keeps its assertions saved 11%.
+
+## A hang that was not explained, and a wrong list that was
+
+`a_restarted_seed_shuts_out_an_older_process_by_what_its_store_says` failed once on a heavily loaded machine. The older process was shut out, but no rank
+began the second epoch in 60 s, and none warned. **The cause is not known.** Over 3,000 repeats passed: crowded on two cores, starved on one, and with
+random delays of up to 3 s between the test's steps. The harness reports only the end of the rank that it waits for, so a member that stopped or crashed would look the same.
+
+The same load twice failed `a_restarted_rank_that_cannot_join_names_the_rank_that_is_still_dead`: the error named five ranks, where one was dead. That
+happens if the seed is held by the restarted rank's child, which hears no news of the tree, and misses only its parent. A seed that misses nobody else
+now passes on whom the other survivors have said to be away in the last 3 s. A test with that seed failed first.

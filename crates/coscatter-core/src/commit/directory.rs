@@ -20,6 +20,8 @@ const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
 const MAX_CLAIMS_GAP: Duration = Duration::from_millis(1200);
 /// How often rank 0 announces itself while all is well. A seed may have passed to a process that knows nobody.
 const REMINDER_GAP: Duration = Duration::from_secs(3);
+/// How long a survivor's word that a rank is away is passed on. It says it again while it holds.
+const AWAY_LIFE: Duration = Duration::from_secs(3);
 /// How long a rank that has seen settings differ stays, to tell the others.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -79,6 +81,8 @@ pub(super) struct Directory {
     /// Whom a seed or a survivor last said that the job is waiting for.
     /// This rank may be among them: as a seed it passes them all on.
     waiting_for: Vec<Rank>,
+    /// Whom survivors have said to be away, and when. The dead may stand between a seed and the tree's news.
+    said_away: BTreeMap<Rank, Time>,
     /// The greatest name that others hold for a process that this one succeeds, if it is above its own.
     pub name_to_pass: Option<Incarnation>,
     is_superseded: bool,
@@ -108,6 +112,7 @@ impl Directory {
             forward_at: None,
             announced: BTreeSet::new(),
             waiting_for: Vec::new(),
+            said_away: BTreeMap::new(),
             name_to_pass: None,
             is_superseded: false,
             refusal: None,
@@ -134,6 +139,7 @@ impl Directory {
         self.enrolled = claims.iter().map(Claim::name).collect();
         (self.changed, self.amended) = (self.objects(), false);
         self.waiting_for.clear();
+        self.said_away.clear();
         !self.objects()
     }
 
@@ -288,14 +294,21 @@ impl Directory {
             Ok(Post::Hello { claim, others, impatient, away: theirs }) if claim.card != *self.card() => {
                 let Card { address, rank, .. } = claim.card;
                 self.hello(now, claim, others, joined);
+                self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
+                let me = self.card().rank;
+                self.said_away.extend(theirs.iter().filter(|&&it| joined && it != me).map(|&it| (it, now)));
                 // A survivor below this rank in the tree may miss nobody else.
-                if !joined && theirs.iter().any(|&other| other != self.card().rank) {
+                if !joined && theirs.iter().any(|&other| other != me) {
                     self.waiting_for = theirs;
                 }
                 let mut missing = Vec::new();
                 if impatient {
                     missing = self.absent(away.map_or_else(|| self.waiting_for.clone(), |away| away()));
                     missing.retain(|&other| other != rank);
+                    if missing.is_empty() {
+                        missing
+                            .extend(self.said_away.keys().filter(|&&it| it != rank).take(Fault::MAX_LISTED));
+                    }
                 }
                 if !missing.is_empty() {
                     self.post(address, &Post::Waiting(missing));

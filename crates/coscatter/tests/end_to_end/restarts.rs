@@ -269,6 +269,17 @@ fn a_restarted_rank_that_cannot_join_names_the_rank_that_is_still_dead() {
 }
 
 #[test]
+fn a_restarted_rank_names_the_dead_one_also_if_the_seed_is_its_child_and_misses_nobody_else() {
+    let mut job = Job::start_from(5, &[2, 2, 2], &[]);
+    assert_eq!([job.commit(1), job.commit(2)], [Round(1), Round(2)]);
+    job.kill(&[0, 4]);
+    job.set("COSCATTER_JOIN_TIMEOUT", "5s".into());
+    job.spawn(4);
+    let expected = coscatter::Error::JoinTimeout { missing: vec![Rank(0)] };
+    assert_eq!(job.got(4), Got::Other(expected.to_string()));
+}
+
+#[test]
 fn a_woken_older_process_is_shut_out() {
     // Its successor must reach a seed (promise 9), so the only one is any rank's but the sleeper's.
     (0..3).for_each(shuts_out_a_woken_rank_3);
