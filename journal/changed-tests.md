@@ -48,6 +48,7 @@ the tiles as they were. The test is unchanged, and has passed since the merge of
 | The twin (ed59a39), the audit of copies (ef30d70), blocks, first indices and names in a partition | All stricter. |
 | The umpire's restart (589ec48) | As strict: the same reads follow one more commit, and the time limit does not start anew. |
 | A disk that gives a block in batches (3e8912b) | As strict. A block still waits once for the device, and each batch can fail. That later batches are read ahead is assumed, so no time of catching up is shown for a cold disk. |
+| The model's last `mended` case | It failed after d33e8b4, since it demanded a *Stop* that no longer happens. Now it forbids one, with the same bounds, which is stricter. A third developer checked that. The model does not reach that commit's rule for two epochs of one number. |
 | Count 4 at 1,000 hosts and 60,000 writes | It was dropped in 7651fce, whose message does not say so. It is back, and passes at 1.12 times the mean. |
 
 ### Where the system does worse than at 6707c7e

@@ -149,7 +149,7 @@ any number fail besides the bad ones.
 | mended | 3 | 0 | 1 | 0 | 1 | 1 | 3,701,157 | DiskForgotten |
 | mended | 3 | 0 | 1 | 0 | 2 | 0 | 2,766,909 | DiskForgotten |
 | mended | 3 | 0 | 2 | 0 | 1 | 0 | 1,607,282 | DiskForgotten |
-| mended | 2 | 1 | 2 | 0 | 3 | 0 | 4,986,631 | Stop, DiskForgotten, OtherFault, ReusedNumber |
+| mended | 2 | 1 | 2 | 0 | 3 | 0 | 4,986,983 | DiskForgotten, OtherFault, ReusedNumber |
 | lost | 1+1 | 1 | 2 | 0 | 3 | 0 | 635,872 | Stop, OtherFault, ReusedNumber |
 | lost, sealed | 2+1 | 2 | 2 | 0 | 3 | 0 | 6,360,196 | Stop, OtherFault, ReusedNumber |
 | lost, sealed | 3 | 3 | 3 | 0 | 1 | 0 | 2,492,251 | Stop, OtherFault |

@@ -162,7 +162,7 @@ fn mended() -> Vec<Case> {
     ];
     let mut cases =
         exhaustive("mended", (&[DiskForgotten], &[Unsaved, HeardOnly]), &small, &large.map(intact));
-    let findings = &[Stop, DiskForgotten, OtherFault, ReusedNumber];
+    let findings = &[DiskForgotten, OtherFault, ReusedNumber];
     cases.extend(exhaustive(
         "mended",
         (findings, &[Unsaved]),
