@@ -14,7 +14,7 @@ use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// One rank's handle on its job.
 ///
@@ -42,6 +42,7 @@ impl World {
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
+        let called = Instant::now();
         let mut config = config.completed()?;
         let _logs = Logs::enter(config.rank, config.log);
         // A Rust program can still choose between `introduce` and here.
@@ -61,7 +62,8 @@ impl World {
         let settings = config.settings()?;
         config.force_simd()?;
         let engine = engine::start(&config, settings)?;
-        let Some((first_roster, restarted)) = engine.desk.joined_within(config.join_timeout)? else {
+        let patience = config.join_timeout.saturating_sub(called.elapsed());
+        let Some((first_roster, restarted)) = engine.desk.joined_within(patience)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });
         };
         let world = World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster };
