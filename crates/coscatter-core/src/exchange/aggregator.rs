@@ -31,6 +31,10 @@ struct Turn {
     position: u64,
 }
 
+fn table_use(context: &Context) -> Use {
+    if context.aggregates_any_sum { Use::Merging } else { Use::Combining }
+}
+
 /// The bucket that is being sent.
 struct Job {
     to: (Rank, Kind),
@@ -92,7 +96,7 @@ impl Aggregator {
             if !job.entries.is_empty() || job.is_draining {
                 self.job = Some(job);
             } else if let Some(table) = job.table {
-                accumulators.put(table, Use::Combining);
+                accumulators.put(table, table_use(context));
             }
         }
         Ok(effort > 0)
@@ -198,7 +202,9 @@ impl Job {
     ) -> Result<usize, Trouble> {
         let table = match &mut self.table {
             Some(table) => table,
-            none => none.insert(accumulators.take(context, context.routes.tiling.slots(), Use::Combining)?),
+            none => {
+                none.insert(accumulators.take(context, context.routes.tiling.slots(), table_use(context))?)
+            }
         };
         let mut count = 0;
         while count < QUANTUM / 4
@@ -209,7 +215,8 @@ impl Job {
             table.add(loans.get(&entries))?;
             count += entries.len();
             loans.finish(entries);
-            self.is_draining = self.entries.is_empty() || Accumulators::is_crowded(table);
+            let is_crowded = !context.aggregates_any_sum && Accumulators::is_crowded(table);
+            self.is_draining = self.entries.is_empty() || is_crowded;
         }
         self.added += count as u64;
         Ok(count)

@@ -136,3 +136,11 @@ fn a_block_becomes_dense_as_soon_as_its_first_sweeps_promise_that() {
     // Thin writes promise nothing, and neither does a hot stretch further on.
     assert!(!is_dense(|n, _| 32 * n) && !is_dense(|n, _| (1 << 23) + 8 * n));
 }
+
+#[test]
+fn a_cell_crosses_a_slow_link_once_however_wide_its_sum_is() {
+    const MOST_WORDS: u64 = 43;
+    let job = Job { writes: |_| 16_000, cells: 1536, binades: 2000, link: Link::Slow, ..USUAL };
+    let sent = total(&Job { aim: |_, random| random % 96 * 16, ..job }.run(), |it| it.entries_sent);
+    assert!(sent <= 3 * 96 * MOST_WORDS, "{sent}");
+}
