@@ -106,6 +106,7 @@ of one merger in one sweep.
 
 | page | question |
 |---|---|
+| [first-path-races](first-path-races.md) | How did it fare against MPI on one machine? |
 | [exchange](exchange.md) | How do the stages overlap within a fixed budget? |
 | [pages](pages.md) | How is a large input read without stopping the link, and what does a slow host spend its cores on? |
 | [grouping](grouping.md) | How is an input of several times the budget put in order, in few nanoseconds a write? |

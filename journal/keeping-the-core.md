@@ -58,6 +58,6 @@ No test had seen either, because those of memory ran two steps of one size.
 
 ## What is left
 
-[The figures on two machines](../docs/performance.md#the-latest-figures) show less gain when the machine's neighbours are busy. Most ranks then run at half speed, as if on shared cores, which seems to hurt our
+[The figures on two machines](first-path-races.md#at-002d564) show less gain when the machine's neighbours are busy. Most ranks then run at half speed, as if on shared cores, which seems to hurt our
 arithmetic more than MPI's waiting for memory. Calm is then level with MPI, and a run of halo can lose. A rank that is bound to one core among several
 does not linger, since it sees fewer cores than ranks. It can't be woken on a wrong one either.
