@@ -2,7 +2,8 @@
 
 **Problem.** One machine can hold 2,048 ranks only with [tiny inputs](scale.md), and its times mean nothing. Whether a step
 of 82 billion writes keeps to its floor and its memory bound has to be seen on real machines.
-[docs/performance.md](../docs/performance.md#on-real-machines) has the commands and every figure. This page has the choices, and what is open.
+[docs/performance.md](../docs/performance.md#on-real-machines) has the commands and figures of the latest run. This page has the choices, the earlier runs, and what is open.
+**The latest run misses its aim, and is [slower than the first data path](#the-sixth-run-the-second-data-path-is-slower).**
 
 ## The first run: 64 hosts, not 256
 
@@ -123,9 +124,164 @@ about 480. A storm step's bytes would need 28 to 30 s. So we were wrong to suspe
 **A slip.** The power loss was aimed by a count of bytes sent, which was misread, and came when the storm job had ended. It struck the first calm job, whose host our script then restarted with the storm job's store.
 The ranks stopped, and said that rank 816 had the store of another job. That used two minutes, so the power loss was repeated in a calm step, whose retry was not waited for, and direct got a quarter of the input.
 
+**What that run left unexplained.** A usual host was idle for 45% of a step. Host 0's link ran at 430 to 500 Mbit/s for seconds at a time, and between those fell below 200, twice to nothing.
+We suspected the busiest hosts, for which all wait at the end of each sweep, and the [shorter window](gates.md#it-first-made-things-worse).
+
+## The sixth run: the second data path is slower
+
+[The second data path](data-path.md) was to bring storm to 1.25 times the floor, and on 32 machines it took 1.15. **On 256, at `4991166`, it took 2.16, 1.84, 1.95 and 1.89.**
+This time the older build ran on the same machines, straight after: 6707c7e took 1.66 and 1.63. Calm took 1.86 and 1.71.
+
+| seconds of a host's two cores in step 1, median of the hosts | programs | kernel | stolen | idle | of a step of |
+|---|--:|--:|--:|--:|--:|
+| storm at 6707c7e | 34 | 28 | 6 | 24 | 46.2 |
+| storm | 29 | 35 | 12 | 27 | 51.9 |
+| storm, the least idle host | 34 | 44 | 17 | 9 | |
+| calm | 36 | 49 | 20 | 26 | 66.2 |
+
+Each host's counters, read twice a second, show three limits.
+
+1. **While data flows, the cores.** The median host is about 95% busy and sends 330 to 390 Mbit/s; at 6707c7e it was 80% busy and sent 300 to 350. Programs take 15% less than they did,
+   but the kernel and stolen time take more than that back. In 15 s of calm on one host, the engines took 8.3 core-seconds, the links' threads 3.8, the tunnel 7.6, and the benchmark's memory meter 1.1.
+2. **Everybody waits for the slowest senders.** In the middle of a storm step, and twice in a calm one, the median link falls under 60 Mbit/s for 2 or 3 s, while the same few hosts send flat out.
+   They do so at the end too: calm's last 9 s are nearly idle. At 6707c7e the median link shows no such stops. No host's [weight](weights.md) was lowered in any storm step, nor in calm.
+3. **One link is full at the end.** For the last 7 to 9 s of storm's steps 2 and 3 the median link is idle, while one host takes in 500 Mbit/s: host 6, then host 89, each with a neighbour at first.
+   That moves with the storm, so they are probably the hot owners. Their bytes over the whole step are only 2% above the mean, so they come late: host 89 took in 10 to 20 Mbit/s in the two seconds
+   in mid-step for which we looked. A storm step has 2,300 to 3,500 resends and 3,100 to 5,000 detours; calm has about 100, and 6707c7e none.
+
+Without its idle seconds a storm step would take about 42 s (calculated), which beats 6707c7e but is still 1.5 floors. **The wrong guess** was again that 32 machines would tell:
+they have an eighth of the peers, and their slowest is not as slow.
+
+**The memory meter** reported 403 to 423 MiB in storm, against a bound of 345. [Other counts](../docs/performance.md#every-step-measured) give about 240, so we suspect the meter, whose thread must compete for busy cores.
+
+A slip: the second half of the storm job and the later jobs had that second sampler beside them, and one host was profiled for 21 s of calm's first step.
+
 ## What is left
 
-- The cores no longer explain the time: a usual host is idle for 45% of a step. Host 0's link ran at 430 to 500 Mbit/s for seconds at a time, and between those fell below 200, twice to nothing.
-  We suspect the busiest hosts, for which all wait at the end of each sweep, and the [shorter window](gates.md#it-first-made-things-worse). The first 3 s are the first pass.
-- A slow host could merge less than its share. Moving a cold range costs only 4% of its traffic at this size (calculated), and in the fourth run a host's idle time in one step foretold the next's well (r = 0.9).
-- Each job ran once, so the spread between runs is unknown.
+- Find why a hot owner's link stands empty in mid-step and is full at the end, and why weights did not follow the hosts that all waited for.
+- Make the memory meter exact while views grow, and run storm again. Until then the bound is not shown at full size.
+- A round of 1,000 writes takes 0.25 s on 256 hosts, as it did, and short storm 4.2 floors. Neither was profiled there.
+- The refusal after a power loss came after 2.4 s, where the aim is 2.
+- 1,000 hosts have never been run. Each job ran once, so the spread between runs is unknown.
+
+## Every step of the first five runs
+
+All are of the first data path, and the bars are those of its time.
+
+### The fifth run's set-up
+
+256 virtual machines with 2 cores (AMD EPYC) and 8 GiB each, and every link capped at 500 Mbit/s each way. Their
+network is a tunnel with packets of up to 60,000 bytes, which runs on the same cores. Speeds vary between runs, and
+processors by up to a factor of 2 between machines. A release build of `002d564`, with the default durability
+(`stored`, on each machine's own virtual disk) and budget (256 MiB). Each job ran once. On every machine, with a new store for each job:
+
+```sh
+bench() {
+    coscatter run -n 8 --nodes 256 --node $I --seeds n00:7000,n01:7000,n02:7000 --key-file job.key \
+        --store $STORE --no-labels -- coscatter bench "$@" --writes 4e7 --cells 2e9 --warmup 0 \
+        --link-mbit 500 --record steps.jsonl
+}
+bench storm --steps 3
+bench calm --steps 2                            # a host loses power in step 1
+COSCATTER_POLICY=direct bench storm --steps 1   # but with --writes 1e7 --cells 5e8
+```
+
+### Every step (measured)
+
+[running.md](../docs/running.md#the-benchmark) explains the columns. The floor is calculated from the step's own writes.
+Figures beyond a bar are bold; the bars are for the adaptive policy. The links lead to the raw records, in which only a host's name was changed.
+
+| job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| *the bar* | | | *1.5* | | *1.15* | *1.25* | *1* | *the bound* |
+| [storm](../docs/results/256x8-storm.jsonl): 0, the job's first | 41.8 | 28.3 | 1.48 | 1,692 | 1.02 | 1.07 | 0.0034 | 180 of 345 |
+| storm: 1 | 41.6 | 28.3 | 1.47 | 1,703 | 1.02 | 1.04 | 0.0033 | 187 of 345 |
+| storm: 2 | 41.8 | 28.3 | 1.48 | 1,695 | 1.02 | 1.15 | 0.0034 | 190 of 345 |
+| [calm](../docs/results/256x8-calm.jsonl): 0 | 52.6 | 38.7 | 1.36 | 2,259 | 1.00 | 1.00 | 0.0022 | 192 of 345 |
+| [a quarter of a storm, direct](../docs/results/256x8-quarter-direct.jsonl): 0 | 23.1 | 7.1 | **3.27** | 1,201 | **2.87** | **3.89** | 0.0000 | 159 of 278 |
+
+- **Answers.** In each step about 260,000 cells were held against exact sums, and a fingerprint covered all cells, within
+  rounding. None was wrong. Each full-size step had the same digest of the whole array as in the earlier run on 256 hosts, which took other routes.
+- **Refusals.** No round was refused without a fault.
+- **What the plan buys.** Direct took 3.27 times its floor, and its busiest link carried 2.9 times the mean. It had a quarter of the input, and the adaptive policy was not run on that.
+  [Earlier](#earlier-runs-measured), both ran at full size.
+- **The network alone.** [Plain TCP](../bench/README.md#the-network-alone) reached about 460 to 480 Mbit/s among these hosts, at which a storm step's bytes need 28 to 30 s (calculated).
+- **The cores** of a usual host were 55% busy, and of the busiest 90%. [Its story](#the-fifth-run-the-bar-is-met) has more, and tells of a first calm job that a mistimed fault spoilt.
+
+### A power loss at full traffic (measured)
+
+Host 102, which had a voter, lost its power 6 s into the second calm step. Its unsynced writes were dropped. The same command was started on it 6 s later.
+The times count from the order to cut the power, which takes about a second, and from the order to restart.
+
+| | seconds |
+|---|--:|
+| from the power loss until all 2,040 survivors had the refusal, which named a rank of that host | at most 1.6 |
+| from the first survivor's refusal to the last one's | 0.17 |
+| from the restart to the next commit, the small round in which the benchmark regroups | at most 2.6 |
+| from the first refusal to that commit, the outage included | 7.2 |
+
+Step 0, the last that had committed, read back with the same digest on all 2,048 ranks together, and no block was lost.
+The job was then stopped, to save machine time. The whole step was retried in the rehearsal, and at full size in the earlier run, where it had the digest of an undisturbed one.
+The machine came back at once and reset its connections; one that stays silent is noticed only after the timeout of 10 s, as in [the chaos runs](chaos.md#on-real-machines).
+
+### The rehearsal (measured)
+
+Just before, 1661da8 ran on 32 such machines with `--writes 5e6 --cells 2.5e8`, which gives parcels of the full size. Storm took 1.15 to 1.19 times its floor, and 1.22 when retried after a power loss.
+Its records were not kept. [An older rehearsal](../docs/results/16x8-storm.jsonl) had 16 machines.
+
+### Earlier runs (measured)
+
+The same set-up on other machines, at `f3bb8fc`, before [gates](gates.md) and [marks](marks.md). The cores were the limit, and the links were under half full.
+A host lost power in step 3: all had the refusal within 2.0 s, and the next commit came 3.2 s after its restart.
+
+| job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| [storm](../docs/results/256x8-storm-first.jsonl): 0, the job's first | 64.1 | 28.3 | **2.27** | 1,696 | 1.02 | 1.07 | 0.0034 | 175 of 345 |
+| storm: 1 | 62.9 | 28.3 | **2.22** | 1,707 | 1.02 | 1.04 | 0.0033 | 181 of 345 |
+| storm: 2 | 65.0 | 28.3 | **2.30** | 1,700 | 1.02 | 1.15 | 0.0034 | 178 of 345 |
+| storm: 3, retried | 62.3 | 28.3 | **2.20** | 1,703 | 1.02 | 1.05 | 0.0033 | 178 of 345 |
+| [calm](../docs/results/256x8-calm-first.jsonl): 0 | 66.6 | 38.7 | **1.72** | 2,268 | 1.00 | 1.00 | 0.0022 | 182 of 345 |
+| [storm, twice the budget](../docs/results/256x8-storm-512MiB.jsonl): 0 | 65.5 | 28.3 | **2.32** | 1,694 | 1.02 | 1.07 | 0.0034 | 335 of 601 |
+| [storm, direct](../docs/results/256x8-storm-direct.jsonl): 0 | 86.2 | 28.3 | **3.05** | 4,563 | **2.74** | **3.89** | 0.0000 | 188 of 345 |
+
+![Links and cores during that storm job](../docs/plots/full-size-first-load.svg)
+
+That is its storm job, from each machine's own [counters](../docs/results/256x8-storm-first-load.csv). Between steps the cores make the next input.
+The fourth burst is the step that the power loss ended.
+
+128 hosts of 4 cores and 16 ranks at 1000 Mbit/s give a rank the same cores, memory and bandwidth, but half as many links. At `2e8683c`, on other machines,
+with [their counters](../docs/results/128x16-storm-load.csv):
+
+| job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| *the bar* | | | *1.5* | | *1.15* | *1.25* | *1* | *the bound* |
+| [storm](../docs/results/128x16-storm.jsonl): 0, the job's first | 43.2 | 26.6 | **1.62** | 3,155 | 1.02 | 1.07 | 0.0018 | 187 of 345 |
+| storm: 1 | 40.0 | 26.6 | **1.503** | 3,124 | 1.01 | 1.10 | 0.0018 | 193 of 345 |
+| storm: 2 | 39.5 | 26.6 | 1.48 | 3,126 | 1.01 | 1.07 | 0.0018 | 194 of 345 |
+| storm: 3, retried | 40.8 | 26.6 | **1.53** | 3,142 | 1.01 | 1.07 | 0.0018 | 194 of 345 |
+| [calm](../docs/results/128x16-calm.jsonl): 0 | 48.2 | 35.8 | 1.35 | 4,148 | 1.00 | 1.00 | 0.0013 | 197 of 345 |
+| [storm, direct](../docs/results/128x16-storm-direct.jsonl): 0 | 50.9 | 26.6 | **1.92** | 5,246 | **1.69** | **2.53** | 0.0000 | 191 of 345 |
+
+The same set-up on other machines, at `640004d`, before the passes overlapped the link: [a warm-up and three storm steps](../docs/results/128x16-storm-first.jsonl).
+They took 34.4, 49.7, 52.0 and 47.8 s, which is 1.29, **1.87, 1.96 and 1.80** times the floor. A warm-up's masses are whole numbers. They
+compress, so its time says little, but its fingerprint checks every cell exactly.
+
+The first run, at `50dcaae`, had 64 hosts of 8 cores and 32 ranks at 1000 Mbit/s. Each rank had only half of the intended bandwidth,
+which flatters the ratio. A host lost power in step 4. *A tenth* is `--writes 4e6 --cells 2e8`.
+
+| job and step | seconds | floor, s | over the floor | busiest link, MB | link skew | merger skew | planning, % of bytes | peak of bound, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| [storm](../docs/results/64x32-storm.jsonl): warm-up | 33.8 | 47.6 | 0.71 | 1,760 | 1.09 | 1.12 | 0.0029 | 140 of 345 |
+| storm: 1 | 58.0 | 47.6 | 1.22 | 5,544 | 1.01 | **1.35** | 0.0009 | 160 of 345 |
+| storm: 2 | 56.9 | 47.6 | 1.20 | 5,531 | 1.00 | **1.33** | 0.0009 | 160 of 345 |
+| storm: 3 | 59.7 | 47.6 | 1.25 | 5,523 | 1.00 | **1.39** | 0.0009 | 162 of 345 |
+| storm: 4, retried | 58.9 | 47.6 | 1.24 | 5,557 | 1.01 | **1.36** | 0.0009 | 162 of 345 |
+| [calm](../docs/results/64x32-calm.jsonl): 0 | 73.2 | 61.6 | 1.19 | 7,122 | 1.00 | 1.00 | 0.0006 | 156 of 345 |
+| [storm, direct](../docs/results/64x32-storm-direct.jsonl): warm-up | 24.0 | 47.6 | 0.51 | 1,916 | **1.27** | **1.57** | 0.0000 | 142 of 345 |
+| storm, direct: 1 | 73.8 | 47.6 | **1.55** | 7,702 | **1.34** | **2.34** | 0.0000 | 170 of 345 |
+| [a tenth](../docs/results/64x32-tenth-adaptive.jsonl): 0 | 8.6 | 4.8 | **1.80** | 556 | 1.01 | **1.31** | 0.0069 | 86 of 265 |
+| a tenth: 1 | 8.6 | 4.8 | **1.80** | 554 | 1.00 | **1.31** | 0.0067 | 87 of 265 |
+| [a tenth, direct](../docs/results/64x32-tenth-direct.jsonl): 0 | 9.5 | 4.8 | **1.99** | 674 | **1.22** | **2.02** | 0.0000 | 93 of 265 |
+| a tenth, direct: 1 | 8.8 | 4.8 | **1.85** | 673 | **1.22** | **2.02** | 0.0000 | 93 of 265 |
+
+The mergers' skew [has been cured](surplus.md). The small input's time has not been run again.

@@ -131,6 +131,32 @@ at least 75 ms, which at 100 Mbit/s is less than before. On 8 machines of 4 core
 | **75 ms** | 1.20, 1.16; 1.16, 1.13; 1.14, 1.11 | better in all six pairs |
 | 150 ms | 1.17, 1.13; 1.18, 1.17; 1.37, 1.39 | and 3% more bytes, probably because bursts made the link look fast |
 
+## The flight grows with the round
+
+On 32 machines of 8 ranks at 500 Mbit/s, short steps took about 0.44 s or about 0.62, and little between. The difference is TCP's least timeout of 200 ms, after a packet is lost near the end.
+More in flight loses more. One [job](../docs/results/32x8-flight.jsonl) for each figure, storm, with the segments that one host sent again:
+
+| in flight | 4e5 writes, s | resent | 5e6 writes, s | resent |
+|---|---|--:|---|--:|
+| 20 ms | 0.51, 0.44, 0.43, 0.45, 0.45, 0.47, 0.44 | 166 | 5.19, 5.16, 5.26 | 185 |
+| 35 ms | 0.58, 0.60, 0.65, 0.63, 0.42, 0.43, 0.43 | 190 | 4.72, 5.13, 6.17 | 313 |
+| 75 ms | 0.64, 0.66, 0.65, 0.61, 0.62, 0.58, 0.58 | 444 | 5.45, 5.29, 5.17 | 1,877 |
+| 150 ms | 0.72, 0.56, 0.63, 0.53, 0.60, 0.50, 0.56 | 1,584 | 4.87, 4.98, 5.06 | 4,044 |
+
+A short round wants little in flight, and a long one, which can afford a loss, somewhat more. So the flight is a 32nd of the round's age, from 10 to 70 ms.
+Short steps then took [0.48 s](../docs/performance.md#on-32-machines-measured) in the median.
+
+**Lowering TCP's least timeout to 40 ms** was the other option. Short steps took 0.55 s against 0.61 in the median, but long ones 5.68, 6.67 s against 5.08, 5.51. It was dropped.
+
+[The first trials](../docs/results/32x8-early.jsonl) on those machines, before this change, in seconds:
+
+| | the second data path | 6707c7e |
+|---|---|---|
+| storm, 5e6 writes | 5.51, 4.88, 4.86; with a smaller budget 5.12, 4.81, 4.79 | 5.04, 5.16, 5.13 |
+| storm, 4e5 | 0.79, 0.62, 0.62 | 0.56, 0.54, 0.62 |
+| halo, 4e5 | 0.14, 0.13, 0.40 | 0.18, 0.17, 0.18 |
+| storm, 1,000, median of nine | 0.063 | 0.044 |
+
 ## Peers or bytes?
 
 The tables above only vary the bytes, so we built the other way too (356b953, removed in fe17d10): no window to speak of,

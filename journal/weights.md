@@ -35,6 +35,18 @@ is its own writes. The first pass, a quarter of a step here, ends before there i
 
 The slow link gains more than its bytes explain. Full in both directions it took 2.6 times as long as equal links; with little coming in, 1.5 times.
 
+### On real machines
+
+16 machines of 2 cores and 4 ranks, unthrottled, storm with 2e7 writes into 1e8 cells. The slow host ran four spinners. "Without" is an earlier commit. [Every step](../docs/results/16x4-weights.jsonl) after three warm-ups, in seconds:
+
+| | without weights | with | gain, by the medians |
+|---|---|---|---|
+| equal hosts | 2.99, 2.78, 2.65 | 2.97, 2.91, 2.78 | 0.96x, which is less than steps differ |
+| one slow host | 4.77, 3.60, 3.65 | 3.16, 2.91, 3.88 | **1.16x**, where the aim is 1.3 |
+
+The slow host's weight was 0.05 from the third warm-up on, but was back at 1 in the last step, which was the slowest. Among equal hosts one had 0.62 in one warm-up.
+[On 256 hosts](full-size.md#the-sixth-run-the-second-data-path-is-slower) no weight fell, though all waited for the same few hosts in step after step.
+
 ## Options
 
 | option | what it gave |
