@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 pub(super) enum Use {
     /// Before the merger, where it can stop at any time.
     Combining,
+    /// Holds any sum.
     Merging,
 }
 

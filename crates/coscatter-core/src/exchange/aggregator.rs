@@ -31,10 +31,6 @@ struct Turn {
     position: u64,
 }
 
-fn table_use(context: &Context) -> Use {
-    if context.aggregates_any_sum { Use::Merging } else { Use::Combining }
-}
-
 /// The bucket that is being sent.
 struct Job {
     to: (Rank, Kind),
@@ -43,6 +39,7 @@ struct Job {
     /// How much of the first has been sent.
     sent: usize,
     table: Option<Accumulator>,
+    usage: Use,
     /// The entries that are in the table, and whether it is being drained.
     added: u64,
     is_draining: bool,
@@ -96,7 +93,7 @@ impl Aggregator {
             if !job.entries.is_empty() || job.is_draining {
                 self.job = Some(job);
             } else if let Some(table) = job.table {
-                accumulators.put(table, table_use(context));
+                accumulators.put(table, job.usage);
             }
         }
         Ok(effort > 0)
@@ -117,9 +114,10 @@ impl Aggregator {
     }
 
     fn next_job(&mut self, context: &Context, outbox: &Outbox, loans: &Loans, until: u32) -> Option<Job> {
+        let usage = if context.aggregates_wide_sums { Use::Merging } else { Use::Combining };
         let job = |to, position, entries, form, is_streamed| {
             let header = Header { position, counted: 0, form, is_streamed };
-            Job { to, header, entries, sent: 0, table: None, added: 0, is_draining: false }
+            Job { to, header, entries, sent: 0, table: None, usage, added: 0, is_draining: false }
         };
         if loans.has_heard_all()
             && let Some(((relay, position), entries)) = self.relayed.pop_first()
@@ -202,9 +200,7 @@ impl Job {
     ) -> Result<usize, Trouble> {
         let table = match &mut self.table {
             Some(table) => table,
-            none => {
-                none.insert(accumulators.take(context, context.routes.tiling.slots(), table_use(context))?)
-            }
+            none => none.insert(accumulators.take(context, context.routes.tiling.slots(), self.usage)?),
         };
         let mut count = 0;
         while count < QUANTUM / 4
@@ -215,7 +211,7 @@ impl Job {
             table.add(loans.get(&entries))?;
             count += entries.len();
             loans.finish(entries);
-            let is_crowded = !context.aggregates_any_sum && Accumulators::is_crowded(table);
+            let is_crowded = self.usage == Use::Combining && Accumulators::is_crowded(table);
             self.is_draining = self.entries.is_empty() || is_crowded;
         }
         self.added += count as u64;

@@ -83,19 +83,19 @@ pub(super) struct Context {
     pub is_planned: bool,
     /// How many sweeps a merger can hold open at once.
     band: u32,
-    /// Whether the aggregator's table has room for any sum. What it can't merge crosses the link.
-    pub aggregates_any_sum: bool,
+    /// Whether the plan's values are too wide for combining, and the aggregator has room for a merger's table.
+    pub aggregates_wide_sums: bool,
     /// The hosts in a row of the square over which relays are chosen, if there are relays.
     row_hosts: Option<usize>,
 }
 
 /// The memory for a merger's accumulators, beside the source's and the aggregator's tables of `tile_slots`.
-/// The aggregator's may take `aggregated` bytes a slot, if that is more than combining does.
-fn merging_bytes(settings: &Settings, layout: &Layout, tile_slots: u64, aggregated: u64) -> u64 {
+fn merging_bytes(settings: &Settings, layout: &Layout, tile_slots: u64) -> u64 {
     let block_values = layout.largest_block().saturating_mul(layout.components().into());
-    let combining = COMBINING_SLOT_BYTES as u64;
-    let others = tile_slots * (combining + aggregated.max(combining));
-    settings.terms.accumulator_bytes(block_values).saturating_sub(others)
+    settings
+        .terms
+        .accumulator_bytes(block_values)
+        .saturating_sub(2 * tile_slots * COMBINING_SLOT_BYTES as u64)
 }
 
 /// The most that a slot takes at a merger, when all digits lie within `span_bits`.
@@ -104,21 +104,17 @@ fn merging_slot_bytes(spec: &Spec, span_bits: u32) -> u64 {
 }
 
 /// The largest tiles that suit the cache, and of which a merger can hold a sweep and a half, whatever the values.
-/// Also whether the aggregator can then hold any sum. Tiles shrink for that, unless they are too many already.
-fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<(Tiling, bool)> {
+fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<Tiling> {
     let block_values = layout.largest_block().checked_mul(layout.components().into())?;
     let are_many = (block_values >> CACHED_SHIFT).saturating_mul(layout.ranks() as u64) > MOST_CACHED_TILES;
     let whole_block = u64::BITS - block_values.saturating_sub(1).leading_zeros();
     let slot_bytes = merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
-    let fits = |shift: u32, aggregated: u64| {
-        let sweep_slots = Tiling::depth(block_values, shift) << shift;
-        (sweep_slots / 2 * 3).saturating_mul(slot_bytes)
-            <= merging_bytes(settings, layout, 1 << shift, aggregated)
+    let fits = |shift: &u32| {
+        let sweep_slots = Tiling::depth(block_values, *shift) << shift;
+        (sweep_slots / 2 * 3).saturating_mul(slot_bytes) <= merging_bytes(settings, layout, 1 << shift)
     };
     let widest = whole_block.min(CACHED_SHIFT + u32::from(are_many));
-    let aggregated = if are_many { 0 } else { slot_bytes };
-    let shift = (LEAST_SHIFT..=widest).rev().find(|&shift| fits(shift, aggregated)).unwrap_or(LEAST_SHIFT);
-    Some((Tiling::new(layout, shift)?, fits(shift, slot_bytes)))
+    Tiling::new(layout, (LEAST_SHIFT..=widest).rev().find(fits).unwrap_or(LEAST_SHIFT))
 }
 
 impl Context {
@@ -136,8 +132,7 @@ impl Context {
                 .max_by_key(|rank| layout.block(rank.index()).end - layout.block(rank.index()).start)
         };
         let too_large = || Trouble::TooLarge(largest().unwrap_or(settings.rank));
-        let (tiling, aggregates_any_sum) = tiling(settings, &spec, layout).ok_or_else(too_large)?;
-        let routes = Routes::direct(tiling);
+        let routes = Routes::direct(tiling(settings, &spec, layout).ok_or_else(too_large)?);
         let (host, hosts) = (roster.topology().host(settings.rank), roster.topology().hosts());
         let row_hosts = (hosts >= FEWEST_HOSTS_FOR_RELAYS).then(|| (hosts - 1).isqrt() + 1);
         Ok(Context {
@@ -148,7 +143,7 @@ impl Context {
             roster,
             is_planned: false,
             band: 1,
-            aggregates_any_sum,
+            aggregates_wide_sums: false,
             row_hosts,
         })
     }
@@ -157,9 +152,11 @@ impl Context {
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Malformed> {
         let tiling = &self.routes.tiling;
         let slot_bytes = merging_slot_bytes(&self.spec, plan.exponents.span());
-        let aggregated = if self.aggregates_any_sum { slot_bytes } else { 0 };
-        let slots =
-            merging_bytes(&self.settings, tiling.layout(), tiling.slots() as u64, aggregated) / slot_bytes;
+        let bytes = merging_bytes(&self.settings, tiling.layout(), tiling.slots() as u64);
+        // What an aggregator can't merge crosses the link, so its table comes before a second sweep or a moved range.
+        let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
+        self.aggregates_wide_sums = wider > 0 && wider + tiling.sweep_values() * slot_bytes <= bytes;
+        let slots = (bytes - if self.aggregates_wide_sums { wider } else { 0 }) / slot_bytes;
         self.routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         self.band = (slots / self.routes.sweep_slots()).clamp(1, self.sweeps().into()) as u32;
         self.is_planned = true;
