@@ -83,8 +83,9 @@ pub(super) struct Context {
     pub is_planned: bool,
     /// How many sweeps a merger can hold open at once.
     band: u32,
-    /// Whether the plan's values are too wide for combining, and the aggregator has room for a merger's table.
+    /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
     pub aggregates_wide_sums: bool,
+    pub source_has_no_table: bool,
     /// The hosts in a row of the square over which relays are chosen, if there are relays.
     row_hosts: Option<usize>,
 }
@@ -144,6 +145,7 @@ impl Context {
             is_planned: false,
             band: 1,
             aggregates_wide_sums: false,
+            source_has_no_table: false,
             row_hosts,
         })
     }
@@ -153,10 +155,12 @@ impl Context {
         let tiling = &self.routes.tiling;
         let slot_bytes = merging_slot_bytes(&self.spec, plan.exponents.span());
         let bytes = merging_bytes(&self.settings, tiling.layout(), tiling.slots() as u64);
-        // What an aggregator can't merge crosses the link, so its table comes before a second sweep or a moved range.
+        // What an aggregator can't merge crosses the link, so its table comes before all else but a merger's one sweep.
         let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
-        self.aggregates_wide_sums = wider > 0 && wider + tiling.sweep_values() * slot_bytes <= bytes;
-        let slots = (bytes - if self.aggregates_wide_sums { wider } else { 0 }) / slot_bytes;
+        self.aggregates_wide_sums = wider > 0;
+        self.source_has_no_table = wider > 0 && wider + tiling.sweep_values() * slot_bytes > bytes;
+        let freed = if self.source_has_no_table { tiling.slots() * COMBINING_SLOT_BYTES } else { 0 };
+        let slots = (bytes + freed as u64).saturating_sub(wider) / slot_bytes;
         self.routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         self.band = (slots / self.routes.sweep_slots()).clamp(1, self.sweeps().into()) as u32;
         self.is_planned = true;

@@ -80,6 +80,10 @@ impl Cutter {
         spans: &[Span],
         out: &mut Vec<Span>,
     ) -> Result<(), Trouble> {
+        if context.source_has_no_table {
+            out.extend(spans);
+            return Ok(());
+        }
         let mut table = accumulators.take(context, context.routes.tiling.slots(), Use::Combining)?;
         let (mut added, mut count) = (0, 0);
         while added < spans.len() && !Accumulators::is_crowded(&table) {
