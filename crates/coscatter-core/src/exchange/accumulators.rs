@@ -19,6 +19,8 @@ pub(super) struct Accumulators {
     purpose: Option<(Op, Type, usize, u64)>,
     spare: BTreeMap<(Use, usize), Vec<Accumulator>>,
     spare_bytes: usize,
+    /// Whether they fill the source's room too.
+    have_source_room: bool,
 }
 
 impl Accumulators {
@@ -32,6 +34,11 @@ impl Accumulators {
     }
 
     pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
+        // Those of a round that shared the room out otherwise would add to this one's.
+        if self.have_source_room != context.source_has_no_table {
+            self.spare.clear();
+            (self.spare_bytes, self.have_source_room) = (0, context.source_has_no_table);
+        }
         if let Some(table) = self.spare.get_mut(&(usage, slots)).and_then(Vec::pop) {
             self.spare_bytes -= table.bytes();
             return Ok(table);
