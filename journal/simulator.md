@@ -181,3 +181,17 @@ At ee975bb, `--seeds 100000` passed all seeds: [chaos.md](chaos.md) has the coun
 
 At f7f125f, with the tightened judge, `cargo xtask sim --seeds 100000` passed all seeds in one run: 395,183 faults,
 4.1 million commits and 842,214 refusals. 13,271 seeds were hostile or went beyond the promises, and so were not fully judged.
+
+At 021790c, with assertions, 100,096 new seeds from 50000000 of each of the nine weathers: **17 of the 900,864 failed, and they are open.** None gave a wrong answer or lost a commit.
+Mild, storm, disaster, blight and partition passed all. [The messages](../docs/results/simulator-021790c-failures.txt) are kept, and `--weather W --replay SEED` shows each.
+
+| weather | failure | seeds |
+|---|---|---|
+| single | promise 9: no commit within 5 s | 50014479, 50034215, 50036074, 50039549, 50054126 |
+| aftershock | the same | 50009696, 50034215 |
+| aftershock | promise 12: a rank has not heard of a chain of failures in time | 50066759, 50079631, 50096732 |
+| aftershock | the job is spinning | 50009365, 50020532, 50036669, 50074037, 50082040 |
+| feud | a restarted rank 0 stays founding, and the others find it unreachable | 50039231 |
+| hostile | a panic in raft's `handle_append_entries`: "term(2) must be valid" | 50093362 |
+
+At d51053e, 15 of them still fail, 50066759 passes, and 50009365 did not end within 40 s. Two batches of 391 aftershock seeds ran out of their 200 s with no failure, and passed when split over more machines.
