@@ -69,10 +69,10 @@ job or format is refused, damaged files can stay on the disk, more worlds are ba
 ### The outside check, once, at 24b33ad
 
 All 17 ranges of seeds, each from 731 on, up to four jobs at a time, with a load of 23 to 285 on 32 cores: 70 jobs, 2,236 faults and 6,833 commits.
-No value was wrong and no data was lost. **Two jobs broke a promise of time, and neither cause is cured.**
+No value was wrong and no data was lost. **Two jobs broke a promise of time.**
 
 **Seed 10000734, promise 9: the first commit came 9.33 s after a restart, where 9.30 s were allowed.** The ranks had joined after 0.8 s. The rest was one
-round: an f64 sum over 4,000 binades, of five times the usual size, with a budget of 9 MiB. The new data path merges less of it. Where it loses that was not found.
+round: an f64 sum over 4,000 binades, of five times the usual size, with a budget of 9 MiB. The new data path merged less of it: [exact-sums](exact-sums.md#wide-sums-at-the-aggregator) has the cause and the cure.
 
 | that round, 595 MB of input | sent in all | by the busiest host | time |
 |---|--:|--:|--:|
@@ -84,4 +84,4 @@ Of the job's other 32 steps, one sent 38% more than at 6707c7e, and the rest at 
 
 **Seed 6000733, promise J: joins timed out after 2.9 to 3.2 s, not 1.5 s**, when 17 ranks restarted at once. `World::join` starts the timeout only after it has opened the
 store, as it did at 6707c7e. With that scene alone, two such restarts were late by 0.14 and 0.32 s then, and by 0.33 and 0.69 s now. So opening is probably what took the time: it now
-reads every file's header first. It was not timed by itself. The timeout should count from the call.
+reads every file's header first. It was not timed by itself. The timeout now counts from the call, and the seed passes, under less load. Opening itself still can't be cut short.

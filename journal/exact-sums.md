@@ -116,3 +116,21 @@ decimal, and lets the standard library's parser round it, so it shares no roundi
 We broke the sums in five ways, and the tests caught each: the sign of the lower digits ignored, a lost carry, no sticky bit,
 a leftover left under its rank, and a repeated slot missed within a group.
 It has run only on x86-64.
+
+## Wide sums at the aggregator
+
+**Problem.** An aggregator's table had 72 bytes a slot, and was drained whenever the terms that did not fit had piled up. Sums over thousands of binades
+therefore crossed the link almost unmerged. [The outside check](changed-tests.md#the-outside-check-once-at-24b33ad) found it, as a late commit. No test had counted the entries of wide sums.
+
+| that seed's round, one run each | seconds |
+|---|--:|
+| as it was | 8.5 |
+| 16 passes before streaming (a wrong guess) | 10.2 |
+| every combining table holds any sum | 5.3 |
+| only the aggregator's, with smaller tiles to pay for it (bd3e039) | 4.5 |
+| tiles as they were, and a wide table only if room is left | 8.6: none was |
+| **tiles as they were, and a wide table whenever the plan's exponents need one** | 5.4 |
+| the first data path, without faults | 4.2 |
+
+Smaller tiles would cost every float round, and sent even input to the sorter in two tests. The last changes nothing for narrow values. The table's room comes from the
+merger's band and moved ranges, and if that is not enough, the source does not combine. One outlier makes a whole round wide; what that now costs was not timed.
