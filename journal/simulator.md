@@ -195,3 +195,6 @@ Mild, storm, disaster, blight and partition passed all. [The messages](../docs/r
 | hostile | a panic in raft's `handle_append_entries`: "term(2) must be valid" | 50093362 |
 
 At d51053e, 15 of them still fail, 50066759 passes, and 50009365 did not end within 40 s. Two batches of 391 aftershock seeds ran out of their 200 s with no failure, and passed when split over more machines.
+
+After the cure for [wide sums](exact-sums.md#wide-sums-at-the-aggregator), 15 fail: 50014479 and 50066759 pass, which may be chance. In three of the spinning jobs, looked at more closely, all ranks are on one host with the least budget,
+and rounds commit until the simulator's steps run out. So rounds take too many turns, and nothing hangs. In 50036074, with the same budget, an earlier round took over a second, so a slow round is the suspect there too.
