@@ -152,14 +152,14 @@ Each host's counters, read twice a second, show three limits.
 Without its idle seconds a storm step would take about 42 s (calculated), which beats 6707c7e but is still 1.5 floors. **The wrong guess** was again that 32 machines would tell:
 they have an eighth of the peers, and their slowest is not as slow.
 
-**The memory meter** reported 403 to 423 MiB in storm, against a bound of 345. [Other counts](../docs/performance.md#every-step-measured) give about 240, so we suspect the meter, whose thread must compete for busy cores.
+**The memory meter** reported 403 to 423 MiB in storm, against a bound of 345. [Other counts](../docs/performance.md#every-step-measured) give about 240, so we suspected the meter, whose thread had to compete for busy cores. On one machine [it then showed 437 for 160](memory-meter.md), and was replaced.
 
 A slip: the second half of the storm job and the later jobs had that second sampler beside them, and one host was profiled for 21 s of calm's first step.
 
 ## What is left
 
 - Find why a hot owner's link stands empty in mid-step and is full at the end, and why weights did not follow the hosts that all waited for.
-- Make the memory meter exact while views grow, and run storm again. Until then the bound is not shown at full size.
+- Run storm again with [the exact memory meter](memory-meter.md). Until then the bound is not shown at full size.
 - A round of 1,000 writes takes 0.25 s on 256 hosts, as it did, and short storm 4.2 floors. Neither was profiled there.
 - The refusal after a power loss came after 2.4 s, where the aim is 2.
 - 1,000 hosts have never been run. Each job ran once, so the spread between runs is unknown.

@@ -57,7 +57,7 @@ had all pools of its host resident. That costs no memory, but a scheduler that a
 from the stripes of the rank that is expected to read them, which keeps those from round to round. A reader whose views have outgrown
 one pool unmaps the stripes that the last round did not read (`exchange/views.rs`).
 
-| MiB, bare, default budget (a pool is 118) | mean rank's resident shared memory, with its own pool | the meter, in the first step |
+| MiB, bare, default budget (a pool is 118) | mean rank's resident shared memory, with its own pool | the meter of that time, in the first step |
 |---|--:|--:|
 | `storm`, 2 hosts of 8, 5e6 writes | 394 → 113 | 458 → 218 |
 | `wide-shore`, the same | 390 → 140 | 560 → 280 |
@@ -79,11 +79,7 @@ of a hot block does map all that it reads. The front of a pool becomes huge page
 ## Weighing
 
 A page is resident in every process that has read it, but promise 15 counts it once, at its owner. The chaos client adds
-up `smaps` without the read-only pools. `coscatter bench` needs the kernel's *peak*, which can't be had by mapping. Taking off
-the views at the end of a step would hide an early peak. So it restarts the peak whenever the views have changed, and
-takes off their size at that restart: exact in a steady job, and too high by what they grow between two looks, which then come every 2 ms.
-Where views shrink, at the end of an exchange, a peak before the next look is seen only as far as it lasts. Rings count at their
-full size. Reading `smaps` after each step to be exact about them took 2.6% of the benchmark's processor time.
+up `smaps` without the read-only pools. `coscatter bench` needs a *peak*, and [keeps its own](memory-meter.md).
 
 ## How it is tested
 

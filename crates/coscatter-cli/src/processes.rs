@@ -12,3 +12,8 @@ pub fn field(process: impl Display, name: &str) -> Option<String> {
 pub fn parent(pid: u32) -> Option<u32> {
     field(pid, "PPid:")?.parse().ok()
 }
+
+/// The number in a field of this process's status, or 0 if there is none.
+pub fn own_number(name: &str) -> u64 {
+    field("self", name).and_then(|text| text.split_whitespace().next()?.parse().ok()).unwrap_or(0)
+}

@@ -79,6 +79,9 @@ pub struct Step {
     pub detours: u64,
     pub stages: BTreeMap<&'static str, StageSeconds>,
     pub memory: Memory,
+    pub with_views: WithViews,
+    /// The part of a core that the memory meter took on the mean rank.
+    pub meter_share: f64,
     pub checked_cells: u64,
     pub wrong_cells: u64,
     pub fingerprint: Verdict,
@@ -110,6 +113,14 @@ pub struct Memory {
     pub resident_bytes: u64,
     pub shared_bytes: u64,
     pub socket_bytes: u64,
+}
+
+/// The ranks' peak resident sizes less the benchmark's buffers. A page of a pool counts in every rank that has read it.
+#[derive(Serialize)]
+pub struct WithViews {
+    pub most_bytes: u64,
+    /// The sum over the ranks of the fullest host.
+    pub host_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -243,6 +254,11 @@ impl Step {
             detours: counts(|counts| counts.detours).total(),
             stages: STAGES.into_iter().zip((0..).map(stage)).collect(),
             memory: Memory::fullest(ranks.iter().enumerate().map(Memory::new)),
+            with_views: WithViews {
+                most_bytes: ranks.iter().map(|rank| rank.peak.with_views_bytes).max().unwrap_or(0),
+                host_bytes: Loads::of_hosts(world, &ranks, |rank| rank.peak.with_views_bytes).most(),
+            },
+            meter_share: ranks.iter().map(|rank| rank.peak.meter_share).sum::<f64>() / ranks.len() as f64,
             checked_cells: ranks.iter().map(|rank| rank.checked_cells).sum(),
             wrong_cells: ranks.iter().map(|rank| rank.wrong_cells).sum(),
             fingerprint,
@@ -267,7 +283,7 @@ impl Links {
 
 impl Memory {
     fn new((rank, report): (usize, &RankReport)) -> Memory {
-        let super::memory::Peak { resident_bytes, shared_bytes, socket_bytes } = report.peak;
+        let super::memory::Peak { resident_bytes, shared_bytes, socket_bytes, .. } = report.peak;
         let (peak_bytes, bound_bytes) = (resident_bytes + socket_bytes, report.memory_bound_bytes);
         Memory { rank, peak_bytes, bound_bytes, resident_bytes, shared_bytes, socket_bytes }
     }

@@ -1,11 +1,10 @@
 //! The library's memory by the kernel's count: what the process holds, less the benchmark's own buffers and
 //! its views of its neighbours' pools, which count at their owners.
 
-use super::resident::{HighWater, status};
+use super::{resident, sockets};
+use crate::processes::own_number;
 use anyhow::{Context, Result};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// A buffer that is resident from the start and never grows, so that its size can be subtracted exactly.
 pub fn resident_buffer<T: bytemuck::Pod>(len: u64) -> Result<Vec<T>> {
@@ -23,8 +22,12 @@ pub struct Peak {
     /// Shared memory included: both ends of a ring count it, and the owner of a pool.
     pub resident_bytes: u64,
     pub shared_bytes: u64,
-    /// The kernel keeps no peak for sockets, so this is the largest of some looks.
+    /// The kernel keeps no peak for sockets, so this is the largest of some samples.
     pub socket_bytes: u64,
+    /// The kernel's own peak, which is what a scheduler sees: the views count too.
+    pub with_views_bytes: u64,
+    /// The part of a core that the readings took.
+    pub meter_share: f64,
 }
 
 pub struct Meter {
@@ -35,87 +38,94 @@ pub struct Meter {
 impl Meter {
     /// Call it before the world is joined.
     pub fn start() -> Meter {
-        Meter { others_bytes: status("VmRSS:") << 10 }
+        Meter { others_bytes: own_number("VmRSS:") << 10 }
     }
 
-    pub fn excluding(self, bytes: usize) -> Meter {
-        Meter { others_bytes: self.others_bytes + bytes as u64 }
+    /// Call it once the world is joined, with the size of the benchmark's buffers.
+    pub fn excluding(self, bytes: usize) -> Result<Meter> {
+        resident::install().context("cannot measure memory")?;
+        Ok(Meter { others_bytes: self.others_bytes + bytes as u64 })
     }
 
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> (T, Peak) {
-        let mut high_water = HighWater::reset();
-        let (result, socket_bytes) = thread::scope(|scope| {
-            let (working, done) = mpsc::channel::<()>();
-            let high_water = &mut high_water;
-            let watcher = scope.spawn(move || watch(&done, high_water));
-            let result = work();
-            drop(working);
-            (result, watcher.join().unwrap_or(0))
-        });
-        let [all_bytes, shared_bytes] = high_water.finish();
-        (
-            result,
-            Peak { resident_bytes: all_bytes.saturating_sub(self.others_bytes), shared_bytes, socket_bytes },
-        )
+        // Resets VmHWM. Where that is refused, it is the peak of the whole run.
+        let _ = std::fs::write("/proc/self/clear_refs", "5");
+        let _before =
+            (resident::take_peak_bytes(), sockets::take_peak_bytes(), resident::take_spent_seconds());
+        let (began, result) = (Instant::now(), work());
+        // Code and rings only grow, so their last size is their peak.
+        let (code_bytes, ring_bytes) = (own_number("RssFile:") << 10, resident::ring_bytes());
+        let own_bytes = resident::take_peak_bytes() + code_bytes + ring_bytes;
+        let peak = Peak {
+            resident_bytes: own_bytes.saturating_sub(self.others_bytes),
+            shared_bytes: resident::pool_bytes() + ring_bytes,
+            socket_bytes: sockets::take_peak_bytes(),
+            with_views_bytes: (own_number("VmHWM:") << 10).saturating_sub(self.others_bytes),
+            meter_share: resident::take_spent_seconds() / began.elapsed().as_secs_f64(),
+        };
+        (result, peak)
     }
-}
-
-/// Keeps `high_water` up to date, and gives the most that the sockets were seen to hold.
-fn watch(done: &mpsc::Receiver<()>, high_water: &mut HighWater) -> u64 {
-    const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
-    const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-    /// The meter is too high by what the views grow between two looks.
-    const PAUSE_WHILE_GROWING: Duration = Duration::from_millis(2);
-    let (mut peak, mut pause, mut next_count) = (0, PAUSE_WHILE_GROWING, Instant::now() + SHORTEST_PAUSE);
-    while done.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-        let (began, is_growing) = (Instant::now(), high_water.look());
-        // Looking may take a five-hundredth of a core, so as not to slow the step.
-        let rest = || (began.elapsed() * 500).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        pause = if is_growing { PAUSE_WHILE_GROWING } else { rest().min(2 * pause) };
-        if began >= next_count {
-            peak = peak.max((0..status("FDSize:") as i32).map(socket_bytes).sum());
-            next_count = began + rest();
-        }
-    }
-    peak
-}
-
-/// What the kernel charges for the queues of `descriptor`, or 0 if that is no socket.
-fn socket_bytes(descriptor: i32) -> u64 {
-    let mut counts = [0u32; 9];
-    let mut len = size_of_val(&counts) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `len` bytes to `counts`. The call changes nothing about the
-    // descriptor, and fails harmlessly if it is closed or not a socket.
-    unsafe {
-        libc::getsockopt(
-            descriptor,
-            libc::SOL_SOCKET,
-            libc::SO_MEMINFO,
-            counts.as_mut_ptr().cast(),
-            &mut len,
-        );
-    }
-    let count = |which: i32| u64::from(counts[which as usize]);
-    // TCP counts what it has yet to send as queued, and a Unix socket as allocated.
-    let sending = count(libc::SK_MEMINFO_WMEM_QUEUED).max(count(libc::SK_MEMINFO_WMEM_ALLOC));
-    count(libc::SK_MEMINFO_RMEM_ALLOC) + sending
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::Write;
-    use std::net::{TcpListener, TcpStream};
+    use coscatter::{Config, Layout, Sum, World};
     use std::os::fd::AsRawFd;
+    use std::process::Command;
+
+    const MIB: usize = 1 << 20;
+
+    /// Runs `test` in a process that runs no other, since the meter counts the whole process.
+    fn alone(test: fn(Meter)) {
+        if std::env::var_os("METER_TEST").is_some() {
+            return test(Meter::start().excluding(0).unwrap());
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let output =
+            child.args(["--exact", std::thread::current().name().unwrap()]).env("METER_TEST", "").output();
+        let said = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert!(said.contains("1 passed"), "{said}");
+    }
+
+    /// Makes `bytes` of a shared file resident, as reading a neighbour's pool does.
+    fn map_a_view(bytes: usize) {
+        let file =
+            std::fs::File::from(rustix::fs::memfd_create("view", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(bytes as u64).unwrap();
+        let flags = libc::MAP_SHARED | libc::MAP_POPULATE;
+        // SAFETY: the kernel chooses the address, and nothing goes through it.
+        unsafe { libc::mmap(std::ptr::null_mut(), bytes, libc::PROT_READ, flags, file.as_raw_fd(), 0) };
+    }
 
     #[test]
-    fn bytes_that_nobody_has_read_count_as_socket_memory() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (receiver, _) = listener.accept().unwrap();
-        let ends = [sender.as_raw_fd(), receiver.as_raw_fd()];
-        assert_eq!(ends.map(socket_bytes), [0, 0]);
-        sender.write_all(&[1; 10_000]).unwrap();
-        assert!(ends.map(socket_bytes).iter().sum::<u64>() >= 10_000);
+    fn a_brief_peak_is_seen_and_views_that_grow_meanwhile_are_left_out() {
+        alone(|meter| {
+            let ((), peak) = meter.during(|| {
+                map_a_view(128 * MIB);
+                drop(std::hint::black_box(vec![1u8; 64 * MIB]));
+            });
+            assert!((63..66).contains(&(peak.resident_bytes >> 20)), "{}", peak.resident_bytes);
+            assert!((190..195).contains(&(peak.with_views_bytes >> 20)), "{}", peak.with_views_bytes);
+            assert!(meter.during(|| ()).1.resident_bytes >> 20 < 2, "each step has its own peak");
+        });
+    }
+
+    #[test]
+    fn without_views_the_peak_is_the_kernels_own_also_where_the_library_unmaps_an_array() {
+        alone(|meter| {
+            let world = World::join(Config::from_env().unwrap()).unwrap();
+            let layout = Layout::blocks(8 * MIB as u64, 1);
+            let options = coscatter::Options::new().fill(1.0);
+            let result = world.scatter_with(&layout, Sum, &[0u32], &[2.0], options).unwrap();
+            world.close().unwrap();
+            drop(world);
+            let ((), peak) = meter.during(|| {
+                assert_eq!(result.local().len(), 8 * MIB);
+                drop(result);
+            });
+            assert!(peak.with_views_bytes >> 20 >= 64);
+            assert!(peak.resident_bytes.abs_diff(peak.with_views_bytes) >> 20 < 2, "{}", peak.resident_bytes);
+        });
     }
 }

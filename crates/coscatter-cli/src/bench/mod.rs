@@ -14,6 +14,7 @@ mod random;
 mod regroup;
 mod resident;
 mod rounds;
+mod sockets;
 mod step;
 mod table;
 mod workload;

@@ -96,7 +96,7 @@ impl<'a> Stepper<'a> {
         let grid = Layout::blocks(args.cells(), world.size());
         let input = Input::new(args, args.writes_of_step(world.size(), 0).count(world.rank()))?;
         let (reference, remote) = (Reference::new(args, &grid)?, RemoteCells::new(world, &grid)?);
-        let meter = meter.excluding(input.held_bytes() + reference.held_bytes() + remote.held_bytes());
+        let meter = meter.excluding(input.held_bytes() + reference.held_bytes() + remote.held_bytes())?;
         let memory_bound_bytes =
             world.memory_bound_bytes(&grid).max(world.memory_bound_bytes(remote.layout()));
         Ok(Stepper {

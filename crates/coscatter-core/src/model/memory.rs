@@ -8,8 +8,18 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::param::page_size;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
+use std::sync::OnceLock;
 
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+static BEFORE_UNMAP: OnceLock<fn(usize)> = OnceLock::new();
+
+/// Has `hook` called with the size of each large array just before it is unmapped. Only a process's first hook counts.
+///
+/// Such arrays bypass the allocator, so a memory profiler needs this beside it. The hook runs where the allocator does, under its rules.
+pub fn before_unmap(hook: fn(usize)) {
+    BEFORE_UNMAP.get_or_init(|| hook);
+}
 
 /// An array in a private anonymous mapping. Pages are resident from their first write until they are given up.
 ///
@@ -61,6 +71,7 @@ impl<T: Pod> Mapping<T> {
         let (kept, all) = (Self::page_bytes(len.min(self.len)), Self::page_bytes(self.len));
         self.len = len.min(self.len);
         if kept < all {
+            BEFORE_UNMAP.get().inspect(|hook| hook(all - kept));
             // SAFETY: the pages are ours, and no slice reaches them any more.
             _ = unsafe { munmap(self.start.as_ptr().byte_add(kept).cast(), all - kept) };
         }

@@ -22,6 +22,7 @@ pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{Ledger, Outcome, Record};
+pub use memory::before_unmap;
 pub use region::{Access, Region};
 pub use roster::{Card, HostName, Roster, Topology};
 pub use settings::{Bug, Durability, Policy, Settings, Terms};
