@@ -176,7 +176,9 @@ impl Log {
         let seat =
             self.voters.iter().position(|&voter| voter == from).ok_or(Malformed("not from a voter"))?;
         message.payloads().try_for_each(|data| decode::<Ledger>(data).map(drop))?;
-        if !message.is_possible(self.raft.raft.term, self.raft.raft.raft_log.last_index()) {
+        let log = &self.raft.raft.raft_log;
+        let committed = (log.term(log.committed).unwrap_or(0), log.committed);
+        if !message.is_possible(self.raft.raft.term, committed, log.last_index()) {
             return Err(Malformed("a log message that no voter would send"));
         }
         self.saved_anywhere = self.saved_anywhere.max(message.saved);
@@ -330,5 +332,85 @@ impl Log {
 
     pub fn wake_at(&self) -> Time {
         self.tick_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::wire::KINDS;
+    use crate::model::Policy;
+    use proptest::prelude::*;
+
+    /// The last entry of the follower's log: far enough on for the first ones to have been compacted.
+    const LAST: u64 = 3 * BACKLOG;
+
+    fn append(term: u64, (log_term, index): (u64, u64), entries: u64) -> Message {
+        let entries = (0..entries).map(|_| Entry { term, ..Entry::default() }).collect();
+        Message { msg_type: MessageType::MsgAppend, term, log_term, index, entries, ..Message::default() }
+    }
+
+    fn give(log: &mut Log, from: u32, message: &Message) -> Result<(), Malformed> {
+        let taken = log.handle(Rank(from), RaftMessage::pack(message, (0, 0)).unwrap());
+        log.tick(log.tick_at);
+        taken
+    }
+
+    /// A voter in term 3 with entries of term 2 only, all but the last two committed.
+    fn follower() -> Log {
+        let (durability, policy) = (Durability::Bare, Policy::Direct);
+        let terms = Terms { size: 3, budget_bytes: 0, durability, keep: 2, policy };
+        let mut log = Log::new(Rank(1), &[0, 1, 2].map(Rank), terms, Ledger::default(), Time::ZERO).unwrap();
+        give(&mut log, 0, &Message { commit: LAST - 2, ..append(2, (0, 0), LAST) }).unwrap();
+        give(&mut log, 0, &append(3, (2, LAST), 0)).unwrap();
+        assert!(log.raft.store().first_index().unwrap() > 1);
+        log
+    }
+
+    #[test]
+    fn an_append_that_contradicts_a_committed_entry_is_refused() {
+        for (term, index) in [(3, LAST - 2), (3, LAST), (4, LAST + 9)] {
+            assert!(give(&mut follower(), 0, &append(term, (1, index), 1)).is_err());
+        }
+    }
+
+    #[test]
+    fn a_deposed_leader_and_one_that_probes_an_earlier_entry_are_not_refused() {
+        give(&mut follower(), 2, &append(1, (1, LAST), 1)).unwrap();
+        give(&mut follower(), 0, &append(3, (1, LAST - 3), 0)).unwrap();
+    }
+
+    /// Any message whose numbers are near those of the follower's log.
+    fn message() -> impl Strategy<Value = Message> {
+        let index = || prop_oneof![0..3u64, LAST - BACKLOG - 5..LAST - BACKLOG + 2, LAST - 4..LAST + 4];
+        let position = || (0..6u64, index());
+        let parts = (0..KINDS.len(), 2..7u64, position(), position(), 0..3u64, any::<bool>(), index());
+        parts.prop_map(|(kind, term, after, (commit_term, commit), entries, reject, reject_hint)| {
+            let (msg_type, message) = (KINDS[kind], append(term, after, entries));
+            let mut message = Message { msg_type, commit_term, commit, reject, reject_hint, ..message };
+            if msg_type == MessageType::MsgSnapshot {
+                let about = message.mut_snapshot().mut_metadata();
+                (about.term, about.index) = after;
+            }
+            message
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn no_run_of_log_messages_causes_a_panic(
+            leads: bool,
+            messages in prop::collection::vec((any::<bool>(), message()), 1..40),
+        ) {
+            let mut log = follower();
+            if leads {
+                log.raft.raft.become_candidate();
+                log.raft.raft.become_leader();
+                log.tick(Time::ZERO);
+            }
+            for (from, message) in messages {
+                _ = give(&mut log, 2 * u32::from(from), &message);
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const MAX_NUMBER: u64 = 1 << 60;
 
 /// The kinds that pass between voters.
-const KINDS: [MessageType; 9] = [
+pub(super) const KINDS: [MessageType; 9] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,
     MessageType::MsgHeartbeat,
@@ -63,16 +63,21 @@ impl RaftMessage {
         all.filter(|data| !data.is_empty())
     }
 
-    /// Whether a voter could have sent this to one in `term` whose log ends at `last_index`.
+    /// Whether a voter could have sent this to one in `term` whose log ends at `last_index`, and whose last
+    /// committed entry has the term and index `committed`.
     ///
     /// Raft trusts its peers, and panics at what none of them would say.
-    pub fn is_possible(&self, term: u64, last_index: u64) -> bool {
+    pub fn is_possible(&self, term: u64, committed: (u64, u64), last_index: u64) -> bool {
         let (snapshot_term, snapshot_index) = self.snapshot.as_ref().map_or((0, 0), |it| (it.0, it.1));
         let numbers = [self.term, self.index, self.commit.1, self.reject.unwrap_or(0), snapshot_index];
         let entry_terms = self.entries.iter().map(|(term, _)| *term);
         let fits = match KINDS.get(usize::from(self.kind)) {
             Some(MessageType::MsgAppend) => {
-                (self.log_term == 0) == (self.index == 0)
+                // A leader has every committed entry, and the terms in its log never fall.
+                let is_complete =
+                    self.term < term || self.index < committed.1 || self.log_term >= committed.0;
+                is_complete
+                    && (self.log_term == 0) == (self.index == 0)
                     && [self.log_term.max(1)].into_iter().chain(entry_terms).chain([self.term]).is_sorted()
             }
             Some(MessageType::MsgAppendResponse) => self.term != term || self.index <= last_index,
