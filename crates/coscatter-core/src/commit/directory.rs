@@ -423,8 +423,8 @@ impl Directory {
             self.all_claims_at = now + (GAP_PER_CLAIM * self.card().terms.size).min(MAX_CLAIMS_GAP);
         }
         let goes = |rank: Rank| is_due || disputed.iter().any(|claim| claim.card.rank == rank);
-        let holders = self.seats.iter().filter(|(rank, _)| goes(**rank)).map(|(_, seat)| seat.claim(now));
-        holders.chain(disputed.iter().cloned()).collect()
+        let known = self.seats.iter().filter(|(rank, _)| goes(**rank)).flat_map(|(_, seat)| seat.claims(now));
+        known.chain(disputed.iter().cloned()).collect()
     }
 
     fn announce(&mut self, now: Time, voice: Voice, founder: Option<SocketAddr>, away: Option<Vec<Rank>>) {

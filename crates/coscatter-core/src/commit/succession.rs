@@ -136,11 +136,14 @@ pub(super) struct Seat {
     holder: Held,
     /// The process of the last epoch, while one that has not joined holds the seat.
     ousted: Option<Held>,
+    /// A process with a greater name than the holder's, which lost the seat when a member turned out to have joined.
+    /// Links may have been told of that name, and then refuse all lesser ones. So a successor must pass it too.
+    unseated: Option<Held>,
 }
 
 impl Seat {
     pub fn new(now: Time, claim: Claim) -> Seat {
-        Seat { holder: Held::new(now, claim), ousted: None }
+        Seat { holder: Held::new(now, claim), ousted: None, unseated: None }
     }
 
     pub fn card(&self) -> &Card {
@@ -149,6 +152,11 @@ impl Seat {
 
     pub fn claim(&self, now: Time) -> Claim {
         self.holder.at(now)
+    }
+
+    /// The claims that a successor has to pass.
+    pub fn claims(&self, now: Time) -> impl Iterator<Item = Claim> {
+        [&self.holder].into_iter().chain(&self.unseated).map(move |held| held.at(now))
     }
 
     /// The process that was last seen to join an epoch.
@@ -171,9 +179,11 @@ impl Seat {
             return Change::Refused(self.claim(now).into());
         }
         let blocks = |held: &&Held| claim.name() < held.claim.name() || !claim.has_settled_with(&held.claim);
-        if let Some(rival) = self.ousted.iter().chain([&self.holder]).find(blocks) {
+        let greater = self.unseated.as_ref().filter(|held| claim.name() < held.claim.name());
+        if let Some(rival) = self.ousted.iter().chain([&self.holder]).find(blocks).or(greater) {
             return Change::Refused(rival.at(now).into());
         }
+        self.unseated = None;
         let last = std::mem::replace(&mut self.holder, Held::new(now, claim));
         if last.claim.is_witnessed {
             self.ousted = Some(last);
@@ -188,6 +198,8 @@ impl Seat {
         for held in known.ousted.iter().chain([&known.holder]) {
             self.offer(now, held.at(now));
         }
+        let greatest = known.unseated.unwrap_or(known.holder);
+        self.unseated = Some(greatest).filter(|held| held.claim.name() > self.holder.claim.name());
     }
 }
 
@@ -350,6 +362,25 @@ mod tests {
         let mut seat = seat_of(&process(1));
         assert!(matches!(seat.offer(at(60), process(9).claim(at(0))), Change::Refused(_)));
         assert_eq!(seat.card().incarnation, Incarnation(1));
+    }
+
+    #[test]
+    fn a_seat_that_goes_back_to_a_member_keeps_the_greatest_name_that_it_has_had() {
+        let (member, mut restart) = (process(1), process(5));
+        let mut seat = Seat::new(at(0), process(9).claim(at(0)));
+        (1..3).for_each(|number| seat.join(at(1), member.claim(at(9)), &epoch(number)));
+        for name in [1, 9] {
+            let Change::Refused(rival) = seat.offer(at(60), restart.claim(at(1))) else {
+                panic!("not refused")
+            };
+            assert_eq!(
+                (rival.name(), restart.meet(at(1), &rival, at(1))),
+                (Incarnation(name), Verdict::Prevails)
+            );
+        }
+        restart.rename(Incarnation(10));
+        assert!(matches!(seat.offer(at(61), restart.claim(at(2))), Change::Replaced));
+        assert_eq!(seat.claims(at(61)).count(), 1);
     }
 
     #[test]

@@ -249,6 +249,8 @@ impl fmt::Display for Costs {
 #[cfg(test)]
 mod catching_up;
 #[cfg(test)]
+mod overlaps;
+#[cfg(test)]
 mod scenes;
 #[cfg(test)]
 mod tests;

@@ -11,7 +11,7 @@ use crate::umpire::{Ending, Umpire};
 use coscatter_core::model::{Ledger, Outcome, Record, Stop};
 
 /// A job that has committed a round. Its ranks are on the machines in `places`, with right clocks.
-fn job(places: &[usize], seed_machine: usize) -> Trial {
+pub(super) fn job(places: &[usize], seed_machine: usize) -> Trial {
     job_with(Durability::Stored, places, seed_machine)
 }
 
@@ -42,12 +42,12 @@ fn job_with(durability: Durability, places: &[usize], seed_machine: usize) -> Tr
 }
 
 impl Trial {
-    fn pass(&mut self, time: Duration) {
+    pub(super) fn pass(&mut self, time: Duration) {
         let end = self.now() + time;
         self.until("time to pass", |job| job.agenda.now >= end).unwrap();
     }
 
-    fn start_afresh(&mut self, rank: u32, machine: usize) -> Pid {
+    pub(super) fn start_afresh(&mut self, rank: u32, machine: usize) -> Pid {
         let disk = Disk::empty(&mut self.job.agenda.rng);
         self.job.start(Rank(rank), machine, disk);
         self.job.lose_disk(Rank(rank), false);
@@ -55,18 +55,18 @@ impl Trial {
     }
 
     /// The wall clocks of the processes that start from now on are ahead by up to this.
-    fn skew(&mut self, skew: Duration) {
+    pub(super) fn skew(&mut self, skew: Duration) {
         let hardware = Hardware { skew, ..self.job.scenario.hardware };
         self.job.scenario = Scenario { hardware, ..Scenario::clone(&self.job.scenario) }.into();
     }
 
-    fn await_join(&mut self, pid: Pid) {
+    pub(super) fn await_join(&mut self, pid: Pid) {
         let is_over = |job: &Job| job.processes[pid].caller.has_joined || job.processes[pid].exit.is_some();
         self.until("a join", is_over).unwrap();
         assert_eq!(self.job.processes[pid].exit, None);
     }
 
-    fn sever(&mut self, near: &[usize], far: &[usize]) -> Cut {
+    pub(super) fn sever(&mut self, near: &[usize], far: &[usize]) -> Cut {
         let cut = Cut { sides: [near.to_vec(), far.to_vec()], one_way: false, refuses: false };
         self.job.net.cuts.push(cut.clone());
         cut

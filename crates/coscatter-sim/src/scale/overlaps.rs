@@ -1,0 +1,85 @@
+//! Faults that strike while the job is still recovering from others, staged step by step.
+
+use super::scenes::job;
+use super::*;
+use crate::agenda::Pid;
+use crate::net::Cards;
+
+impl Trial {
+    fn step_until(&mut self, is_done: impl Fn(&Job) -> bool) {
+        let end = self.now() + ms(60_000);
+        while !is_done(&self.job) {
+            assert!(self.now() < end, "waited for a minute");
+            self.advance().unwrap();
+        }
+    }
+
+    /// Stops at the very step in which the process begins its next epoch.
+    fn await_epoch(&mut self, pid: Pid) {
+        let last = self.job.processes[pid].roster.clone().unwrap();
+        self.step_until(|job| {
+            job.processes[pid].roster.as_ref().is_some_and(|it| it.cards() != last.cards())
+        });
+    }
+
+    /// Starts rank 0 with a clock that is up to `skew` ahead, and lets its membership check reach rank 3.
+    fn start_proposer(&mut self, skew: Duration) -> Pid {
+        self.skew(skew);
+        let pid = self.start_afresh(0, 0);
+        self.step_until(|job| job.processes.card(3, Rank(0)) == job.processes.card(pid, Rank(0)));
+        pid
+    }
+}
+
+/// Three processes of rank 0 die in turn. The last had the greatest name, which links now insist on, and only
+/// then does the old log begin the epoch that the first proposed.
+fn begin_the_epoch_of_a_lesser_name(seed_machine: usize) -> Trial {
+    let mut trial = job(&[0, 1, 2, 3, 4], seed_machine);
+    let leader = |job: &Job| job.processes[3].node.as_ref().unwrap().status().leader;
+    trial.job.kill(0);
+    trial.job.set_paused(1, true);
+    trial.step_until(|job| leader(job) == Some(Rank(2)));
+    trial.job.set_paused(1, false);
+    trial.pass(ms(1000));
+
+    // Rank 1 is the last to promise, and the only one to hear the order to hand over. It does not lead.
+    let first = trial.start_proposer(ms(0));
+    trial.step_until(|job| !job.processes[1].disk.queue.is_empty());
+    trial.job.set_paused(1, true);
+    trial.pass(ms(50));
+    let cut = trial.sever(&[0], &[2, 3, 4]);
+    trial.job.set_paused(1, false);
+    trial.pass(ms(20));
+    trial.job.kill(first);
+    // Until TCP has given up on what the dead process sent.
+    trial.pass(ms(6000));
+    trial.job.net.heal(trial.now(), &cut);
+    // The third settles only with the second. Rank 1 would tell it of the first.
+    let second = trial.start_proposer(ms(0));
+    trial.job.kill(second);
+    trial.pass(ms(1500));
+    let cut = trial.sever(&[0], &[1]);
+    let third = trial.start_proposer(ms(1 << 30));
+    trial.job.kill(third);
+    trial.pass(ms(6000));
+    trial.job.net.heal(trial.now(), &cut);
+
+    trial.job.set_paused(2, true);
+    trial.await_epoch(3);
+    trial.job.set_paused(2, false);
+    trial.pass(ms(3000));
+    let member = &trial.job.processes[3].roster.as_ref().unwrap().cards()[0];
+    assert!(member.incarnation < trial.job.processes.card(3, Rank(0)).unwrap().incarnation);
+    trial
+}
+
+#[test]
+fn a_restart_passes_the_name_of_a_dead_process_that_lost_its_rank_to_an_earlier_member() {
+    // If rank 0 is the only seed, nobody hears its claim, and so nobody can refuse it.
+    for seed_machine in [3, 0] {
+        let mut trial = begin_the_epoch_of_a_lesser_name(seed_machine);
+        trial.skew(ms(0));
+        let restart = trial.start_afresh(0, 0);
+        trial.await_join(restart);
+    }
+}
