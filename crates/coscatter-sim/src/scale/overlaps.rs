@@ -83,3 +83,23 @@ fn a_restart_passes_the_name_of_a_dead_process_that_lost_its_rank_to_an_earlier_
         trial.await_join(restart);
     }
 }
+
+#[test]
+fn a_rank_that_begins_an_epoch_late_under_a_replaced_parent_hears_of_a_death_within_1_s() {
+    for late in (0..10).map(|nth| ms(100 * nth)) {
+        // Rank 7 is no voter, and hears of outcomes from rank 6, which dies before it has passed on the new epoch.
+        let mut trial = job(&[0, 0, 0, 1, 1, 1, 2, 2, 2], 0);
+        trial.job.kill(2);
+        restart(&mut trial.job, 2, Fate::Intact, false);
+        trial.await_epoch(0);
+        trial.job.set_paused(7, true);
+        trial.job.kill(6);
+        restart(&mut trial.job, 6, Fate::Intact, false);
+        let (death, decided) = (trial.now(), trial.job.judge.witnesses[0].decided);
+        trial.job.kill(3);
+        trial.pass(late);
+        trial.job.set_paused(7, false);
+        trial.step_until(|job| job.judge.witnesses[7].blame.is_some_and(|(round, _)| round > decided));
+        assert!(trial.now() < death + ms(1000), "{late:?} late, it heard after {:?}", trial.now() - death);
+    }
+}

@@ -331,9 +331,14 @@ impl Council {
         }
     }
 
-    /// No socket closes when a parent dies behind a detour. So the voters are asked for each outcome too.
+    /// Asks the voters too for each outcome, while the parent may fail to pass it on and does not yet count as away.
+    ///
+    /// No socket closes when a parent dies behind a detour. A replaced one has its grace, which a rank that begins the
+    /// epoch late counts from later than the others do.
     fn subscribe(&mut self, mail: &mut Mail) {
-        let parent = self.parent.filter(|&parent| self.log.is_none() && mail.channels.is_detoured(parent));
+        let is_doubtful =
+            |parent: &Rank| self.replaced.contains_key(parent) || mail.channels.is_detoured(*parent);
+        let parent = self.parent.filter(|parent| self.log.is_none() && is_doubtful(parent));
         if parent.is_some() && !std::mem::replace(&mut self.tally.has_subscribed, true) {
             self.plead(mail, None, parent);
         }
