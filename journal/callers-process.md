@@ -73,3 +73,19 @@ need no thread, but an input that holds the last handle on its world would then 
 
 The program's `tracing` subscriber still runs on the engine's thread, as do its allocator and its panic hook. Events could be passed to another thread, but
 `tracing` also calls every subscriber when a thread first meets a log statement. Promise 19 names the three.
+
+## The floating-point mode
+
+**Every thread of ours, and every call that computes with floats on the caller's, runs in the default mode**, and gives the caller's back with its flags.
+The engine had done so from the start. `merge_into` came later and did not: it died of SIGFPE under `gfortran -ffpe-trap=invalid`, since its vector loop computes
+all lanes and then selects, and with subnormals as zero the max of two of them was 0.
+
+| option | |
+|---|---|
+| Mask the untouched lanes, and compare as integers | Mends max and min. A sum still rounds as the caller does, and traps on its own overflow. |
+| Add in software | Any mode, but no vectors. |
+| **`fesetenv` round the work** | One rule, at a fixed cost for each call. |
+
+Testing with *every* trap on, the inexact one too, finds any arithmetic at all. The others of this kind were the reading of sizes and times in settings, the seconds in
+statistics, a deadline's comparison with zero, and Python's narrowing of a fill to 32 bits. So in C, and thus Fortran, the wall that catches panics sets the mode for every call.
+The guard became a function that takes a closure through `black_box`: the compiler knows nothing of modes, and may move arithmetic across a guard's constructor.

@@ -39,6 +39,10 @@ def test_the_library_gets_the_callers_own_arrays():
     assert run(build("gfortran", PROGRAMS / "no_copy.f90")).count("the caller's own") == 3
 
 
+def test_no_call_traps_or_raises_a_floating_point_flag():
+    assert launch(2, build("gfortran", PROGRAMS / "traps.f90")).count("passed") == 2
+
+
 def test_an_error_without_stat_ends_the_program_with_its_message():
     assert "index 11" in run(contract(), "an_error_without_stat", succeeds=False)
 

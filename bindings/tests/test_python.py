@@ -22,6 +22,7 @@ CONTRACT = [sys.executable, PROGRAMS / "contract.py"]
         "awkward_arrays_are_read_rightly",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "arrays_go_in_and_out_without_a_copy",
+        "the_rounding_mode_changes_no_bit",
         "arrays_are_read_only_while_a_round_has_them",
         "writing_by_another_view_crashes_no_rank",
         "open_rounds_cancel_expire_and_reopen",

@@ -296,7 +296,8 @@ void coscatter_config_free(struct coscatter_config *config);
 coscatter_status coscatter_join(const struct coscatter_config *config, struct coscatter_world **world);
 
 // Collective: joins ranks that can already talk, with no seeds or key to set. coscatter_join_mpi is built
-// on this. `allgather` is called with `context`, during this call and on this thread only.
+// on this. `allgather` is called with `context`, during this call and on this thread only,
+// in the default floating-point mode.
 // `config` may be NULL, for the settings in the environment.
 coscatter_status coscatter_join_allgather(const struct coscatter_config *config,
                                           int32_t rank,

@@ -1,7 +1,7 @@
 //! Status codes, each thread's last error, and the wall that no panic crosses.
 
 use crate::args::given;
-use coscatter::{Error, Fault, Rank};
+use coscatter::{Error, Fault, Rank, with_default_floats};
 use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 use std::mem::MaybeUninit;
@@ -142,9 +142,9 @@ fn fault_code(fault: &Fault) -> FaultCode {
     }
 }
 
-/// Runs the body of an exported function, and turns its error or panic into a status.
+/// Runs the body of an exported function with default floats, and turns its error or panic into a status.
 pub(crate) fn guard(body: impl FnOnce() -> Result<(), Trouble>) -> Code {
-    let trouble = match catch_unwind(AssertUnwindSafe(body)) {
+    let trouble = match catch_unwind(AssertUnwindSafe(|| with_default_floats(body))) {
         Ok(Ok(())) => return COSCATTER_OK,
         Ok(Err(trouble)) => trouble,
         Err(panic) => {

@@ -61,7 +61,8 @@ pub extern "C" fn coscatter_join(
 }
 
 /// Collective: joins ranks that can already talk, with no seeds or key to set. coscatter_join_mpi is built
-/// on this. `allgather` is called with `context`, during this call and on this thread only.
+/// on this. `allgather` is called with `context`, during this call and on this thread only,
+/// in the default floating-point mode.
 /// `config` may be NULL, for the settings in the environment.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_join_allgather(

@@ -1,7 +1,7 @@
 //! Small values, between Python's form and the library's.
 
 use crate::errors::usage;
-use coscatter::Op;
+use coscatter::{Op, with_default_floats};
 use pyo3::prelude::*;
 use pyo3::types::PyRange;
 use std::ops::Range;
@@ -22,7 +22,9 @@ pub(crate) fn op(name: &str) -> PyResult<Op> {
 }
 
 pub(crate) fn duration(seconds: f64) -> PyResult<Duration> {
-    Duration::try_from_secs_f64(seconds).map_err(|_| usage(format!("cannot wait {seconds} seconds")))
+    with_default_floats(|| {
+        Duration::try_from_secs_f64(seconds).map_err(|_| usage(format!("cannot wait {seconds} seconds")))
+    })
 }
 
 pub(crate) fn range(py: Python<'_>, cells: Range<u64>) -> PyResult<Bound<'_, PyAny>> {
@@ -31,6 +33,8 @@ pub(crate) fn range(py: Python<'_>, cells: Range<u64>) -> PyResult<Bound<'_, PyA
 
 /// A struct as a dict. A field that the library gains needs no change here.
 pub(crate) fn dict<'py>(py: Python<'py>, fields: &impl serde::Serialize) -> PyResult<Bound<'py, PyAny>> {
-    let json = serde_json::to_string(fields).map_err(|error| usage(error.to_string()))?;
-    py.import("json")?.call_method1("loads", (json,))
+    with_default_floats(|| {
+        let json = serde_json::to_string(fields).map_err(|error| usage(error.to_string()))?;
+        py.import("json")?.call_method1("loads", (json,))
+    })
 }

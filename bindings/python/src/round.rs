@@ -5,7 +5,7 @@ use crate::convert;
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::pending::Pending;
-use coscatter::{Element, Index, Options, Type, World, with_element};
+use coscatter::{Element, Index, Options, Type, World, with_default_floats, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -83,7 +83,9 @@ fn extract<'py, T: FromPyObjectOwned<'py>>(
     name: &str,
 ) -> PyResult<Option<T>> {
     let expected = std::any::type_name::<T>();
-    given
-        .map(|it| it.extract().map_err(|_| usage(format!("{name} is {it:?}, which is no {expected}"))))
-        .transpose()
+    let convert = |it: Argument<'_, 'py>| {
+        it.extract().map_err(|_| usage(format!("{name} is {it:?}, which is no {expected}")))
+    };
+    // Narrowing a fill to 32 bits rounds it.
+    given.map(|it| with_default_floats(|| convert(it))).transpose()
 }

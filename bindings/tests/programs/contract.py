@@ -1,6 +1,7 @@
 """The contract, as a Python program sees it. Each rank runs the one case that the argument names."""
 
 import contextlib
+import ctypes
 import gc
 import json
 import math
@@ -162,6 +163,17 @@ def arrays_go_in_and_out_without_a_copy(world, _):
     for _ in range(5):
         world.scatter(grid, "sum", [0], [0.0])
     assert (block == world.size).all()
+
+
+def the_rounding_mode_changes_no_bit(world, grid):
+    libm, upward = ctypes.CDLL("libm.so.6"), {"x86_64": 0x800, "aarch64": 0x400000}[os.uname().machine]
+    field, values = np.ones(len(grid.block(world.rank)), "f4"), np.full(CELLS - 1, 1e-30, "f4")
+    assert libm.fesetround(upward) == 0
+    result = world.scatter(grid, "sum", np.arange(CELLS - 1), values, fill=0.7)
+    result.merge_into(field)
+    assert libm.fegetround() == upward
+    libm.fesetround(0)
+    assert (field == 1).all() and result.read([CELLS - 1]) == np.float32(0.7)
 
 
 def arrays_are_read_only_while_a_round_has_them(world, grid):

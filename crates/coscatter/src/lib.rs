@@ -36,6 +36,7 @@ mod desk;
 mod element;
 mod engine;
 mod error;
+mod floats;
 mod input;
 mod introduction;
 mod key;
@@ -59,6 +60,8 @@ pub use coscatter_core::model::{
 };
 pub use coscatter_core::node::{Status, Stop};
 pub use error::{Error, Result};
+#[doc(hidden)] // For the bindings, which convert floats too.
+pub use floats::with_default_floats;
 pub use input::Index;
 pub use key::Key;
 pub use options::Options;

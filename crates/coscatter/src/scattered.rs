@@ -2,6 +2,7 @@
 
 use crate::desk::Desk;
 use crate::error::{Error, Result};
+use crate::floats::with_default_floats;
 use coscatter_core::combine::{Block, BlockError, Element};
 use coscatter_core::model::{Layout, Op, Rank, Record, Round, Stats, Type};
 use coscatter_core::node::{Answer, Request};
@@ -133,7 +134,8 @@ impl<T: Element> Scattered<T> {
     /// Folds the touched cells into `block`, which is laid out as [`local`](Self::local), with the round's
     /// operation. The other cells stay as they are, whatever the fill. Not collective.
     ///
-    /// A float sum is rounded once more, by the addition to `block`. It still has the same bits for any ranks.
+    /// A float sum is rounded once more, by the addition to `block`. It still has the same bits for any ranks,
+    /// and in any floating-point mode.
     ///
     /// ```
     /// # use coscatter::{Config, Layout, Sum, World};
@@ -153,7 +155,7 @@ impl<T: Element> Scattered<T> {
                 "cannot merge round {round} into {given} values: this rank's block has {held}"
             )));
         }
-        self.block.merge_into(self.record.spec.op, block);
+        with_default_floats(|| self.block.merge_into(self.record.spec.op, block));
         Ok(())
     }
 

@@ -1,17 +1,18 @@
 //! Starts threads that keep out of the program's way.
 
 use crate::error::{Error, Result};
+use crate::floats::with_default_floats;
 use nix::sys::signal::{SigSet, SigmaskHow};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::{Builder, JoinHandle};
 
-/// Starts a thread with all signals blocked, so that they reach the program's own threads.
+/// Starts a thread with all signals blocked, so that they reach the program's own threads, and with default floats.
 pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
     let doing = "starting a thread";
     // A thread inherits its mask. Blocking from inside it would leave a moment unblocked.
     let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK);
     let before = before.map_err(|error| Error::from_io(doing, error))?;
-    let thread = Builder::new().name(name.to_owned()).spawn(body);
+    let thread = Builder::new().name(name.to_owned()).spawn(|| with_default_floats(body));
     before.thread_set_mask().map_err(|error| Error::from_io(doing, error))?;
     thread.map_err(|error| Error::from_io(doing, error))
 }

@@ -1,5 +1,6 @@
 //! Reads values from text. An error says what would do, and never repeats a secret.
 
+use crate::floats::with_default_floats;
 use crate::key::Key;
 use std::io::Read;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -41,13 +42,13 @@ pub(super) fn bytes(text: &str) -> Parsed<u64> {
     let (mib, gib) = (KIB * KIB, KIB * KIB * KIB);
     let binary = [("KiB", KIB), ("MiB", mib), ("GiB", gib), ("K", KIB), ("M", mib), ("G", gib)];
     let decimal = [("", 1.0), ("B", 1.0), ("kB", 1e3), ("MB", 1e6), ("GB", 1e9)];
-    let amount = quantity(text, &binary).or_else(|| quantity(text, &decimal));
-    amount.map(|bytes| bytes as u64).ok_or_else(|| format!("{text:?} is not a size such as 256MiB or 2GB"))
+    let amount = || Some(quantity(text, &binary).or_else(|| quantity(text, &decimal))? as u64);
+    with_default_floats(amount).ok_or_else(|| format!("{text:?} is not a size such as 256MiB or 2GB"))
 }
 
 pub(super) fn duration(text: &str) -> Parsed<Duration> {
-    let seconds = quantity(text, &[("ms", 1e-3), ("s", 1.0), ("m", 60.0), ("min", 60.0), ("h", 3600.0)]);
-    let duration = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let units = [("ms", 1e-3), ("s", 1.0), ("m", 60.0), ("min", 60.0), ("h", 3600.0)];
+    let duration = with_default_floats(|| Duration::try_from_secs_f64(quantity(text, &units)?).ok());
     duration.ok_or_else(|| format!("{text:?} is not a time with its unit, such as 500ms, 10s, 5min or 1h"))
 }
 

@@ -1,13 +1,13 @@
 //! The two who turn the engine: its own thread, and a caller who waits for a brief round.
 
 use super::alarm::Alarm;
-use super::floats::PlainFloats;
 use super::helm::Helm;
 use super::loan::Loan;
 use super::spin::BRIEF_ROUND;
 use super::turns::Engine;
 use crate::desk::{Drive, End};
 use crate::error::Error;
+use crate::floats::with_default_floats;
 use crate::logs::Logs;
 use crate::threads;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -80,17 +80,19 @@ impl Drive for Shared {
         if !self.is_brisk.load(Relaxed) {
             return;
         }
-        self.helm.take_over(is_over, |engine| {
-            let Some(engine) = engine else { return };
-            let (_logs, _floats) = (Logs::share(self.logs.clone()), PlainFloats::enter());
-            // If this fails, the thread only wakes for nothing.
-            let _ = self.alarm.turn_off();
-            let drove = threads::contain(|| engine.drive(is_over));
-            let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
-            match drove.and(sleep.map_err(alarm_failed)) {
-                Ok(()) => self.is_brisk.store(engine.spin.is_brisk(), Relaxed),
-                Err(error) => engine.halt = Some(End::Broken(error)),
-            }
+        with_default_floats(|| {
+            self.helm.take_over(is_over, |engine| {
+                let Some(engine) = engine else { return };
+                let _logs = Logs::share(self.logs.clone());
+                // If this fails, the thread only wakes for nothing.
+                let _ = self.alarm.turn_off();
+                let drove = threads::contain(|| engine.drive(is_over));
+                let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
+                match drove.and(sleep.map_err(alarm_failed)) {
+                    Ok(()) => self.is_brisk.store(engine.spin.is_brisk(), Relaxed),
+                    Err(error) => engine.halt = Some(End::Broken(error)),
+                }
+            })
         });
     }
 

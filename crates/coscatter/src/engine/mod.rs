@@ -2,7 +2,6 @@
 
 mod alarm;
 mod drivers;
-mod floats;
 mod helm;
 mod linger;
 mod loan;
@@ -23,7 +22,6 @@ use coscatter_core::Node;
 use coscatter_core::model::{Card, Durability, Incarnation, Settings, Uptime};
 use coscatter_core::node::{Boot, Event};
 use drivers::{Shared, alarm_failed};
-use floats::PlainFloats;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
@@ -86,7 +84,7 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let engine_desk = desk.clone();
     let thread = threads::spawn("coscatter", move || {
-        let (mut logs, _floats) = (Logs::enter(rank, level), PlainFloats::enter());
+        let mut logs = Logs::enter(rank, level);
         let (desk, mut store) = (engine_desk, store);
         let shared = Arc::new(Shared::new(alarm, &logs));
         let ran = threads::contain(|| {

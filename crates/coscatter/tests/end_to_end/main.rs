@@ -8,6 +8,7 @@ mod answers;
 mod bad_input;
 mod crashes;
 mod disks;
+mod float_modes;
 mod formats;
 mod housekeeping;
 mod inputs;

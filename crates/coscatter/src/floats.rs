@@ -1,9 +1,11 @@
 //! Exact sums need the default floating-point environment, and a caller's may be any.
 //!
 //! Some compilers' programs flush subnormals to zero, and some trap on the NaNs that we use as marks.
-//! A new thread inherits all that.
+//! A new thread inherits all that. So each thread of ours, and each call that computes with floats on the caller's,
+//! goes through [`with_default_floats`].
 
 use std::ffi::c_int;
+use std::hint::black_box;
 use std::marker::PhantomData;
 
 /// Room for a `fenv_t` of any processor.
@@ -18,14 +20,21 @@ unsafe extern "C" {
     fn fesetenv(from: *const Environment) -> c_int;
 }
 
+/// Runs `work` in the default floating-point environment. The thread then gets its own back, flags and all.
+pub fn with_default_floats<R>(work: impl FnOnce() -> R) -> R {
+    let _restores = PlainFloats::enter();
+    // The compiler assumes one environment, and could otherwise move arithmetic across either change.
+    black_box(black_box(work)())
+}
+
 /// While this is held, the thread has the default environment. Then it gets its own back, flags and all.
-pub(super) struct PlainFloats {
+struct PlainFloats {
     before: Environment,
     thread: PhantomData<*const ()>,
 }
 
 impl PlainFloats {
-    pub fn enter() -> PlainFloats {
+    fn enter() -> PlainFloats {
         let mut before = Environment([0; 64]);
         // SAFETY: `before` is large and aligned enough, and the default is what Rust code assumes anyway.
         unsafe {
@@ -46,7 +55,6 @@ impl Drop for PlainFloats {
 #[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
     use super::*;
-    use std::hint::black_box;
 
     #[test]
     fn subnormals_survive_inside_a_thread_that_flushes_them() {
@@ -55,9 +63,7 @@ mod tests {
         let _restores = PlainFloats::enter();
         // SAFETY: this sets only defined bits, and the only arithmetic under them is what is being tested.
         unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &FLUSHING) };
-        let plain = PlainFloats::enter();
-        assert_eq!(doubled(), 2);
-        drop(plain);
+        assert_eq!(with_default_floats(doubled), 2);
         assert_eq!(doubled(), 0);
     }
 }
