@@ -67,7 +67,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |
 | [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |
-| [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it? |
+| [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it, and how is that told from an old disk? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
 | [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
 | [replaced-majority](replaced-majority.md) | Can replaced voters be kept from using the job's round numbers? |

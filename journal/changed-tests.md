@@ -62,6 +62,7 @@ the tiles as they were. The test is unchanged, and has passed since the merge of
 
 The first is a trade, and it could be undone by one line in `Evidence::adopt`: a job whose failing disks hid several vetoes would then stop
 as *log lost* again. The disks look alike in both cases. To tell them apart, ranks would have to hear which vetoes went unsaved.
+[Now they do](dead-disks.md#unsaved-vetoes-or-old-disks), and that history stops as *log lost* again.
 
 Both corners of promise 11 lie within the old ones. The other new exceptions are on purpose, and in the changelog: a store of another
 job or format is refused, damaged files can stay on the disk, more worlds are bare, and an input that changes under a round can give wrong values.

@@ -30,7 +30,7 @@ Three rules, each a pure function in `commit/evidence.rs`, so that the model che
    position known to be on any disk. A founding fails one round beyond the newest saved log anyway, so the one unsaved number is never used again.
    With one sound voter, retries fail for ever. With none, the first round fails and the retry waits.
 3. **A founding accepts a log that lacks just that failure**, if a survivor or a block's label has heard of it. Otherwise it would take the log for an old disk, and stop.
-   [Later](fencing.md#three-more-faults-of-the-system) that became any run of such failures.
+   [Later](fencing.md#three-more-faults-of-the-system) that became any run of such failures, if they were [announced as unsaved](#unsaved-vetoes-or-old-disks).
 
 | not built | why not |
 |---|---|
@@ -55,3 +55,35 @@ failing, and used their numbers again. That is four bad disks of four; the guara
 
 One seed of 10,000 still fails the judge (9188), on a stated limit of promise 11 that has nothing to do with disks. All other ranks restarted at once, and a woken
 older process reached the new seed before its successor did. The guarantees had said that the successor must be silent; half a second between its posts was enough.
+
+## Unsaved vetoes, or old disks?
+
+**Decision.** Each outcome is announced with the last round that most voters are known to have saved. A founding excuses a log for lacking
+vetoes after that round, and for no others.
+
+Two histories left the same evidence: logs that end some vetoes before what a survivor has heard, and a survivor that has voted yes in the next round.
+In *blight 3096* four of five disks failed, and the fifth was lost: nothing can have committed. In *old disks after vetoes* sound disks saved the vetoes and a commit,
+and were then rolled back. [A review](changed-tests.md#where-the-system-does-worse-than-at-6707c7e) found that curing the first had made the second silent.
+
+| a log may lack | blight 3096 | old disks after vetoes | cost |
+|---|---|---|---|
+| one veto (6707c7e) | stops, needlessly | stops, unless there was only one | |
+| any run of vetoes (d33e8b4) | goes on | **loses the commit** | |
+| those that the next entry calls unsaved (not built) | goes on | stops, unless there was only one | The word comes a round late. |
+| those that any voter acknowledged unsaved (not built) | goes on | stops, unless some disk was failing | One failing disk of five blinds it. |
+| **those that most voters are not known to have saved** | goes on | stops, also after one | Three numbers in a log message, one in a ledger, and a new version of the store. |
+| the same, and no rank votes yes until it hears that all is saved (not built) | goes on | stops, also in the case that is left below, while a non-voter survives | A second announcement of each such round, and a new way to wait. |
+
+Each log message says where its sender's disk stands, and the leader takes the majority's round within its own term (`commit/saves.rs`). An acknowledgement
+follows its save, so with sound disks the count is there when the round is decided, and no message is added. The number is part of what a rank has heard, so it is on
+the labels of blocks too, and still tells when the survivor has restarted as well.
+
+**The count may lag, but must not lead.** If it lags, a veto is excused as before. If it led, intact disks would be taken for old. If most voters did save a round, any
+sealed voters that meet every majority include one of them, so only an old disk can lack it. The model gives ranks the greatest count that is true, and must find no *Stop* in
+*failing* and *mended*. With the flaw `SaidSaved` it finds one. It does not run the leader's counting: unit tests and the simulator do.
+
+**Left.** Most disks fail, vetoes go unsaved, the disks are mended, a round commits that no survivor hears of, and most disks are then rolled back to before their mending. Staged, that
+still loses the commit unnoticed, where 6707c7e's rule stops if there were several vetoes. The evidence is exactly that of blight 3096: the old disks hold all that anybody knew to be saved, as with no veto at all.
+It is beyond the tolerance. Only the last row of the table could tell them apart.
+
+The three scenes in `scale/scenes/vetoes.rs` failed first, each with a commit that became *restarted*. Blight 3096's scene is unchanged.

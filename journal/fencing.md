@@ -76,7 +76,8 @@ The guarantees allowed the last two, and the judge did not. The system was chang
 
 - To close the link at the first refusal would let a living older process break its successor's link every 50 ms. TCP's keepalives would cost packets on every idle link.
 - To let the later commit win between any two epochs would be wrong: a charter that never began can hold a commit that the job then failed, and a non-voter's disk may bring it back.
-- The rule for vetoes has a price. Old disks beyond the tolerance, of which nothing is promised, are no longer noticed if only vetoes have happened since their backup.
+- The rule for vetoes has a price. Old disks beyond the tolerance, of which nothing is promised, were no longer noticed if only vetoes had happened since their backup.
+  Now [ranks hear which vetoes went unsaved](dead-disks.md#unsaved-vetoes-or-old-disks), and only those are excused.
 
 **Left.** If the new rank 0 *begins* an epoch with the old process before it hears from the newer, that is an old disk beyond the tolerance, as the guarantees say.
 

@@ -94,7 +94,7 @@ five times less the restarts. Two ways to get stuck in a handover were found by 
 *Voters* 3+1 has a fourth rank that does not vote. *Bad* is the most voters with a bad disk between two complete
 recoveries. The next four are totals for a run: restarts (a power loss of all is one), how many of them may be on old disks,
 outcomes proposed (each founding fails a round besides), and changes of leader. In *failing*, a disk that fails counts as bad. In *mended*,
-any number fail besides the bad ones.
+any number fail besides the bad ones. The states of those two were counted before ranks [heard which vetoes went unsaved](dead-disks.md#unsaved-vetoes-or-old-disks), which makes up to six times as many.
 
 | claim | voters | bad | restarts | old | proposals | elections | states | found |
 |---|---|---|---|---|---|---|---|---|
@@ -213,6 +213,7 @@ A case fails if it no longer takes the paths that it is there for. These are the
 | a rank has joined before it has saved its epoch | 3 | the next lost disk is the old epoch's second, and the job stops |
 | two vetoes go unsaved | 1 | a number is used again, and commits |
 | a timeout goes unsaved | 1 | it gets another reason |
+| an unsaved veto is announced as saved | 1+1 | intact disks are taken for old, and the job stops |
 
 The label and the join were in the first draft of the handover. We had thought that a label was safe once its writer had saved the epoch.
 The model showed otherwise: that state can be damaged, and the label is then all that knows of the epoch.

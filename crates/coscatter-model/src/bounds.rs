@@ -31,6 +31,8 @@ pub(crate) enum Flaw {
     TwoUnsaved,
     /// Failures of any kind are acknowledged unsaved.
     UnsavedTimeout,
+    /// Ranks hear that a veto is on most voters' disks when it has only been acknowledged.
+    SaidSaved,
 }
 
 /// Whose saves can fail. Rounds then fail for a disk, and voters acknowledge that unsaved.

@@ -222,6 +222,11 @@ fn flawed() -> Vec<Case> {
         (Flaw::EarlyJoin, RUN(3, 3, 0, 0), Stop),
         (Flaw::TwoUnsaved, RUN(1, 1, 3, 0).with_failing(Failing::All), ReusedNumber),
         (Flaw::UnsavedTimeout, RUN(1, 1, 1, 0).with_failing(Failing::All), OtherFault),
+        (
+            Flaw::SaidSaved,
+            RUN(1, 1, 1, 0).with_non_voter().with_failing(Failing::All).with_bad_voters(0),
+            Stop,
+        ),
     ];
     let mut cases =
         Vec::from(flaws.map(|(flaw, bounds, found)| counterexample("flawed", bounds.with_flaw(flaw), found)));

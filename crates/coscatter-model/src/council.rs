@@ -121,6 +121,19 @@ fn may_skip_save(state: &State, bounds: &Bounds, link: Link, tail: Digits) -> bo
     }
 }
 
+/// How many of the last rounds of `heard` most voters have not saved.
+///
+/// A real leader may know of fewer saves. Then a founding only stops less often.
+fn unsaved(state: &State, bounds: &Bounds, epoch: usize, heard: Digits) -> u8 {
+    if bounds.failing == Failing::Never || bounds.has(Flaw::SaidSaved) {
+        return 0;
+    }
+    let disks = || state.members[..bounds.voters].iter().map(|member| member.seats[epoch].saved);
+    let is_unsaved =
+        |&round: &u8| disks().filter(|it| it.starts_with(heard.first(round))).count() < bounds.majority();
+    (state.epochs[epoch].inherited + 1..=heard.len()).filter(is_unsaved).count() as u8
+}
+
 fn replication(state: &State, bounds: &Bounds, link: Link, offer: &mut impl FnMut(Step)) {
     let (leaders, own) = (reign(state, link), state.members[link.rank].seats[link.epoch].log);
     let unsaved = |tail| may_skip_save(state, bounds, link, tail).then_some(Link { saves: false, ..link });
@@ -171,9 +184,10 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             disk.label = Some(label).filter(|_| !bounds.bare);
         }
         Step::Hear { rank, round } => {
-            let member = &mut state.members[rank];
-            let heard = state.epochs[member.process.served().unwrap_or(0)].decided.first(round);
-            member.process.memory.heard = heard;
+            let epoch = state.members[rank].process.served().unwrap_or(0);
+            let heard = state.epochs[epoch].decided.first(round);
+            let (unsaved, member) = (unsaved(state, bounds, epoch, heard), &mut state.members[rank]);
+            (member.process.memory.heard, member.process.memory.heard_unsaved) = (heard, unsaved);
             if heard.successor().is_some() {
                 member.leave();
             }
@@ -232,7 +246,7 @@ fn accept(state: &mut State, bounds: &Bounds, link: Link, entries: u8) {
             state.save(bounds, link.rank);
         }
     } else {
-        state.note_saved(bounds, link.epoch, log.position());
+        state.note_saved(bounds, link.rank, link.epoch, log.position(), log.ledger);
     }
     // Raft counts acknowledgements only for entries of the leader's own term.
     let voters = &state.members[..bounds.voters];

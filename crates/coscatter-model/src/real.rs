@@ -75,7 +75,7 @@ fn memory(state: &State, bounds: &Bounds, it: Memory) -> evidence::Memory {
         promised: it.promised.into(),
         epoch: it.epoch.map(|at| epoch(state, bounds, at)),
         tail: Tail { position: (it.position.0.into(), it.position.1.into()), ledger: unpack(it.tail) },
-        heard: unpack(it.heard),
+        heard: unpack(it.heard).saved_until(Round((it.heard.len() - it.heard_unsaved).into())),
     }
 }
 
@@ -86,6 +86,7 @@ fn pack_memory(it: &evidence::Memory) -> Memory {
         position: (it.tail.position.0 as u8, it.tail.position.1 as u8),
         tail: pack(&it.tail.ledger),
         heard: pack(&it.heard),
+        heard_unsaved: (it.heard.decided().0 - it.heard.saved().0) as u8,
     }
 }
 

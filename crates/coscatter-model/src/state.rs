@@ -16,6 +16,8 @@ pub(crate) struct Memory {
     pub position: (u8, u8),
     pub tail: Digits,
     pub heard: Digits,
+    /// How many of the last rounds that it has heard were not on most voters' disks then.
+    pub heard_unsaved: u8,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -78,6 +80,8 @@ pub(crate) struct Seat {
     /// How many entries it has acknowledged to the leader of each term.
     pub acked: [u8; MAX_TERMS],
     pub log: Log,
+    /// The last ledger that it has saved, if disks can fail.
+    pub saved: Digits,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -190,14 +194,22 @@ impl State {
         if !bounds.bare {
             disk.saved = process.memory;
         }
-        if let (Some(epoch), position) = (process.served(), process.memory.position) {
-            self.note_saved(bounds, epoch, position);
+        if let (Some(epoch), Memory { position, tail, .. }) = (process.served(), process.memory) {
+            self.note_saved(bounds, rank, epoch, position, tail);
         }
     }
 
-    pub fn note_saved(&mut self, bounds: &Bounds, epoch: usize, position: (u8, u8)) {
+    pub fn note_saved(
+        &mut self,
+        bounds: &Bounds,
+        rank: usize,
+        epoch: usize,
+        position: (u8, u8),
+        tail: Digits,
+    ) {
         if bounds.failing != Failing::Never {
             self.epochs[epoch].saved = self.epochs[epoch].saved.max(position);
+            self.members[rank].seats[epoch].saved = tail;
         }
     }
 

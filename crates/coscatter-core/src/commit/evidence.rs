@@ -67,7 +67,7 @@ impl Memory {
                 if other.tail.position > self.tail.position {
                     self.tail = other.tail;
                 }
-                if other.heard.decided() > self.heard.decided() {
+                if (other.heard.decided(), other.heard.saved()) > (self.heard.decided(), self.heard.saved()) {
                     self.heard = other.heard;
                 }
             }
@@ -226,10 +226,10 @@ impl Evidence {
         let meets_every_majority = lost.len() <= old.voters.len() / 2;
         // A log that lacks what somebody heard has come from an old disk.
         let is_current = tail.extends(heard);
-        // But the last that were heard may be vetoes, which failing disks acknowledge unsaved.
+        // But the last that were heard may be vetoes that failing disks acknowledged unsaved.
         let lacks_only_the_unsaved = heard.is_vetoed(heard.decided())
             && tail.outcome(heard.decided()) != heard.outcome(heard.decided())
-            && tail.decided() <= heard.decided().next()
+            && (heard.saved()..=heard.decided().next()).contains(&tail.decided())
             && heard.has_only_vetoes_after(tail.decided())
             && tail.kept() == heard.kept();
         // Nothing commits without every rank's yes, so nothing has committed after a witness's last.

@@ -5,6 +5,7 @@
 //! round that a rank has vetoed, which must be reported even if the voters' disks are the ones that fail.
 
 use super::evidence::{Handover, Tail, extended, is_forgettable, needs_saved_tail};
+use super::saves::Saves;
 use super::wire::RaftMessage;
 use crate::model::codec::{decode, encode};
 use crate::model::{Durability, Ledger, Malformed, Outcome, Rank, Round, Terms, Time};
@@ -83,13 +84,12 @@ pub(super) struct Log {
     /// Messages that may go once all up to their `Ready` is saved.
     held: VecDeque<(u64, Vec<Message>)>,
     unsaved: bool,
-    /// The `Ready` that the disk is saving, and the position of its last entry.
-    saving: Option<(u64, (u64, u64))>,
-    /// The last position that is known to be on any voter's disk.
-    saved_anywhere: (u64, u64),
+    /// The `Ready` that the disk is saving, and the position and the round of its last entry.
+    saving: Option<(u64, (u64, u64), Round)>,
+    saves: Saves,
     failed_saves: u32,
     retry_at: Time,
-    pub out: VecDeque<Output>,
+    out: VecDeque<Output>,
 }
 
 impl Log {
@@ -113,6 +113,7 @@ impl Log {
         };
         let entries =
             MemStorage::new_with_conf_state(((1..=voters.len() as u64).collect::<Vec<_>>(), vec![]));
+        let saves = Saves::new(seat, voters.len(), ledger.decided());
         let store = Store { entries, decided: Tail { position: (0, 0), ledger } };
         let mut raft = RawNode::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!())).ok()?;
         if seat == 0 {
@@ -129,7 +130,7 @@ impl Log {
             held: VecDeque::new(),
             unsaved: false,
             saving: None,
-            saved_anywhere: (0, 0),
+            saves,
             failed_saves: 0,
             retry_at: now,
             out: VecDeque::new(),
@@ -181,7 +182,7 @@ impl Log {
         if !message.is_possible(self.raft.raft.term, committed, log.last_index()) {
             return Err(Malformed("a log message that no voter would send"));
         }
-        self.saved_anywhere = self.saved_anywhere.max(message.saved);
+        self.saves.hear(seat, message.saves);
         let message = message.unpack(seat as u64 + 1, self.raft.raft.id, self.voters.len() as u64)?;
         self.raft.step(message).map_err(|_| Malformed("a log message that raft refuses"))?;
         // A snapshot must be taken in before anything looks at the log.
@@ -203,6 +204,22 @@ impl Log {
         self.note_decided();
         self.release_and_save(now);
         self.note_decided();
+        if self.leads() {
+            self.saves.count(self.raft.raft.term, self.raft.store().decided.ledger.decided());
+        }
+    }
+
+    /// The next thing to do after a tick. Saves are filled in last, so that no decision travels ahead of its count.
+    pub fn poll(&mut self) -> Option<Output> {
+        let (report, is_stored) = (self.saves.report, self.terms.durability == Durability::Stored);
+        self.out.pop_front().map(|output| match output {
+            Output::Send(to, mut message) => {
+                message.saves = report;
+                Output::Send(to, message)
+            }
+            Output::Decided(ledger) if is_stored => Output::Decided(ledger.saved_until(report.by_most)),
+            other => other,
+        })
     }
 
     fn give_pending(&mut self) {
@@ -226,7 +243,7 @@ impl Log {
     }
 
     fn is_saved_anywhere(&self, tail: &Tail) -> bool {
-        self.saved_anywhere >= tail.position || self.terms.durability == Durability::Bare
+        self.saves.report.anywhere >= tail.position || self.terms.durability == Durability::Bare
     }
 
     fn leads(&self) -> bool {
@@ -269,7 +286,7 @@ impl Log {
         }
         if self.must_save() && self.saving.is_none() && now >= self.retry_at {
             let (number, tail) = (self.held.back().map_or(0, |(number, _)| *number), self.tail());
-            (self.unsaved, self.saving) = (false, Some((number, tail.position)));
+            (self.unsaved, self.saving) = (false, Some((number, tail.position, tail.ledger.decided())));
             self.out.push_back(Output::Save(tail));
         }
     }
@@ -293,9 +310,10 @@ impl Log {
 
     /// The disk has answered. If it failed, it is tried again until it succeeds.
     pub fn saved(&mut self, now: Time, ok: bool) {
-        let Some((number, position)) = self.saving.take() else { return };
+        let Some((number, position, round)) = self.saving.take() else { return };
         if ok {
-            (self.saved_anywhere, self.failed_saves) = (self.saved_anywhere.max(position), 0);
+            self.failed_saves = 0;
+            self.saves.saved(position, round);
             self.release(number);
         } else {
             (self.unsaved, self.retry_at) = (true, now + 4 * TICK);
@@ -305,9 +323,7 @@ impl Log {
 
     fn send(&mut self, messages: Vec<Message>) {
         for message in messages {
-            if let (Some(to), Some(packed)) =
-                (self.voter(message.to), RaftMessage::pack(&message, self.saved_anywhere))
-            {
+            if let (Some(to), Some(packed)) = (self.voter(message.to), RaftMessage::pack(&message)) {
                 self.out.push_back(Output::Send(to, packed));
             }
             if message.msg_type == MessageType::MsgSnapshot {
@@ -351,7 +367,7 @@ mod tests {
     }
 
     fn give(log: &mut Log, from: u32, message: &Message) -> Result<(), Malformed> {
-        let taken = log.handle(Rank(from), RaftMessage::pack(message, (0, 0)).unwrap());
+        let taken = log.handle(Rank(from), RaftMessage::pack(message).unwrap());
         log.tick(log.tick_at);
         taken
     }

@@ -12,6 +12,7 @@ mod handover;
 mod log;
 mod members;
 mod orders;
+mod saves;
 mod succession;
 mod suspicion;
 mod watch;

@@ -1,5 +1,6 @@
 //! Raft's messages in our own encoding, so that its old protobuf parser never sees a peer's bytes.
 
+use super::saves::Report;
 use crate::model::Malformed;
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
@@ -33,12 +34,11 @@ pub(super) struct RaftMessage {
     entries: Vec<(u64, Bytes)>,
     /// The term, index and data of a snapshot.
     snapshot: Option<(u64, u64, Bytes)>,
-    /// The last term and index that the sender knows to be on some voter's disk.
-    pub saved: (u64, u64),
+    pub saves: Report,
 }
 
 impl RaftMessage {
-    pub fn pack(message: &Message, saved: (u64, u64)) -> Option<RaftMessage> {
+    pub fn pack(message: &Message) -> Option<RaftMessage> {
         let snapshot = message
             .snapshot
             .as_ref()
@@ -52,7 +52,7 @@ impl RaftMessage {
             reject: message.reject.then_some(message.reject_hint),
             entries: message.entries.iter().map(|entry| (entry.term, entry.data.clone())).collect(),
             snapshot,
-            saved,
+            saves: Report::default(),
         })
     }
 

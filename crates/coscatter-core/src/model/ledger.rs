@@ -44,12 +44,24 @@ pub struct Ledger {
     reasons: Vec<(Round, Round, Fault)>,
     /// The epoch that decides the rounds after these, once this one's log has ended.
     successor: Option<EpochId>,
+    /// How many of the last rounds were announced without word that most voters had saved them. 0 within the log.
+    unsaved: u64,
 }
 
 impl Ledger {
     /// The last round with an outcome, or round 0.
     pub fn decided(&self) -> Round {
         self.decided
+    }
+
+    /// The last round that most voters are known to have saved. Failing disks acknowledge vetoes unsaved.
+    pub fn saved(&self) -> Round {
+        Round(self.decided.0.saturating_sub(self.unsaved))
+    }
+
+    /// This ledger as it is announced when most voters are known to have saved `round`.
+    pub fn saved_until(self, round: Round) -> Ledger {
+        Ledger { unsaved: self.decided.0.saturating_sub(round.0), ..self }
     }
 
     /// The committed rounds that can still be read, oldest first.
@@ -106,7 +118,7 @@ impl Ledger {
 
     /// The same outcomes, for a new epoch to add to.
     pub fn resumed(&self) -> Ledger {
-        Ledger { successor: None, ..self.clone() }
+        Ledger { successor: None, unsaved: 0, ..self.clone() }
     }
 
     /// Whether this ledger has all of `earlier`'s outcomes, as far as it still keeps them.

@@ -395,7 +395,7 @@ impl Council {
 
     fn run_log(&mut self, mail: &mut Mail) {
         self.log.iter_mut().for_each(|log| log.tick(mail.now));
-        while let Some(output) = self.log.as_mut().and_then(|log| log.out.pop_front()) {
+        while let Some(output) = self.log.as_mut().and_then(Log::poll) {
             match output {
                 log::Output::Send(to, message) => _ = mail.offer(to, self.topic(), &Message::Raft(message)),
                 log::Output::Forward(to, round, outcome) => {
