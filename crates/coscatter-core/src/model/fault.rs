@@ -66,6 +66,9 @@ pub enum BadInput {
     /// The caller refused its own arguments, as a binding does with a null pointer.
     #[error("{why}")]
     Refused { why: String },
+    /// An input that is read in several passes was not the same in each.
+    #[error("the indices or values changed while the round was reading them")]
+    Changed,
 }
 
 /// The part of a call in which two ranks differ.

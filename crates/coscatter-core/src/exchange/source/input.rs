@@ -16,6 +16,31 @@ const AHEAD: usize = 512;
 /// A vector may be stored whole at the end of a batch.
 const ROOM: usize = MOST_COMPONENTS + 8;
 
+/// A checksum of the indices and values, as they were read. Each lane adds, rotates and xors, so the order counts.
+///
+/// Every step is one-to-one, so a change to any single index or value always shows.
+#[derive(Clone, Copy, Default, PartialEq)]
+#[repr(C, align(64))]
+pub(super) struct Checksum([u64; 16]);
+
+impl Checksum {
+    #[inline(always)]
+    fn add(&mut self, positions: &[u64], words: &[u64]) {
+        let step = |lanes: &mut [u64; 16], positions: &[u64], words: &[u64]| {
+            for ((lane, position), word) in lanes.iter_mut().zip(positions).zip(words) {
+                *lane = (*lane ^ position).rotate_left(29).wrapping_add(*word);
+            }
+        };
+        let (mut lanes, (positions, last_positions), (words, last_words)) =
+            (self.0, positions.as_chunks::<16>(), words.as_chunks::<16>());
+        for (positions, words) in positions.iter().zip(words) {
+            step(&mut lanes, positions, words);
+        }
+        self.0 = lanes;
+        step(&mut self.0, last_positions, last_words);
+    }
+}
+
 /// What the first pass finds out for the plan.
 #[derive(Default)]
 pub(super) struct Observer {
@@ -96,6 +121,12 @@ impl Batch {
         self.left = 0..words.len();
         tiling.locate(cells, &mut self.positions[self.left.clone()]);
         Ok(count)
+    }
+
+    /// Adds what has just been read to a pass's checksum.
+    #[inline(always)]
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        checksum.add(&self.positions[self.left.clone()], &self.words[self.left.clone()]);
     }
 
     /// Keeps the entries whose positions lie in `window`.

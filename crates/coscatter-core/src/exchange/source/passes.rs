@@ -7,7 +7,7 @@
 //! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
 //! streams, since nothing may leave before there is a plan.
 
-use super::input::{Batch, Observer};
+use super::input::{Batch, Checksum, Observer};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::sorter::Sorter;
@@ -47,6 +47,7 @@ struct Pass {
     held: usize,
     /// Whether its last quantum ran out of pages.
     is_stalled: bool,
+    checksum: Checksum,
 }
 
 pub(super) struct Passes {
@@ -61,6 +62,8 @@ pub(super) struct Passes {
     pass: Option<Pass>,
     until: u32,
     count: u64,
+    /// That of the first pass. Were a later one to read anything else, writes would be doubled or dropped.
+    checksum: Option<Checksum>,
 }
 
 impl Passes {
@@ -90,7 +93,18 @@ impl Passes {
             (Partitioner::Sorter(Sorter::new(tiling.shift(), most_spans)), sweeps, 0)
         };
         let (batch, pass, left) = (Batch::new(), None, values);
-        let passes = Passes { partitioner, batch, capacity, widest, left, values, pass, until: 0, count: 0 };
+        let passes = Passes {
+            partitioner,
+            batch,
+            capacity,
+            widest,
+            left,
+            values,
+            pass,
+            until: 0,
+            count: 0,
+            checksum: None,
+        };
         (passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
     }
 
@@ -107,7 +121,14 @@ impl Passes {
             radix.begin(&context.routes.tiling.positions(&window), |tile| context.reader(tile));
         }
         self.count += 1;
-        Pass { window, streams: is_long && self.count > 1, read: 0, held: 0, is_stalled: false }
+        Pass {
+            window,
+            streams: is_long && self.count > 1,
+            read: 0,
+            held: 0,
+            is_stalled: false,
+            checksum: Checksum::default(),
+        }
     }
 
     /// Does one quantum. Says whether it could, and gives pages if any are ready.
@@ -133,6 +154,9 @@ impl Passes {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
         let has_read_all = has_room? && pass.read == writes.cells.count();
+        if has_read_all && *self.checksum.get_or_insert(pass.checksum) != pass.checksum {
+            return Err(BadInput::Changed);
+        }
         if has_read_all && self.close(pool) {
             let spans = self.give_up(pool);
             self.until = if self.left == 0 { context.sweeps() } else { pass.window.end };
@@ -185,6 +209,7 @@ impl Passes {
                 return Ok(self.batch.is_empty());
             }
             pass.read += self.batch.read((writes, pass.read), tiling, observer.as_deref_mut())?;
+            self.batch.add_to(&mut pass.checksum);
             if !takes_all {
                 self.batch.retain(simd, &window);
             }
@@ -243,7 +268,7 @@ impl Passes {
 
     fn give_up(&mut self, pool: &mut Pool) -> Vec<Span> {
         let spans = self.take(pool, 0);
-        // A caller who changes the input between passes can make them find more than there is.
+        // A changed input can make a streaming pass find more than there is, before its checksum shows that.
         self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());
         spans
     }

@@ -2,8 +2,11 @@
 
 use super::harness::{Held, Job, Running};
 use super::{USUAL, total};
-use crate::model::{Input, Stats, Writes};
+use crate::exchange::Trouble;
+use crate::model::{BadInput, Input, Stats, Writes};
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Runs `job` with and without moved ranges, and gives the counts of all ranks in all runs.
 fn runs(job: Job) -> Vec<Stats> {
@@ -108,19 +111,68 @@ impl Input for Fickle {
 }
 
 #[test]
-fn an_input_that_changes_between_passes_jams_nobody_and_loses_nothing_on_the_way() {
+fn an_input_that_changes_between_passes_is_bad_input_or_counts_as_one_of_its_states() {
     let aims: [fn(u64, u64) -> u64; 3] = [USUAL.aim, |_, random| random % 3000, |_, _| 599_999];
     let sizes: [fn(u32) -> u64; 2] = [|_| 100_000, |_| 270_000];
+    let mut refused = 0;
     for seed in 0..36 {
         let (writes, aim) = (sizes[seed / 18], aims[seed % 3]);
         let job =
             Job { ranks: 4, writes, aim, cells: 600_000, moves: seed % 2 == 0, seed: seed as u64, ..USUAL };
         let other = Job { aim: aims[seed / 3 % 3], binades: 0, seed: 99, ..job };
-        let fickle = |rank| Fickle([job.input(rank), other.input(rank)], 5 + seed % 7, Cell::new(0));
+        // Whichever state each write is read in, it adds 1.
+        let ones = |Held(cells, values): Held| Held(cells, vec![1.0; values.len()]);
+        let fickle = |rank| Fickle([job, other].map(|it| ones(it.input(rank))), 5 + seed % 7, Cell::new(0));
         let mut running = Running::new(job, job.workspaces(), |rank| Box::new(fickle(rank)));
-        running.settle(&mut |_, _| {}).unwrap();
-        assert!(running.is_done(), "{job:?}");
-        let balances = running.members.iter_mut().map(|member| member.exchange.take_result().unwrap().1);
-        assert_eq!(balances.fold(0, u64::wrapping_add), 0);
+        match running.settle(&mut |_, _| {}) {
+            Err(Trouble::BadInput(BadInput::Changed)) => refused += 1,
+            other => {
+                other.unwrap();
+                assert!(running.is_done(), "{job:?}");
+                let results = running.members.iter_mut().map(|member| member.exchange.take_result().unwrap());
+                let (total, balance) = results.fold((0.0, 0u64), |(total, balance), (block, term)| {
+                    let sum: f64 = block.touched::<f64>(0).map(|(_, value)| value).sum();
+                    (total + sum, balance.wrapping_add(term))
+                });
+                assert_eq!((total, balance), (4.0 * writes(0) as f64, 0), "{job:?}");
+            }
+        }
+    }
+    assert!(refused > 18, "{refused}");
+}
+
+/// An input that turns into another for good, once the flag is set.
+struct Turning([Held; 2], Arc<AtomicBool>);
+
+impl Input for Turning {
+    fn writes(&self) -> Writes<'_> {
+        self.0[usize::from(self.1.load(Relaxed))].writes()
+    }
+}
+
+#[test]
+fn the_least_change_after_the_first_pass_is_bad_input() {
+    let changes: [fn(&mut Held); 6] = [
+        |it| it.0[0] ^= 1,
+        |it| *it.1.last_mut().unwrap() += 1.0,
+        |it| it.0.swap(7, 7 + 64 * 128),
+        |it| it.1.swap(3, 4),
+        |it| it.1.iter_mut().for_each(|value| *value = -*value),
+        |it| it.0.reverse(),
+    ];
+    let sizes: [fn(u32) -> u64; 2] = [|_| 120_001, |_| 400_000];
+    for (change, writes) in changes.into_iter().flat_map(|change| sizes.map(|writes| (change, writes))) {
+        let (job, has_turned) =
+            (Job { ranks: 2, writes, cells: 600_000, ..USUAL }, Arc::<AtomicBool>::default());
+        let mut running = Running::new(job, job.workspaces(), |rank| {
+            let mut states = [job.input(rank), job.input(rank)];
+            change(&mut states[1]);
+            Box::new(Turning(states, has_turned.clone()))
+        });
+        // Nothing is sent before every rank has read its input once.
+        let ended = running.settle(&mut |running, _| {
+            has_turned.fetch_or(running.members[0].exchange.is_planned(), Relaxed);
+        });
+        assert!(matches!(ended, Err(Trouble::BadInput(BadInput::Changed))), "{ended:?}");
     }
 }
