@@ -98,6 +98,18 @@ fn memory_stays_within_its_bound_when_every_write_is_for_one_block() {
 }
 
 #[test]
+fn memory_stays_within_its_bound_when_hosts_of_many_ranks_write_to_one_block() {
+    let _alone = alone();
+    for ranks in [128, 256] {
+        assert!(is_within_bound(&bench(
+            &format!("-n {ranks} --hosts 2"),
+            "BUDGET=32MiB DURABILITY=bare KEEP=2",
+            "one-block --writes 1.1e6 --cells 5e7 --warmup 0 --steps 1"
+        )));
+    }
+}
+
+#[test]
 fn memory_stays_within_its_bound_when_the_input_is_several_times_the_budget() {
     let _alone = alone();
     // 96 MB of writes a rank.

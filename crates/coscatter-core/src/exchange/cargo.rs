@@ -29,7 +29,7 @@ impl Cargo {
         let (Topic::Exchange(..), body) = Topic::read(payload)? else { return Ok(None) };
         let ((message, mut records), mut run) = (Message::read(&body)?, Run::default());
         match message {
-            Message::Handoff(_) | Message::Return => return Ok(Some(Cargo::Pages)),
+            Message::Handoff | Message::Return(_) => return Ok(Some(Cargo::Pages)),
             Message::Credit(_) => return Ok(Some(Cargo::Credit)),
             Message::Sent { .. } | Message::Expected { .. } => return Ok(Some(Cargo::Counts)),
             Message::Data { .. } | Message::Relay => {

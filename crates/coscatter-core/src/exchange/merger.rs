@@ -1,15 +1,15 @@
 //! The third stage: the writes of all hosts for a bucket meet here, and are rounded once.
 //!
-//! Raw entries for the oldest unfinished sweep are added as they come. Later ones wait, so that the tables in use stay in the
-//! cache, and earn their senders no credit. Two kinds are *prompt*, and are added as soon as there is memory for their
-//! tables: streamed ones, whose source needs its pages back to go on, and encoded ones, whose link must not stand idle.
+//! The oldest unfinished sweep comes first, so that the tables in use stay in the cache. Later ones are added as soon as there is
+//! nothing else to do, and memory for their tables. Waiting for their turn would hold back the senders' credit and the
+//! sources' pages until the slowest host of all had caught up.
 //!
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
 use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble, WAITING_RECORD_BYTES};
-use super::loans::{Entries, Loans};
-use super::message::{Extent, Form, Header, Message, take_record};
+use super::inbox::{Inbox, Turn};
+use super::message::{Form, Header, Message, entries, take_record};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::tally::{Step, Tally};
@@ -22,45 +22,21 @@ use std::collections::{BTreeMap, VecDeque};
 /// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
 const SLOTS_A_LISTED_ENTRY: usize = 16;
 
-enum Payload {
-    Raw(Entries),
-    Run(Bytes),
-}
-
-/// Entries that wait to be added.
+/// A record from another host, which waits to be added.
 struct Delivery {
     bucket: Bucket,
-    payload: Payload,
-    counted: u64,
-    is_streamed: bool,
+    header: Header,
+    data: Bytes,
     /// The aggregator that gets credit for it, and how much.
-    credit: Option<(Rank, usize)>,
-    /// More of the same bucket in the same pool. A host's sources may lend all their pages to one merger.
-    more: VecDeque<Extent>,
+    credit: (Rank, usize),
 }
 
 const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
 
-impl Delivery {
-    fn lent(bucket: Bucket, entries: Entries, is_streamed: bool) -> Delivery {
-        let (counted, payload) = (entries.len() as u64, Payload::Raw(entries));
-        Delivery { bucket, payload, counted, is_streamed, credit: None, more: VecDeque::new() }
-    }
-
-    /// The seat of the source in whose pool its entries lie, and where.
-    fn loan(&self) -> Option<(u32, Extent)> {
-        if let Payload::Raw(Entries::Lent(seat, extent)) = self.payload { Some((seat, extent)) } else { None }
-    }
-
-    /// Takes off its first extent, if it has several.
-    fn split(&mut self) -> Option<Delivery> {
-        let next = Entries::Lent(self.loan()?.0, self.more.pop_front()?);
-        let more = std::mem::take(&mut self.more);
-        Some(std::mem::replace(
-            self,
-            Delivery { more, ..Delivery::lent(self.bucket, next, self.is_streamed) },
-        ))
-    }
+#[derive(Clone, Copy)]
+enum Payload<'a> {
+    Raw(&'a [Entry]),
+    Run(&'a Run),
 }
 
 /// A bucket that has had entries, and is not finished.
@@ -82,7 +58,6 @@ struct Inflow {
 /// What a merger works with.
 pub(super) struct Tools<'a> {
     pub outbox: &'a mut Outbox,
-    pub loans: &'a mut Loans,
     pub accumulators: &'a mut Accumulators,
     pub owner: &'a mut Owner,
 }
@@ -90,8 +65,7 @@ pub(super) struct Tools<'a> {
 #[derive(Default)]
 pub(super) struct Merger {
     /// By sweep.
-    ordered: BTreeMap<u32, VecDeque<Delivery>>,
-    prompt: BTreeMap<u32, VecDeque<Delivery>>,
+    waiting: BTreeMap<u32, VecDeque<Delivery>>,
     inflows: BTreeMap<Rank, Inflow>,
     ended_hosts: usize,
     oldest: u32,
@@ -143,32 +117,13 @@ impl Open {
 }
 
 impl Merger {
-    fn push(&mut self, context: &Context, delivery: Delivery) -> Result<u32, Malformed> {
-        let sweep = context.routes.tiling.sweep(delivery.bucket.position);
-        if sweep < self.oldest || delivery.bucket.merger != context.me() {
-            return Err(Malformed("entries for a finished sweep, or for another merger"));
-        }
-        let is_prompt = delivery.is_streamed || matches!(delivery.payload, Payload::Run(_));
-        let queue = if is_prompt { &mut self.prompt } else { &mut self.ordered }.entry(sweep).or_default();
-        let lender = |it: &Delivery| it.loan().map(|(seat, _)| (seat, it.bucket.position));
-        match (queue.back_mut(), delivery.loan()) {
-            (Some(last), Some((_, extent))) if lender(last) == lender(&delivery) => {
-                last.more.push_back(extent)
-            }
-            _ => queue.push_back(delivery),
-        }
-        Ok(sweep)
-    }
-
-    /// Takes entries from a source of this host.
-    pub fn lent(
-        &mut self,
-        context: &Context,
-        bucket: Bucket,
-        entries: Entries,
-        is_streamed: bool,
-    ) -> Result<(), Malformed> {
-        self.push(context, Delivery::lent(bucket, entries, is_streamed)).map(drop)
+    /// The bucket at `position` and its sweep, if it is still to be merged here.
+    fn bucket(&self, context: &Context, position: u64) -> Result<(Bucket, u32), Malformed> {
+        let (bucket, sweep) = (context.bucket(position)?, context.routes.tiling.sweep(position));
+        let is_awaited = sweep >= self.oldest && bucket.merger == context.me();
+        is_awaited
+            .then_some((bucket, sweep))
+            .ok_or(Malformed("entries for a finished sweep, or for another merger"))
     }
 
     /// Takes a message from the aggregator of another host.
@@ -185,39 +140,42 @@ impl Merger {
         }
         self.ended_hosts += usize::from(is_last);
         while !records.is_empty() {
-            let (Header { position, counted, form, is_streamed }, data, bytes) = take_record(&mut records)?;
-            let bytes = bytes + WAITING_RECORD_BYTES;
+            let (header, data, bytes) = take_record::<Header>(&mut records)?;
+            let ((bucket, sweep), bytes) =
+                (self.bucket(context, header.position)?, bytes + WAITING_RECORD_BYTES);
+            if matches!(header.form, Form::Raw) {
+                entries(&data)?;
+            }
             self.held_bytes += bytes;
-            let payload = match form {
-                Form::Raw => Payload::Raw(Entries::copied(data)?),
-                Form::Run => Payload::Run(data),
-            };
-            let delivery = Delivery {
-                bucket: context.bucket(position)?,
-                payload,
-                counted,
-                is_streamed,
-                credit: Some((from, bytes)),
-                more: VecDeque::new(),
-            };
-            tally.receive(Step::Sweep(self.push(context, delivery)?), counted);
+            self.waiting.entry(sweep).or_default().push_back(Delivery {
+                bucket,
+                header,
+                data,
+                credit: (from, bytes),
+            });
+            tally.receive(Step::Sweep(sweep), header.counted);
         }
         Ok(())
     }
 
-    /// Does one quantum of work, if there is any.
-    pub fn work(&mut self, context: &Context, tally: &Tally, tools: &mut Tools) -> Result<bool, Trouble> {
+    /// Does one quantum of work, if there is any. The `inbox` has the entries of this host.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (tally, inbox): (&Tally, &mut Inbox),
+        tools: &mut Tools,
+    ) -> Result<bool, Trouble> {
         let mut effort = 0;
         while effort < 2 * QUANTUM && !self.is_done(context) {
-            let oldest = take_before(&mut self.ordered, self.oldest + 1)
-                .or_else(|| take_before(&mut self.prompt, self.oldest + 1));
             effort += 64
-                + if let Some(delivery) = oldest {
-                    self.add(context, tools, delivery)?
-                } else if self.has_oldest_sweep(context, tally, tools.loans)? {
+                + if let Some(effort) = self.add_first(context, inbox, tools, self.oldest + 1)? {
+                    effort
+                } else if self.has_oldest_sweep(context, tally, inbox)? {
                     self.finish(context, tools)?
-                } else if let Some(delivery) = take_before(&mut self.prompt, self.oldest + context.band()) {
-                    self.add(context, tools, delivery)?
+                } else if let Some(effort) =
+                    self.add_first(context, inbox, tools, self.oldest + context.band())?
+                {
+                    effort
                 } else {
                     break;
                 };
@@ -226,13 +184,61 @@ impl Merger {
     }
 
     /// Where every other host had something for us, their last messages say so sooner than the tally does.
-    fn has_oldest_sweep(&self, context: &Context, tally: &Tally, loans: &Loans) -> Result<bool, Malformed> {
+    fn has_oldest_sweep(&self, context: &Context, tally: &Tally, inbox: &Inbox) -> Result<bool, Malformed> {
         let have_all_ended = self.ended_hosts + 1 == context.topology().hosts();
-        Ok(loans.until() > self.oldest && (have_all_ended || tally.is_complete(Step::Sweep(self.oldest))?))
+        Ok(inbox.read_until() > self.oldest
+            && (have_all_ended || tally.is_complete(Step::Sweep(self.oldest))?))
     }
 
-    fn add(&mut self, context: &Context, tools: &mut Tools, delivery: Delivery) -> Result<usize, Trouble> {
-        let Delivery { bucket, payload, counted, is_streamed, credit, .. } = delivery;
+    /// Adds something of the earliest sweep that has any, if that is before `end`. Gives the effort.
+    fn add_first(
+        &mut self,
+        context: &Context,
+        inbox: &mut Inbox,
+        tools: &mut Tools,
+        end: u32,
+    ) -> Result<Option<usize>, Trouble> {
+        let remote = self.waiting.keys().next().copied().filter(|&sweep| sweep < end);
+        let local_end = remote.map_or(end, |sweep| sweep + 1);
+        if let Some((turn @ Turn { position, .. }, is_streamed)) = inbox.first(local_end, local_end) {
+            let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
+            while effort < QUANTUM
+                && let Some(entries) = inbox.take(context, turn, QUANTUM)?
+            {
+                let header = Header { position, counted: entries.len() as u64, form: Form::Raw, is_streamed };
+                effort += 64 + self.add(context, tools, (bucket, header), Payload::Raw(entries))?;
+            }
+            return Ok(Some(effort));
+        }
+        let Some(mut first) = self.waiting.first_entry().filter(|_| remote.is_some()) else {
+            return Ok(None);
+        };
+        let Delivery { bucket, header, data, credit: (from, bytes) } =
+            first.get_mut().pop_front().expect("no empty queue is kept");
+        if first.get().is_empty() {
+            first.remove();
+        }
+        let mut run = std::mem::take(&mut self.run);
+        let payload = match header.form {
+            Form::Raw => Payload::Raw(entries(&data)?),
+            Form::Run => run.decode(context.spec.ty, &data).map(|()| Payload::Run(&run))?,
+        };
+        if context.settings.has(Bug::DoubledFrame) && header.counted % 3 == 0 {
+            self.add(context, tools, (bucket, Header { counted: 0, ..header }), payload)?;
+        }
+        let effort = self.add(context, tools, (bucket, header), payload)?;
+        self.run = run;
+        self.credit(context, tools.outbox, from, bytes);
+        Ok(Some(effort))
+    }
+
+    fn add(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        (bucket, Header { counted, is_streamed, .. }): (Bucket, Header),
+        payload: Payload,
+    ) -> Result<usize, Trouble> {
         let open = self.open.entry(bucket.position).or_insert(Open {
             bucket,
             listed: Vec::new(),
@@ -241,38 +247,21 @@ impl Merger {
             counted: 0,
         });
         open.counted = open.counted.saturating_add(counted);
-        let (bytes_before, entries_before, listed_before) = (open.bytes(), open.entries, open.listed.len());
-        let is_doubled = context.settings.has(Bug::DoubledFrame) && credit.is_some() && counted % 3 == 0;
-        for _ in 0..=u8::from(is_doubled) {
-            match &payload {
-                Payload::Raw(entries) if open.lists(entries.len(), is_streamed) => {
-                    open.listed.extend_from_slice(tools.loans.get(entries))
-                }
-                Payload::Raw(entries) => {
-                    open.table(context, tools.accumulators)?.add(tools.loans.get(entries))?
-                }
-                Payload::Run(encoded) => {
-                    self.run.decode(context.spec.ty, encoded)?;
-                    match open.lists(self.run.entries(), is_streamed) {
-                        true => self.run.append_to(&mut open.listed),
-                        false => open.table(context, tools.accumulators)?.add_run(&self.run)?,
-                    }
-                }
-            }
+        let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
+        let (entries, effort) = match payload {
+            Payload::Raw(entries) => (entries.len(), entries.len()),
+            Payload::Run(run) => (run.entries(), 3 * run.entries()),
+        };
+        match (payload, open.lists(entries, is_streamed)) {
+            (Payload::Raw(entries), true) => open.listed.extend_from_slice(entries),
+            (Payload::Raw(entries), false) => open.table(context, tools.accumulators)?.add(entries)?,
+            (Payload::Run(run), true) => run.append_to(&mut open.listed),
+            (Payload::Run(run), false) => open.table(context, tools.accumulators)?.add_run(run)?,
         }
-        let (entries, unlisted) =
-            (open.entries - entries_before, listed_before.saturating_sub(open.listed.len()));
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
         tools.outbox.stats.entries_merged += entries as u64;
         tools.outbox.count_merged(context.routes.tiling.sweep(bucket.position).into(), counted);
-        if let Some((from, bytes)) = credit {
-            self.credit(context, tools.outbox, from, bytes);
-        }
-        Ok(unlisted
-            + match payload {
-                Payload::Raw(raw) => (tools.loans.finish(raw), entries).1,
-                Payload::Run(_) => 3 * entries,
-            })
+        Ok(effort + listed_before.saturating_sub(open.listed.len()))
     }
 
     fn credit(&mut self, context: &Context, outbox: &mut Outbox, from: Rank, bytes: usize) {
@@ -310,7 +299,7 @@ impl Merger {
 
     #[cfg(test)]
     pub fn waiting_deliveries(&self) -> usize {
-        self.ordered.values().chain(self.prompt.values()).map(VecDeque::len).sum()
+        self.waiting.values().map(VecDeque::len).sum()
     }
 
     pub fn has_finished_any(&self) -> bool {
@@ -324,14 +313,4 @@ impl Merger {
     pub fn bytes(&self) -> usize {
         self.held_bytes
     }
-}
-
-/// The first delivery of the first sweep, if that is before `end`.
-fn take_before(queues: &mut BTreeMap<u32, VecDeque<Delivery>>, end: u32) -> Option<Delivery> {
-    let mut first = queues.first_entry().filter(|first| *first.key() < end)?;
-    let delivery = first.get_mut().front_mut()?.split().or_else(|| first.get_mut().pop_front());
-    if first.get().is_empty() {
-        first.remove();
-    }
-    delivery
 }

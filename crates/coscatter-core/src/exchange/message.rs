@@ -1,5 +1,6 @@
 //! The messages of an exchange. Each is a [`Message`] followed by its data.
 
+use crate::combine::Entry;
 use crate::model::codec::{append, decode_prefix};
 use crate::model::{Malformed, Rank};
 use bytemuck::{Pod, Zeroable};
@@ -9,10 +10,10 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// Source to a rank of its host: [`Span`]s follow.
-    Handoff(Handoff),
-    /// The answer: [`Extent`]s follow that have been read, and can be used again.
-    Return,
+    /// Source to a rank of its host: records follow, each a [`Handoff`] with a list of [`Span`]s.
+    Handoff,
+    /// The answer: so many more spans have been read by each [`Stage`], and their pages can be used again.
+    Return([u32; Stage::ALL.len()]),
     /// Aggregator to merger: records follow, each with a [`Header`]. With `is_last`, its host has no more.
     Data {
         is_last: bool,
@@ -34,12 +35,26 @@ pub(super) enum Message {
     },
 }
 
+/// The part of a rank that reads a span.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Stage {
+    /// The aggregator, which sends it by way of a third host.
+    Relay,
+    Aggregator,
+    Merger,
+}
+
+impl Stage {
+    pub const ALL: [Stage; 3] = [Stage::Relay, Stage::Aggregator, Stage::Merger];
+}
+
+/// What a reader must know of a list of spans.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Handoff {
-    /// With the message that `is_last` of its lot, the source has handed over all of the sweeps before this.
+    pub stage: Stage,
+    /// With the list that `is_last` of its lot, the source has handed over all of the sweeps before this.
     pub until: u32,
     pub is_last: bool,
-    pub is_relayed: bool,
 }
 
 /// Consecutive entries of one page, by their places in the pool.
@@ -124,11 +139,7 @@ pub(super) fn take_record<H: DeserializeOwned>(bytes: &mut Bytes) -> Result<(H, 
     Ok((header, data, before - bytes.len()))
 }
 
-/// The values that are all of `bytes`, however those are aligned.
-pub(super) fn list<T: Pod>(bytes: &[u8]) -> Result<impl Iterator<Item = T>, Malformed> {
-    let items = bytes.chunks_exact(size_of::<T>());
-    if !items.remainder().is_empty() {
-        return Err(Malformed("a list ends inside an item"));
-    }
-    Ok(items.map(bytemuck::pod_read_unaligned))
+/// The entries of a raw record.
+pub(super) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
+    bytemuck::try_cast_slice(data).map_err(|_| Malformed("entries end in the middle of one"))
 }

@@ -15,7 +15,7 @@ mod accumulators;
 mod aggregator;
 mod cargo;
 mod context;
-mod loans;
+mod inbox;
 mod merger;
 mod message;
 mod outbox;
@@ -46,9 +46,9 @@ use accumulators::Accumulators;
 use aggregator::Aggregator;
 use bytes::Bytes;
 use context::Context;
-use loans::{Entries, Loans};
+use inbox::{Inboxes, Turn};
 use merger::{Merger, Tools};
-use message::{Handoff, Header, Message, list, take_record};
+use message::{Header, Message, Stage, entries, take_record};
 use outbox::Outbox;
 use owner::Owner;
 use source::{Kept, MOST_COMPONENTS, Source};
@@ -118,7 +118,7 @@ pub(crate) struct Conditions {
 
 /// The stages that begin again when the routes change.
 struct Routed {
-    loans: Loans,
+    inboxes: Inboxes,
     aggregator: Aggregator,
     merger: Merger,
     tally: Tally,
@@ -137,8 +137,8 @@ impl Routed {
         let mut outbox = Outbox::new(context, encode(&topic), buffers);
         (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
         outbox.stats.hot_ranges = context.routes.moved_from(context.me());
-        let (loans, tally) = (Loans::new(context), Tally::new(context));
-        Routed { loans, aggregator: Aggregator::default(), merger: Merger::default(), tally, outbox, topic }
+        let (inboxes, tally) = (Inboxes::new(context), Tally::new(context));
+        Routed { inboxes, aggregator: Aggregator::default(), merger: Merger::default(), tally, outbox, topic }
     }
 }
 
@@ -191,7 +191,7 @@ impl Exchange {
             let stats = &mut self.routed.outbox.stats;
             (stats.writes, stats.passes, stats.narrowings, stats.entries_sorted) =
                 (writes, passes, narrowings, entries_sorted);
-            self.source.reroute(stats);
+            self.source.reroute(&self.context, stats);
             self.owner.reroute(&self.context);
             self.routed.outbox.stats.weight = plan.weights.of(self.context.host);
         }
@@ -224,11 +224,11 @@ impl Exchange {
         (from, pool): (Rank, Option<Arc<Region>>),
         bytes: &Bytes,
     ) -> Result<(), Trouble> {
-        let (context, Routed { merger, tally, outbox, .. }) = (&self.context, &mut self.routed);
+        let (context, Routed { inboxes, merger, tally, outbox, .. }) = (&self.context, &mut self.routed);
         let is_parent = context.topology().parent(context.me()) == Some(from);
         match (Message::read(bytes)?, context.is_near(from)) {
-            ((Message::Handoff(handoff), data), true) => self.accept((from, pool), handoff, data)?,
-            ((Message::Return, data), true) => self.source.take_back(list(&data)?)?,
+            ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
+            ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
             ((Message::Data { is_last }, data), false) => {
                 merger.received(context, tally, (from, is_last), data)?
             }
@@ -244,36 +244,18 @@ impl Exchange {
         Ok(())
     }
 
-    fn accept(
-        &mut self,
-        (from, pool): (Rank, Option<Arc<Region>>),
-        handoff: Handoff,
-        data: Bytes,
-    ) -> Result<(), Malformed> {
-        let (context, Routed { loans, aggregator, merger, .. }) = (&self.context, &mut self.routed);
-        loans.accept((context.topology().seat(from), pool), (handoff, data), |position, entries| {
-            let bucket = context.bucket(position)?;
-            let is_streamed = context.routes.tiling.sweep(position) >= handoff.until;
-            match context.relay(bucket.merger).filter(|_| handoff.is_relayed) {
-                _ if context.is_near(bucket.merger) => {
-                    return merger.lent(context, bucket, entries, is_streamed);
-                }
-                Some(relay) => aggregator.push_for_relay(relay, position, entries),
-                None => aggregator.push(context, &bucket, entries, is_streamed),
-            }
-            Ok(())
-        })
-    }
-
     fn relay(&mut self, mut records: Bytes) -> Result<(), Malformed> {
         while !records.is_empty() {
             let (Header { position, .. }, data, _) = take_record(&mut records)?;
-            let (bucket, entries) = (self.context.bucket(position)?, Entries::copied(data)?);
-            if self.context.is_near(bucket.merger) {
+            let (merger, entries) = (self.context.bucket(position)?.merger, entries(&data)?);
+            if self.context.is_near(merger) {
                 return Err(Malformed("entries to relay that have arrived"));
             }
             self.routed.tally.receive(Step::Relay, entries.len() as u64);
-            self.routed.aggregator.push(&self.context, &bucket, entries, false);
+            self.routed
+                .inboxes
+                .of(Stage::Aggregator)
+                .push_copy(Turn::of(&self.context, position, merger), entries);
         }
         Ok(())
     }
@@ -288,42 +270,44 @@ impl Exchange {
         self.read_own_messages()?;
 
         let until = self.gathered_until()?;
-        let (context, Routed { loans, aggregator, merger, tally, outbox, .. }) =
+        let (context, Routed { inboxes, aggregator, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
         outbox.has_all_input = until == context.sweeps();
-        worked |= aggregator.work(context, (outbox, loans, accumulators), until)?;
-        outbox.is_closed = until == context.sweeps() && aggregator.is_empty() && !context.has_relays();
-        let is_paused = !aggregator.has_more(context, outbox, loans, until);
+        worked |= aggregator.work(context, (outbox, inboxes, accumulators), until)?;
+        let has_read_all = inboxes.of(Stage::Aggregator).read_until() == context.sweeps();
+        outbox.is_closed = has_read_all && aggregator.is_empty() && !context.has_relays();
+        let is_paused = !aggregator.has_more(context, outbox, inboxes, until);
         worked |= merger.work(
             context,
-            tally,
-            &mut Tools { outbox, loans, accumulators, owner: &mut self.owner },
+            (tally, inboxes.of(Stage::Merger)),
+            &mut Tools { outbox, accumulators, owner: &mut self.owner },
         )?;
         worked |= self.owner.settle(context, tally)?;
         if is_paused {
             outbox.flush();
         }
-        loans.give_back(context, outbox);
+        inboxes.give_back(context, outbox);
         if worked {
             let stages = self.source.bytes() + aggregator.bytes() + merger.bytes() + accumulators.bytes();
-            let held = (stages + tally.bytes() + outbox.bytes() + context.routes.bytes()) as u64;
+            let held =
+                (stages + inboxes.bytes() + tally.bytes() + outbox.bytes() + context.routes.bytes()) as u64;
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
         }
-        self.read_own_messages()?;
-        Ok(worked)
+        Ok(self.read_own_messages()? || worked)
     }
 
-    fn read_own_messages(&mut self) -> Result<(), Trouble> {
+    fn read_own_messages(&mut self) -> Result<bool, Trouble> {
+        let has_any = !self.routed.outbox.own.is_empty();
         while let Some(bytes) = self.routed.outbox.own.pop_front() {
             self.handle((self.context.me(), Some(self.own_pool.clone())), &bytes)?;
         }
-        Ok(())
+        Ok(has_any)
     }
 
     /// The aggregator has all that it must send of the sweeps before this one.
-    fn gathered_until(&self) -> Result<u32, Malformed> {
+    fn gathered_until(&mut self) -> Result<u32, Malformed> {
         let has_relayed = !self.context.has_relays() || self.routed.tally.is_complete(Step::Relay)?;
-        Ok(if has_relayed { self.routed.loans.until() } else { 0 })
+        Ok(if has_relayed { self.routed.inboxes.of(Stage::Aggregator).until() } else { 0 })
     }
 
     /// The next message to send. Bulk for other hosts waits for room.
@@ -368,7 +352,7 @@ impl Exchange {
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.source.end(&mut workspace.source);
-        self.routed.loans.end(&mut workspace.views);
+        self.routed.inboxes.end(&mut workspace.views);
         self.routed.outbox.stats
     }
 }

@@ -148,7 +148,12 @@ impl Outbox {
     }
 
     /// Has `write` add a record of up to `most_bytes` to a stream.
-    pub fn add(&mut self, key: (Rank, Kind), most_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn add<T>(
+        &mut self,
+        key: (Rank, Kind),
+        most_bytes: usize,
+        write: impl FnOnce(&mut Vec<u8>) -> T,
+    ) -> T {
         let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1 == Kind::Data { WAITING_RECORD_BYTES } else { 0 };
@@ -167,7 +172,7 @@ impl Outbox {
             larger.extend_from_slice(message);
             drop(self.buffers.freeze(std::mem::replace(message, larger)));
         }
-        write(message);
+        let written = write(message);
         debug_assert!(message.len() - before <= most_bytes);
         *cost += message.len() - before + surcharge;
         self.data_bytes += if key.1 == Kind::Results { 0 } else { message.len() - before };
@@ -180,6 +185,7 @@ impl Outbox {
         if !self.link_is_fast && self.are_long_enough() {
             self.flush();
         }
+        written
     }
 
     fn start_bytes(&self, kind: Kind) -> usize {

@@ -13,6 +13,12 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub(super) struct Views(BTreeSet<(usize, usize)>);
 
+impl FromIterator<Views> for Views {
+    fn from_iter<All: IntoIterator<Item = Views>>(all: All) -> Views {
+        Views(all.into_iter().flat_map(|views| views.0).collect())
+    }
+}
+
 impl Views {
     /// Notes a read from the pool of the rank in `seat`, of so many `seats`.
     pub fn add(&mut self, (seat, seats): (usize, usize), pool: &Region, extent: Extent) {

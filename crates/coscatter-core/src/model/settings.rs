@@ -145,6 +145,11 @@ impl Terms {
         self.share(PARTITIONS)
     }
 
+    /// Room for the lists of spans that the sources of a host have sent to one reader. It comes out of the slack.
+    pub fn handoff_bytes(&self) -> usize {
+        self.share(1) / 2
+    }
+
     /// Room for accumulators, when blocks hold up to `block_values` values.
     ///
     /// Their two blocks of the bound also pay for what blocks take beyond 8 bytes a value: 2% for the record of what was

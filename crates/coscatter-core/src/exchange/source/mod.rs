@@ -8,6 +8,7 @@
 mod buckets;
 mod early;
 mod input;
+mod lender;
 mod passes;
 mod pool;
 mod radix;
@@ -21,13 +22,15 @@ pub(super) use stripes::stripe_bytes;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM, Trouble};
-use super::message::{Extent, Handoff, Message, Span};
+use super::inbox::Turn;
+use super::message::{Span, Stage};
 use super::outbox::Outbox;
 use super::tally::{Step, Tally};
 use crate::model::{BadInput, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use input::Observer;
+use lender::Lender;
 use passes::{Passes, Staged};
 use pool::Pool;
 use radix::Buffer;
@@ -35,8 +38,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use stripes::Claims;
 
-/// The spans in one message.
-const MOST_SPANS: usize = 4096;
 /// With more entries than this for each merger, a second hop costs more in bytes than it saves in messages.
 const MOST_RELAYED_ENTRIES: usize = 32;
 
@@ -79,6 +80,7 @@ pub(super) struct Source {
     passes: Passes,
     pool: Pool,
     cutter: Cutter,
+    lender: Lender,
     lot: Option<Lot>,
     /// Whether the findings have been made, and whether any lot has left.
     has_found: bool,
@@ -109,6 +111,7 @@ impl Source {
             passes,
             pool: Pool::new(region, (page_entries, values), (claims.clone(), context.neighbours().len())),
             cutter: Cutter::default(),
+            lender: Lender::new(context),
             lot: None,
             has_found: false,
             has_handed_over: false,
@@ -186,7 +189,8 @@ impl Source {
     }
 
     /// The plan has moved something, so the first lot is routed again.
-    pub fn reroute(&mut self, stats: &mut Stats) {
+    pub fn reroute(&mut self, context: &Context, stats: &mut Stats) {
+        self.lender = Lender::new(context);
         if let Some(lot) = &mut self.lot {
             // Routing writes over the pages, and ranks that have yet to hear of the plan may still be reading them.
             for (span, _) in lot.routed.iter_mut().filter(|_| lot.has_left) {
@@ -266,44 +270,48 @@ impl Source {
 
     /// Gives each rank of the host the spans that it merges or aggregates, and says how far this source has come.
     fn hand_over(&mut self, context: &Context, outbox: &mut Outbox, lot: &Lot) {
-        let mut lists = vec![[Vec::new(), Vec::new()]; context.neighbours().len()];
-        for &(span, merger) in &lot.routed {
-            let is_relayed =
-                context.relay(merger).is_some_and(|it| lot.relays.iter().any(|relays| relays.contains(&it)));
-            lists[context.topology().seat(context.aggregator(context.host, merger))][usize::from(is_relayed)]
-                .push(span);
+        let mut buckets = Vec::from_iter(lot.routed.chunk_by(|a, b| a.0.position == b.0.position));
+        buckets.sort_by_cached_key(|spans| Turn::of(context, spans[0].0.position, spans[0].1));
+        let mut lists = vec![Stage::ALL.map(|_| Vec::new()); context.neighbours().len()];
+        for spans in buckets {
+            let merger = spans[0].1;
+            let stage = match context.relay(merger) {
+                _ if context.is_near(merger) => Stage::Merger,
+                Some(relay) if lot.relays.iter().any(|relays| relays.contains(&relay)) => Stage::Relay,
+                _ => Stage::Aggregator,
+            };
+            let seat = context.topology().seat(context.aggregator(context.host, merger));
+            lists[seat][stage as usize].extend(spans.iter().map(|&(span, _)| span));
         }
-        let until = lot.staged.until;
-        for ([direct, relayed], &reader) in lists.iter().zip(context.neighbours()) {
-            let parts = [(relayed, true), (direct, false)];
-            let mut parts: Vec<(&[Span], bool)> = parts
-                .iter()
-                .flat_map(|&(spans, is)| spans.chunks(MOST_SPANS).map(move |some| (some, is)))
-                .collect();
-            parts.resize(parts.len().max(1), (&[], false));
-            for (at, &(spans, is_relayed)) in parts.iter().enumerate() {
-                let is_last = at + 1 == parts.len();
-                let handoff = Handoff { until, is_last, is_relayed };
-                let mut bytes = outbox.begin(&Message::Handoff(handoff));
-                bytes.extend_from_slice(bytemuck::cast_slice(spans));
-                // The last lot's pages never come back.
-                if until < context.sweeps() {
-                    spans.iter().for_each(|span| self.pool.lend(span.extent));
-                }
-                outbox.send_now(reader, bytes);
-            }
+        // Once the input is read, pages are not used again, and need no account.
+        if self.holds_input() {
+            lot.routed.iter().for_each(|(span, _)| self.pool.lend(span.extent));
+        }
+        for (seat, lists) in lists.into_iter().enumerate() {
+            self.lender.lend((context, outbox), seat, (lists, lot.staged.until));
         }
     }
 
-    pub fn take_back(&mut self, extents: impl Iterator<Item = Extent>) -> Result<(), Malformed> {
-        extents.into_iter().try_for_each(|extent| self.pool.take_back(extent))
+    /// A rank of this host has read so many more spans for each stage.
+    pub fn take_back(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        reader: Rank,
+        counts: [u32; Stage::ALL.len()],
+    ) -> Result<(), Malformed> {
+        let (seat, needs_pages) = (context.topology().seat(reader), self.holds_input());
+        self.lender.take_back((context, outbox), (seat, counts), |extent| {
+            if needs_pages {
+                self.pool.take_back(extent)
+            }
+        })
     }
 
     pub fn holds_input(&self) -> bool {
         self.input.is_some()
     }
 
-    /// Whether everything has been handed over.
+    /// Whether everything has been lent.
     pub fn is_done(&self) -> bool {
         self.input.is_none() && self.lot.as_ref().is_none_or(|lot| lot.has_left)
     }

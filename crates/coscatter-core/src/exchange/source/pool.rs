@@ -6,7 +6,7 @@
 use super::stripes::{Claims, Stripes};
 use crate::combine::{Accumulator, Entry};
 use crate::exchange::message::{Extent, Span};
-use crate::model::{Malformed, Region, cpu};
+use crate::model::{Region, cpu};
 use std::sync::Arc;
 
 /// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
@@ -90,14 +90,10 @@ impl Pool {
         Some(Extent { start: number << self.shift, len })
     }
 
-    /// The page that holds entry `at`, unless it has never been used.
-    fn page(&mut self, at: u32) -> Option<&mut Page> {
-        let number = (at >> self.shift) as usize;
-        self.pages.get_mut(number / LEAF_PAGES)?.get_mut(number % LEAF_PAGES)
-    }
-
+    /// The page that holds entry `at`.
     fn held(&mut self, at: u32) -> &mut Page {
-        self.page(at).expect("the source holds only what was allocated")
+        let number = (at >> self.shift) as usize;
+        &mut self.pages[number / LEAF_PAGES][number % LEAF_PAGES]
     }
 
     /// At least so many pages can be had while nothing is lent. Each stripe may lose one at its end.
@@ -142,16 +138,13 @@ impl Pool {
         self.lent_extents += 1;
     }
 
-    pub fn take_back(&mut self, extent: Extent) -> Result<(), Malformed> {
-        let has_lent = self.lent_extents > 0;
-        let page = self.page(extent.start).filter(|page| (1..=page.lent).contains(&extent.len) && has_lent);
-        let page = page.ok_or(Malformed("entries came back that were not lent"))?;
+    pub fn take_back(&mut self, extent: Extent) {
+        let page = self.held(extent.start);
         page.lent -= extent.len;
         let arena = page.arena as usize;
         self.stripes.count_lent(arena, -1);
         self.lent_extents -= 1;
         self.release(extent);
-        Ok(())
     }
 
     pub fn lent_extents(&self) -> usize {

@@ -3,7 +3,9 @@
 use super::harness::{Job, Link, Running};
 use super::{SCATTERED, USUAL};
 use crate::exchange::Trouble;
-use crate::exchange::message::{Extent, Form, Handoff, Header, Message, Span, begin_record};
+use crate::exchange::message::{
+    Extent, Form, Handoff, Header, Message, Span, Stage, begin_record, take_record,
+};
 use crate::model::codec::encode;
 use crate::model::{Durability, Malformed, Rank, mix};
 use bytes::Bytes;
@@ -89,7 +91,9 @@ fn nothing_that_a_lent_page_turns_into_causes_a_panic() {
     let mut scribbled = 0;
     for seed in 0..600 {
         endure(small_job(seed).start(), |running, message| {
-            let Ok((Message::Handoff(_), spans)) = Message::read(message) else { return };
+            let Ok((Message::Handoff, mut records)) = Message::read(message) else { return };
+            let lists = std::iter::from_fn(|| Some(take_record::<Handoff>(&mut records).ok()?.1));
+            let spans = Vec::from_iter(lists).concat();
             for Span { extent, .. } in spans.chunks_exact(size_of::<Span>()).map(bytemuck::pod_read_unaligned)
             {
                 for at in 10 * extent.start as usize..10 * (extent.start + extent.len) as usize {
@@ -113,9 +117,11 @@ fn a_span_is_read_only_if_it_lies_in_its_senders_pool() {
     let room = (USUAL.terms().staging_bytes() / 10) as u32;
     let is_accepted = |has_pool: bool, start, len| {
         let mut members = USUAL.start().members;
-        let handoff = Handoff { until: 0, is_last: true, is_relayed: false };
+        let handoff = Handoff { stage: Stage::Merger, until: 0, is_last: true };
         let span = Span { position: 0, extent: Extent { start, len } };
-        let message = [&encode(&Message::Handoff(handoff))[..], bytemuck::bytes_of(&span)].concat().into();
+        let mut message = encode(&Message::Handoff);
+        begin_record(&mut message, &handoff, size_of::<Span>());
+        let message = [&message[..], bytemuck::bytes_of(&span)].concat().into();
         let pool = has_pool.then(|| members[1].workspace.pool.clone());
         match members[0].exchange.handle((Rank(1), pool), &message) {
             Err(Trouble::Malformed(Malformed("a span lies outside its pool"))) => false,

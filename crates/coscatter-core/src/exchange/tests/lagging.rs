@@ -142,10 +142,25 @@ fn records_of_one_entry_each_take_no_more_of_a_merger_than_its_credit() {
     }
 }
 
+/// The most bytes of lists that ever wait at one rank, when a host of many ranks has everything for one block.
+fn most_lent(aim: fn(u64, u64) -> u64, cells: u64, planted: Option<Bug>) -> (usize, usize) {
+    let job = Job { ranks: 32, host: |rank| rank / 16, cells, aim, planted, link: Link::Slow, ..USUAL };
+    let (mut running, mut most) = (Job { writes: |_| 6000, ..job }.start(), 0);
+    let mut look = |running: &mut Running, _: &mut _| {
+        most = most.max(running.members[running.turn.index()].exchange.routed.inboxes.bytes());
+    };
+    running.settle(&mut look).unwrap();
+    running.finish();
+    (most, job.terms().handoff_bytes())
+}
+
 #[test]
-fn the_pages_that_a_source_lends_for_one_bucket_wait_as_one() {
-    let job = Job { host: |_| 0, aim: |_, random| random % 15_000, budget_bytes: 8 << 20, ..USUAL };
-    let tiles = 15_000_usize.div_ceil(job.start().members[0].exchange.context.routes.tiling.slots());
-    let most = most_waiting(job);
-    assert!((1..=6 * tiles).contains(&most), "{most} deliveries for {tiles} tiles");
+fn the_lists_that_wait_at_a_reader_keep_to_its_share_however_many_sources_have_everything_for_it() {
+    let aims: [fn(u64, u64) -> u64; 2] = [|_, random| random % 20_000, |_, random| random % (1 << 30)];
+    for (aim, cells) in aims.into_iter().zip([32 * 20_000, 32 << 30]) {
+        let (most, share) = most_lent(aim, cells, None);
+        assert!((1..=share).contains(&most), "{most} of {share} bytes");
+        let (most, share) = most_lent(aim, cells, Some(Bug::NoCredit));
+        assert!(most > share || !cfg!(debug_assertions), "without a window, {most} of {share} bytes");
+    }
 }

@@ -1,0 +1,274 @@
+//! The reader's side of shared pages: a k-way merge of the lists of spans that the sources of this host have lent.
+//!
+//! Each source sends each stage of this rank its spans in the order of their [`Turn`]s, a window at a time (`source::lender`).
+//! So a reader's memory depends neither on the skew, nor on how many ranks its host has.
+//!
+//! A source keeps lent entries unchanged while the round can commit. A dead or restarted one may leave anything in
+//! them, so only their bounds matter to safety, and those are checked against a mapping that we keep alive.
+//!
+//! Invariant: a source's spans are read in the order sent, so a count says which have come back.
+
+use super::context::Context;
+use super::message::{Extent, Handoff, Message, Span, Stage, take_record};
+use super::outbox::Outbox;
+use super::views::Views;
+use crate::combine::{Accumulator, Entry};
+use crate::model::{Malformed, Rank, Region};
+use bytes::{Buf, Bytes};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// The order of buckets: by sweep, and then from the next host on, so that each host is sending to a different one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Turn {
+    pub sweep: u32,
+    hosts_on: u32,
+    pub position: u64,
+}
+
+impl Turn {
+    pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
+        let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
+        let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;
+        Turn { sweep: context.routes.tiling.sweep(position), hosts_on, position }
+    }
+}
+
+/// What one source has lent to one stage.
+#[derive(Default)]
+struct Feed {
+    pool: Option<Arc<Region>>,
+    lists: VecDeque<(Handoff, Bytes)>,
+    /// The first span, or what is left of it.
+    head: Option<(Turn, Extent)>,
+    /// The header of the list that is being read, or was read last, and that of the last to come.
+    reading: Option<Handoff>,
+    latest: Option<Handoff>,
+    /// All its spans of the sweeps before this have been read.
+    read_until: u32,
+    /// The spans that have been read, and that the source has not been told of.
+    unreturned: u32,
+}
+
+impl Feed {
+    fn until(&self) -> u32 {
+        self.reading.map_or(0, |handoff| handoff.until)
+    }
+
+    fn is_at(&self, turn: Turn) -> bool {
+        self.head.is_some_and(|(head, _)| head == turn)
+    }
+
+    /// Moves on to the next span that has come.
+    fn advance(&mut self, context: &Context) -> Result<(), Malformed> {
+        let last = self.head.take().map(|(turn, _)| turn);
+        while let Some((handoff, spans)) = self.lists.front_mut() {
+            self.reading = Some(*handoff);
+            let Some(bytes) = spans.get(..size_of::<Span>()) else {
+                self.read_until = if handoff.is_last { handoff.until } else { self.read_until };
+                self.lists.pop_front();
+                continue;
+            };
+            let Span { position, extent } = bytemuck::pod_read_unaligned(bytes);
+            spans.advance(size_of::<Span>());
+            let room = self.pool.as_ref().map_or(0, |pool| pool.bytes() / size_of::<Entry>());
+            if extent.len == 0 || extent.start as usize + extent.len as usize > room {
+                return Err(Malformed("a span lies outside its pool"));
+            }
+            let turn = match last.filter(|last| last.position == position) {
+                Some(same) => same,
+                None => Turn::of(context, position, context.bucket(position)?.merger),
+            };
+            (self.head, self.read_until) = (Some((turn, extent)), turn.sweep.min(handoff.until));
+            break;
+        }
+        Ok(())
+    }
+
+    /// The entries of its head, or of a part of an earlier head.
+    fn entries(&self, Extent { start, len }: Extent) -> &[Entry] {
+        let pool = self.pool.as_ref().expect("the extent was checked against it");
+        // SAFETY: `advance` has checked the extent against this mapping, which is never replaced and cannot shrink.
+        // Any bytes are entries. Should they change while we read, no index is taken from them unmasked.
+        unsafe { std::slice::from_raw_parts(pool.as_ptr().cast::<Entry>().add(start as usize), len as usize) }
+    }
+
+    /// The lengths of the spans that it has next for `turn`.
+    fn lengths(&self, turn: Turn) -> impl Iterator<Item = usize> {
+        let head = self.head.map(|(turn, extent)| Span { position: turn.position, extent });
+        let lists = self.lists.iter().flat_map(|(_, spans)| spans.chunks_exact(size_of::<Span>()));
+        let spans = head.into_iter().chain(lists.map(bytemuck::pod_read_unaligned));
+        spans.take_while(move |span| span.position == turn.position).map(|span| span.extent.len as usize)
+    }
+}
+
+/// What waits for one stage of this rank.
+pub(super) struct Inbox {
+    /// By seat, with the one that was read last.
+    feeds: Vec<Feed>,
+    seat: usize,
+    /// Entries that have come from other hosts to be relayed, and those of them that were taken last.
+    copied: BTreeMap<Turn, Vec<Entry>>,
+    taken: Vec<Entry>,
+    views: Views,
+}
+
+impl Inbox {
+    fn new(seats: usize) -> Inbox {
+        let feeds = std::iter::repeat_with(Feed::default).take(seats).collect();
+        Inbox { feeds, seat: 0, copied: BTreeMap::new(), taken: Vec::new(), views: Views::default() }
+    }
+
+    pub fn push_copy(&mut self, turn: Turn, entries: &[Entry]) {
+        if !entries.is_empty() {
+            self.copied.entry(turn).or_default().extend_from_slice(entries);
+        }
+    }
+
+    /// Whether every source has begun to hand over.
+    pub fn has_heard_all(&self) -> bool {
+        self.feeds.iter().all(|feed| feed.reading.is_some())
+    }
+
+    /// Whether some source's next span is still to come, so that its turn is unknown.
+    pub fn is_starved(&self) -> bool {
+        self.feeds.iter().any(|feed| feed.head.is_none() && feed.reading.is_some_and(|it| !it.is_last))
+    }
+
+    /// The spans of the sweeps before this come in order, and no source will add to them.
+    pub fn until(&self) -> u32 {
+        self.feeds.iter().map(Feed::until).min().unwrap_or(0)
+    }
+
+    /// All of the sweeps before this has been read.
+    pub fn read_until(&self) -> u32 {
+        let copied = self.copied.keys().next().map(|turn| turn.sweep);
+        self.feeds.iter().map(|feed| feed.read_until).chain(copied).min().unwrap_or(0)
+    }
+
+    /// The first turn before sweep `until`, or before `streamed_until` if its source has not closed its sweep. True in that case.
+    pub fn first(&self, until: u32, streamed_until: u32) -> Option<(Turn, bool)> {
+        let heads = self
+            .feeds
+            .iter()
+            .filter_map(|feed| feed.head.map(|(turn, _)| (turn, turn.sweep >= feed.until())));
+        let all = heads.chain(self.copied.keys().next().map(|&turn| (turn, false)));
+        all.filter(|&(turn, is_streamed)| turn.sweep < if is_streamed { streamed_until } else { until }).min()
+    }
+
+    /// How many entries [`take`](Self::take) can give for `turn`, up to `most`.
+    pub fn count(&self, turn: Turn, most: usize) -> usize {
+        let mut count = self.copied.get(&turn).map_or(0, Vec::len);
+        for length in self.feeds.iter().filter(|feed| feed.is_at(turn)).flat_map(|feed| feed.lengths(turn)) {
+            count += length;
+            if count >= most {
+                break;
+            }
+        }
+        count.min(most)
+    }
+
+    fn next_feed(&self, turn: Turn) -> Option<usize> {
+        (self.seat..self.feeds.len()).chain(0..self.seat).find(|&seat| self.feeds[seat].is_at(turn))
+    }
+
+    /// Up to `most` more entries for `turn`. They count as read.
+    pub fn take(
+        &mut self,
+        context: &Context,
+        turn: Turn,
+        most: usize,
+    ) -> Result<Option<&[Entry]>, Malformed> {
+        let Some(seat) = self.next_feed(turn) else {
+            let Some(mut copied) = self.copied.remove(&turn) else { return Ok(None) };
+            self.taken = copied.split_off(copied.len().saturating_sub(most));
+            self.copied.extend((!copied.is_empty()).then_some((turn, copied)));
+            return Ok(Some(&self.taken));
+        };
+        let (seats, feed) = (self.feeds.len(), &mut self.feeds[seat]);
+        let (_, rest) = feed.head.as_mut().expect("it is at this turn");
+        let extent = rest.split_off((rest.len as usize).min(most) as u32);
+        if rest.len == 0 {
+            feed.unreturned += 1;
+            feed.advance(context)?;
+        }
+        if let Some(pool) = feed.pool.as_ref().filter(|_| context.neighbours()[seat] != context.me()) {
+            self.views.add((seat, seats), pool, extent);
+        }
+        self.seat = seat;
+        let next = &self.feeds[self.next_feed(turn).unwrap_or(seat)];
+        next.head.inspect(|&(_, extent)| Accumulator::prefetch(next.entries(extent)));
+        Ok(Some(self.feeds[seat].entries(extent)))
+    }
+
+    fn bytes(&self) -> usize {
+        let lists = self.feeds.iter().flat_map(|feed| &feed.lists).map(|(_, spans)| spans.len());
+        lists.sum::<usize>() + self.copied.len() * size_of::<(Turn, Vec<Entry>)>()
+    }
+}
+
+/// An inbox for each [`Stage`].
+pub(super) struct Inboxes([Inbox; Stage::ALL.len()]);
+
+impl Inboxes {
+    pub fn new(context: &Context) -> Inboxes {
+        Inboxes(Stage::ALL.map(|_| Inbox::new(context.neighbours().len())))
+    }
+
+    pub fn of(&mut self, stage: Stage) -> &mut Inbox {
+        &mut self.0[stage as usize]
+    }
+
+    /// Takes the lists of a handoff from a source of this host.
+    pub fn accept(
+        &mut self,
+        context: &Context,
+        (from, pool): (Rank, Option<Arc<Region>>),
+        mut records: Bytes,
+    ) -> Result<(), Malformed> {
+        while !records.is_empty() {
+            let (handoff, spans, _) = take_record::<Handoff>(&mut records)?;
+            let feed = &mut self.of(handoff.stage).feeds[context.topology().seat(from)];
+            let follows = |last: Handoff| match last.is_last {
+                true => last.until < context.sweeps() && last.until <= handoff.until,
+                false => last.until == handoff.until,
+            };
+            if handoff.until > context.sweeps() || !feed.latest.replace(handoff).is_none_or(follows) {
+                return Err(Malformed("sweeps out of order"));
+            } else if !spans.len().is_multiple_of(size_of::<Span>()) {
+                return Err(Malformed("a list ends inside a span"));
+            }
+            feed.pool = feed.pool.take().or_else(|| pool.clone());
+            feed.lists.push_back((handoff, spans));
+            if feed.head.is_none() {
+                feed.advance(context)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the sources what has been read, unless they have no use for more pages or for more room.
+    pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {
+        for (seat, &source) in context.neighbours().iter().enumerate() {
+            let spans = self.0.each_mut().map(|Inbox { feeds, .. }| {
+                let has_ended =
+                    feeds[seat].latest.is_some_and(|it| it.is_last && it.until == context.sweeps());
+                if has_ended { 0 } else { std::mem::take(&mut feeds[seat].unreturned) }
+            });
+            if spans.iter().any(|&spans| spans > 0) {
+                outbox.tell(source, &Message::Return(spans));
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Inbox::bytes).sum()
+    }
+
+    /// Adds what this round has read to the `views` of earlier ones, and unmaps what is too much.
+    pub fn end(mut self, views: &mut Views) {
+        let read = self.0.iter_mut().map(|inbox| std::mem::take(&mut inbox.views)).collect();
+        let feeds = &self.of(Stage::Merger).feeds;
+        views.trim(read, &Vec::from_iter(feeds.iter().map(|feed| feed.pool.as_deref())));
+    }
+}
