@@ -51,6 +51,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
+| [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |

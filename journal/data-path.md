@@ -86,6 +86,5 @@ the same sweeps everywhere, and a merger takes them at once. 6,000 random jobs w
 
 ## What is left
 
-- All of a host's sources can lend their spans to one reader, and only their pools limit that sum.
 - By reading, and not seen: stored results on their way could take four blocks where the memory bound counts three.
 - Tiles are numbered as if all blocks were the largest. Very uneven blocks on many ranks are therefore sorted, which is slower.
