@@ -22,6 +22,8 @@ CONTRACT = [sys.executable, PROGRAMS / "contract.py"]
         "awkward_arrays_are_read_rightly",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "arrays_go_in_and_out_without_a_copy",
+        "writing_to_a_result_changes_nothing_that_is_read",
+        "a_child_keeps_its_results_while_the_parent_goes_on",
         "the_rounding_mode_changes_no_bit",
         "arrays_are_read_only_while_a_round_has_them",
         "writing_by_another_view_crashes_no_rank",
@@ -36,6 +38,17 @@ def test_python(case, ranks):
 @pytest.mark.parametrize("case", ["doubt_ends", "ctrl_c_ends_a_wait_during_which_other_threads_run"])
 def test_giving_up(case):
     assert launch(3, *CONTRACT, case).count("passed") == 3
+
+
+@pytest.mark.parametrize(
+    "case", ["large_blocks_share_their_pages_with_local", "many_held_results_keep_their_values_and_few_descriptors"]
+)
+def test_the_cost_of_local(case):
+    assert "passed" in run(*CONTRACT, case)
+
+
+def test_a_child_is_refused_a_round_that_a_thread_waits_for():
+    assert launch(2, *CONTRACT, "a_child_is_refused_a_round_that_a_thread_waits_for").count("passed") == 2
 
 
 def test_a_killed_rank_is_named_and_resumes_from_what_committed_last():

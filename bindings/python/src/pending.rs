@@ -7,7 +7,7 @@ use crate::results::Scattered;
 use crate::waiting;
 use coscatter::Element;
 use pyo3::prelude::*;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 /// An open round, from `World.begin`. As a context manager, it is waited for at the end of the block.
@@ -17,6 +17,7 @@ pub(crate) struct Pending {
     open: Mutex<Option<Box<dyn Open>>>,
     result: Mutex<Option<Py<Scattered>>>,
     deadline: Option<Duration>,
+    process: u32,
 }
 
 /// An open round of any type.
@@ -41,16 +42,32 @@ impl Pending {
         open: coscatter::Pending<T>,
         deadline: Option<Duration>,
     ) -> Pending {
-        Pending { open: Mutex::new(Some(Box::new(open))), result: Mutex::new(None), deadline }
+        Pending {
+            open: Mutex::new(Some(Box::new(open))),
+            result: Mutex::new(None),
+            deadline,
+            process: std::process::id(),
+        }
+    }
+
+    /// A thread that waited at a fork has left the child's lock held for good.
+    fn open(&self) -> PyResult<MutexGuard<'_, Option<Box<dyn Open>>>> {
+        if std::process::id() == self.process {
+            return Ok(lock(&self.open));
+        }
+        let ended = self.open.try_lock().ok().filter(|open| open.is_none());
+        ended.ok_or_else(|| {
+            usage("this round belongs to the process that began it, and cannot be used after a fork")
+        })
     }
 
     /// Ends the round now, by giving it up unless it has an outcome.
     pub fn finish(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
         let finish = || {
-            let open = lock(&self.open).take();
-            open.map(Open::finish)
+            let open = self.open()?.take();
+            PyResult::Ok(open.map(Open::finish))
         };
-        if let Some(outcome) = py.detach(finish) {
+        if let Some(outcome) = py.detach(finish)? {
             let result = Py::new(py, outcome.map_err(raise)?)?;
             *lock(&self.result) = Some(result);
         }
@@ -60,7 +77,7 @@ impl Pending {
 
     fn poll(&self, py: Python<'_>, patience: Option<Duration>) -> PyResult<bool> {
         waiting::poll(py, patience, |slice| {
-            lock(&self.open).as_ref().is_none_or(|open| open.ready_within(slice))
+            self.open().ok().is_none_or(|open| open.as_ref().is_none_or(|open| open.ready_within(slice)))
         })
     }
 }
@@ -93,7 +110,7 @@ impl Pending {
         _traceback: &Bound<'_, PyAny>,
     ) -> PyResult<()> {
         let py = kind.py();
-        if kind.is_none() && py.detach(|| lock(&self.open).is_some()) {
+        if kind.is_none() && py.detach(|| self.open().map(|open| open.is_some()))? {
             self.wait(py, None)?;
         }
         Ok(())

@@ -4,6 +4,7 @@ use crate::arrays::{Array, dtype_of};
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
+use crate::locking::lock;
 use crate::waiting;
 use coscatter::{Element, Stats};
 use numpy::ndarray::ArrayView1;
@@ -11,11 +12,14 @@ use numpy::prelude::*;
 use numpy::{PyArray1, PyArrayDescr, PyArrayDyn};
 use pyo3::prelude::*;
 use std::ops::Range;
+use std::sync::Mutex;
 
 /// The result of a committed round.
 #[pyclass(frozen, module = "coscatter")]
 pub(crate) struct Scattered {
     values: Box<dyn Values>,
+    /// Locked only with the GIL, so never at a fork.
+    local: Mutex<Option<Py<PyAny>>>,
     layout: coscatter::Layout,
     local_cells: Range<u64>,
     /// The round that made it.
@@ -29,10 +33,15 @@ pub(crate) struct Scattered {
     first_index: u64,
 }
 
+/// Owns the values of a `local`.
+#[pyclass(frozen, module = "coscatter")]
+struct Memory {
+    _values: Box<dyn Send + Sync>,
+}
+
 /// A result of any type.
 trait Values: Send + Sync {
-    /// `owner` must hold `self`.
-    fn local<'py>(&self, owner: &Bound<'py, Scattered>) -> PyResult<Bound<'py, PyAny>>;
+    fn local<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>>;
     fn touched<'py>(&self, py: Python<'py>) -> (Bound<'py, PyAny>, Bound<'py, PyAny>);
     fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()>;
     fn read<'py>(&self, py: Python<'py>, cells: Vec<u64>) -> PyResult<Bound<'py, PyAny>>;
@@ -40,11 +49,14 @@ trait Values: Send + Sync {
 }
 
 impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
-    fn local<'py>(&self, owner: &Bound<'py, Scattered>) -> PyResult<Bound<'py, PyAny>> {
-        let block = ArrayView1::from(owner.py().detach(|| self.try_local()).map_err(raise)?);
-        // SAFETY: the array keeps its owner alive, which is frozen, so the block neither moves nor goes.
-        let array = unsafe { PyArray1::borrow_from_array(&block, owner.clone().into_any()) };
-        array.readwrite().make_nonwriteable(); // Other ranks read the same memory.
+    fn local<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        // NumPy's flag does not stop `ufunc.at` or compiled code, so it never gets the block itself.
+        let mut copy = py.detach(|| self.local_copy()).map_err(raise)?;
+        let (start, len) = (copy.as_mut_ptr(), copy.len());
+        let owner = Bound::new(py, Memory { _values: Box::new(copy) })?.into_any();
+        // SAFETY: the array keeps its owner alive, which never uses the values, and moving it does not move them.
+        let array = unsafe { PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, start), owner) };
+        array.readwrite().make_nonwriteable();
         Ok(array.into_any())
     }
 
@@ -102,6 +114,7 @@ impl Scattered {
             round: result.round().0,
             tag: result.tag(),
             first_index: result.first_index(),
+            local: Mutex::default(),
             values: Box::new(result),
         }
     }
@@ -116,12 +129,19 @@ impl Scattered {
 
 #[pymethods]
 impl Scattered {
-    /// This rank's block, read-only and not copied. With k components, its shape is (cells, k).
+    /// This rank's block, read-only. With k components, its shape is (cells, k).
     ///
-    /// If few cells were touched, the first use makes the array, or raises NoMemory.
+    /// The first use makes the array, or raises NoMemory. It is a copy-on-write view: what ignores the flag, as
+    /// `np.add.at` does, changes this array alone, and not the round.
     #[getter]
-    fn local<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        this.get().with_a_row_a_cell(this.get().values.local(this)?)
+    fn local<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        if lock(&self.local).is_none() {
+            let made = self.values.local(py)?;
+            lock(&self.local).get_or_insert(made.unbind());
+        }
+        let flat = lock(&self.local).as_ref().expect("it has been made").bind(py).clone();
+        // Each use gets a view of its own, whose shape and dtype the program may change.
+        self.with_a_row_a_cell(flat.call_method0("view")?)
     }
 
     /// This rank's cells that any rank wrote to, in order and counted as in the scatter, and their values.

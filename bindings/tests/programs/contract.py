@@ -165,6 +165,95 @@ def arrays_go_in_and_out_without_a_copy(world, _):
     assert (block == world.size).all()
 
 
+def writing_to_a_result_changes_nothing_that_is_read(world, _):
+    """`ufunc.at` ignores the read-only flag, and so does compiled code."""
+    for size, step in [(10, 1), (1_000_000, 1), (1_000_000, 1000)] * 3:
+        grid = Layout.blocks(size * world.size, world.size)
+        cells = np.arange(0, grid.cells, step)
+        result = world.scatter(grid, "sum", cells, np.ones(len(cells)))
+        expected = np.zeros(grid.cells)
+        expected[cells] = world.size
+        mine = expected[result.local_cells.start : result.local_cells.stop]
+        assert (result.local == mine).all()
+        with contextlib.suppress(ValueError):
+            np.add.at(result.local, [0, 1], 40)
+        for array in [result.local, *result.touched(), result.read([0])]:
+            ctypes.memset(array[-1:].ctypes.data, 1, 8)
+        commit = world.last_committed()
+        world.scatter(grid, "sum", [0], [0.0])  # Now all ranks have written.
+        ends = [start + at for start in range(0, grid.cells, size) for at in (0, 1, size - 1)]
+        assert (result.read(ends) == expected[ends]).all()
+        field = np.zeros(size)
+        result.merge_into(field)
+        assert (field == mine).all() and (world.open(commit, grid).local == mine).all()
+
+
+def large_blocks_share_their_pages_with_local(world, _):
+    def anonymous_and_shared_kib():
+        fields = dict(line.split()[:2] for line in Path("/proc/self/smaps_rollup").read_text().splitlines())
+        return int(fields["Pss_Anon:"]) + int(fields["Pss_Shmem:"])
+
+    grid = Layout.blocks(8 << 20, world.size)
+    result = world.scatter(grid, "sum", np.arange(grid.cells), np.ones(grid.cells))
+    before = anonymous_and_shared_kib()
+    assert result.local.sum() == grid.cells
+    assert anonymous_and_shared_kib() - before < result.local.nbytes / 1024 / 8
+
+
+def a_child_keeps_its_results_while_the_parent_goes_on(world, _):
+    """The parent gives a dropped block's array to a later round, unless the child shares it."""
+    grid = Layout.blocks(1_000_000 * world.size, world.size)
+    cells, context = np.array(grid.block(world.rank)), multiprocessing.get_context("fork")
+
+    def step(value):
+        result = world.scatter(grid, "sum", cells, np.full(len(cells), value))
+        assert (result.local == value).all()
+        return result
+
+    def check():
+        go_on.wait()
+        assert (held[0].local == 9).all() and (held[0].touched()[1] == 9).all()
+
+    for value in range(9):
+        step(value)
+    held, go_on = [step(9)], context.Event()
+    child = context.Process(target=check, daemon=True)
+    child.start()
+    held.clear()
+    for value in range(10, 20):
+        step(value)
+    go_on.set()
+    child.join()
+    assert child.exitcode == 0
+
+
+def many_held_results_keep_their_values_and_few_descriptors(world, _):
+    grid, before = Layout.blocks(300_000, world.size), len(os.listdir("/proc/self/fd"))
+    held = [world.scatter(grid, "sum", [0], [0], fill=value).local for value in range(1, 101)]
+    assert all((block[1:] == value).all() for value, block in enumerate(held, 1))
+    assert len(os.listdir("/proc/self/fd")) <= before + 70
+
+
+def a_child_is_refused_a_round_that_a_thread_waits_for(world, grid):
+    def wait():
+        with pytest.raises(coscatter.UsageError, match="fork"):
+            pending.wait()
+
+    signal_file = Path(f"forked-{os.getppid()}")
+    while world.rank and not signal_file.exists():
+        time.sleep(0.01)
+    pending = world.begin(grid, "sum", [0], [1])
+    if world.rank == 0:
+        threading.Thread(target=pending.ready, args=[100]).start()
+        for _ in range(10):
+            child = multiprocessing.get_context("fork").Process(target=wait, daemon=True)
+            child.start()
+            child.join(30)
+            assert child.exitcode == 0
+        signal_file.touch()
+    assert pending.wait().read([0]) == world.size
+
+
 def the_rounding_mode_changes_no_bit(world, grid):
     libm, upward = ctypes.CDLL("libm.so.6"), {"x86_64": 0x800, "aarch64": 0x400000}[os.uname().machine]
     field, values = np.ones(len(grid.block(world.rank)), "f4"), np.full(CELLS - 1, 1e-30, "f4")

@@ -51,7 +51,7 @@ mod threads;
 mod world;
 
 pub use config::Config;
-pub use coscatter_core::combine::Element;
+pub use coscatter_core::combine::{Element, LocalCopy};
 pub use coscatter_core::model::Op::{Max, Min, Or, Sum};
 pub use coscatter_core::model::cpu::Simd;
 pub use coscatter_core::model::{

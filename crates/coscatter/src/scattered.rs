@@ -3,7 +3,7 @@
 use crate::desk::Desk;
 use crate::error::{Error, Result};
 use crate::floats::with_default_floats;
-use coscatter_core::combine::{Block, BlockError, Element};
+use coscatter_core::combine::{Block, BlockError, Element, LocalCopy};
 use coscatter_core::model::{Layout, Op, Rank, Record, Round, Stats, Type};
 use coscatter_core::node::{Answer, Request};
 use std::fmt;
@@ -97,10 +97,34 @@ impl<T: Element> Scattered<T> {
     /// # Errors
     /// [`Error::NoMemory`] if the system refuses the memory. The result stays usable.
     pub fn try_local(&self) -> Result<&[T]> {
-        self.block.values().map_err(|error| match error {
+        self.block.values().map_err(|error| self.error_of(error))
+    }
+
+    /// Like [`try_local`](Self::try_local), but a copy, which may be written to.
+    ///
+    /// That of a large block takes memory only for the pages that are written to, and in a steady job next to no time.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Sum, World};
+    /// # let world = World::join(Config::default())?;
+    /// let mass = world.scatter(&Layout::blocks(2, 1), Sum, &[1_u32], &[2.0])?;
+    /// let mut mine = mass.local_copy()?;
+    /// mine[1] += 40.0;
+    /// assert_eq!((&mine[..], mass.local()), (&[0.0, 42.0][..], &[0.0, 2.0][..]));
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    ///
+    /// # Errors
+    /// As for [`try_local`](Self::try_local).
+    pub fn local_copy(&self) -> Result<LocalCopy<T>> {
+        self.block.copy().map_err(|error| self.error_of(error))
+    }
+
+    fn error_of(&self, error: BlockError) -> Error {
+        match error {
             BlockError::NoMemory(bytes) => Error::NoMemory { round: self.round(), bytes: bytes as u64 },
             BlockError::Malformed(_) => Error::Internal(error.to_string()),
-        })
+        }
     }
 
     /// This rank's cells that any rank wrote to, in order, with their values. Cells count as in the scatter.

@@ -17,7 +17,7 @@ mod touched;
 mod writes;
 
 pub use accumulator::{Accumulator, slot_bytes};
-pub use block::{Block, BlockError, OpenRound, Recycler};
+pub use block::{Block, BlockError, LocalCopy, OpenRound, Recycler};
 pub use element::{Element, identity};
 pub use piece::Piece;
 pub use run::{Entry, Run};

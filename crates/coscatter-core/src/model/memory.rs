@@ -3,6 +3,8 @@
 //! Only this module and `region` call `madvise`, and only on what they have mapped themselves. The heap is the
 //! program's: advice there outlives the allocation, and an MPI library may have registered its pages.
 
+use super::fork::SetOnce;
+use super::memory_file::MemoryFile;
 use bytemuck::Pod;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::param::page_size;
@@ -21,13 +23,15 @@ pub fn before_unmap(hook: fn(usize)) {
     BEFORE_UNMAP.get_or_init(|| hook);
 }
 
-/// An array in a private anonymous mapping. Pages are resident from their first write until they are given up.
+/// An array in a mapping of its own. Pages are resident from their first write until they are given up.
 ///
 /// Invariant: exactly the pages that hold `start[..len]` are mapped.
 #[derive(Debug)]
 pub struct Mapping<T: Pod> {
     start: NonNull<T>,
     len: usize,
+    /// Holds its pages from its first [`copy_on_write`](Mapping::copy_on_write) on.
+    file: SetOnce<MemoryFile>,
 }
 
 // SAFETY: it owns its values as a `Box<[T]>` does.
@@ -45,7 +49,25 @@ impl<T: Pod> Mapping<T> {
         let (bytes, access) = (len.checked_mul(size_of::<T>())?, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start = unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, access, MapFlags::PRIVATE) }.ok()?;
-        Some(Mapping { start: NonNull::new(start.cast())?, len })
+        Some(Mapping { start: NonNull::new(start.cast())?, len, file: SetOnce::default() })
+    }
+
+    /// A copy that shares each page until it is written to, if the system allows. The first one moves the array.
+    ///
+    /// # Safety
+    /// Only one thread may be here. Nothing may write to the array while the copy lives, nor later unless it
+    /// [`is_reusable`](Buffer::is_reusable).
+    pub unsafe fn copy_on_write(&self) -> Option<Mapping<T>> {
+        let bytes = Self::page_bytes(self.len);
+        if self.file.get().is_none() {
+            let pages = std::ptr::slice_from_raw_parts_mut(self.start.as_ptr().cast(), bytes);
+            // Set first, so that a child that is forked halfway knows that some pages are shared.
+            let file = self.file.set(MemoryFile::new(pages)?);
+            // SAFETY: the pages are ours by the invariant, and the caller excludes writes.
+            unsafe { file.take_over(pages) }?;
+        }
+        let start = NonNull::new(self.file.get()?.map_copy(bytes)?.cast())?;
+        Some(Mapping { start, len: self.len, file: SetOnce::default() })
     }
 
     /// For an array that will be written all over: small pages would cost a fault each, and keep missing the TLB.
@@ -74,6 +96,7 @@ impl<T: Pod> Mapping<T> {
             BEFORE_UNMAP.get().inspect(|hook| hook(all - kept));
             // SAFETY: the pages are ours, and no slice reaches them any more.
             _ = unsafe { munmap(self.start.as_ptr().byte_add(kept).cast(), all - kept) };
+            self.file.get().inspect(|file| file.truncate(kept));
         }
     }
 
@@ -85,7 +108,7 @@ impl<T: Pod> Mapping<T> {
 
 impl<T: Pod> Default for Mapping<T> {
     fn default() -> Mapping<T> {
-        Mapping { start: NonNull::dangling(), len: 0 }
+        Mapping { start: NonNull::dangling(), len: 0, file: SetOnce::default() }
     }
 }
 
@@ -142,6 +165,12 @@ impl<T: Pod> Buffer<T> {
         let mut mapping = Mapping::zeroed(len)?;
         mapping.prefer_huge_pages();
         Some(Buffer::Mapped(mapping))
+    }
+
+    /// Whether it may take other values. It may not if a forked child, or the parent, can see its pages.
+    pub fn is_reusable(&self) -> bool {
+        let Buffer::Mapped(mapping) = self else { return true };
+        mapping.file.get().is_none_or(MemoryFile::is_reusable)
     }
 }
 

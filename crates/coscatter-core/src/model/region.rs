@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
 /// Linux's number on every architecture. Not every C library names it.
-const MADV_COLLAPSE: libc::c_int = 25;
+pub(super) const MADV_COLLAPSE: libc::c_int = 25;
 /// Each request for huge pages interrupts all cores, and the caller waits while they are zeroed: a few milliseconds for these.
 const HUGE_STEP_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 

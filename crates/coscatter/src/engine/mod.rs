@@ -19,7 +19,7 @@ use crate::store::{Found, Place, Store};
 use crate::threads;
 use alarm::Alarm;
 use coscatter_core::Node;
-use coscatter_core::model::{Card, Durability, Incarnation, Settings, Uptime};
+use coscatter_core::model::{Card, Durability, Incarnation, Settings, Uptime, fork};
 use coscatter_core::node::{Boot, Event};
 use drivers::{Shared, alarm_failed};
 use std::sync::Arc;
@@ -51,6 +51,7 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
     let (rank, level) = (config.rank, config.log);
     // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
     let (clock, wall_clock) = (Clock::start(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    fork::count_forks();
     let key = config.key.clone().unwrap_or_else(Key::random);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (opened, found) = match settings.terms.durability {

@@ -7,11 +7,11 @@
 use super::{Block, BlockError, Span};
 use crate::combine::element::Element;
 use crate::model::Type;
+use crate::model::fork::ProcessGuard;
 use crate::model::memory::{Buffer, Freed, Mapping};
 use std::ops::Range;
 use std::ptr::NonNull;
-use std::sync::PoisonError;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering, fence};
 
 /// A page fault costs about as much as writing so many bytes.
 const FAULT_BYTES: usize = 32 << 10;
@@ -54,6 +54,18 @@ impl Dense {
     pub fn complete<T: Element>(&self) -> Option<&[T]> {
         // SAFETY: nothing writes to a complete array while it is shared.
         self.is_complete.load(Ordering::Acquire).then(|| unsafe { self.range(0..self.len).as_ref() })
+    }
+
+    pub fn into_words(self) -> Buffer<u64> {
+        self.words
+    }
+
+    /// A copy of a complete array, if it is large and the system allows. It must not outlive the block.
+    pub fn copy_on_write(&self, _densifying: ProcessGuard<'_>) -> Option<Buffer<u64>> {
+        assert!(self.is_complete.load(Ordering::Acquire));
+        let Buffer::Mapped(mapping) = &self.words else { return None };
+        // SAFETY: we hold the lock, nothing writes to a complete array, and the recycler asks before it reuses one.
+        unsafe { mapping.copy_on_write() }.map(Buffer::Mapped)
     }
 
     /// # Safety
@@ -112,12 +124,11 @@ impl Block {
         if let Some(values) = self.dense.get().and_then(Dense::complete) {
             return Ok(values);
         }
-        let _alone = self.densifying.lock().unwrap_or_else(PoisonError::into_inner);
+        let _alone = self.densifying.lock();
         let dense = match self.dense.get() {
             Some(dense) => dense,
             None => {
-                let no_memory = BlockError::NoMemory(self.dense_words().saturating_mul(8));
-                let (mut dense, _) = self.allocate(self.pages_for_slice()).ok_or(no_memory)?;
+                let (mut dense, _) = self.allocate(self.pages_for_slice()).ok_or(self.no_memory())?;
                 if !std::mem::replace(dense.is_complete.get_mut(), true) {
                     dense.values_mut().fill(T::from_raw(self.fill));
                 }
@@ -133,19 +144,20 @@ impl Block {
         Ok(dense.complete().expect("it has just been completed"))
     }
 
-    /// Calls `look` with the span that begins at `start`. It holds a lock, so it must not run the caller's code.
+    /// Calls `look` with the span that begins at `start`.
     #[inline(always)]
     pub(super) fn view<T: Element, R>(&self, start: u64, span: Span, look: impl FnOnce(View<T>) -> R) -> R {
         assert_eq!(T::TYPE, self.ty);
-        // The lock comes first: the packed values are freed only after `dense` is set.
-        let packed = self.packed.read().unwrap_or_else(PoisonError::into_inner);
+        // The lock comes first: it is refused, and the packed values are freed, only after `dense` is set.
+        let guard = if self.dense.get().is_none() { self.packed.try_read().ok() } else { None };
         let (dense, start) = (self.dense.get(), start as usize);
-        look(match span {
+        let packed = || guard.as_deref().expect("the values are packed until there is a dense array");
+        let seen = look(match span {
             Span::Thin { first, count } => {
                 let slots = &self.slots[first..][..count as usize];
                 let place = match dense {
                     Some(dense) => Place::Dense { dense, start, slots },
-                    None => Place::Packed(&bytemuck::cast_slice(&packed.thin)[first..][..slots.len()]),
+                    None => Place::Packed(&bytemuck::cast_slice(&packed().thin)[first..][..slots.len()]),
                 };
                 View::Thin(slots, ThinValues(place))
             }
@@ -153,11 +165,29 @@ impl Block {
                 let values = match dense {
                     // SAFETY: a thick span is in no gap.
                     Some(dense) => unsafe { dense.range(start..start + width as usize).as_ref() },
-                    None => &bytemuck::cast_slice(&packed.thick)[first * 64..][..width as usize],
+                    None => &bytemuck::cast_slice(&packed().thick)[first * 64..][..width as usize],
                 };
                 View::Thick(&self.bits[first..][..values.len().div_ceil(64)], values)
             }
-        })
+        });
+        // If the slice was made meanwhile, its maker has left the packed values to their last reader.
+        if let Some(guard) = guard {
+            drop(guard);
+            self.give_up_packed_if_dense();
+        }
+        seen
+    }
+
+    fn give_up_packed_if_dense(&self) {
+        // Of a thread that has set `dense` and one that has just unlocked, at least one sees what the other did.
+        fence(Ordering::SeqCst);
+        if self.dense.get().is_some() {
+            self.give_up_packed();
+        }
+    }
+
+    pub(super) fn no_memory(&self) -> BlockError {
+        BlockError::NoMemory(self.dense_words().saturating_mul(8))
     }
 
     /// The size of the dense array, or more than can be allocated.
@@ -166,7 +196,7 @@ impl Block {
     }
 
     /// Fresh zeros serve as the fill, if faulting in the touched pages is cheaper than writing all.
-    fn pages_for_slice(&self) -> Pages {
+    pub(super) fn pages_for_slice(&self) -> Pages {
         let cost_bytes = MAPPING_BYTES + (self.slots.len() + self.bits.len() / 8) * FAULT_BYTES;
         if self.fill == 0 && cost_bytes / 8 < self.dense_words() { Pages::Small } else { Pages::Huge }
     }
@@ -191,7 +221,14 @@ impl Block {
 
     /// Moves the packed values into `dense`, which becomes the block's. Only one thread may be here.
     pub(super) fn unpack<T: Element>(&self, mut dense: Dense) -> &Dense {
-        let all = dense.values_mut::<T>();
+        self.spread_into(dense.values_mut::<T>());
+        let dense = self.dense.set(dense);
+        self.give_up_packed_if_dense();
+        dense
+    }
+
+    /// Writes the set values to their places in `all`.
+    pub(super) fn spread_into<T: Element>(&self, all: &mut [T]) {
         for (&start, &span) in &self.spans {
             let out = &mut all[start as usize..];
             self.view(start, span, |view| match view {
@@ -204,10 +241,6 @@ impl Block {
                 }
             });
         }
-        debug_assert!(self.dense.get().is_none());
-        let dense = self.dense.get_or_init(|| dense);
-        self.give_up_packed();
-        dense
     }
 
     /// Visits the ranges between the set values.

@@ -10,21 +10,24 @@
 //! Invariants: spans are disjoint. A thick span holds all its values, with the fill in the untouched ones. Once
 //! there is a dense array, it holds the values of every span.
 
+mod copy;
 mod dense;
 mod merge;
 mod read;
 mod recycler;
 
+pub use copy::LocalCopy;
 pub use recycler::{OpenRound, Recycler};
 
 use super::element::Element;
 use super::run::Run;
 use crate::model::cpu::at_full_speed;
+use crate::model::fork::{ProcessLock, SetOnce};
 use crate::model::{Malformed, Type};
 use dense::{Dense, Pages};
 use recycler::WeakRecycler;
 use std::collections::BTreeMap;
-use std::sync::{Mutex, OnceLock, PoisonError, RwLock};
+use std::sync::{PoisonError, RwLock};
 
 /// The widest span: its slots have 16 bits.
 const SPAN_VALUES: usize = 1 << 16;
@@ -78,11 +81,12 @@ pub struct Block {
     slots: Vec<u16>,
     /// The bitmaps of the thick spans.
     bits: Vec<u64>,
-    /// Locked for writing only to free it, once `dense` is set.
+    /// Locked for writing only to free it, once `dense` is set. Nobody ever waits for this lock: in a forked child
+    /// its holder may be gone.
     packed: RwLock<Packed>,
-    dense: OnceLock<Dense>,
+    dense: SetOnce<Dense>,
     /// Held by the one thread that makes the dense slice.
-    densifying: Mutex<()>,
+    densifying: ProcessLock,
     recycler: WeakRecycler,
 }
 
@@ -116,8 +120,8 @@ impl Block {
             slots: Vec::new(),
             bits: Vec::new(),
             packed: RwLock::default(),
-            dense: OnceLock::new(),
-            densifying: Mutex::new(()),
+            dense: SetOnce::default(),
+            densifying: ProcessLock::default(),
             recycler: recycler.downgrade(),
         };
         block.adopt_spares();

@@ -101,10 +101,15 @@ impl Block {
     }
 
     pub(super) fn take_spare_array(&self) -> Option<(Buffer<u64>, Vec<u64>)> {
-        self.with_spares(|spares| {
+        let (words, bits) = self.with_spares(|spares| {
             spares.round_has_array.upgrade().inspect(|has| has.store(true, Relaxed));
             spares.array.take()
-        })
+        })?;
+        if words.is_reusable() {
+            return Some((words, bits));
+        }
+        self.recycler.with(|spares| spares.discard(words));
+        None
     }
 
     pub(super) fn give_up_array(&mut self, words: Buffer<u64>) {
@@ -112,15 +117,16 @@ impl Block {
         bits.clear();
         self.recycler.with(|spares| {
             let has_room = spares.round_has_array.upgrade().is_none_or(|has| !has.load(Relaxed));
-            let fits = has_room && spares.block_words == self.dense_words();
+            let fits = has_room && words.is_reusable() && spares.block_words == self.dense_words();
             let (words, bits) = if fits { spares.array.replace((words, bits))? } else { (words, bits) };
             Some((spares.discard(words), bits))
         });
     }
 
+    /// Does nothing while they are being read.
     pub(super) fn give_up_packed(&self) {
-        let Packed { mut thin, .. } =
-            std::mem::take(&mut *self.packed.write().unwrap_or_else(PoisonError::into_inner));
+        let taken = self.packed.try_write().map(|mut packed| std::mem::take(&mut *packed));
+        let Ok(Packed { mut thin, .. }) = taken else { return };
         thin.clear();
         if thin.capacity() > 0 {
             self.with_spares(|spares| Some(std::mem::replace(&mut spares.thin, thin)));

@@ -1,0 +1,103 @@
+//! Copy-on-write within one process, which Linux has only for files.
+//!
+//! An array moves into an anonymous file, and keeps its address and its contents. From then on a private mapping
+//! of that file is a copy, which shares each page until it is written to.
+//!
+//! Invariant: the array does not change while there is such a copy, or once a forked child may share the file.
+
+use super::fork::Mark;
+use super::memory::HUGE_PAGE_BYTES;
+use super::region::{MADV_COLLAPSE, Region};
+use rustix::fd::OwnedFd;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::io::pwrite;
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use rustix::process::{Resource, getrlimit};
+use std::ffi::c_void;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
+/// Enough for the blocks of the memory bound at the greatest `keep`. A program that holds on to thousands of
+/// results must not use up the descriptors that its sockets need.
+const MOST_FILES: usize = 64 + 6;
+
+static FILES: AtomicUsize = AtomicUsize::new(0);
+
+#[derive(Debug)]
+pub(super) struct MemoryFile {
+    file: OwnedFd,
+    /// Where the array begins in the file. A huge page can be mapped only where address and offset are both aligned.
+    offset: usize,
+    made: Mark,
+    is_whole: AtomicBool,
+}
+
+impl MemoryFile {
+    /// An empty file for the array in `pages`, if the limits allow one.
+    pub fn new(pages: *mut [u8]) -> Option<MemoryFile> {
+        let offset = pages.addr() % HUGE_PAGE_BYTES;
+        // Writing beyond `ulimit -f` raises a signal.
+        let is_too_large =
+            getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < (offset + pages.len()) as u64);
+        if is_too_large || FILES.load(SeqCst) >= MOST_FILES {
+            return None;
+        }
+        let made = Mark::now();
+        let file = memfd_create("block of coscatter", MemfdFlags::CLOEXEC).ok()?;
+        FILES.fetch_add(1, SeqCst);
+        Some(MemoryFile { file, offset, made, is_whole: false.into() })
+    }
+
+    /// Writes the array to the file, and maps the file in its place. Other threads may read it meanwhile.
+    ///
+    /// # Safety
+    /// `pages` must be those that the file was made for, of a mapping of ours. Nobody may write to them during the call.
+    pub unsafe fn take_over(&self, pages: *mut [u8]) -> Option<()> {
+        let (flags, end) = (MapFlags::SHARED | MapFlags::FIXED, self.offset + pages.len());
+        // A huge page at a time, so that little is held twice.
+        for step in (0..end).step_by(HUGE_PAGE_BYTES) {
+            let at = step.max(self.offset);
+            let bytes = end.min(step + HUGE_PAGE_BYTES) - at;
+            // SAFETY: the pages are ours, and are replaced at one go by others with the same contents.
+            unsafe {
+                let start = pages.cast::<u8>().add(at - self.offset);
+                let written = pwrite(&self.file, std::slice::from_raw_parts(start, bytes), at as u64);
+                (written == Ok(bytes)).then_some(())?;
+                mmap(start.cast(), bytes, READ_WRITE, flags, &self.file, at as u64).ok()?;
+                // In small pages, faulting a copy in costs as much as copying would. Where this is refused, they stay.
+                libc::madvise(start.cast(), bytes, MADV_COLLAPSE);
+            }
+        }
+        self.is_whole.store(true, SeqCst);
+        Some(())
+    }
+
+    /// A new private mapping of the array, which the caller must unmap.
+    pub fn map_copy(&self, bytes: usize) -> Option<*mut c_void> {
+        self.is_whole.load(SeqCst).then_some(())?;
+        let room = Region::anonymous(bytes + 2 * HUGE_PAGE_BYTES)?.as_ptr();
+        let hint = room.map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES) + self.offset);
+        // SAFETY: the address is only a hint, so nothing is replaced.
+        unsafe { mmap(hint.cast(), bytes, READ_WRITE, MapFlags::PRIVATE, &self.file, self.offset as u64) }
+            .ok()
+    }
+
+    /// Whether the array may take other values, once this process has no more use for these.
+    pub fn is_reusable(&self) -> bool {
+        self.is_whole.load(SeqCst) && !self.made.has_forked_since()
+    }
+
+    /// Frees the pages beyond `bytes`, unless another process may need them.
+    pub fn truncate(&self, bytes: usize) {
+        if self.is_reusable() {
+            _ = ftruncate(&self.file, (self.offset + bytes) as u64);
+        }
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        FILES.fetch_sub(1, SeqCst);
+    }
+}
