@@ -58,6 +58,7 @@ pub struct Config {
     /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
     pub store: Option<PathBuf>,
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the program's file name.
+    /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
     /// and no store; see also [`Config::introduce`].
@@ -128,7 +129,7 @@ impl Default for Config {
 /// The name by which this program was started. Unlike `current_exe`, it outlasts a rebuild of a running program.
 fn program_name() -> String {
     let path = PathBuf::from(std::env::args_os().next().unwrap_or_default());
-    let name = path.file_name().map_or("unnamed".into(), |name| name.to_string_lossy());
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
     name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
 }
 

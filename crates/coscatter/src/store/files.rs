@@ -53,16 +53,16 @@ pub(super) struct Files {
     stamp: u64,
     /// Files have been made since the folder was last synced.
     new_names: bool,
+    /// The files that were found unsealed or damaged, and those of no use, until [`Files::tidy`].
+    damaged: Vec<String>,
+    useless: Vec<String>,
 }
 
 impl Files {
-    /// Gives the intact blocks too, each with its first record. The unsealed and the damaged are set aside.
-    pub fn open(
-        folder: &Folder,
-        quarantine: &mut Quarantine,
-        stamp: u64,
-    ) -> io::Result<(Files, Vec<(BlockId, Bytes)>)> {
+    /// Gives the intact blocks too, each with its first record. It changes no file.
+    pub fn open(folder: &Folder, stamp: u64) -> io::Result<(Files, Vec<(BlockId, Bytes)>)> {
         let (mut sealed, mut blocks) = (HashMap::new(), Vec::new());
+        let (mut damaged, mut useless) = (Vec::new(), Vec::new());
         for name in folder.names()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
             let mut first = None;
             let verify = |file: File| {
@@ -78,14 +78,25 @@ impl Files {
                     blocks.push((id, first.unwrap_or_default()));
                 }
                 Err(error) if !is_beyond_repair(&error) => return Err(unreadable(&name, &error)),
-                Err(_) if !is_blank(folder, &name) => quarantine.take(folder, &name),
+                Err(_) if !is_blank(folder, &name) => damaged.push(name),
                 // A second writing of a block that has been verified and synced, or no block at all.
-                _ => folder.remove(&name),
+                _ => useless.push(name),
             }
         }
         folder.sync()?;
         blocks.sort_unstable_by_key(|(id, _)| *id);
-        Ok((Files { drafts: HashMap::new(), sealed, spares: Vec::new(), stamp, new_names: false }, blocks))
+        let (drafts, spares) = Default::default();
+        Ok((Files { drafts, sealed, spares, stamp, new_names: false, damaged, useless }, blocks))
+    }
+
+    pub fn has_damaged(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+
+    /// Sets aside the unsealed and the damaged files that `open` found, and removes those of no use.
+    pub fn tidy(&mut self, folder: &Folder, quarantine: &mut Quarantine) {
+        self.damaged.drain(..).for_each(|name| quarantine.take(folder, &name));
+        self.useless.drain(..).for_each(|name| folder.remove(&name));
     }
 
     pub fn append(&mut self, folder: &Folder, id: BlockId, record: Bytes) {

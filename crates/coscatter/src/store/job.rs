@@ -1,7 +1,7 @@
 //! Which job a store belongs to, and whether that job has closed.
 //!
 //! A store with a history opens only under the name that it records. The file is smaller than a sector and is
-//! overwritten in place, so it needs no free space. It is durable before anything else is written to the store.
+//! overwritten in place, so it needs no free space. It is durable before a state is saved in the store.
 //!
 //! It holds the format's header, a checksum (4 bytes), a flag for closed (1), the name's length (1) and the name.
 
@@ -20,9 +20,11 @@ use std::path::Path;
 pub(super) const FILE: &str = "job";
 /// As long as a file's name can be.
 pub(crate) const MAX_NAME_BYTES: usize = u8::MAX as usize;
+/// What is recorded for a job without a name, and what resumes it.
+const UNNAMED: &str = "unnamed";
 const SECTOR_BYTES: u64 = 512;
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct JobRecord {
     pub name: String,
     pub is_closed: bool,
@@ -58,31 +60,64 @@ impl JobRecord {
     }
 }
 
-/// Records that the store serves the running job `name`. If it has another job's history, nothing is written.
-pub(super) fn claim(folder: &Folder, quarantine: &mut Quarantine, name: &str) -> io::Result<JobRecord> {
-    let found = JobRecord::read(folder.open(FILE, OFlags::RDONLY))?;
-    let ours = JobRecord { name: name.to_owned(), is_closed: false };
-    match &found {
-        Some(found) if found.name == name => {}
-        // A start that never joined a job leaves no history, and so no claim.
-        _ if !has_history(folder)? => {}
-        Some(JobRecord { name: owner, .. }) => {
-            return Err(io::Error::other(format!(
-                "it belongs to the job `{owner}`, and this is `{name}`. To resume that job, set \
-                 COSCATTER_JOB={owner}. To start afresh, give another COSCATTER_STORE (or --store), or \
-                 remove the folders of all its ranks"
-            )));
+/// A running job's right to a store.
+pub(super) struct Claim {
+    pub record: JobRecord,
+    /// What the file holds, unless it is missing or damaged.
+    found: Option<JobRecord>,
+    /// The store has a history and no name, so only the other ranks' stores can tell whether it is this job's.
+    pub is_tentative: bool,
+}
+
+impl Claim {
+    /// Fails if the store has another job's history. It writes nothing.
+    pub fn new(folder: &Folder, name: &str) -> io::Result<Claim> {
+        let found = JobRecord::read(folder.open(FILE, OFlags::RDONLY))?;
+        let is_tentative = match &found {
+            Some(found) if found.name == name && !name.is_empty() => false,
+            // A start that never joined a job leaves no history, and so no claim.
+            _ if !has_history(folder)? => false,
+            Some(JobRecord { name: owner, .. }) => {
+                let this = match name {
+                    "" => "this program has no name to show that it is the same".to_owned(),
+                    _ => format!("this is `{name}`"),
+                };
+                return Err(io::Error::other(format!(
+                    "it belongs to the job `{owner}`, and {this}. To resume that job, set COSCATTER_JOB={owner}. To \
+                     start afresh, give another COSCATTER_STORE (or --store), or remove the folders of all its ranks"
+                )));
+            }
+            // Damage to one disk must not keep a rank from restarting.
+            None => true,
+        };
+        let name = if name.is_empty() { UNNAMED } else { name }.to_owned();
+        Ok(Claim { record: JobRecord { name, is_closed: false }, found, is_tentative })
+    }
+
+    /// Whether [`Claim::write`] will set a damaged file aside.
+    pub fn has_damaged(&self, folder: &Folder) -> bool {
+        self.found.is_none() && folder.open(FILE, OFlags::RDONLY).is_ok()
+    }
+
+    pub fn write(&mut self, folder: &Folder, quarantine: &mut Quarantine) -> io::Result<()> {
+        if self.found.as_ref() == Some(&self.record) {
+            return Ok(());
         }
-        // Damage to one disk must not keep a rank from restarting. The other ranks' stores still have the name.
-        None => tracing::warn!("the store's record of its job's name is lost, so it is taken for `{name}`"),
+        if self.found.is_none() {
+            quarantine.take(folder, FILE);
+        }
+        // A file that a failed write of ours has left is not worth setting aside at the next try.
+        self.found = Some(JobRecord { name: String::new(), is_closed: false });
+        self.record.write(folder)?;
+        if self.is_tentative {
+            tracing::warn!(
+                "the store's record of its job's name was lost, so it is taken for `{}`",
+                self.record.name
+            );
+        }
+        self.found = Some(self.record.clone());
+        Ok(())
     }
-    if found.is_none() {
-        quarantine.take(folder, FILE);
-    }
-    if found.as_ref() != Some(&ours) {
-        ours.write(folder)?;
-    }
-    Ok(ours)
 }
 
 fn has_history(folder: &Folder) -> io::Result<bool> {
@@ -153,6 +188,15 @@ mod tests {
     }
 
     #[test]
+    fn a_job_without_a_name_resumes_no_store_not_even_its_own() {
+        let root = tempdir().unwrap();
+        drop(serve(root.path(), "", block()).unwrap());
+        let refusal = serve(root.path(), "", vec![]).err().unwrap().to_string();
+        assert!(refusal.contains("COSCATTER_JOB=unnamed"), "{refusal}");
+        serve(root.path(), "unnamed", vec![]).unwrap();
+    }
+
+    #[test]
     fn a_damaged_name_keeps_no_rank_out_and_is_written_again() {
         let root = tempdir().unwrap();
         drop(serve(root.path(), "tide", block()).unwrap());
@@ -162,7 +206,7 @@ mod tests {
             let mut bytes = intact.clone();
             bytes[at] ^= 1;
             fs::write(&file, bytes).unwrap();
-            drop(serve(root.path(), "tide", vec![]).unwrap());
+            drop(serve(root.path(), "tide", vec![DiskRequest::Save("state".into())]).unwrap());
             assert_eq!(fs::read(&file).unwrap(), intact);
         }
     }

@@ -1,7 +1,8 @@
 //! A rank's disk: its saved state and its blocks, in one locked folder, served by one thread.
 //!
 //! A fault of the disk is an error in a reply. What is read at the start and is wrong is set aside.
-//! A store of another format or of another job is refused untouched.
+//! A store of another format or of another job is refused untouched. One that has lost its job's name is only read until the
+//! core's first write, which comes after every rank has joined the recovery, and so after every other store has accepted the name.
 //! What cannot be read is never given up, since the error may pass.
 
 mod backlog;
@@ -26,7 +27,7 @@ use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use files::{Files, is_beyond_repair};
 use folder::Folder;
-use job::JobRecord;
+use job::Claim;
 use quarantine::Quarantine;
 use state::StateFile;
 use std::io;
@@ -38,12 +39,14 @@ pub(crate) struct Found {
     pub saved: Option<Bytes>,
     /// The sealed blocks, each with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
-    /// Other files were damaged, and have been set aside.
+    /// Other files were damaged, and are set aside.
     pub has_damaged: bool,
 }
 
 pub(crate) struct Store {
-    job: JobRecord,
+    claim: Claim,
+    /// See [`Store::prepare`].
+    is_prepared: bool,
     files: Files,
     state: StateFile,
     quarantine: Quarantine,
@@ -59,32 +62,55 @@ impl Store {
             let mut folder = Folder::lock(place)?;
             let is_ours =
                 |name: &str| [folder::STATE, job::FILE].contains(&name) || name.starts_with(files::PREFIX);
-            let claimed = format::check(&folder, is_ours).and_then(|()| {
-                let mut quarantine = Quarantine::open(&folder, random()?)?;
-                Ok((job::claim(&folder, &mut quarantine, job_name)?, quarantine))
-            });
-            let (job, mut quarantine) = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let set_aside = |bytes: &[u8]| quarantine.copy(&folder, folder::STATE, bytes);
-            let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?, set_aside));
+            let claimed = format::check(&folder, is_ours).and_then(|()| Claim::new(&folder, job_name));
+            let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
+            let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?));
             if !matches!(opened, Ok((_, None))) {
                 folder.keep_for_restart();
             }
             let (state, saved) = opened?;
-            let (files, blocks) = Files::open(&folder, &mut quarantine, random()?)?;
-            // Without a state a new job may begin here, and its later processes must not take these for its own.
-            if saved.is_none() {
-                quarantine.orphan(&folder)?;
-            }
-            let found = Found { id: state.id(), saved, blocks, has_damaged: !quarantine.is_empty() };
-            io::Result::Ok((Store { job, files, state, quarantine, folder }, found))
+            let (files, blocks) = Files::open(&folder, random()?)?;
+            let quarantine = Quarantine::open(&folder, random()?)?;
+            let has_damaged = claim.has_damaged(&folder)
+                || state.is_damaged()
+                || files.has_damaged()
+                || !quarantine.is_empty();
+            let found = Found { id: state.id(), saved, blocks, has_damaged };
+            let mut store = Store { claim, is_prepared: false, files, state, quarantine, folder };
+            if store.claim.is_tentative { store.state.sync() } else { store.prepare() }?;
+            io::Result::Ok((store, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
     }
 
+    /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.
+    fn prepare(&mut self) -> io::Result<()> {
+        let Store { claim, is_prepared: false, files, state, quarantine, folder } = self else {
+            return Ok(());
+        };
+        files.tidy(folder, quarantine);
+        claim.write(folder, quarantine)?;
+        state.mend(|bytes| quarantine.copy(folder, folder::STATE, bytes))?;
+        // Without a state a new job may begin here, and its later processes must not take these for its own.
+        if state.is_new() {
+            quarantine.orphan(folder)?;
+        }
+        folder.sync()?;
+        self.is_prepared = true;
+        Ok(())
+    }
+
+    fn stop(&mut self) {
+        self.files.remove_spares(&self.folder);
+        if !self.is_prepared {
+            self.folder.leave_untouched();
+        }
+    }
+
     fn close(&mut self) {
-        self.job.is_closed = true;
+        self.claim.record.is_closed = true;
         // If this fails, a launcher keeps a store that it could have removed.
-        let _ = self.job.write(&self.folder);
+        let _ = self.claim.record.write(&self.folder);
         self.folder.discard_if_temporary();
     }
 
@@ -97,6 +123,8 @@ impl Store {
             {
                 self.confirm(&mut sealed, reply);
             }
+            // Only a save is reported as failed for this. Blocks can do without it, and the next write tries again.
+            let prepared = if matches!(request, DiskRequest::Load(..)) { Ok(()) } else { self.prepare() };
             match request {
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
                 DiskRequest::Seal(id) => {
@@ -109,7 +137,9 @@ impl Store {
                 DiskRequest::KeepDamaged => self.quarantine.keep(&self.folder),
                 DiskRequest::Save(state) => {
                     self.folder.keep_for_restart();
-                    let saved = self.state.save(&state).and_then(|()| self.folder.check_present());
+                    let saved = prepared
+                        .and_then(|()| self.state.save(&state))
+                        .and_then(|()| self.folder.check_present());
                     reply(DiskReply::Saved(saved.map_err(|error| self.explain(&error))));
                 }
                 DiskRequest::Load(id, first) => {

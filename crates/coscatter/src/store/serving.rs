@@ -65,7 +65,7 @@ impl Shared {
             match order {
                 Order::Work => {}
                 Order::Close => store.close(),
-                Order::Stop => return store.files.remove_spares(&store.folder),
+                Order::Stop => return store.stop(),
             }
         }
     }

@@ -46,7 +46,7 @@ impl Slot<'_> {
     }
 }
 
-/// Whether a state has been saved here, and is intact. Unlike [`StateFile::open`], this writes nothing.
+/// Whether a state has been saved here, and is intact.
 pub(super) fn has_saves(folder: &Folder) -> io::Result<bool> {
     let mut bytes = Vec::new();
     let file = folder.open(STATE, OFlags::RDONLY);
@@ -61,16 +61,15 @@ pub(super) struct StateFile {
     saves: u64,
     /// The slot that can be overwritten, because the other one is durable.
     spare: usize,
+    /// The bytes of a file with no intact slot, until they have been set aside.
+    damaged: Vec<u8>,
+    /// The newest slot as it was read, which [`StateFile::mend`] writes again.
+    image: Vec<u8>,
 }
 
 impl StateFile {
-    /// Reads the newest intact slot. With none, the store is a new one: it gets `new_id`, and any
-    /// damaged bytes go to `set_aside` before they are overwritten.
-    pub fn open(
-        file: File,
-        new_id: u64,
-        set_aside: impl FnOnce(&[u8]) -> io::Result<()>,
-    ) -> io::Result<(StateFile, Option<Bytes>)> {
+    /// Reads the newest intact slot, and writes nothing. With none, the store is a new one, and gets `new_id`.
+    pub fn open(file: File, new_id: u64) -> io::Result<(StateFile, Option<Bytes>)> {
         let mut bytes = Vec::new();
         (&file)
             .take(2 * SLOT_BYTES as u64)
@@ -79,23 +78,46 @@ impl StateFile {
         let slots =
             bytes.chunks(SLOT_BYTES).enumerate().filter_map(|(at, slot)| Some((at, Slot::decode(slot)?)));
         let intact = slots.max_by_key(|(_, slot)| slot.saves);
-        if intact.is_none() && !bytes.is_empty() {
+        let damaged = if intact.is_none() { bytes.clone() } else { Vec::new() };
+        if !damaged.is_empty() {
             tracing::warn!(
-                "the store's saved state is damaged, so it is set aside, and the store counts as new"
+                "the store's saved state is damaged, so it will be set aside, and the store counts as new"
             );
-            set_aside(&bytes)?;
         }
         let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: &[] }));
-        // Writing both slots in full claims their space and mends a damaged one. It also makes
-        // durable what a crashed process had written and not synced, before anything relies on it.
-        let mut image = slot.encode();
-        image.resize(SLOT_BYTES, 0);
-        for at in [newest, 1 - newest] {
-            file.write_all_at(&image, (at * SLOT_BYTES) as u64)?;
-            file.sync_data()?;
-        }
         let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(slot.state));
-        Ok((StateFile { file, id: slot.id, saves: slot.saves, spare: 1 - newest }, saved))
+        let (id, saves, image) = (slot.id, slot.saves, slot.encode());
+        Ok((StateFile { file, id, saves, spare: 1 - newest, damaged, image }, saved))
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.saves == 0
+    }
+
+    /// Makes durable what a crashed process had written and not synced.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    /// Writes both slots in full, which claims their space, mends a damaged one, and makes them durable even after a failed sync.
+    ///
+    /// Damaged bytes go to `set_aside` first. This must succeed before the first save.
+    pub fn mend(&mut self, set_aside: impl FnOnce(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        if self.is_damaged() {
+            set_aside(&self.damaged)?;
+            self.damaged = Vec::new();
+        }
+        let mut image = self.image.clone();
+        image.resize(SLOT_BYTES, 0);
+        for at in [1 - self.spare, self.spare] {
+            self.file.write_all_at(&image, (at * SLOT_BYTES) as u64)?;
+            self.file.sync_data()?;
+        }
+        Ok(())
     }
 
     pub fn id(&self) -> u64 {

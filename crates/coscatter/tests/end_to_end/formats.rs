@@ -3,11 +3,12 @@
 //! After raising a version in `src/store/format.rs`, `cargo xtask store-fixture` adds the new format's.
 
 use crate::harness::reference::{Value, assert_same, bits, combine};
-use crate::harness::threads::{configs, job_with};
+use crate::harness::threads::{configs, each, job_with};
 use coscatter::{Config, Layout, Max, Min, Op, Or, Round, Sum, World};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use tempfile::{TempDir, tempdir};
 
 const SHAPE: &[usize] = &[1, 1];
@@ -130,6 +131,38 @@ fn stores_of_every_earlier_format_are_refused_with_every_byte_untouched() {
                 assert!(error.contains("another version of coscatter"), "{error}");
             }
             assert!(contents(root.path()) == before, "the stores have changed");
+        }
+    }
+}
+
+#[test]
+fn a_refused_job_changes_no_byte_of_a_store_that_has_lost_its_name_and_the_right_one_resumes() {
+    let whole = new_stores();
+    let harms: [fn(&mut Contents, &Path); 3] = [
+        |stores, store| _ = stores.remove(&store.join("job")),
+        |stores, store| stores.get_mut(&store.join("job")).unwrap()[20] ^= 1,
+        |stores, store| {
+            stores.retain(|path, _| *path != store.join("job") && *path != store.join("state"));
+            stores.insert(store.join("block-unfinished"), b"a crash left this".into());
+        },
+    ];
+    for (harm, nameless) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {
+        let mut before = whole.clone();
+        harm(&mut before, Path::new(&format!("rank-{nameless}")));
+        let root = copy_of(&before);
+        let stranger = |config: &mut Config| {
+            on(root.path())(config);
+            (config.job, config.join_timeout) = ("stranger".into(), Duration::from_millis(300));
+        };
+        let errors = each(configs(SHAPE, stranger), |config| World::join(config).err().unwrap().to_string());
+        assert!(errors[1 - nameless].contains("COSCATTER_JOB=fixture"), "{errors:?}");
+        // Started alone it meets no other store, and is refused for its size.
+        assert!(configs(&[1], stranger).into_iter().all(|config| World::join(config).is_err()));
+        assert!(contents(root.path()) == before, "the stores have changed");
+
+        assert!(run_the_job(root.path()));
+        for config in configs(SHAPE, stranger) {
+            assert!(World::join(config).err().unwrap().to_string().contains("COSCATTER_JOB=fixture"));
         }
     }
 }
