@@ -25,15 +25,41 @@ Each of those three tests failed before its fix. In the first, the second progra
 | its whole command line | A restart often changes an option, such as the number of steps. |
 | **the file name of the program or script, or `COSCATTER_JOB`** | Survives rebuilds and moves. One program on two inputs still shares a name, so rank 0 says when it resumes. |
 
-Python programs share an interpreter, so the binding uses `sys.argv[0]`. Programs given by `python -c`, notebooks, and other
-interpreters that call the C API all share one name each, and should set their own.
+Python programs share an interpreter, so the binding names them (`_job.py`). At first it took `sys.argv[0]`, and we wrote down that some would share a name.
+A warning in the journal protects nobody: ten of eleven ways to start two programs had the second resume the first.
+
+| started as | was named | is named |
+|---|---|---|
+| `python -c CODE` | `-c` | by a digest of the command line, less the program's own arguments |
+| `python -m first.main` | `main.py` | `first.main`; by a digest too if it joins while its package is imported |
+| `python .`, `python __main__.py` | `python` | by its folder |
+| standard input, a prompt, a notebook | `-`, `python`, `ipykernel_launcher.py` | not at all |
+
+| for a program with no name | verdict |
+|---|---|
+| a random name | Each rank would record another, so no one setting could resume the job. |
+| a name from the key | A key file recurs, and two programs would share it again. |
+| refuse to join with a store | Breaks first runs, which can do no harm. |
+| **record `unnamed`, and resume only if that is asked for** | A restarted rank is refused too, and is told what to set. |
+
+Other interpreters that call the C API still share one name each, which the library cannot tell from a program's.
 
 The name is each store's own affair, and no term of the protocol. A job starts only when all ranks have joined, so one refusal stops
 it, and ranks of one job may still be different programs. Two rules keep the check from costing a restart:
 
 - **A store with no history has no owner.** Otherwise a wrong start would claim each empty disk, and lock the right job out of it.
-- **A damaged name is written again, with a warning.** A rank may restart with any disk (promise 9). The other stores still refuse a stranger.
-  If a stranger is the first to come, it claims that one store. The right job is then refused there, until that store's file `job` is removed.
+- **A store that has lost its name is only read, until the core's first write.** A rank may restart with any disk (promise 9), so it cannot be refused.
+  The first write comes after all ranks have answered the recovery's membership check, so every other store has accepted the name by then.
+  At first the name was written on opening. A stranger that the others refused then owned that store, and the right job was advised to remove all its folders.
+
+| for a lost name | verdict |
+|---|---|
+| put off the name alone | Opening also rewrites the state, sets unfinished blocks aside and removes spare files, so a refused job would still change bytes. |
+| put off those writes for every store | One rule fewer, but a disk that cannot be written would no longer fail `World::join` at once, with its cause. |
+| make the name a term of the protocol | Ranks of one job could no longer be different programs. |
+| **put off all writes, for such a store** | If they fail then, the save fails, and is tried again as any is. |
+
+What is left: a stranger with the job's key that restarts *only* that rank, into the running job, is taken for it, as it would be on an empty disk.
 
 ## What the launcher keeps
 

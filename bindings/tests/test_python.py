@@ -101,6 +101,53 @@ def test_a_store_belongs_to_the_script_and_not_to_the_interpreter(tmp_path):
     assert "from round 1" in run("env", "COSCATTER_JOB=first.py", sys.executable, second)
 
 
+def one_round(store):
+    return f"""if True:
+        import coscatter
+        with coscatter.join(store={str(store)!r}) as world:
+            world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1])
+    """
+
+
+@pytest.mark.parametrize(
+    "file, command",
+    [
+        ("code", 'cd {}; "$0" -c "$(cat code)"'),
+        ("code", 'cd {}; "$0" -uc"$(cat code)"'),
+        ("main.py", '"$0" -m {}.main'),
+        ("__main__.py", '"$0" -m {}'),
+        ("__init__.py", 'touch {0}/__main__.py; "$0" -m {0}'),
+        ("__main__.py", 'cd {}; "$0" .'),
+        ("__main__.py", 'cd {}; "$0" __main__.py'),
+    ],
+)
+def test_programs_that_are_no_script_resume_themselves_and_not_each_other(tmp_path, monkeypatch, file, command):
+    monkeypatch.chdir(tmp_path)
+    for program in "first", "second":
+        (tmp_path / program).mkdir()
+        (tmp_path / program / file).write_text(f"{one_round(tmp_path)}# {program}")
+    start = lambda program, option: ("sh", "-c", f"{command.format(program)} {option}", sys.executable)
+    assert "resuming" not in run(*start("first", "--steps 1"))
+    assert "belongs to the job" in run(*start("second", "--steps 1"), succeeds=False)
+    assert "from round 1" in run(*start("first", "--steps 2"))
+
+
+@pytest.mark.parametrize("command", ['"$0" <code', '"$0" - <code', '"$0" kernel.py'])
+def test_a_program_from_standard_input_or_a_notebook_resumes_only_when_told_to(tmp_path, monkeypatch, command):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "code").write_text(one_round(tmp_path))
+    # What IPython does before it runs a cell.
+    (tmp_path / "kernel.py").write_text("""if True:
+        import builtins, sys, types
+        builtins.__IPYTHON__, sys.modules["__main__"] = True, types.ModuleType("__main__")
+        exec(open("code").read(), vars(sys.modules["__main__"]))
+    """)
+    start = "sh", "-c", command, sys.executable
+    assert "resuming" not in run(*start)
+    assert "COSCATTER_JOB=unnamed" in run(*start, succeeds=False)
+    assert "from round 1" in run("env", "COSCATTER_JOB=unnamed", *start)
+
+
 def test_the_stubs_match_the_module_and_the_example():
     run(sys.executable, "-m", "mypy.stubtest", "coscatter")
     run(sys.executable, "-m", "mypy", "--strict", DEPOSIT / "deposit.py")

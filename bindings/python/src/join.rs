@@ -6,7 +6,6 @@ use crate::world::World;
 use coscatter::Config;
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyDict};
-use std::path::PathBuf;
 
 /// Collective: joins the ranks that a launcher started, or those of the mpi4py communicator `comm`.
 /// With neither, it makes a world of one. A communicator's world is bare, unless a store or a durability is named.
@@ -22,7 +21,7 @@ pub(crate) fn join(
 ) -> PyResult<World> {
     let config = Config::partly_from_env().and_then(|mut config| {
         if std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty()) {
-            config.job = script_name(py).unwrap_or(config.job);
+            config.job = default_job_name(py).unwrap_or_default();
         }
         for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
             config.set(&format!("COSCATTER_{}", name.to_string().to_uppercase()), &value.to_string())?;
@@ -37,11 +36,8 @@ pub(crate) fn join(
     Ok(World::new(waiting::aside(py, || coscatter::World::join(config))?, deadline))
 }
 
-/// All Python programs share an interpreter, so a job is named after its script, or the package that `-m` runs.
-fn script_name(py: Python<'_>) -> Option<String> {
-    let script: PathBuf = py.import("sys").ok()?.getattr("argv").ok()?.get_item(0).ok()?.extract().ok()?;
-    let named = if script.ends_with("__main__.py") { script.parent()? } else { &script };
-    Some(named.file_name()?.to_str()?.to_owned())
+fn default_job_name(py: Python<'_>) -> Option<String> {
+    py.import("coscatter._job").ok()?.call_method0("default_name").ok()?.extract().ok()
 }
 
 /// MPI is used only here, on the caller's thread, so any threading level will do.
