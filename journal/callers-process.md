@@ -89,3 +89,45 @@ all lanes and then selects, and with subnormals as zero the max of two of them w
 Testing with *every* trap on, the inexact one too, finds any arithmetic at all. The others of this kind were the reading of sizes and times in settings, the seconds in
 statistics, a deadline's comparison with zero, and Python's narrowing of a fill to 32 bits. So in C, and thus Fortran, the wall that catches panics sets the mode for every call.
 The guard became a function that takes a closure through `black_box`: the compiler knows nothing of modes, and may move arithmetic across a guard's constructor.
+
+## Writes through a result
+
+**Python gets a copy-on-write view of its block, never the block.** We had trusted NumPy's read-only flag. `np.add.at` ignores it, as does compiled code, and after
+`np.add.at(result.local, [0], 40)` another rank read 42 for 2.
+
+Times are processor milliseconds for 3e7 doubles, an eighth of them touched, in a world of one: the median of nine steady rounds, in two runs on a busy virtual machine.
+Each round takes `local`, sums it and drops it.
+
+| option | the three steps | |
+|---|---|---|
+| The block itself, as before | 12 to 13 | Wrong. |
+| A subclass that refuses `at` | | `np.asarray` undoes it. |
+| A mapping that cannot be written | | Turns the mistake into a crash. |
+| A plain copy | 18 to 31 more | Each held result takes its memory twice, beyond promise 15. |
+| A private mapping of a file in memory, in small pages | 43 to 70 | Our wrong guess: faulting the pages in and unmapping them costs more than the copy. |
+| **The same in huge pages** | 15 | `local` itself takes 0.1. The first use of an array takes 170 to 210, to move it. |
+
+Linux has copy-on-write within a process only for files. So the first copy moves the array into a `memfd`, two MiB at a time and under its readers, at the same address.
+The recycler then hands it on as it is: a steady job moves its five or so arrays once, and a program that takes no copy has no file. `MADV_COLLAPSE` gives the huge pages;
+before Linux 6.1 the row above applies. The gain is for large blocks. At 8 MB, which fits the cache, the view adds 0.4 ms and a plain copy would add 0.3, so there it only saves the memory.
+A block under 2 MiB is simply copied (0.03 ms for 800 KB). One with few values among zeros is spread into fresh pages, as its slice would have been.
+
+A file's pages are shared with a forked child, and the parent would write a later round into them. So **an array that was in a file at a fork is never recycled**, and a program that forks
+in every step pays for a move in every step. We first counted forks in the handlers that close the sockets. A world of one has no sockets, and
+`a_child_keeps_its_results_while_the_parent_goes_on` showed its child the values of a later round. The count now has handlers of its own.
+
+C and Fortran still get the block itself, C as `const`. Fortran has no read-only pointer.
+
+## Locks at a fork
+
+**Nothing in a block waits for a thread of another process.** A child hung in `local` in 17 of 400 forks, because the engine had been serving a read under the block's lock.
+
+| option | |
+|---|---|
+| Take every block's lock in `pthread_atfork` | A fork would wait while another thread fills gigabytes, and the engine behind it. |
+| Never free the packed values | No lock, but a sixteenth more memory for each block. |
+| **Only try the lock, and let the last reader free them** | A reader is refused only once the dense array is there, and then needs no lock. A child may keep the packed values. |
+
+There were three others of this kind. The lock of the thread that makes the slice now holds its process id, so a child takes it over and begins again. `OnceLock` has a state
+in which others wait, and gave way to one atomic pointer. And Python's `Pending` is locked while a thread waits for it, so a child is now refused before it locks. `tests/forks.rs` of the core
+forks while another thread reads or makes the slice, and both of its tests hung before.
