@@ -70,6 +70,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it, and how is that told from an old disk? |
 | [succession](succession.md) | Which of two processes is the rank, when clocks differ? |
+| [slow-disks](slow-disks.md) | Why did one disk with syncs of a second stop the log for good? |
 | [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
 | [replaced-majority](replaced-majority.md) | Can replaced voters be kept from using the job's round numbers? |
 | [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |

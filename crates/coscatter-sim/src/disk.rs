@@ -6,6 +6,7 @@ use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 /// What a restart finds.
 #[derive(Clone, Default)]
@@ -40,6 +41,8 @@ pub enum Fate {
 pub struct Disk {
     pub image: Image,
     pub health: Health,
+    /// What each wait for the device takes, beyond the usual.
+    pub stall: Duration,
     pub queue: VecDeque<DiskRequest>,
     /// Blocks that are being written: their records, or none after an error.
     drafts: BTreeMap<BlockId, Option<Vec<Bytes>>>,

@@ -276,7 +276,12 @@ impl Log {
         if self.held.len() == MAX_HELD {
             self.held.pop_front();
         }
-        self.held.push_back((ready.number(), ready.take_persisted_messages()));
+        // An answer to a heartbeat acknowledges no entry. Held for a slow disk, it would make the leader step down,
+        // and each new leader appends an entry, whose save holds the answers again.
+        let is_heartbeat = |message: &Message| message.msg_type == MessageType::MsgHeartbeatResponse;
+        let (heartbeats, others) = ready.take_persisted_messages().into_iter().partition(is_heartbeat);
+        self.send(heartbeats);
+        self.held.push_back((ready.number(), others));
         self.raft.advance_append_async(ready);
     }
 

@@ -30,8 +30,10 @@ impl Job {
     fn start_disk(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
         if !process.disk.queue.is_empty() && !std::mem::replace(&mut process.disk_is_busy, true) {
-            let most = if process.disk.next_is_slow() { self.scenario.hardware.sync } else { us(20) };
-            let takes = self.agenda.rng.up_to(most);
+            let takes = match process.disk.next_is_slow() {
+                true => process.disk.stall + self.agenda.rng.up_to(self.scenario.hardware.sync),
+                false => self.agenda.rng.up_to(us(20)),
+            };
             self.agenda.after(takes, Due::Disk(pid));
         }
     }

@@ -253,6 +253,8 @@ mod overlaps;
 #[cfg(test)]
 mod scenes;
 #[cfg(test)]
+mod slow_disks;
+#[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod weights;

@@ -177,8 +177,10 @@ impl Job {
 
     #[track_caller]
     fn lose(&self, rank: usize, error: &std::io::Error) -> ! {
-        let end = waitpid(Some(self.pid(rank)), WaitOptions::NOHANG).ok().flatten().map(|(_, status)| status);
-        panic!("rank {rank} does not answer: {error}; its end: {end:?}")
+        // It may only be waiting for another, which has ended.
+        let end = |&it: &usize| Some((it, waitpid(Some(self.pid(it)), WaitOptions::NOHANG).ok()??.1));
+        let ends: Vec<_> = self.running.keys().filter_map(end).collect();
+        panic!("rank {rank} does not answer: {error}; processes that have ended: {ends:?}")
     }
 
     #[track_caller]
