@@ -84,11 +84,23 @@ The guarantees allowed the last two, and the judge did not. The system was chang
 After these, with the exchange by tiles, 20,000 new feuds, 20,000 storms and 10,000 blights passed (from 60,000,000 and 61,000,000). That is too few to show
 faults as rare as these, so the scenes remain the evidence. The simulator's time has no hot spot: a release build that keeps its assertions saved 11%.
 
-## A hang that was not explained, and a wrong list that was
+## A scene that depended on a coin
 
-`a_restarted_seed_shuts_out_an_older_process_by_what_its_store_says` failed once on a heavily loaded machine. The older process was shut out, but no rank
-began the second epoch in 60 s, and none warned. **The cause is not known.** Over 3,000 repeats passed: crowded on two cores, starved on one, and with
-random delays of up to 3 s between the test's steps. The harness reports only the end of the rank that it waits for, so a member that stopped or crashed would look the same.
+`a_twin_that_begins_its_own_old_epoch_late_is_not_taken_for_the_winner` failed when a block's first index was sent a little later, and fa1eb38 moved the message back.
+**The fault was the scene's, and the first index had no part in it.** The scene paused the twin with the news of its epoch still in the connection. Rank 0 then hung up on it,
+and the simulated network loses the tail of a closed connection at random, as TCP can. Any change of the traffic tosses that coin anew.
+
+| the old scene, with 200 seeds | the twin begins its epoch |
+|---|--:|
+| as it was | 169 |
+| if a hang-up loses nothing | 200 |
+
+In the other 31, as in the failed run, the twin stopped as *superseded* and the newer process went on, which is promise 11. Now the twin reads the news before it is paused,
+and the scene runs with 24 seeds. Its assertions are the same, and it still fails on the judge as that was before ed59a39.
+
+## A hang and a wrong list, under load
+
+`a_restarted_seed_shuts_out_an_older_process_by_what_its_store_says` once began no second epoch in 60 s. [A slow disk does that](slow-disks.md), and fencing has no part in it.
 
 The same load twice failed `a_restarted_rank_that_cannot_join_names_the_rank_that_is_still_dead`: the error named five ranks, where one was dead. That
 happens if the seed is held by the restarted rank's child, which hears no news of the tree, and misses only its parent. A seed that misses nobody else

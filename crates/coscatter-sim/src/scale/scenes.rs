@@ -397,20 +397,29 @@ fn the_umpire_does_not_read_from_a_rank_that_it_has_just_restarted() {
 
 #[test]
 fn a_twin_that_begins_its_own_old_epoch_late_is_not_taken_for_the_winner() {
-    let mut trial = job(&[0, 1, 2], 0);
-    trial.job.kill(1);
-    trial.skew(ms(1 << 30));
-    let twin = trial.start_afresh(1, 1);
-    while trial.job.judge.failures == 0 {
-        trial.advance().unwrap();
+    for seed in 0..24 {
+        let mut trial = job(&[0, 1, 2], 0);
+        trial.job.agenda.rng.seed(seed);
+        trial.job.kill(1);
+        trial.skew(ms(1 << 30));
+        let twin = trial.start_afresh(1, 1);
+        while trial.job.judge.failures == 0 {
+            trial.advance().unwrap();
+        }
+        // It stops with the news read, but not handled. What is still in a socket can be lost when rank 0 hangs up.
+        trial.job.agenda.after(ms(1), Due::Umpire);
+        while let Some(due) = trial.job.agenda.advance().filter(|due| *due != Due::Umpire) {
+            if due != Due::Turn(twin) {
+                trial.job.attend(due).unwrap();
+            }
+        }
+        trial.job.set_paused(twin, true);
+        assert!(trial.job.processes[twin].roster.is_none());
+        trial.skew(ms(0));
+        let newer = trial.start_afresh(1, 3);
+        trial.await_join(newer);
+        trial.job.set_paused(twin, false);
+        trial.until("its epoch", |job| job.processes[twin].caller.next > Round(0)).unwrap();
+        assert!(trial.job.are_twins(twin, newer) && trial.job.judge.beaten.is_empty());
     }
-    trial.job.set_paused(twin, true);
-    trial.pass(ms(1));
-    assert!(trial.job.processes[twin].roster.is_none());
-    trial.skew(ms(0));
-    let newer = trial.start_afresh(1, 3);
-    trial.await_join(newer);
-    trial.job.set_paused(twin, false);
-    trial.until("its epoch", |job| job.processes[twin].caller.next > Round(0)).unwrap();
-    assert!(trial.job.are_twins(twin, newer) && trial.job.judge.beaten.is_empty());
 }
