@@ -3,13 +3,12 @@
 //! A round's count runs from the calls until its last acknowledgement has been sent, and takes in every frame that
 //! leaves a host: heartbeats, votes and acknowledgements too.
 
-use super::{HARDWARE, Trial};
+use super::{Trial, idle};
 use crate::agenda::{ms, us};
-use crate::scenario::{Habits, Inputs, Scenario, Weather};
 use crate::workload::Shape;
 use anyhow::{Result, ensure};
 use coscatter_core::channel::Frame;
-use coscatter_core::model::{Durability, Host, Policy, Rank, Round, Terms, Topology, Type};
+use coscatter_core::model::{Host, Policy, Rank, Topology, Type};
 use coscatter_core::node::Cargo;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -144,22 +143,8 @@ fn most_and_mean(all: &[u64]) -> (f64, f64) {
 impl Trial {
     /// Starts a job whose rounds are chosen one by one, and lets its ranks join.
     pub fn for_counting(hosts: usize, ranks_each: usize, policy: Policy, budget_bytes: u64) -> Result<Trial> {
-        let size = (hosts * ranks_each) as u32;
-        Trial::start(Scenario {
-            seed: 1,
-            weather: Weather::Single,
-            faults: 0,
-            seeds: vec![0],
-            terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
-            timeout: ms(10_000),
-            hardware: HARDWARE,
-            habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
-            cells: 1,
-            writes: 0,
-            inputs: Inputs::Any,
-            planted: None,
-            places: (0..size as usize).map(|rank| rank / ranks_each).collect(),
-        })
+        let places = (0..hosts * ranks_each).map(|rank| rank / ranks_each).collect();
+        Trial::start(idle(places, policy, budget_bytes))
     }
 
     /// Runs one round, whose every cell is checked.

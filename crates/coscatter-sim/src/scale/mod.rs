@@ -41,23 +41,28 @@ impl Size {
     /// Its scenario, with the ranks on the machines in `places`.
     fn scenario(self, places: Vec<usize>) -> Scenario {
         let Size { writes, policy, planted, .. } = self;
-        let size = places.len() as u32;
-        let budget_bytes = Terms::min_budget_bytes(size);
-        Scenario {
-            seed: 1,
-            weather: Weather::Single,
-            faults: 0,
-            seeds: vec![0],
-            terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
-            timeout: ms(10_000),
-            hardware: HARDWARE,
-            habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
-            cells: 50 * writes as u64,
-            writes,
-            inputs: Inputs::Shoreline,
-            planted,
-            places,
-        }
+        let (cells, budget_bytes) = (50 * writes as u64, Terms::min_budget_bytes(places.len() as u32));
+        Scenario { cells, writes, inputs: Inputs::Shoreline, planted, ..idle(places, policy, budget_bytes) }
+    }
+}
+
+/// A stored job on Tidewater's links, with no faults and no input. Its callers wait to be let make each call.
+fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
+    let size = places.len() as u32;
+    Scenario {
+        seed: 1,
+        weather: Weather::Single,
+        faults: 0,
+        seeds: vec![0],
+        terms: Terms { size, budget_bytes, durability: Durability::Stored, keep: 2, policy },
+        timeout: ms(10_000),
+        hardware: HARDWARE,
+        habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
+        cells: 1,
+        writes: 0,
+        inputs: Inputs::Any,
+        planted: None,
+        places,
     }
 }
 
