@@ -61,7 +61,7 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
     }
     if args.simulated {
         println!("\nWhat a round costs each of 1,000 simulated hosts.\n");
-        cmd!(sh, "cargo test --locked --package coscatter-sim --test counts -- --ignored --nocapture --skip known_miss")
+        cmd!(sh, "cargo test --locked --package coscatter-sim --test counts -- --ignored --nocapture --test-threads 1")
             .run()?;
     }
     ensure!(checks.failed == 0, "{} checks failed", checks.failed);
