@@ -138,13 +138,31 @@ fn spread(writes_a_slot: u64, lowest: u64, binades: u64) -> Vec<(u32, u64)> {
 
 const SLOTS: usize = 1024;
 
+/// The words of 2^60 times the largest double, a partial sum that reaches the highest digit.
+fn words_of_a_huge_sum() -> Vec<u64> {
+    let mut sum = loaded(Op::Sum, Type::F64, 1, &[(0, f64::MAX.to_word())]);
+    for _ in 0..60 {
+        let run = drained(&mut sum, 64).remove(0);
+        (0..2).for_each(|_| sum.add_run(&run).unwrap());
+    }
+    let run = drained(&mut sum, 64).remove(0);
+    [run.words, run.extra_words].concat()
+}
+
 #[test]
-fn memory_stays_within_its_claim_and_a_second_tile_takes_no_more() {
-    let writes = spread(200, 0, 2047);
-    for (op, ty) in [(Op::Sum, Type::F64), (Op::Max, Type::F64), (Op::Sum, Type::U64)] {
+fn memory_reaches_its_claim_to_the_byte_and_a_second_tile_takes_no_more() {
+    let mut writes = spread(200, 0, 2047);
+    writes.extend(words_of_a_huge_sum().into_iter().map(|word| (0, word)));
+    // A pair with its share of the list takes 20 bytes. Any sum has 2,176 bits, which make 39 digits of 56.
+    for (op, ty, most) in
+        [(Op::Sum, Type::F64, 20 + 39 * 8), (Op::Max, Type::F64, 9), (Op::Sum, Type::U64, 9)]
+    {
         let (mut accumulator, claim) = (loaded(op, ty, SLOTS, &writes), slot_bytes(op, ty, 2098));
         let bytes = accumulator.bytes();
-        assert!(claim <= 340 && (claim * SLOTS * 9 / 10..=claim * SLOTS).contains(&bytes));
+        assert!(
+            claim <= most && ((claim - 1) * SLOTS..=claim * SLOTS).contains(&bytes),
+            "{bytes} for {claim}"
+        );
         let runs = drained(&mut accumulator, 64);
         assert!(runs.iter().flat_map(|run| run.slots.iter().copied()).eq(0..SLOTS as u32));
         accumulator.add(&entries(&writes)).unwrap();
