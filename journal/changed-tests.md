@@ -11,7 +11,7 @@ weaker, and are strict again. Two sizes that fail are on record as misses. The m
 | The check of credit (6b89ddb) | Yes: at 256 MiB its writes no longer drew any credit, so its premise failed. | Yes. It still asserts that credit flows, and only to senders of entries. The budget is a 16th, and the writes a quarter. |
 | A block too large (db44280) | In part: 2^50 cells now commit, and a test has that. | **No:** it had stopped asserting the rank, and any rank might be named. Now the owner of the largest block is, and that is asserted. |
 | A load without memory | No. | **No:** its empty block loaded sparsely, so nothing failed. Now the allocator refuses the block's values, and the load must be put off. |
-| Count 4 at 64 hosts and 2,000 writes (6b89ddb), and at 1,000 hosts and 10,000 (cfb0770) | **No.** | **No.** Both were taken out after they failed, at up to 1.20 and at 1.33 times the mean, against 1.15. The first went in a commit whose message does not say so. They are [misses](ending-an-exchange.md#the-four-counts), and are back as they were, in the ignored tests `known_miss_*`. |
+| Count 4 at 64 hosts and 2,000 writes (6b89ddb), and at 1,000 hosts and 10,000 (cfb0770) | **No.** | **No.** Both were taken out after they failed, at up to 1.20 and at 1.33 times the mean, against 1.15. The first went in a commit whose message does not say so. They are back. The bar has since been [restated for tiny rounds](ending-an-exchange.md#the-four-counts): the first meets it, and the second does not. |
 | Control frames to a partner's host (7651fce) | It knew only the tree and the voters. | It had to be wider, since a block's first index now goes to its copy. But it allowed any number of frames, both ways. Now it is one for each copy, and acknowledgements are as they were. |
 | The hanging disk of `coscatter status` (d47857c) | Its hook was: it waited for a buffer of 32 KiB, which the store no longer takes. | Yes. No assertion, limit or workload changed. The hang now begins at any allocation for a block's file, and saving the log still passes. With the hook aimed at no file, both tests that use it fail, so slow backtraces alone do not pass them. It needs line tables and the name `store/files.rs`. |
 
@@ -35,6 +35,20 @@ The bound is as it was. These were found by adding up, not by a run that broke i
 **The weights can blame a sound host.** With a little less room for accumulators, `slow_cores_that_keep_up_with_their_link_move_nothing` failed: the
 [weights](weights.md) gave 0.54 to a host whose cores and link were like the others'. Smaller tiles were a wrong guess at the cause, since it also failed with
 the tiles as they were. The test is unchanged, and has passed since the merge of cca1b62, which changed the plan and the order of messages. The cause was not found.
+
+## The accumulators' bounds
+
+7ea0898 changed three bounds of one test, and its message says so of none. **One could not hold, one is back, and the loss of the third hid a hole in the memory bound.**
+
+| bound | became | finding | now |
+|---|---|---|---|
+| A slot claims at most 320 bytes. | 340 | An exact sum has 2,176 bits. That was 34 limbs of 64 bits, and is 39 digits of 56, which need no carry at each addition. With the pair that makes 332. The merger's room is divided by this claim, so it costs smaller bands, and no memory. | 332, with no slack; 9 for the other operations |
+| The widest values take the claim, to within a byte a slot. | within 10% | The input did not reach the highest digit. | As it was, with a partial sum that does |
+| A drained table is back at 25 bytes a slot. | dropped | A table now keeps its digits for the next tile, on purpose, or each tile of wide sums would fault them in again. But it kept them for the next *round* too, which counts its tables by its own, narrower claim. | A round keeps only the spare tables that it could have made itself. |
+
+A round over 100 binades that followed one over 2,040 held 1,755,229 bytes, where its shares allow 1,518,816. After one over 600, with four times the cells, it was 3,893,620 of 3,666,816.
+Both fitted with new tables. Only an input that streams fills its band with tables, and the test of such pairs of rounds had none; now it has.
+To drop all spares whenever the claim changes would be simpler, but values whose span wavers round a digit's edge would then map their tables anew in every round.
 
 ## A second review: the judge and the contract
 

@@ -21,6 +21,8 @@ pub(super) struct Accumulators {
     spare_bytes: usize,
     /// Whether they fill the source's room too.
     have_source_room: bool,
+    /// What a slot could take in the round that last merged.
+    slot_bytes: u64,
 }
 
 impl Accumulators {
@@ -39,6 +41,9 @@ impl Accumulators {
             self.spare.clear();
             (self.spare_bytes, self.have_source_room) = (0, context.source_has_no_table);
         }
+        if usage == Use::Merging && self.slot_bytes != context.slot_bytes {
+            self.refit(context);
+        }
         if let Some(table) = self.spare.get_mut(&(usage, slots)).and_then(Vec::pop) {
             self.spare_bytes -= table.bytes();
             return Ok(table);
@@ -52,6 +57,20 @@ impl Accumulators {
         let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
         let is_inexact = context.settings.has(Bug::InexactSum);
         Ok(Accumulator::new(context.spec.op, context.spec.ty, slots, most_slot_bytes, is_inexact)?)
+    }
+
+    /// An empty table keeps the digits that it has grown. So a round keeps only the tables that it could have made itself:
+    /// none wider than its values need, and no more than its band and its aggregator hold.
+    fn refit(&mut self, context: &Context) {
+        let mut room =
+            u64::from(context.band()) * context.routes.sweep_slots() + context.routes.tiling.slots() as u64;
+        for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
+            tables.retain(|table| table.bytes() as u64 <= slots as u64 * context.slot_bytes);
+            tables.truncate(room as usize / slots);
+            room -= (tables.len() * slots) as u64;
+        }
+        self.spare_bytes = self.spare.values().flatten().map(Accumulator::bytes).sum();
+        self.slot_bytes = context.slot_bytes;
     }
 
     /// Takes back an empty table.

@@ -86,6 +86,8 @@ pub(super) struct Context {
     /// Whether the plan's values are so wide that the aggregator needs a merger's table, and whether that took the source's room.
     pub aggregates_wide_sums: bool,
     pub source_has_no_table: bool,
+    /// The most that a slot of a merger's table takes in this round.
+    pub slot_bytes: u64,
     /// The hosts in a row of the square over which relays are chosen, if there are relays.
     row_hosts: Option<usize>,
 }
@@ -146,6 +148,7 @@ impl Context {
             band: 1,
             aggregates_wide_sums: false,
             source_has_no_table: false,
+            slot_bytes: merging_slot_bytes(&spec, Exponents::WIDEST_SPAN),
             row_hosts,
         })
     }
@@ -163,7 +166,7 @@ impl Context {
         let slots = (bytes + freed as u64).saturating_sub(wider) / slot_bytes;
         self.routes = Routes::new(tiling.clone(), plan, slots.saturating_sub(tiling.sweep_values()))?;
         self.band = (slots / self.routes.sweep_slots()).clamp(1, self.sweeps().into()) as u32;
-        self.is_planned = true;
+        (self.slot_bytes, self.is_planned) = (slot_bytes, true);
         Ok(())
     }
 

@@ -99,6 +99,13 @@ fn the_accumulators_that_a_round_leaves_do_not_add_to_those_of_one_with_other_va
     for (before, after) in [(300, 2040), (600, 2040), (2040, 600)] {
         keeps_to_the_budget(job(after), job(before).start().finish().1).unwrap();
     }
+    // These stream, and so fill their bands with tables.
+    for (cells, before, after) in
+        [(100_000, 2040, 100), (100_000, 100, 2040), (400_000, 600, 100), (400_000, 100, 600)]
+    {
+        let job = |binades| Job { writes: |_| 1_500_000, cells, ..job(binades) };
+        keeps_to_the_budget(job(after), job(before).start().finish().1).unwrap();
+    }
 }
 
 #[test]
