@@ -33,6 +33,9 @@ These are the simulator's, from the jobs of `cargo test -p coscatter-sim --lib s
 With real processes, a preloaded library made rank 3's `fsync` and `fdatasync` sleep for 1 s. The test then failed as it had that once: the older process shut out,
 no second epoch, no warning. With the cure it passes. Nobody timed the disk in the first failure, so that it had this cause is likely, and not proved.
 
+`a_rank_with_23_wards_waits_only_for_its_own_slow_disk` failed once with the cure, at 23.5 s against 23.4, and passed after unrelated commits. That is [the luck of its deal](catching-up.md#a-rank-loads-its-own-blocks-while-it-waits-to-be-taken-in):
+200 deals have a mean of 21.46 s without the cure and 21.47 with it, and 3 and 1 of them are over the limit. The test is unchanged.
+
 ## Left
 
 - If the old log takes over 10 s to hand over, rank 0 calls the roll again. With syncs of 8 s and more, one restart so failed three or four rounds, not two.
