@@ -79,19 +79,10 @@ fn a_failed_repair_that_is_taken_as_done_is_caught() {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "needs --release")]
 fn a_release_build_ignores_every_planted_bug() {
-    use Bug::*;
-    for bug in [
-        NoCredit,
-        FlatTree,
-        DoubledFrame,
-        VoteBeforeSync,
-        ReusedVoter,
-        UncommittedRead,
-        InexactSum,
-        FailedRepair,
-    ] {
+    assert!(Bug::all().any(|bug| bug == Bug::ReusedVoter));
+    for bug in Bug::all() {
         let (weather, seeds) =
-            if bug == ReusedVoter { (Weather::Disaster, 300) } else { (Weather::Storm, 20) };
+            if bug == Bug::ReusedVoter { (Weather::Disaster, 300) } else { (Weather::Storm, 20) };
         let digest = |seed, planted| {
             run(seed, &Options { weather: Some(weather), planted, ..Options::default() }).digest
         };

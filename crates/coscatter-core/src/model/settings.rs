@@ -1,5 +1,6 @@
 //! The settings that the protocol needs, and how the memory budget is shared out.
 
+use super::codec::decode;
 use super::ids::Rank;
 use super::layout::Layout;
 use serde::{Deserialize, Serialize};
@@ -43,7 +44,7 @@ pub struct Terms {
 }
 
 /// A defect that tests switch on, to show that they can fail. Release builds ignore it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Bug {
     /// Senders don't wait for credit or for room in their outbox.
     NoCredit,
@@ -61,6 +62,13 @@ pub enum Bug {
     InexactSum,
     /// A fetched block that the disk refuses counts as stored.
     FailedRepair,
+}
+
+impl Bug {
+    /// Every variant, so that no test needs a list that could miss one. Each is encoded as its number.
+    pub fn all() -> impl Iterator<Item = Bug> {
+        (0..=u8::MAX).map_while(|number| decode(&[number]).ok())
+    }
 }
 
 /// The settings of one rank.
