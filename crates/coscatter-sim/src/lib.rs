@@ -26,15 +26,15 @@ use agenda::Due;
 use anyhow::{Result, anyhow, ensure};
 use job::Job;
 use nemesis::Nemesis;
-use scenario::{Inputs, Scenario};
+use scenario::Scenario;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use umpire::Umpire;
 
-/// A job that takes more steps than this for each pair of ranks, beyond a first allowance, is spinning.
-const STEPS: (u64, u64) = (20_000_000, 2000);
-/// A round with thousands of buckets takes up to this many more for each pair, and earns them by committing.
-const STEPS_A_LONG_ROUND: u64 = 200;
+/// A job is spinning if its steps get this far ahead of its progress: a first allowance, and more for each pair of ranks.
+const STEPS: (u64, u64) = (10_000_000, 2000);
+/// A commit makes up for so many past steps for each value in it. If it made up for all, ranks could busy-wait unnoticed.
+const STEPS_A_VALUE: u64 = 2;
 
 /// What happened in one run.
 #[derive(Debug)]
@@ -82,10 +82,11 @@ pub fn run(seed: u64, options: &Options) -> Report {
 fn play(job: &mut Job, nemesis: &mut Nemesis) -> Result<Ending> {
     let mut umpire = Umpire::new(job);
     let pairs = (job.scenario.size() as u64).pow(2);
-    let earned = if job.scenario.inputs == Inputs::ManyBuckets { STEPS_A_LONG_ROUND * pairs } else { 0 };
-    let mut steps = 0;
-    while steps < STEPS.0 + STEPS.1 * pairs + earned * job.judge.commits {
-        steps += 1;
+    let (mut steps, mut counted_values) = (0, 0);
+    while steps < STEPS.0 + STEPS.1 * pairs {
+        let progress = job.judge.committed_values - counted_values;
+        counted_values += progress;
+        steps = steps.saturating_sub(STEPS_A_VALUE * progress) + 1;
         let due = job.agenda.advance().expect("the umpire is always due");
         if due == Due::Nemesis {
             nemesis.attend(job)?;

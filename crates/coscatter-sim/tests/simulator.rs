@@ -2,7 +2,7 @@
 
 use coscatter_core::model::{Bug, Policy, Rank};
 use coscatter_sim::scale::{Costs, Size, Trial};
-use coscatter_sim::{Options, RARE_PATHS, Weather, run};
+use coscatter_sim::{Options, RARE_PATHS, Report, Weather, run};
 use std::time::Duration;
 
 #[test]
@@ -30,14 +30,20 @@ fn jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange() {
 }
 
 /// Some seed must break `promise` with `bug`, and no promise without it.
-fn is_caught(bug: Bug, weather: Weather, promise: &str) {
+fn is_caught(bug: Bug, weather: Weather, promise: &str) -> Report {
     let sound = Options { weather: Some(weather), ..Options::default() };
     let planted = Options { planted: Some(bug), ..sound };
     let breaks =
-        |&seed: &u64| run(seed, &planted).verdict.is_err_and(|error| format!("{error:#}").contains(promise));
-    let seed = (0..5000).find(breaks).expect("no seed shows the bug");
-    println!("{bug:?} shows at seed {seed}: {:#}", run(seed, &planted).verdict.unwrap_err());
+        |report: &Report| report.verdict.as_ref().is_err_and(|it| format!("{it:#}").contains(promise));
+    let mut runs = (0..5000).map(|seed| (seed, run(seed, &planted)));
+    let (seed, report) = runs.find(|(_, report)| breaks(report)).expect("no seed shows the bug");
+    println!(
+        "{bug:?} shows at seed {seed}, after {} commits: {:#}",
+        report.commits,
+        report.verdict.as_ref().unwrap_err()
+    );
     run(seed, &sound).verdict.unwrap();
+    report
 }
 
 #[test]
@@ -74,6 +80,18 @@ fn a_vote_before_the_sync_is_caught() {
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_failed_repair_that_is_taken_as_done_is_caught() {
     is_caught(Bug::FailedRepair, Weather::Storm, "promise 9:");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_livelock_is_caught() {
+    is_caught(Bug::Livelock, Weather::Mild, "spinning");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_busy_wait_is_caught_though_rounds_go_on_committing() {
+    assert!(is_caught(Bug::BusyWait, Weather::Single, "spinning").commits > 3);
 }
 
 #[test]

@@ -62,6 +62,10 @@ pub enum Bug {
     InexactSum,
     /// A fetched block that the disk refuses counts as stored.
     FailedRepair,
+    /// After a few rounds, a rank takes up no more calls, and always has more to do.
+    Livelock,
+    /// Rounds go on, but a rank never sleeps.
+    BusyWait,
 }
 
 impl Bug {

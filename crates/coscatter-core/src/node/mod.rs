@@ -18,7 +18,8 @@ use crate::commit::{self, Commit};
 use crate::exchange::Workspace;
 use crate::model::codec::decode;
 use crate::model::{
-    Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Region, Roster, Round, Settings, Time,
+    Bug, Card, DiskReply, DiskRequest, EpochId, Ledger, Malformed, Rank, Region, Roster, Round, Settings,
+    Time,
 };
 use crate::results::{Holders, Label, Reading, Results, Shelf};
 use bytes::Bytes;
@@ -274,8 +275,11 @@ impl Node {
             return false;
         }
         self.set_time(now);
-        self.start_call();
-        let busy = self.with_round(Current::work);
+        let is_livelocked = self.settings.has(Bug::Livelock) && self.ledger.decided() > Round(3);
+        if !is_livelocked {
+            self.start_call();
+        }
+        let busy = self.with_round(Current::work) || is_livelocked || self.settings.has(Bug::BusyWait);
         for _ in 0..self.mail.own.len() {
             let message = self.mail.own.pop_front().unwrap_or_default();
             self.deliver(self.settings.rank, &message);

@@ -94,6 +94,8 @@ pub struct Judge {
     pub commits: u64,
     pub failures: u64,
     pub recoveries: u64,
+    /// The values that all ranks have submitted to those commits.
+    pub committed_values: u64,
     pub is_closed: bool,
     /// Which of [`RARE_PATHS`] a committed round has taken.
     pub took: [bool; RARE_PATHS.len()],
@@ -124,6 +126,7 @@ impl Judge {
             commits: 0,
             failures: 0,
             recoveries: 0,
+            committed_values: 0,
             is_closed: false,
             took: Default::default(),
         }
@@ -325,6 +328,7 @@ impl Judge {
             _ => None,
         });
         let first_indices = batches.clone().map(|batch| batch.first_index).collect();
+        self.committed_values += batches.clone().map(|batch| batch.bits.len() as u64).sum::<u64>();
         self.results.push((*record, reference::combine(&record.spec, batches), first_indices));
         self.writers.insert(round, calls.values().map(|(pid, _)| *pid).collect());
         self.commits += 1;
