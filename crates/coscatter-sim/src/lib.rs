@@ -57,7 +57,11 @@ pub struct Report {
 
 /// Runs the job of `seed`.
 pub fn run(seed: u64, options: &Options) -> Report {
-    let mut job = Job::new(Scenario::new(seed, options), options.trace);
+    run_scenario(Scenario::new(seed, options), options.trace)
+}
+
+fn run_scenario(scenario: Scenario, trace: u8) -> Report {
+    let mut job = Job::new(scenario, trace);
     job.say(1, || format!("{:?}", job.scenario));
     let mut nemesis = Nemesis::new(&mut job);
     let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut job, &mut nemesis))).unwrap_or_else(|panic| {

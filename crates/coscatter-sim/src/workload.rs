@@ -5,6 +5,7 @@ use crate::scenario::{Inputs, Scenario};
 use bytemuck::cast_slice;
 use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,6 +34,7 @@ pub struct Shape {
     writes: Range<usize>,
     /// Whether most calls have far fewer.
     is_lopsided: bool,
+    counts: BTreeMap<Rank, usize>,
 }
 
 impl Shape {
@@ -50,6 +52,7 @@ impl Shape {
             binades: 4,
             writes: writes..writes + 1,
             is_lopsided: false,
+            counts: BTreeMap::new(),
         }
     }
 
@@ -80,13 +83,20 @@ impl Shape {
             binades: rng.pick(&[1, 20, 200, 3000]),
             writes: if has_many_buckets { writes / 2 } else { 0 }..writes + 1,
             is_lopsided: scenario.inputs == Inputs::Lopsided,
+            counts: BTreeMap::new(),
         }
+    }
+
+    /// The same, but with so many writes for each rank that has a count.
+    pub fn with_counts(&self, counts: BTreeMap<Rank, usize>) -> Shape {
+        Shape { counts, ..self.clone() }
     }
 
     /// One rank's writes.
     pub fn draw(&self, rank: Rank, rng: &mut Rng) -> Batch {
         let count = rng.u64(self.writes.start as u64..self.writes.end as u64) as usize;
         let count = if self.is_lopsided && !rng.one_in(8) { count % 40 } else { count };
+        let count = self.counts.get(&rank).copied().unwrap_or(count);
         let cell = |_| {
             let (percent, ranks) = (rng.u32(..100), self.layout.ranks());
             let range = match percent {

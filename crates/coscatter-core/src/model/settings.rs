@@ -66,6 +66,8 @@ pub enum Bug {
     Livelock,
     /// Rounds go on, but a rank never sleeps.
     BusyWait,
+    /// A process takes part in no round for 5.1 s after its start.
+    LateRecovery,
 }
 
 impl Bug {

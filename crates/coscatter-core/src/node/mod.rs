@@ -276,7 +276,8 @@ impl Node {
         }
         self.set_time(now);
         let is_livelocked = self.settings.has(Bug::Livelock) && self.ledger.decided() > Round(3);
-        if !is_livelocked {
+        let is_late = self.settings.has(Bug::LateRecovery) && now < Duration::from_millis(5100);
+        if !is_livelocked && !is_late {
             self.start_call();
         }
         let busy = self.with_round(Current::work) || is_livelocked || self.settings.has(Bug::BusyWait);

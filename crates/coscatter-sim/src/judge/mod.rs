@@ -68,6 +68,8 @@ pub struct Judge {
     pub outcasts: Outcasts,
     shapes: BTreeMap<Round, Rc<Shape>>,
     calls: BTreeMap<Round, BTreeMap<Rank, (Pid, Submission)>>,
+    /// The number of writes in each rank's last call of each round.
+    counts: BTreeMap<Round, BTreeMap<Rank, usize>>,
     gave_up: BTreeSet<(Round, Rank)>,
     outcomes: BTreeMap<Round, Outcome>,
     /// The processes that have heard each of those, and those whose writes are in each commit.
@@ -111,6 +113,7 @@ impl Judge {
             scenario,
             shapes: BTreeMap::new(),
             calls: BTreeMap::new(),
+            counts: BTreeMap::new(),
             gave_up: BTreeSet::new(),
             outcomes: BTreeMap::new(),
             hearers: BTreeMap::new(),
@@ -134,6 +137,11 @@ impl Judge {
 
     pub fn shape(&mut self, round: Round) -> Rc<Shape> {
         self.shapes.entry(round).or_insert_with(|| Shape::of(&self.scenario, round).into()).clone()
+    }
+
+    /// The shape of another round that is as large as this one, as far as it has been called.
+    pub fn shape_as_called(&mut self, round: Round) -> Shape {
+        self.shape(round).with_counts(self.counts.get(&round).cloned().unwrap_or_default())
     }
 
     /// Gives a round that nobody has called yet another shape than the scenario's.
@@ -179,6 +187,9 @@ impl Judge {
     }
 
     pub fn called(&mut self, pid: Pid, rank: Rank, round: Round, call: Submission) {
+        if let Submission::Scatter(_, batch) = &call {
+            self.counts.entry(round).or_default().insert(rank, batch.cells.len());
+        }
         let calls = self.calls.entry(round).or_default();
         let standing = |pid: Pid| (!self.beaten.contains(&pid), pid);
         if calls.get(&rank).is_none_or(|(other, _)| standing(*other) <= standing(pid)) {
@@ -365,6 +376,11 @@ impl Judge {
             Submission::Scatter(_, batch) => Some((*rank, &batch.cells[..])),
             _ => None,
         })
+    }
+
+    /// The round of the last commit, or 0.
+    pub fn last_commit(&self) -> Round {
+        self.results.last().map_or(Round(0), |(record, ..)| record.round)
     }
 
     fn result(&self, record: &Record) -> Result<&(Record, reference::Expected, Vec<u64>)> {

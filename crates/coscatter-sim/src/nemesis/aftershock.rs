@@ -1,6 +1,6 @@
 //! Deaths in the middle of the founding that a restart sets off (promise 12).
 
-use super::bounds::{DEATH_BOUND, ELECTION_BOUND, RESTART_BOUND, SILENCE_BOUND};
+use super::bounds::{DEATH_BOUND, ELECTION_BOUND, SILENCE_BOUND};
 use super::faults::restart;
 use super::victims::{leader, victims};
 use super::{Kind, Nemesis, Step};
@@ -45,9 +45,8 @@ impl Nemesis {
         } else {
             self.inflict(job, Kind::LongPause, &[pid], bound + ms(1));
         }
-        self.plan(job, bound + RESTART_BOUND, Step::ExpectCommit(job.judge.recoveries));
+        self.expect_commits(job, bound, 1);
         self.left -= 1;
-        self.plan(job, bound + RESTART_BOUND, Step::Aim);
     }
 
     /// Restarts the last rank of the chain, and aims at a moment of the founding.

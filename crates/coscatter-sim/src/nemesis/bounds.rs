@@ -4,8 +4,9 @@ use super::victims::leader;
 use super::{Kind, Nemesis, Step};
 use crate::agenda::{Draw, Pid, ms};
 use crate::job::Job;
+use crate::scale::Trial;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Rank, Round};
+use coscatter_core::model::{Rank, Round, Terms, Time};
 use std::time::Duration;
 
 /// The bounds of docs/guarantees.md: on hearing of a death, of silence beyond the timeout, and so on.
@@ -13,6 +14,16 @@ pub(super) const DEATH_BOUND: Duration = ms(1000);
 pub(super) const SILENCE_BOUND: Duration = ms(2000);
 pub(super) const ELECTION_BOUND: Duration = ms(2000);
 pub(super) const RESTART_BOUND: Duration = ms(5000);
+
+/// The commits that must follow the end of a fault.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Recovery {
+    /// What the judge's count of recoveries must reach, and by when.
+    enough: u64,
+    due: Time,
+    /// The last commit before the fault.
+    after: Round,
+}
 
 impl Nemesis {
     /// Plans the checks of the time bounds, and says how long the fault lasts.
@@ -33,14 +44,39 @@ impl Nemesis {
             bound + job.agenda.rng.any_scale(ms(2000))
         };
         // The round that is open may still commit, without showing that the job has recovered.
-        self.plan(
-            job,
-            lasts + RESTART_BOUND,
-            Step::ExpectCommit(
-                job.judge.recoveries + u64::from(matches!(kind, Kind::LongPause | Kind::BadDisk)),
-            ),
-        );
+        self.expect_commits(job, lasts, 1 + u64::from(matches!(kind, Kind::LongPause | Kind::BadDisk)));
         lasts
+    }
+
+    /// Plans the check of promise 9, for a fault that `lasts` so long.
+    pub(super) fn expect_commits(&mut self, job: &mut Job, lasts: Duration, commits: u64) {
+        let (due, after) = (job.agenda.now + lasts + RESTART_BOUND, job.judge.last_commit());
+        let recovery = Recovery { enough: job.judge.recoveries + commits, due, after };
+        self.plan(job, lasts + RESTART_BOUND, Step::ExpectCommit(recovery));
+    }
+
+    /// A job that a user could run gets the promised time and no more. Under a smaller budget a round can take
+    /// seconds with no fault at all, so there the rounds that are waited for are allowed their own time too.
+    pub(super) fn check_recovery(&mut self, job: &mut Job, recovery: Recovery) -> Result<()> {
+        if job.judge.recoveries >= recovery.enough {
+            self.plan(job, Duration::ZERO, Step::Aim);
+            return Ok(());
+        }
+        let (terms, mut allowed) = (job.scenario.terms, Duration::ZERO);
+        if terms.budget_bytes < Terms::min_budget_bytes(terms.size) {
+            let decided = job.judge.witnesses.iter().map(|witness| witness.decided).max().unwrap_or_default();
+            let committed = Some(job.judge.last_commit()).filter(|&round| round > recovery.after);
+            for round in committed.into_iter().chain([decided.next()]) {
+                allowed += Trial::time_undisturbed(&job.scenario, job.judge.shape_as_called(round))?;
+            }
+        }
+        let left = (recovery.due + allowed).saturating_sub(job.agenda.now);
+        ensure!(
+            !left.is_zero(),
+            "promise 9: no commit within {RESTART_BOUND:?}, plus {allowed:.3?} for the rounds"
+        );
+        self.plan(job, left, Step::ExpectCommit(recovery));
+        Ok(())
     }
 }
 
@@ -64,4 +100,32 @@ pub(super) fn expect_blame(job: &Job, victims: &[Rank], after: Round) -> Result<
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::scenario::{Options, Scenario, Weather};
+    use coscatter_core::model::{Bug, Terms};
+
+    #[test]
+    #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+    fn a_recovery_that_is_100_ms_late_is_caught_under_any_budget() {
+        for (weather, is_legal) in
+            [Weather::Single, Weather::Aftershock].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let verdict = |seed, planted| {
+                let any =
+                    Scenario::new(seed, &Options { weather: Some(weather), planted, ..Options::default() });
+                let budget_bytes = if is_legal { Terms::min_budget_bytes(any.terms.size) } else { 128 << 10 };
+                crate::run_scenario(Scenario { terms: Terms { budget_bytes, ..any.terms }, ..any }, 0).verdict
+            };
+            let is_late = |&seed: &u64| {
+                verdict(seed, Some(Bug::LateRecovery))
+                    .is_err_and(|it| format!("{it:#}").contains("promise 9: no commit"))
+            };
+            let seed =
+                (0..20).find(is_late).unwrap_or_else(|| panic!("missed in {weather:?}, legal: {is_legal}"));
+            verdict(seed, None).unwrap();
+        }
+    }
 }

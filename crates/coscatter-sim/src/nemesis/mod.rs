@@ -16,7 +16,7 @@ use crate::net::Cut;
 use crate::scenario::{Inputs, Weather};
 use aftershock::Chain;
 use anyhow::{Result, ensure};
-use bounds::{RESTART_BOUND, expect_blame};
+use bounds::{Recovery, expect_blame};
 use coscatter_core::model::{Rank, Round, Time, Topology};
 use faults::mend;
 use std::time::Duration;
@@ -75,8 +75,8 @@ enum Step {
     ExpectFailure(u64),
     /// Waits until a round has committed after this one, which ends a partition's excuse.
     Reunite(Round),
-    /// The count of recoveries must have passed this one.
-    ExpectCommit(u64),
+    /// The next fault is aimed only once this has been seen.
+    ExpectCommit(Recovery),
 }
 
 pub struct Nemesis {
@@ -201,9 +201,7 @@ impl Nemesis {
                 ensure!(job.judge.failures > before, "a full disk has failed no round")
             }
             Step::Reunite(after) => self.reunite(job, after),
-            Step::ExpectCommit(before) => {
-                ensure!(job.judge.recoveries > before, "promise 9: no commit within {RESTART_BOUND:?}");
-            }
+            Step::ExpectCommit(recovery) => self.check_recovery(job, recovery)?,
         }
         Ok(())
     }
@@ -255,7 +253,7 @@ impl Nemesis {
             Weather::Mild if lasts.is_zero() => rng.any_scale(timeout),
             // A detour or a healed link must have been found before the next fault counts as a single one.
             Weather::Mild => lasts + timeout + ms(3000),
-            Weather::Single => lasts + RESTART_BOUND,
+            Weather::Single => return,
             _ => rng.pick(&[Duration::ZERO, lasts, lasts, 2 * timeout]) + rng.any_scale(timeout / 4),
         };
         self.plan(job, next, Step::Aim);

@@ -8,6 +8,7 @@ use crate::job::{Cue, Job};
 use crate::nemesis::restart;
 use crate::net::Cut;
 use crate::scenario::{Habits, Hardware, Inputs, Scenario, Weather};
+use crate::workload::Shape;
 use anyhow::{Context, Result, ensure};
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Round, Terms, Topology};
 use std::collections::BTreeSet;
@@ -107,6 +108,16 @@ impl Trial {
             job.processes.iter().all(|process| process.caller.has_joined)
         })?;
         Ok(trial)
+    }
+
+    /// How long a round of this `shape` takes in a job like `scenario`'s, but with no faults and no planted bug.
+    pub(crate) fn time_undisturbed(scenario: &Scenario, shape: Shape) -> Result<Duration> {
+        let habits = Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() };
+        let mut trial = Trial::start(Scenario { habits, planted: None, ..scenario.clone() })?;
+        trial.job.judge.prescribe(Round(1), shape);
+        let (start, round) = (trial.now(), trial.call());
+        trial.commit(round)?;
+        Ok(trial.now() - start)
     }
 
     /// The simulated time so far.
