@@ -22,6 +22,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         "--seeds=2 --ranks=128".into(),
         format!("--seeds={} --many-buckets", cores.div_ceil(4)),
         format!("--seeds={cores} --many-hosts"),
+        format!("--seeds={} --beyond-budget", cores.max(3)),
         format!("--seeds={} --weather=disaster", 50 * cores),
         format!("--seeds={} --weather=feud", 50 * cores),
         format!("--seeds={} --weather=aftershock", 10 * cores),

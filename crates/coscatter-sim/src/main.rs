@@ -38,6 +38,9 @@ struct Args {
     /// Gives every job enough hosts for relays, and ranks that set off before a plan that moves ranges
     #[arg(long, conflicts_with_all = ["ranks", "many_buckets"])]
     many_hosts: bool,
+    /// Gives every job the least legal budget, and inputs or an array far beyond it
+    #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts"])]
+    beyond_budget: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -72,8 +75,8 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let Args { ranks, weather, many_buckets, many_hosts, .. } = *args;
-    let options = Options { ranks, weather, many_buckets, many_hosts, planted: None, trace };
+    let Args { ranks, weather, many_buckets, many_hosts, beyond_budget, .. } = *args;
+    let options = Options { ranks, weather, many_buckets, many_hosts, beyond_budget, planted: None, trace };
     let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (taken, (sender, reports)) = (AtomicU64::new(0), channel());

@@ -49,6 +49,8 @@ pub struct Options {
     pub many_buckets: bool,
     /// Whether the job has enough hosts for relays, and ranks that set off before a plan. No seed chooses this itself.
     pub many_hosts: bool,
+    /// Whether the job has a legal budget, and inputs or an array far beyond it. No seed chooses this itself.
+    pub beyond_budget: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -94,6 +96,8 @@ pub enum Inputs {
     ManyBuckets,
     /// Most calls have a few writes, and the others so many that a plan moves ranges.
     Lopsided,
+    /// Some rounds have a few writes, and in the others every rank has about the scenario's.
+    BeyondBudget,
     /// Tidewater's bad step, at exactly the scenario's sizes.
     Shoreline,
 }
@@ -133,10 +137,12 @@ impl Scenario {
                 let hosts = rng.usize(25..=31);
                 (0..hosts).chain((0..rng.usize(..8)).map(|_| rng.usize(..hosts))).collect()
             }
+            None if options.beyond_budget => even_places(rng.usize(2..=4), rng.usize(1..=3)),
             None => places(rng),
         };
-        let (size, large) =
-            (places.len(), options.ranks.is_some() || options.many_buckets || options.many_hosts);
+        let size = places.len();
+        let large =
+            options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
         let heavy = !large && size <= 12 && rng.one_in(12);
         let terms = terms(rng, size as u32, heavy);
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
@@ -163,16 +169,40 @@ impl Scenario {
             let terms = Terms { budget_bytes, policy, ..terms };
             return Scenario { terms, cells, writes, inputs: Inputs::Lopsided, ..scenario };
         }
+        if options.beyond_budget {
+            return scenario.beyond_the_least_budget(rng);
+        }
         if options.many_buckets { scenario.with_many_buckets(rng) } else { scenario }
     }
 
-    /// A round then has so many messages that only quick hardware keeps it within the promised times.
-    fn with_many_buckets(self, rng: &mut Rng) -> Scenario {
-        let (size, budget_bytes) = (self.size(), rng.pick(&[128 << 10, 256 << 10]));
-        let hardware = Hardware { latency: us(rng.pick(&[20, 200])), turn: us(10), ..self.hardware };
+    /// Only sizes are chosen here. What the exchange does about them is its own affair.
+    fn beyond_the_least_budget(self, rng: &mut Rng) -> Scenario {
+        let budget_bytes = Terms::min_budget_bytes(self.terms.size);
+        let words = budget_bytes / 8;
+        // Values of half the budget, or of twice it; or a few, spread over an array of 1,000 budgets.
+        let sizes = [(words, words / 2), (words, 2 * words), (1000 * words, words / 16)];
+        let (cells, writes) = sizes[(self.seed % 3) as usize];
         Scenario {
             terms: Terms { budget_bytes, ..self.terms },
-            hardware: Hardware { link_bytes_per_s: hardware.link_bytes_per_s.max(125_000_000), ..hardware },
+            hardware: Hardware { socket_bytes: 256 << 10, ..self.quick_hardware(rng) },
+            cells,
+            writes: writes as usize,
+            inputs: Inputs::BeyondBudget,
+            ..self
+        }
+    }
+
+    /// For rounds with so many messages that other hardware would not keep them within the promised times.
+    fn quick_hardware(&self, rng: &mut Rng) -> Hardware {
+        let link_bytes_per_s = self.hardware.link_bytes_per_s.max(125_000_000);
+        Hardware { latency: us(rng.pick(&[20, 200])), turn: us(10), link_bytes_per_s, ..self.hardware }
+    }
+
+    fn with_many_buckets(self, rng: &mut Rng) -> Scenario {
+        let (size, budget_bytes) = (self.size(), rng.pick(&[128 << 10, 256 << 10]));
+        Scenario {
+            terms: Terms { budget_bytes, ..self.terms },
+            hardware: self.quick_hardware(rng),
             cells: size as u64 * budget_bytes / 12,
             writes: rng.pick(&[160, 160, 500]) * size,
             inputs: Inputs::ManyBuckets,
@@ -191,7 +221,8 @@ impl Scenario {
 
     /// About how long the largest round's data can take: it may move one small credit at a time.
     pub fn slowest_round(&self) -> Duration {
-        let bytes = 2 * self.largest_block_bytes() + 3 * 12 * self.writes as u64;
+        // Of a vast block, only what was touched is moved.
+        let bytes = 2 * self.largest_block_bytes().min(1 << 28) + 3 * 12 * self.writes as u64;
         4 * self.hardware.latency * (bytes / 4096) as u32
     }
 

@@ -63,11 +63,15 @@ impl Shape {
             let hot = scenario.cells / 3..scenario.cells / 3 + scenario.cells / 1000;
             return Shape { hot, ..Shape::sum(Pattern::Storm(0), writes, scenario.cells, size) };
         }
-        let has_many_buckets = scenario.inputs == Inputs::ManyBuckets;
-        let cells = rng.u64(if has_many_buckets { scenario.cells * 3 / 4 } else { 1 }..=scenario.cells);
-        let is_uneven = !has_many_buckets && rng.one_in(3);
+        // Callers that are timed hardly think, and so make many more rounds.
+        let large_one_in = if scenario.weather.is_timed() { 12 } else { 2 };
+        let is_brief = scenario.inputs == Inputs::BeyondBudget && !rng.one_in(large_one_in);
+        let (most_cells, writes) = if is_brief { (1000, 60) } else { (scenario.cells, writes) };
+        let is_large = matches!(scenario.inputs, Inputs::ManyBuckets | Inputs::BeyondBudget) && !is_brief;
+        let cells = rng.u64(if is_large { most_cells * 3 / 4 } else { 1 }..=most_cells);
+        let is_uneven = !is_large && rng.one_in(3);
         let layout = if is_uneven { uneven(rng, cells, size) } else { Layout::blocks(cells, size) };
-        let layout = layout.with_components(if has_many_buckets { 1 } else { rng.pick(&[1, 1, 1, 1, 2, 3]) });
+        let layout = layout.with_components(if is_large { 1 } else { rng.pick(&[1, 1, 1, 1, 2, 3]) });
         let ty = rng.pick(&[Type::F64, Type::F64, Type::F32, Type::I32, Type::I64, Type::U32, Type::U64]);
         let op =
             rng.pick(&[Op::Sum, Op::Sum, Op::Max, Op::Min, if ty.is_float() { Op::Sum } else { Op::Or }]);
@@ -78,10 +82,10 @@ impl Shape {
             spec: Spec::new(&layout, op, ty, rng.u64(..), fill),
             layout,
             hot: start..cells.min(start + 1 + cells / rng.pick(&[4, 20, 1000])),
-            hot_percent: rng.pick(if has_many_buckets { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
+            hot_percent: rng.pick(if is_large { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
             is_halo: false,
             binades: rng.pick(&[1, 20, 200, 3000]),
-            writes: if has_many_buckets { writes / 2 } else { 0 }..writes + 1,
+            writes: if is_large { writes / 2 } else { 0 }..writes + 1,
             is_lopsided: scenario.inputs == Inputs::Lopsided,
             counts: BTreeMap::new(),
         }

@@ -13,19 +13,22 @@ fn a_seed_replays_frame_for_frame_and_no_two_seeds_run_alike() {
     assert!(first.iter().all(|digest| first.iter().filter(|other| *other == digest).count() == 1));
 }
 
+/// The only test here that says how the exchange copes with a job. The scenarios set nothing but sizes.
 #[test]
 fn jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange() {
-    for (many_hosts, mut paths) in
-        [(false, vec!["narrowed passes", "streaming", "sorting"]), (true, vec!["relays", "rerouting"])]
-    {
-        let options = Options { weather: Some(Weather::Storm), many_hosts, ..Options::default() };
+    let storm = Options { weather: Some(Weather::Storm), ..Options::default() };
+    for (options, seeds, mut paths) in [
+        (storm, 200, vec!["narrowed passes", "streaming", "sorting"]),
+        (Options { beyond_budget: true, ..storm }, 12, vec!["several passes", "streaming", "sorting"]),
+        (Options { many_hosts: true, ..storm }, 10, vec!["relays", "rerouting"]),
+    ] {
         let is_last = |seed| {
             let report = run(seed, &options);
             report.verdict.unwrap();
             paths.retain(|path| !RARE_PATHS.iter().zip(report.took).any(|it| it == (path, true)));
             paths.is_empty()
         };
-        assert!((0..if many_hosts { 10 } else { 200 }).any(is_last), "no job took {paths:?}");
+        assert!((0..seeds).any(is_last), "no job took {paths:?} with {options:?}");
     }
 }
 

@@ -440,10 +440,13 @@ impl Judge {
         let (record, round) = (&question.record, question.record.round);
         match answer {
             Answer::Values(values) => {
-                let (result, width) = (&self.result(record)?.1.bits, record.spec.components as usize);
+                let (result, width) = (&self.result(record)?.1, u64::from(record.spec.components));
                 let expected =
-                    question.cells.iter().flat_map(|&cell| &result[cell as usize * width..][..width]);
-                ensure!(expected.eq(values), "promise 3: a read of round {round} gave other values");
+                    question.cells.iter().flat_map(|&cell| result.bits(cell * width..(cell + 1) * width));
+                ensure!(
+                    expected.eq(values.iter().copied()),
+                    "promise 3: a read of round {round} gave other values"
+                );
             }
             Answer::Expired(_) => {
                 let later = self.results.iter().filter(|(later, ..)| later.round > round).count();

@@ -3,13 +3,27 @@
 use crate::workload::Batch;
 use coscatter_core::model::{Op, Spec, Type};
 use num_bigint::{BigInt, Sign};
+use std::ops::Range;
 
 /// What a round must give.
 pub struct Expected {
-    /// The bits of every value.
-    pub bits: Vec<u64>,
-    /// The positions of the values that were written to, in order.
-    pub touched: Vec<u64>,
+    /// The position and bits of each value that was written to, in order.
+    touched: Vec<(u64, u64)>,
+    /// The bits of all others.
+    fill: u64,
+}
+
+impl Expected {
+    pub fn touched(&self, places: &Range<u64>) -> &[(u64, u64)] {
+        let nth = |place| self.touched.partition_point(|&(at, _)| at < place);
+        &self.touched[nth(places.start)..nth(places.end)]
+    }
+
+    /// The bits of every value in `places`.
+    pub fn bits(&self, places: Range<u64>) -> impl Iterator<Item = u64> {
+        let mut touched = self.touched(&places).iter().peekable();
+        places.map(move |place| touched.next_if(|(at, _)| *at == place).map_or(self.fill, |(_, bits)| *bits))
+    }
 }
 
 pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Expected {
@@ -20,17 +34,17 @@ pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Exp
         writes.extend(places.zip(batch.bits.iter().copied()));
     }
     writes.sort_unstable();
-    let mut result = vec![spec.fill; (spec.cells * width) as usize];
+    let mut touched = Vec::new();
     for same in writes.chunk_by(|a, b| a.0 == b.0) {
         let terms = same.iter().map(|(_, bits)| *bits);
-        result[same[0].0 as usize] = match spec.ty {
+        let bits = match spec.ty {
             Type::F32 => Format { digits: 23, top: 255 }.combine(spec.op, terms),
             Type::F64 => Format { digits: 52, top: 2047 }.combine(spec.op, terms),
             ty => integers(spec.op, ty, terms),
         };
+        touched.push((same[0].0, bits));
     }
-    writes.dedup_by_key(|(at, _)| *at);
-    Expected { bits: result, touched: writes.into_iter().map(|(at, _)| at).collect() }
+    Expected { touched, fill: spec.fill }
 }
 
 fn integers(op: Op, ty: Type, terms: impl Iterator<Item = u64>) -> u64 {

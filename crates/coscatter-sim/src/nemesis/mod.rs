@@ -217,7 +217,8 @@ impl Nemesis {
         let cue = if job.scenario.weather == Weather::Disaster { Ledger } else { cue };
         let most = rng.pick(&[1, size, 4 * size]);
         // Such a round has a frame or more for each bucket of each rank, and is to be struck anywhere among them.
-        let is_deep = job.scenario.inputs == Inputs::ManyBuckets && !rng.one_in(4);
+        let is_deep =
+            matches!(job.scenario.inputs, Inputs::ManyBuckets | Inputs::BeyondBudget) && !rng.one_in(4);
         let (cue, most) = if is_deep { (Bulk, 80 * size * size) } else { (cue, most) };
         job.awaited = Some((cue, rng.u32(..most)));
         let patience = rng.up_to(2 * job.habits.think) + job.habits.think * 2 * u32::from(is_deep);
