@@ -56,7 +56,7 @@ pub use coscatter_core::model::Op::{Max, Min, Or, Sum};
 pub use coscatter_core::model::cpu::Simd;
 pub use coscatter_core::model::{
     BadInput, Durability, Estimates, Fault, Field, HotRange, Layout, LayoutError, Op, Policy, Rank, Round,
-    Stats, Type,
+    Stats, Timeline, Type,
 };
 pub use coscatter_core::node::{Status, Stop};
 pub use error::{Error, Result};

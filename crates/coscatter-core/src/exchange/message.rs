@@ -143,3 +143,8 @@ pub(super) fn take_record<H: DeserializeOwned>(bytes: &mut Bytes) -> Result<(H, 
 pub(super) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
     bytemuck::try_cast_slice(data).map_err(|_| Malformed("entries end in the middle of one"))
 }
+
+/// Whether a message, without its address, carries entries from one host to another.
+pub(crate) fn has_entries(bytes: &Bytes) -> bool {
+    matches!(Message::read(bytes), Ok((Message::Data { .. } | Message::Relay, data)) if !data.is_empty())
+}

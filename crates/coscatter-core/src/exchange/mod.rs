@@ -31,6 +31,7 @@ mod views;
 
 pub use cargo::Cargo;
 pub(crate) use context::Trouble;
+pub(crate) use message::has_entries;
 pub(crate) use owner::ToStore;
 pub(crate) use source::Findings;
 pub(crate) use survey::{Intent, Report};

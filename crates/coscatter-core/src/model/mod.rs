@@ -16,6 +16,8 @@ mod settings;
 mod spec;
 mod stats;
 mod stop;
+mod straggler;
+mod timeline;
 mod writes;
 
 pub use codec::Malformed;
@@ -31,4 +33,6 @@ pub use settings::{Bug, Durability, Policy, Settings, Terms};
 pub use spec::{Op, Spec, Type};
 pub use stats::{Estimates, HotRange, Stats};
 pub use stop::Stop;
+pub use straggler::{Busy, Finish, Limit, Straggler};
+pub use timeline::Timeline;
 pub use writes::{Cells, Input, Values, Writes};

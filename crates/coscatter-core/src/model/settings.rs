@@ -86,7 +86,7 @@ pub struct Settings {
     pub terms: Terms,
     /// How long a rank may be silent before the round is refused.
     pub timeout: Duration,
-    /// Whether statistics come with [`Estimates`](super::Estimates).
+    /// Whether statistics come with [`Estimates`](super::Estimates) and a [`Timeline`](super::Timeline).
     pub estimates: bool,
     /// See [`Bug`].
     pub planted: Option<Bug>,

@@ -1,6 +1,7 @@
 //! What one rank did in one round.
 
 use super::ids::Rank;
+use super::timeline::Timeline;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -41,6 +42,25 @@ pub struct Stats {
     /// Waiting for slower ranks' votes, and for the log.
     #[serde(with = "seconds")]
     pub committing: Duration,
+
+    /// From the call until this rank first sent entries to another host. Zero if it never did, like the next two.
+    #[serde(with = "seconds")]
+    pub first_sent: Duration,
+    /// Until it last did. Results and copies are not entries here.
+    #[serde(with = "seconds")]
+    pub last_sent: Duration,
+    /// Until it last took in entries from another host.
+    #[serde(with = "seconds")]
+    pub last_received: Duration,
+    /// From the first to the last entries that it sent to other hosts or took in from them.
+    #[serde(with = "seconds")]
+    pub flowing: Duration,
+    /// The part of `flowing` in which it had work for a core, whether it ran or waited for one.
+    #[serde(with = "seconds")]
+    pub working: Duration,
+    /// The part of `flowing` in which it could send no more until its link had delivered. It may have worked meanwhile.
+    #[serde(with = "seconds")]
+    pub link_full: Duration,
 
     /// Values that the caller submitted.
     pub writes: u64,
@@ -94,6 +114,17 @@ pub struct Stats {
     pub hot_ranges: Vec<HotRange>,
     /// What the samples showed. Empty unless the run is recorded and the policy samples.
     pub estimates: Estimates,
+    /// When its bytes were sent and received. Empty unless the run is recorded.
+    pub timeline: Timeline,
+}
+
+impl Stats {
+    /// The time from the call to the outcome.
+    pub fn total(&self) -> Duration {
+        let stages =
+            [self.queued, self.sampling, self.waiting, self.exchanging, self.storing, self.committing];
+        stages.into_iter().fold(Duration::ZERO, Duration::saturating_add)
+    }
 }
 
 /// What a round's samples showed, on the ranks that saw them.
@@ -115,7 +146,7 @@ impl Estimates {
 }
 
 /// Times are serialised as plain seconds: that form is what the other languages and recordings show.
-mod seconds {
+pub(super) mod seconds {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
     use std::time::Duration;
 

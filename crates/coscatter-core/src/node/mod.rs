@@ -305,6 +305,11 @@ impl Node {
         busy || !self.mail.own.is_empty() || self.ledger.decided() != round
     }
 
+    /// Its driver has had work for a core for so much more `time`: in the node or its links, or waiting for the core.
+    pub fn note_work(&mut self, time: Duration) {
+        self.current.iter_mut().for_each(|round| round.note_work(time));
+    }
+
     /// A rank takes part in rounds only once it has caught up.
     fn start_call(&mut self) {
         let uncalled = self.current.as_ref().filter(|current| current.is_uncalled());

@@ -15,7 +15,9 @@ use crate::scale::counts::Traffic;
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
 use coscatter_core::Node;
-use coscatter_core::model::{Card, HostName, Incarnation, Rank, Region, Roster, Settings, Stop, Time};
+use coscatter_core::model::{
+    Card, Finish, HostName, Incarnation, Rank, Region, Roster, Settings, Stop, Time,
+};
 use coscatter_core::node::{Boot, Event};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -55,6 +57,8 @@ pub struct Process {
     pub control_messages: u64,
     /// The entries that it merged for its last commit, and its weight there.
     pub merged: (u64, f64),
+    /// How its entries ended there.
+    pub finish: Finish,
     born: Time,
     wall_clock: Time,
     inbox: Vec<Event>,
@@ -176,6 +180,7 @@ impl Job {
             exit: None,
             control_messages: 0,
             merged: (0, 1.0),
+            finish: Finish::default(),
             born,
             wall_clock,
             inbox: Vec::new(),

@@ -5,7 +5,7 @@ use crate::agenda::{Due, Pid, us};
 use crate::net::Cards;
 use crate::trace::summarise;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Card, Ledger, Roster, Round, mix};
+use coscatter_core::model::{Card, Finish, Ledger, Roster, Round, mix};
 use coscatter_core::node::{Answer, Notice};
 use std::sync::Arc;
 
@@ -32,6 +32,7 @@ impl Job {
                 if let Answer::Committed { stats, .. } = &answer {
                     self.judge.stats(stats)?;
                     process.merged = (stats.entries_merged, stats.weight);
+                    process.finish = Finish::of(stats);
                 }
                 process.caller.answered(&mut self.judge, ticket, answer)?
             }

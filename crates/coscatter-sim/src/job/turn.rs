@@ -26,6 +26,7 @@ impl Job {
         let wake_at = if busy { Time::ZERO } else { born + node.wake_at() };
         let fixed = self.net.machines[self.net.ends[pid].machine].turn.filter(|_| busy);
         let takes = fixed.unwrap_or_else(|| self.agenda.rng.up_to(if busy { most } else { most / 8 }));
+        node.note_work(if busy { takes } else { Time::ZERO });
         process.free_at = self.agenda.now + us(1) + takes;
         process.turn_at = Time::MAX;
         self.wake(pid, wake_at);

@@ -271,6 +271,8 @@ mod scenes;
 #[cfg(test)]
 mod slow_disks;
 #[cfg(test)]
+mod stragglers;
+#[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod weights;

@@ -1,6 +1,7 @@
 //! The two who turn the engine: its own thread, and a caller who waits for a brief round.
 
 use super::alarm::Alarm;
+use super::demand::RunQueue;
 use super::helm::Helm;
 use super::loan::Loan;
 use super::spin::BRIEF_ROUND;
@@ -47,6 +48,7 @@ impl Shared {
     /// The loop of the engine's own thread.
     pub fn run(&self, logs: &mut Logs) -> End {
         let mut logs_checked = Instant::now();
+        let (run_queue, mut waited) = (RunQueue::of_this_thread(), Duration::ZERO);
         loop {
             if logs_checked.elapsed() > LOGS_CHECK {
                 logs.give_way();
@@ -55,6 +57,7 @@ impl Shared {
             self.loan.untie();
             let mut helm = self.helm.lock();
             let Some(engine) = helm.as_mut() else { return End::Dropped };
+            engine.node.note_work(std::mem::take(&mut waited));
             let sleep = engine.turn().unwrap_or_default();
             if let Some(end) = engine.finish() {
                 return end;
@@ -67,8 +70,9 @@ impl Shared {
             } else if let Err(error) = self.alarm.set(nap) {
                 return End::Broken(alarm_failed(error));
             }
+            let is_in_round = engine.node.has_open_call();
             drop(helm);
-            self.alarm.wait();
+            if is_in_round { waited = run_queue.wait_after(|| self.alarm.wait()) } else { self.alarm.wait() }
         }
     }
 }

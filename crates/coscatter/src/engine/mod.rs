@@ -1,6 +1,7 @@
 //! Gives a [`Node`] its clock, its links, its store and its caller, and a thread to run on.
 
 mod alarm;
+mod demand;
 mod drivers;
 mod helm;
 mod linger;

@@ -1,5 +1,6 @@
 //! One turn of the engine: events go to the node, and its actions to the links, the store and the desk.
 
+use super::demand::Demand;
 use super::linger::Linger;
 use super::spin::Spin;
 use crate::desk::{Desk, End, Message};
@@ -35,7 +36,7 @@ impl Clock {
 }
 
 pub(super) struct Engine {
-    node: Node,
+    pub node: Node,
     net: Net,
     pub store: Option<Serving>,
     desk: Arc<Desk>,
@@ -43,6 +44,7 @@ pub(super) struct Engine {
     observer: Observer,
     pub spin: Spin,
     pub linger: Linger,
+    demand: Demand,
     events: Vec<Event>,
     messages: Vec<Message>,
     /// Why it must stop, once its last frames are sent.
@@ -60,7 +62,7 @@ impl Engine {
         clock: Clock,
         observer: Observer,
     ) -> Engine {
-        let (spin, linger, events, messages) = Default::default();
+        let (spin, linger, demand, events, messages) = Default::default();
         Engine {
             node,
             net,
@@ -70,6 +72,7 @@ impl Engine {
             observer,
             spin,
             linger,
+            demand,
             events,
             messages,
             end: None,
@@ -104,6 +107,7 @@ impl Engine {
         let busy = self.end.is_none() && self.node.work(self.clock.now());
         self.carry_out();
         let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
+        self.node.note_work(self.demand.note([began, now], worked));
         let (spins, lingers) =
             (self.spin.should_spin(now, is_open), self.linger.note([began, now], worked, is_open));
         if (spins || lingers) && !worked {
@@ -128,7 +132,11 @@ impl Engine {
 
     /// Writes what is queued, and says how much of `sleep` the network allows.
     pub fn nap(&mut self, sleep: Duration) -> Duration {
-        self.net.nap(&self.node, sleep)
+        let nap = self.net.nap(&self.node, sleep);
+        if !nap.is_zero() {
+            self.demand.falls_asleep();
+        }
+        nap
     }
 
     fn flush(&mut self) {

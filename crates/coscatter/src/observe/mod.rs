@@ -12,7 +12,7 @@ mod recorder;
 pub use crate::net::{ask, ranks_here};
 pub use crate::store::holds_unclosed_job;
 pub use badge::{Job, jobs_here};
-pub use coscatter_core::model::before_unmap;
+pub use coscatter_core::model::{Busy, Finish, Limit, Straggler, before_unmap};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use line::{Committed, Line, Place};
 pub(crate) use observer::Observer;

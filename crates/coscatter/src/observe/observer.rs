@@ -75,7 +75,7 @@ fn log(rank: Rank, record: &Record, stats: &Stats) {
         format_args!(
             "round {round} (tag {tag}) committed in {:.1?}: queued {queued:.1?}, sampling {sampling:.1?}, \
              waiting {waiting:.1?}, exchanging {exchanging:.1?}, storing {storing:.1?}, committing {committing:.1?}",
-            queued + sampling + waiting + exchanging + storing + committing
+            stats.total()
         ),
     );
     tracing::debug!(

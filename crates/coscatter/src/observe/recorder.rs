@@ -128,6 +128,7 @@ fn held_bytes(line: &Line) -> usize {
         + size_of_val(&**hot_ranges)
         + size_of_val(&*estimates.direct_entries)
         + size_of_val(&*estimates.entries_by_stripe)
+        + size_of_val(&*round.stats.timeline.bytes)
 }
 
 #[cfg(test)]

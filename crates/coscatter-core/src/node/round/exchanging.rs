@@ -1,7 +1,8 @@
 //! The second half of a round: its exchange runs, the blocks are stored, and this rank votes.
 
 use super::{Current, Letter, Parts, Stage};
-use crate::exchange::ToStore;
+use crate::channel::{Lane, Topic};
+use crate::exchange::{ToStore, has_entries};
 use crate::model::{BlockId, Bug, Durability, Fault, Rank};
 use crate::results::Label;
 use std::collections::BTreeSet;
@@ -11,9 +12,14 @@ impl Current {
     pub fn exchange_message(&mut self, parts: &mut Parts, letter: Letter) {
         let is_uncalled = self.is_uncalled();
         match self.exchange_mut() {
-            Some(exchange) if exchange.topic() == letter.topic => exchange
-                .handle(letter.from, &letter.body)
-                .unwrap_or_else(|trouble| self.trouble(parts, trouble)),
+            Some(exchange) if exchange.topic() == letter.topic => {
+                exchange
+                    .handle(letter.from, &letter.body)
+                    .unwrap_or_else(|trouble| self.trouble(parts, trouble));
+                if has_entries(&letter.body) {
+                    self.meter.flow.received_entries(parts.mail.now);
+                }
+            }
             Some(exchange) if !exchange.is_planned() => self.early.push(letter),
             _ => self.early.extend(is_uncalled.then_some(letter)),
         }
@@ -55,6 +61,9 @@ impl Current {
         while let Some((to, lane, bytes)) =
             self.exchange_mut().and_then(|it| it.poll(parts.mail.channels.room_bytes()))
         {
+            if lane == Lane::Bulk && Topic::read(&bytes).is_ok_and(|(_, body)| has_entries(&body)) {
+                self.meter.flow.sent_entries(parts.mail.now);
+            }
             parts.mail.send_bytes(to, lane, bytes);
             sent = true;
         }

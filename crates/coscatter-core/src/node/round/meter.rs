@@ -1,7 +1,8 @@
 //! What a round notes for its statistics and the next round's weights, beside what the exchange counts.
 
+use super::flow::Flow;
 use crate::channel::{Mail, Traffic};
-use crate::model::{Estimates, Stats, Time};
+use crate::model::{Estimates, Stats, Time, Timeline};
 use crate::plan::Strain;
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ pub(super) struct Meter {
     quantum: (Time, [bool; 2]),
     /// For how long each has been so, from the plan until the block was whole.
     busy: [Duration; 2],
+    pub flow: Flow,
+    /// If the run is recorded: the traffic over time, and the totals up to which it has been entered.
+    timeline: Option<(Timeline, Traffic)>,
     traffic_before: Traffic,
     council_messages_before: u64,
     pub plan_messages: u64,
@@ -25,9 +29,10 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn new(mail: &Mail) -> Meter {
+    pub fn new(mail: &Mail, is_recorded: bool) -> Meter {
         let (traffic_before, council_messages_before) = (mail.channels.traffic(), mail.council_messages);
-        Meter { traffic_before, council_messages_before, ..Meter::default() }
+        let timeline = is_recorded.then(|| (Timeline::default(), traffic_before));
+        Meter { timeline, traffic_before, council_messages_before, ..Meter::default() }
     }
 
     /// The round has taken its call.
@@ -44,6 +49,17 @@ impl Meter {
         self.busy.iter_mut().zip(was_busy).filter(|(_, was)| *was).for_each(|(busy, _)| *busy += time);
     }
 
+    /// Notes the state in which a quantum has left the link, and what it has carried since the last.
+    pub fn note_link(&mut self, mail: &Mail) {
+        self.flow.note_link(mail.now, mail.channels.room_bytes() == 0);
+        if let (Some((timeline, entered)), Some(started)) = (&mut self.timeline, self.started) {
+            let before = std::mem::replace(entered, mail.channels.traffic());
+            let bytes =
+                [entered.sent_bytes - before.sent_bytes, entered.received_bytes - before.received_bytes];
+            timeline.add(mail.now.saturating_sub(started), bytes);
+        }
+    }
+
     /// What the round took of this rank.
     pub fn strain(&self) -> Option<Strain> {
         let seconds = |from: Option<Time>, to: Option<Time>| Some(to?.saturating_sub(from?).as_secs_f32());
@@ -57,7 +73,9 @@ impl Meter {
     }
 
     /// Completes the statistics of a round that ends now, and whose call was made at `called`.
-    pub fn complete(self, mail: &Mail, called: Time, mut stats: Stats) -> Stats {
+    pub fn complete(mut self, mail: &Mail, called: Time, mut stats: Stats) -> Stats {
+        self.note_link(mail);
+        self.flow.complete(called, &mut stats);
         let Meter { started, sampled, planned, whole, voted, .. } = self;
         let ends =
             [Some(called), started, sampled, planned, whole, voted, None].map(|at| at.unwrap_or(mail.now));
@@ -70,6 +88,7 @@ impl Meter {
         (stats.resends, stats.detours) = (after.resends - before.resends, after.detours - before.detours);
         (stats.plan_messages, stats.plan_bytes) = (self.plan_messages, self.plan_bytes);
         stats.estimates = self.estimates;
+        stats.timeline = self.timeline.unwrap_or_default().0;
         stats.commit_messages = mail.council_messages - self.council_messages_before;
         stats
     }

@@ -1,6 +1,7 @@
 //! Takes one rank through the first undecided round. The survey and the exchange run side by side, and end in a vote.
 
 mod exchanging;
+mod flow;
 mod meter;
 mod planning;
 
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use meter::Meter;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A message of an exchange.
 pub(super) struct Letter {
@@ -100,7 +102,7 @@ impl Current {
             early: Vec::new(),
             for_next: Vec::new(),
             unsealed: None,
-            meter: Meter::new(mail),
+            meter: Meter::new(mail, settings.estimates),
             balancer: Balancer::default(),
         }
     }
@@ -226,7 +228,12 @@ impl Current {
         }
         worked |= self.drive(parts);
         self.meter.note_quantum(parts.mail.now, [worked, parts.mail.channels.room_bytes() == 0]);
+        self.meter.note_link(parts.mail);
         worked
+    }
+
+    pub fn note_work(&mut self, time: Duration) {
+        self.meter.flow.note_work(time);
     }
 
     /// What this rank is doing, in a word or two.
