@@ -89,6 +89,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [bindings](bindings.md) | How do four languages offer one contract? |
 | [callers-process](callers-process.md) | What may the program around the library do, and why had no check tried it? |
 | [observing](observing.md) | How does a user learn whom a job waits for? |
+| [the last host](the-last-host.md) | Which host finished last, and did its cores or its link hold it? |
 | [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |
 
 ## Checking

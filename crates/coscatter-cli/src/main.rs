@@ -6,6 +6,7 @@ mod processes;
 mod report;
 mod run;
 mod status;
+mod straggler;
 mod units;
 
 use clap::{Parser, Subcommand};

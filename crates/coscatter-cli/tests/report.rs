@@ -4,11 +4,13 @@ mod common;
 
 use common::bench::{Outcome, bench};
 use common::{COSCATTER, Job};
+use coscatter::Stats;
 use coscatter::observe::Line;
 use serde_json::Value;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::time::Duration;
 use tempfile::TempDir;
 
 /// Its timed rounds are 3 and 7.
@@ -101,6 +103,81 @@ fn a_page_of_2048_ranks_stays_small_and_fetches_nothing_whatever_the_hosts_are_c
     );
     assert!(page.len() < 100_000, "{}", page.len());
     assert!(!page.contains("<script") && !page.contains("src='") && !page.contains("NaN"));
+}
+
+/// The page of a step of 4 s on 1,000 hosts. All but host 617 carry 1 MB/s until they send their last entries at 2 s.
+fn page_with_odd_host(odd: impl Fn(&mut Stats)) -> String {
+    let (folder, _) = record("-n 2 --hosts 2", "", STORM);
+    let text = fs::read_to_string(&files(folder.path())[0]).unwrap();
+    let lines: Vec<Line> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let (Line::Place(mut place), Line::Committed(mut part)) = (lines[0].clone(), lines[3].clone()) else {
+        panic!()
+    };
+    let ms = Duration::from_millis;
+    for rank in 0..2000 {
+        (place.rank.0, place.size, place.host, place.hosts) = (rank, 2000, rank / 2, 1000);
+        place.host_name = format!("n{}", place.host);
+        // Ranks call at different times, so their own clocks don't tell who was last.
+        let (mut stats, early) = (Stats::default(), rank as usize % 7);
+        let lead = ms(125) * early as u32;
+        (stats.waiting, stats.exchanging) = (lead, ms(4000));
+        (stats.last_sent, stats.last_received) = (lead + ms(2000), lead + ms(3600));
+        (stats.flowing, stats.working, stats.link_full) = (ms(3000), ms(900), ms(1800));
+        (stats.timeline.bin, stats.timeline.bytes) =
+            (ms(125), [vec![[0; 2]; early], vec![[62_500; 2]; 16]].concat());
+        if place.host == 617 {
+            odd(&mut stats);
+        }
+        part.stats = stats;
+        let both = [Line::Place(place.clone()), Line::Committed(part.clone())];
+        let text = both.map(|line| serde_json::to_string(&line).unwrap()).join("\n");
+        fs::write(folder.path().join(format!("big.{rank}.{}.jsonl", u64::MAX)), text).unwrap();
+    }
+    page(folder.path(), &[])
+}
+
+#[test]
+fn the_page_names_the_last_of_1000_hosts_with_its_delay_and_its_cause_and_draws_its_traffic_apart() {
+    let ms = Duration::from_millis;
+    for (working, link_full, cause) in [(2900, 1800, "cores"), (900, 2900, "link")] {
+        let page = page_with_odd_host(|stats| {
+            (stats.working, stats.link_full) = (ms(working), ms(link_full));
+            stats.last_sent += ms(1500);
+            stats.timeline.bytes.extend([[15_625, 0]; 12]);
+        });
+        let verdict =
+            "Last was host 617 (n617): it sent its last entries 1.5 s after the median host, held by its";
+        assert!(page.contains(&format!("{verdict} {cause}<")));
+        assert!(page.contains("at 1 s: least 8 Mbit/s, median 8 Mbit/s, most 8 Mbit/s, last host 8 Mbit/s"));
+        assert!(page.contains("at 3 s: least 0, median 0, most 2 Mbit/s, last host 2 Mbit/s"));
+        assert!(page.contains("host 617 (n617): last entries at 3.5 s") && page.len() < 100_000);
+    }
+}
+
+#[test]
+fn a_timeline_has_all_of_its_ranks_bytes_and_the_benchmark_and_the_page_name_the_same_last_host() {
+    let (folder, outcome) = record("-n 6 --hosts 3", "", STORM);
+    for file in files(folder.path()) {
+        for line in fs::read_to_string(file).unwrap().lines() {
+            let Line::Committed(part) = serde_json::from_str(line).unwrap() else { continue };
+            let it = part.stats;
+            let bytes = [0, 1].map(|way| it.timeline.bytes.iter().map(|bin| bin[way]).sum::<u64>());
+            assert_eq!(bytes, [it.bytes_sent, it.bytes_received]);
+            assert!([it.first_sent, it.last_sent, it.total()].is_sorted(), "{it:?}");
+            assert!([it.working.max(it.link_full), it.flowing, it.total()].is_sorted(), "{it:?}");
+            assert_eq!(it.first_sent.is_zero(), it.entries_sent == 0, "{it:?}");
+        }
+    }
+    let [median, last, seconds] =
+        ["/first_sent/median", "/first_sent/last", "/seconds"].map(|it| outcome.figures(it)[1]);
+    assert!(
+        median > 0.0
+            && median <= last
+            && last < seconds
+            && outcome.figures("/last_host/busy/working")[1] > 0.0
+    );
+    let host = outcome.figures("/last_host/host")[1];
+    assert!(page(folder.path(), &["--rounds", "7"]).contains(&format!("Last was host {host} (")));
 }
 
 #[test]

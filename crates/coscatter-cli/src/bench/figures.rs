@@ -5,6 +5,7 @@ use super::check::Verdict;
 use super::step::{Counts, RankReport, Reports, STAGES};
 use super::workload::{Operation, Workload};
 use crate::units::median;
+use coscatter::observe::{Finish, Straggler};
 use coscatter::{Durability, Policy, World};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -63,6 +64,9 @@ pub struct Step {
     pub floor_seconds: Option<f64>,
     pub x_floor: Option<f64>,
     pub links: Links,
+    /// None if no entries went between hosts, like `last_host`.
+    pub first_sent: Option<FirstSent>,
+    pub last_host: Option<Straggler>,
     /// The most entries that a rank merged, over its share by weight.
     pub merger_skew: Option<f64>,
     /// The hosts that were given less to merge, with their weights.
@@ -96,6 +100,13 @@ pub struct Links {
     pub skew: Option<f64>,
     /// The most that a host received, over the mean.
     pub received_skew: Option<f64>,
+}
+
+/// The seconds from the call until a host first sent entries, of the hosts that sent any.
+#[derive(Clone, Copy, Serialize)]
+pub struct FirstSent {
+    pub median: f64,
+    pub last: f64,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -157,6 +168,10 @@ pub struct Summary {
     pub floor_seconds: Option<f64>,
     pub x_floor: Option<f64>,
     pub stage_seconds: BTreeMap<&'static str, Option<f64>>,
+    /// The medians of the timed steps.
+    pub first_sent: Option<FirstSent>,
+    /// That of the slowest timed step.
+    pub last_host: Option<Straggler>,
     pub link_skew: Option<f64>,
     pub merger_skew: Option<f64>,
     pub plan_share: Option<f64>,
@@ -183,6 +198,28 @@ fn merger_skew(ranks: &[RankReport]) -> Option<f64> {
     let each = || ranks.iter().map(|rank| (rank.counts.entries_merged as f64, rank.counts.weight));
     let (merged, weights) = each().fold((0.0, 0.0), |sum, (merged, weight)| (sum.0 + merged, sum.1 + weight));
     ratio(each().map(|(merged, weight)| merged / weight).fold(0.0, f64::max), merged / weights)
+}
+
+fn last_host(world: &World, ranks: &[RankReport]) -> Option<Straggler> {
+    let mut hosts = vec![Finish::default(); world.hosts()];
+    for (rank, report) in ranks.iter().enumerate() {
+        hosts[world.host_of(rank)?].add(report.finish);
+    }
+    Straggler::among(&hosts)
+}
+
+impl FirstSent {
+    fn new(world: &World, ranks: &[RankReport]) -> Option<FirstSent> {
+        let mut hosts = BTreeMap::new();
+        for (rank, report) in ranks.iter().enumerate().filter(|(_, it)| it.first_sent_seconds > 0.0) {
+            let first = hosts.entry(world.host_of(rank)).or_insert(f64::INFINITY);
+            *first = report.first_sent_seconds.min(*first);
+        }
+        Some(FirstSent {
+            median: median(hosts.values().copied())?,
+            last: hosts.into_values().fold(0.0, f64::max),
+        })
+    }
 }
 
 /// A count for each rank or host.
@@ -236,6 +273,8 @@ impl Step {
             floor_seconds,
             x_floor: floor_seconds.and_then(|floor| ratio(seconds, floor)),
             links: Links::new(world, &ranks),
+            first_sent: FirstSent::new(world, &ranks),
+            last_host: last_host(world, &ranks),
             merger_skew: merger_skew(&ranks),
             weights: (0..)
                 .zip(&ranks)
@@ -300,6 +339,9 @@ impl Summary {
         let worst = |figure: fn(&Step) -> Option<f64>| timed().filter_map(figure).reduce(f64::max);
         let median_seconds = median(timed().map(|step| step.seconds));
         let floor_seconds = median(timed().filter_map(|step| step.floor_seconds));
+        let first_sent =
+            |of: fn(FirstSent) -> f64| median(timed().filter_map(|step| step.first_sent).map(of));
+        let first_sent = first_sent(|it| it.median).zip(first_sent(|it| it.last));
         Summary {
             steps: timed().count(),
             median_seconds,
@@ -309,6 +351,8 @@ impl Summary {
             stage_seconds: STAGES
                 .map(|name| (name, median(timed().map(|step| step.stages[name].mean))))
                 .into(),
+            first_sent: first_sent.map(|(median, last)| FirstSent { median, last }),
+            last_host: timed().max_by(|a, b| a.seconds.total_cmp(&b.seconds)).and_then(|step| step.last_host),
             link_skew: worst(|step| step.links.skew),
             merger_skew: worst(|step| step.merger_skew),
             plan_share: worst(|step| step.plan_share),

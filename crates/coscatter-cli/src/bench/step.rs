@@ -6,6 +6,7 @@ use super::floor::RemoteCells;
 use super::input::Input;
 use super::memory::{Meter, Peak};
 use super::rounds::{Phase, Rounds};
+use coscatter::observe::Finish;
 use coscatter::{Layout, Stats};
 use std::time::Instant;
 
@@ -22,6 +23,9 @@ pub struct RankReport {
     pub seconds: f64,
     pub stage_seconds: [f64; 6],
     pub counts: Counts,
+    /// Zero if it sent no entries.
+    pub first_sent_seconds: f64,
+    pub finish: Finish,
     pub peak: Peak,
     pub memory_bound_bytes: u64,
     /// This rank's share of the cells that its host's floor counts.
@@ -162,6 +166,8 @@ impl<'a> Stepper<'a> {
             seconds: elapsed.as_secs_f64(),
             stage_seconds: stages.map(|stage| stage.as_secs_f64()),
             counts: stats.into(),
+            first_sent_seconds: stats.first_sent.as_secs_f64(),
+            finish: Finish::of(stats),
             peak,
             memory_bound_bytes: self.memory_bound_bytes,
             floor_cells: if world.hosts() > 1 { count_remote() + written } else { 0 },

@@ -1,7 +1,8 @@
 //! The benchmark's records as text for people.
 
-use super::figures::{Memory, ReadBack, Record, Recovery, Setup, Step, Summary};
+use super::figures::{FirstSent, Memory, ReadBack, Record, Recovery, Setup, Step, Summary};
 use super::step::STAGES;
+use crate::straggler;
 use serde::Serialize;
 
 /// The columns' names, padded to the columns' widths.
@@ -107,6 +108,13 @@ fn footing(summary: &Summary) -> String {
     let x_floor = summary.x_floor.map_or(String::new(), |x| format!(", the median {x:.2}x the floor"));
     let stages =
         STAGES.map(|stage| format!("{stage} {}", figure(summary.stage_seconds[stage], 5))).join(", ");
+    let first_sent = summary.first_sent.map_or(String::new(), |FirstSent { median, last }| {
+        format!("# seconds from the call to the first entries sent: median host {median:.5}, last host {last:.5}\n")
+    });
+    let last_host = summary.last_host.map_or(String::new(), |it| {
+        let (verdict, evidence) = (straggler::verdict(&it), straggler::evidence(&it));
+        format!("# last in the worst step: host {} {verdict} ({evidence})\n", it.host)
+    });
     let Memory { rank, peak_bytes, bound_bytes, resident_bytes, shared_bytes, socket_bytes } = summary.memory;
     let [peak, bound, resident, shared, sockets] =
         [peak_bytes, bound_bytes, resident_bytes, shared_bytes, socket_bytes].map(mebibytes);
@@ -115,6 +123,7 @@ fn footing(summary: &Summary) -> String {
     format!(
         "# {steps} timed steps: median {median} s, worst {worst} s{x_floor}\n\
          # seconds of the mean rank: {stages}\n\
+         {first_sent}{last_host}\
          # memory of rank {rank}, the fullest: {peak} MiB, {passed} its bound of {bound} \
          (resident {resident}, of which shared {shared}; sockets {sockets})\n\
          # {failed_rounds} failed rounds, {wrong_cells} wrong cells: {verdict}\n"

@@ -3,14 +3,15 @@
 
 use super::steps::{Moments, Run, Series, Step, greatest, most, stripes};
 use super::svg::{Plot, ticks};
+use crate::straggler::verdict;
 use crate::units::{bytes, count, seconds};
 use std::ops::Range;
 use std::slice::Chunks;
 
 const WIDE: f64 = 1000.0;
-const HALF: f64 = 490.0;
+pub const HALF: f64 = 490.0;
 const MAX_COLUMNS: usize = 150;
-pub const MAX_ROWS: usize = 128;
+pub const MAX_ROWS: usize = 64;
 /// A stripe gets one shade darker at each of these multiples of the mean.
 pub const SHADES: [f64; 7] = [0.1, 0.75, 1.25, 1.5, 2.0, 4.0, 8.0];
 
@@ -31,17 +32,17 @@ pub const RANK_STAGES: [(&str, &str); 5] = [
     ("committing", "waiting for the commit"),
 ];
 
-fn groups<T>(items: &[T], most: usize) -> Chunks<'_, T> {
+pub fn groups<T>(items: &[T], most: usize) -> Chunks<'_, T> {
     items.chunks(items.len().div_ceil(most).max(1))
 }
 
 /// Labels for the middles of at most `most` of the columns or rows.
-fn some_labels(all: impl ExactSizeIterator<Item = String>, most: usize) -> Vec<(f64, String)> {
+pub fn some_labels(all: impl ExactSizeIterator<Item = String>, most: usize) -> Vec<(f64, String)> {
     let gap = all.len().div_ceil(most).next_power_of_two();
     numbered(all).step_by(gap).map(|(at, label)| (at + 0.5, label)).collect()
 }
 
-fn numbered<T>(items: impl IntoIterator<Item = T>) -> impl Iterator<Item = (f64, T)> {
+pub fn numbered<T>(items: impl IntoIterator<Item = T>) -> impl Iterator<Item = (f64, T)> {
     (0..).map(f64::from).zip(items)
 }
 
@@ -80,6 +81,7 @@ pub fn step_times(run: &Run, series: &Series) -> String {
             below += time;
             hint += &format!("\n{name}: {}", seconds(time));
         }
+        hint.extend(step.straggler().map(|it| format!("\n{} {}", run.host_name(it.host), verdict(&it))));
         hint.extend(floor.map(|floor| format!("\nfloor: {}", seconds(floor))));
         plot.hint_column(column, &hint);
     }
@@ -113,7 +115,7 @@ fn draw_loads(mut plot: Plot, loads: &[Load], name: &str) -> String {
 pub fn links_of_step(run: &Run, series: &Series, step: &Step) -> String {
     let unplanned = step.unplanned_bytes(series.kind);
     let hosts: Vec<usize> = (0..step.links.len()).collect();
-    let name = |host: usize| run.host_names.get(&(host as u32)).cloned().unwrap_or(format!("host {host}"));
+    let name = |host: usize| run.host_name(host);
     let load = |hosts: &[usize]| Load {
         name: match hosts {
             [first, .., last] => format!("the busiest of {} to {}", name(*first), name(*last)),
@@ -179,7 +181,7 @@ pub fn ranks_of_slowest(series: &Series) -> String {
     let mut plot = Plot::new([WIDE, height], start..end, rows.len() as f64..0.0);
     plot.label_y(some_labels(groups(parts, MAX_ROWS).map(|parts| format!("rank {}", parts[0].rank)), 8));
     plot.label_x("time since the plan arrived", ticks(start..end, 10.0, seconds));
-    let gap = if rows.len() > 64 { 0.0 } else { 0.1 };
+    let gap = if rows.len() > 32 { 0.0 } else { 0.1 };
     for (row, part) in numbered(rows) {
         let Moments { started, sampled, whole, voted, decided } = part.moments;
         let mut hint = format!("rank {} on {}", part.rank, part.host_name);

@@ -9,14 +9,16 @@ mod recording;
 mod steps;
 mod svg;
 mod trace;
+mod traffic;
 
+use crate::straggler::verdict;
 use anyhow::{Context, Result};
 use recording::Recording;
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use steps::Run;
+use steps::{Run, Series};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,6 +51,11 @@ pub fn write(args: &Args) -> Result<ExitCode> {
     let run = Run::read(&recording, args.link_mbit)?;
     let html = page::render(&run, &args.title, picture.as_deref());
     fs::write(&args.output, html).with_context(|| format!("cannot write {}", args.output.display()))?;
+    if let Some(step) = run.series.first().map(Series::slowest)
+        && let Some(last) = step.straggler()
+    {
+        println!("round {}, the slowest: {} {}", step.round, run.host_name(last.host), verdict(&last));
+    }
     println!("page: {}", args.output.display());
     if let Some(path) = &args.trace {
         trace::write(&recording, path).with_context(|| format!("cannot write {}", path.display()))?;

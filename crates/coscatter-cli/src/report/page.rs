@@ -3,8 +3,11 @@
 use super::charts::{self, RANK_STAGES, SHADES, STEP_STAGES};
 use super::steps::{Kind, Part, Run, Series, Step, greatest};
 use super::svg::escape;
+use super::traffic::{self, Traffic, WAYS};
+use crate::straggler::{evidence, limit, verdict};
 use crate::units::{bytes, count, median, plain, seconds, some, speed};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use coscatter::observe::{Limit, Straggler};
 
 const FAILURES_SHOWN: usize = 8;
 
@@ -71,8 +74,15 @@ fn notes(run: &Run) -> String {
 }
 
 fn article(run: &Run, series: &Series) -> String {
-    [figures(run, series), times(run, series), links(run, series), hot_ranges(series), slowest(series)]
-        .concat()
+    [
+        figures(run, series),
+        times(run, series),
+        over_time(run, series),
+        links(run, series),
+        hot_ranges(series),
+        slowest(series),
+    ]
+    .concat()
 }
 
 fn figures(run: &Run, series: &Series) -> String {
@@ -132,6 +142,57 @@ fn times(run: &Run, series: &Series) -> String {
         format!("A step lasts from the last rank&#39;s call until every rank has the result. {floor}");
     let keys: Vec<_> = STEP_STAGES.into_iter().chain(has_floor.then_some(("floor", "floor"))).collect();
     section("Step times", &words, &(legend(&keys) + &charts::step_times(run, series)))
+}
+
+/// The last host of the slowest step, and the host that was last most often.
+fn stragglers(run: &Run, series: &Series) -> String {
+    let name = |it: &Straggler| escape(&run.host_name(it.host));
+    let Some(last) = series.slowest().straggler() else { return String::new() };
+    let mut words = format!("<b>Last was {}: it {}</b> ({}). ", name(&last), verdict(&last), evidence(&last));
+    if last.limit == Limit::Link && !last.receiving {
+        words += "A link also counts as full while it waits for a slow receiver, whose row is then even and pale to the end. ";
+    }
+    let mut all: Vec<Straggler> = series.steps.iter().filter_map(Step::straggler).collect();
+    all.sort_by_key(|it| (it.host, it.limit as u8));
+    let alike = all.chunk_by(|a, b| (a.host, a.limit) == (b.host, b.limit));
+    if let Some(same @ [it, _, ..]) = alike.max_by_key(|same| same.len()) {
+        let late = seconds(median(same.iter().map(|it| it.late_seconds)).unwrap_or(0.0));
+        let (name, limit, steps) = (name(it), limit(it.limit), some(series.steps.len(), "step"));
+        words +=
+            &format!("In {} of {steps} the last was {name}, {limit}, by a median of {late}. ", same.len());
+    }
+    words
+}
+
+fn over_time(run: &Run, series: &Series) -> String {
+    let Some(traffic) = Traffic::of_slowest(run, series) else { return String::new() };
+    let sharing = if traffic.shares_rows() {
+        " A row stands for several hosts, and shows the last of them."
+    } else {
+        ""
+    };
+    let words = format!(
+        "Round {}, the slowest. {}A step ends when its last link does, so each should be busy throughout.{sharing}",
+        series.slowest().round,
+        stragglers(run, series)
+    );
+    let pair = |chart: &dyn Fn(usize) -> String| {
+        let figure =
+            |way: usize| format!("<figure><figcaption>{}</figcaption>{}</figure>", WAYS[way], chart(way));
+        format!("<div class='pair'>{}{}</div>", figure(0), figure(1))
+    };
+    let lines =
+        [("spread", "least to most busy host"), ("median", "median host"), ("straggler", "the last host")];
+    let shade = |(at, part): (usize, &f64)| {
+        format!("<span><i class='heat{}'></i>{}%</span>", at + 1, plain(100.0 * part))
+    };
+    let shades = format!(
+        "<p class='legend'><span>of {}, more than:</span>{}<span><i class='mark'></i>its last entries</span></p>",
+        speed(traffic.full_speed()),
+        traffic::SHADES.iter().enumerate().map(shade).collect::<String>()
+    );
+    let body = [legend(&lines), pair(&|way| traffic.lines(way)), shades, pair(&|way| traffic.map(way))];
+    section("Traffic over time", &words, &body.concat())
 }
 
 fn links(run: &Run, series: &Series) -> String {

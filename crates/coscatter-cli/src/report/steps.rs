@@ -2,7 +2,7 @@
 
 use super::recording::Recording;
 use anyhow::{Context, Result, ensure};
-use coscatter::observe::{Committed, Line, Place};
+use coscatter::observe::{Committed, Finish, Line, Place, Straggler};
 use coscatter::{Estimates, HotRange, Op, Stats, Type};
 use std::collections::{BTreeMap, HashMap};
 
@@ -15,7 +15,7 @@ const LEAST_WEIGHT: f64 = 0.01;
 pub struct Run {
     /// That of any one rank.
     pub place: Place,
-    pub host_names: BTreeMap<u32, String>,
+    host_names: BTreeMap<u32, String>,
     /// The heaviest first.
     pub series: Vec<Series>,
     pub committed: usize,
@@ -55,6 +55,7 @@ pub struct Moments {
 
 pub struct Part {
     pub rank: u32,
+    pub host: usize,
     pub host_name: String,
     pub moments: Moments,
     pub stats: Stats,
@@ -85,6 +86,8 @@ pub struct Step {
     pub writes: f64,
     forwarded_values: f64,
     pub links: Vec<Link>,
+    /// By host, like the links.
+    pub finishes: Vec<Finish>,
     direct_entries: Vec<u64>,
     pub entries_by_stripe: Vec<u64>,
     /// How many moved ranges touch each stripe. Empty if there are none.
@@ -138,6 +141,12 @@ impl Run {
         })
     }
 
+    /// With its number, by which the charts know it.
+    pub fn host_name(&self, host: usize) -> String {
+        let name = self.host_names.get(&(host as u32));
+        name.map_or(format!("host {host}"), |name| format!("host {host} ({name})"))
+    }
+
     pub fn floor_seconds(&self, kind: Kind, step: &Step) -> Option<f64> {
         Some(step.floor_bytes(kind)? / self.link_bytes_a_second).filter(|seconds| seconds.is_normal())
     }
@@ -152,6 +161,7 @@ fn add_slowest_parts(recording: &Recording, series: &mut [Series]) -> Result<()>
             let (host_name, stats) = (place.host_name.clone(), part.stats.clone());
             series[at].slowest_parts.push(Part {
                 rank: place.rank.0,
+                host: place.host as usize,
                 host_name,
                 moments: Moments::of(&stats),
                 stats,
@@ -211,6 +221,8 @@ impl Step {
         self.detours += stats.detours as f64;
 
         self.links.resize(self.links.len().max(place.hosts as usize), Link::default());
+        self.finishes.resize(self.links.len(), Finish::default());
+        self.finishes[place.host as usize].add(Finish::of(stats));
         let link = &mut self.links[place.host as usize];
         link.sent_bytes += stats.bytes_sent as f64;
         link.received_bytes += stats.bytes_received as f64;
@@ -247,6 +259,10 @@ impl Step {
     pub fn stages(&self) -> [f64; 5] {
         let Moments { started, whole, voted, decided, .. } = self.last;
         [-started, whole, voted - whole, decided - voted, started - self.first_started]
+    }
+
+    pub fn straggler(&self) -> Option<Straggler> {
+        Straggler::among(&self.finishes)
     }
 
     fn link_speed(&self) -> f64 {

@@ -17,6 +17,8 @@ pub struct Plot {
     axes: String,
     /// By class: all its boxes as one path, which keeps thousands of them light.
     boxes: BTreeMap<String, String>,
+    /// By class too, in the units of the data.
+    cells: BTreeMap<String, String>,
     above: String,
 }
 
@@ -24,7 +26,16 @@ impl Plot {
     pub fn new([width, height]: [f64; 2], x: Range<f64>, y: Range<f64>) -> Plot {
         let wide = |it: Range<f64>| if it.start == it.end { it.start..it.start + 1.0 } else { it };
         let (axes, above) = (String::new(), String::new());
-        Plot { width, height, x: wide(x), y: wide(y), axes, boxes: BTreeMap::new(), above }
+        Plot {
+            width,
+            height,
+            x: wide(x),
+            y: wide(y),
+            axes,
+            boxes: BTreeMap::new(),
+            cells: BTreeMap::new(),
+            above,
+        }
     }
 
     fn across(&self, x: f64) -> f64 {
@@ -63,6 +74,11 @@ impl Plot {
         *self.boxes.entry(class.to_owned()).or_default() += &outline;
     }
 
+    /// Fills `count` whole cells of a row, in a third of the text that a box takes.
+    pub fn cells(&mut self, class: &str, [column, row]: [f64; 2], count: usize) {
+        *self.cells.entry(class.to_owned()).or_default() += &format!("M{column} {row}h{count}");
+    }
+
     /// A level for each column from 0 on, joined where they are neighbours.
     pub fn levels(&mut self, class: &str, levels: impl IntoIterator<Item = Option<f64>>) {
         let (mut path, mut is_joined) = (String::new(), false);
@@ -93,9 +109,17 @@ impl Plot {
         let Plot { width, height, axes, above, .. } = &self;
         let boxes: String =
             self.boxes.iter().map(|(class, path)| format!("<path class='{class}' d='{path}'/>")).collect();
+        let (left, top) = (self.across(0.0), self.down(0.5));
+        let (wide, high) = (self.across(1.0) - left, self.down(1.0) - self.down(0.0));
+        let cell = |(class, path)| {
+            format!(
+                "<path class='{class} cells' transform='matrix({wide:.3} 0 0 {high:.3} {left} {top:.1})' d='{path}'/>"
+            )
+        };
+        let cells: String = self.cells.iter().map(cell).collect();
         format!(
             "<div class='chart'><svg viewBox='0 0 {width} {height}' role='img' aria-label='{name}'>\
-             {axes}{boxes}{above}</svg></div>"
+             {axes}{cells}{boxes}{above}</svg></div>"
         )
     }
 }
