@@ -99,6 +99,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
+| [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
 | [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
 | [bugs-found](bugs-found.md) | Which bugs did the tests find, and how were they cured? |

@@ -254,6 +254,22 @@ It also held runs to promises that docs/guarantees.md does not make; simulator.m
 looked like a restart whose clock is behind. One that knows that it was paused now gives way. That leaves a pause too
 short to notice, or a cut. Both cases needed an order of starts that is no wall clock: [succession.md](succession.md).
 
+### Of 900,864 seeds
+
+Each has a staged test, in `scale/overlaps.rs` or `commit/log.rs`, which failed before its cure and needs no seed.
+
+| seed | what showed | cause | cure |
+|---|---|---|---|
+| feud 50039231 | A restarted rank 0 never joined. | A process with a fast clock called the roll and died. Only then did the old log begin the epoch of an earlier one, which took the seat back. The seat forgot the greater name, but the links' roster did not: posts accepted the next process, and every link refused it. | The seat keeps that claim and refuses lesser names, and orphans announce it. |
+| hostile 50093362 | `raft` panicked. | A forged append named a term below that of the committed entry, and `raft` searched back for it into the compacted log. | It is refused first. |
+| aftershock 50079631, 50096732 | A rank heard of a death after over 1 s. | It began the epoch late, and only then started the 400 ms of grace for its replaced parent. | It asks the voters for outcomes as soon as the parent is replaced. |
+
+**Refusing lesser names was half of the first cure.** It passed the staged scene with a seed on another host. Where rank 0 is the only seed nobody hears its claim, so nobody can refuse it,
+and the scene still hung. No seed had shown that.
+
+**Others like the panic.** No unit test had a log long enough to be compacted. A property test now sends such a follower, and a leader, runs of messages of every kind with numbers near its own.
+It found this panic in its 18th case, and no other in 50,000 (`PROPTEST_CASES`).
+
 ## I/O errors that pass
 
 **Three losses of committed data**, found by the outside check once it failed reads and syncs *while a store was being opened*

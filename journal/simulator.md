@@ -9,6 +9,7 @@ cargo xtask sim --seeds 100000              # names each seed that breaks a prom
 cargo xtask sim --replay 448 [--frames]     # prints that run
 cargo xtask sim --seeds 8 --ranks 2048
 cargo xtask sim --seeds 200 --many-buckets      # --many-lots in the runs below
+cargo xtask sim --seeds 30 --beyond-budget
 cargo xtask sim --hosts 1000 --writes 20000
 ```
 
@@ -41,13 +42,17 @@ first storm to show it was seed 220 at 29f9bd6, and 4,306 a few commits later. H
 **Budgets go below the legal least**, down to 128 KiB, so that a few thousand writes need several sweeps and passes.
 Each run of many seeds prints how many jobs really took those paths.
 
+**Legal budgets with large inputs are on request**, since a round of millions of writes costs a second. `--beyond-budget` has 2 to 4 ranks with the least legal budget, and
+by turns inputs of half that budget, of twice it, and a few writes into an array of 1,000 budgets. It sets only sizes. One test, `jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange`,
+says which mechanisms they reach. For that array the reference became sparse, and of a block over 2^24 values the judge reads the touched ones and their neighbours.
+
 **Thousands of lots are on request.** Staging takes another path when a pass has over 2,048 lots, and none of 2,000 ordinary seeds has so
 many. Giving them to a share of those would have changed their runs, and costs seconds a seed. So `--many-lots` has 36 to 64 ranks,
 blocks far beyond the budget, quick hardware and any weather, and aims most faults at a bulk frame anywhere in a round.
 In `--seeds 200 --many-lots` at 7f5d05a, a counter added for the purpose saw 159 jobs stage in bundles, 104,189 times in all, and 23 of those
 jobs also had rounds of several passes. There were 374 faults, 4,128 commits and 858 refusals, and no wrong answer. Seeds 94 and 97 were called *spinning*
-while they committed round after round: the allowance of steps was made for rounds with few lots. Such a job now earns steps
-with each commit; one that stops committing has the same allowance as any other. Staging has been rewritten since. At fd57544 the same counter saw
+while they committed round after round: the allowance of steps was made for rounds with few lots. Every job now
+[makes up for steps by committing](simulator-limits.md). Staging has been rewritten since. At fd57544 the same counter saw
 bundles in 27 of the first 40 such seeds, all of the first 8 among them, and in none of 2,000 ordinary ones. `--seeds 60 --many-lots` passed.
 
 **A wrong guess:** that the bugs would be in the exchange or in the rule for taking over the log. No judged run gave a
@@ -182,8 +187,8 @@ At ee975bb, `--seeds 100000` passed all seeds: [chaos.md](chaos.md) has the coun
 At f7f125f, with the tightened judge, `cargo xtask sim --seeds 100000` passed all seeds in one run: 395,183 faults,
 4.1 million commits and 842,214 refusals. 13,271 seeds were hostile or went beyond the promises, and so were not fully judged.
 
-At 021790c, with assertions, 100,096 new seeds from 50000000 of each of the nine weathers: **17 of the 900,864 failed, and they are open.** None gave a wrong answer or lost a commit.
-Mild, storm, disaster, blight and partition passed all. [The messages](../docs/results/simulator-021790c-failures.txt) are kept, and `--weather W --replay SEED` shows each.
+At 021790c, with assertions, 100,096 new seeds from 50000000 of each of the nine weathers: **17 of the 900,864 failed.** None gave a wrong answer or lost a commit.
+Mild, storm, disaster, blight and partition passed all. [The messages](../docs/results/simulator-021790c-failures.txt) are kept, and at that commit `--weather W --replay SEED` shows each.
 
 | weather | failure | seeds |
 |---|---|---|
@@ -194,7 +199,5 @@ Mild, storm, disaster, blight and partition passed all. [The messages](../docs/r
 | feud | a restarted rank 0 stays founding, and the others find it unreachable | 50039231 |
 | hostile | a panic in raft's `handle_append_entries`: "term(2) must be valid" | 50093362 |
 
-At d51053e, 15 of them still fail, 50066759 passes, and 50009365 did not end within 40 s. Two batches of 391 aftershock seeds ran out of their 200 s with no failure, and passed when split over more machines.
-
-After the cure for [wide sums](exact-sums.md#wide-sums-at-the-aggregator), 15 fail: 50014479 and 50066759 pass, which may be chance. In three of the spinning jobs, looked at more closely, all ranks are on one host with the least budget,
-and rounds commit until the simulator's steps run out. So rounds take too many turns, and nothing hangs. In 50036074, with the same budget, an earlier round took over a second, so a slow round is the suspect there too.
+Two of them passed at later commits, by chance. The other 15 had five causes. Three were [bugs](bugs-found.md#of-900864-seeds), and two were
+[faults of the simulator's own limits](simulator-limits.md).
