@@ -267,6 +267,8 @@ mod catching_up;
 #[cfg(test)]
 mod overlaps;
 #[cfg(test)]
+mod pauses;
+#[cfg(test)]
 mod scenes;
 #[cfg(test)]
 mod slow_disks;
