@@ -4,7 +4,7 @@
 //! We look for the lowest *level*, a multiple of the fair share, at which what is shed fits the room left.
 //!
 //! Entries travel a sweep at a time, so a link that is even only over the whole round is flooded in one sweep and idle in
-//! another. Each *phase*, which is one or more sweeps, is therefore shed and dealt in the same proportions.
+//! another. An owner therefore sheds the same part of each sweep, and takers are dealt ranges in several *laps* over the sweeps.
 
 use super::loads::{Load, Loads};
 use super::stretch::{Sliver, Stretches};
@@ -29,10 +29,10 @@ const LIKE_KIND: f64 = 1.4;
 /// If everything moved and nothing merged, the traffic would only double.
 const HIGHEST_LEVEL: f64 = 3.0;
 const BISECTIONS: usize = 10;
-/// A taker is dealt a range in each phase, and every rank must hold them all.
-const MOST_PHASES: u64 = 8;
-/// A taker's load is split by phase only into parts of at least so many of the smallest pieces.
-const PHASE_PIECES: f64 = 2.0;
+/// A taker is dealt a range in each lap, and every rank must hold them all.
+const MOST_LAPS: usize = 8;
+/// A taker's load is split into laps only into parts of at least so many of the smallest pieces.
+const LAP_PIECES: f64 = 2.0;
 
 /// The ranges to move, in order.
 pub(super) fn moves(
@@ -226,38 +226,38 @@ impl<'a> Planner<'a> {
         all.portions.chunk_by(|a, b| kind(a) == kind(b)).map(part).collect()
     }
 
-    /// Gives the portions to the takers in proportion to their room, one phase at a time.
+    /// Gives the portions to the takers in proportion to their room, in the order of the sweeps.
     fn deal(&self, draft: Draft, layout: &Layout, sweep_cells: u64) -> Vec<HotRange> {
         let (mut cell_room, mut moves) = (vec![layout.largest_block(); layout.ranks()], Vec::new());
         let smallest = smallest_piece(&self.loads);
         let mut handovers = draft.within_hosts;
         let pieces =
-            draft.across_hosts.shed() / draft.across_hosts.takers.len() as f64 / (PHASE_PIECES * smallest);
-        let phase_cells = phase_cells(layout, sweep_cells, pieces as u64);
+            draft.across_hosts.shed() / draft.across_hosts.takers.len() as f64 / (LAP_PIECES * smallest);
+        let sweeps = layout.largest_block().div_ceil(sweep_cells).max(1);
+        let laps = (pieces as usize).clamp(1, MOST_LAPS).min(sweeps as usize);
         handovers.extend(self.by_kind(draft.across_hosts));
         for handover in handovers {
-            let (shed, room) = (handover.shed(), handover.room());
-            for queue in self.slivers(handover.portions, layout, phase_cells) {
-                let share = entries(&queue) / shed;
-                let takers = handover.takers.iter().map(|&(merger, room)| (merger, room * share));
-                deal_out(queue, (takers, room * share), smallest * share, &mut cell_room, &mut moves);
-            }
+            let (room, part) = (handover.room(), 1.0 / laps as f64);
+            let lap = handover.takers.iter().map(|&(merger, room)| (merger, room * part));
+            let takers = std::iter::repeat_n(lap, laps).flatten();
+            let queue = self.slivers(handover.portions, layout, sweep_cells);
+            deal_out(queue, (takers, room), smallest * part, &mut cell_room, &mut moves);
         }
         joined(moves)
     }
 
-    /// The cells of `portions`, by phase and in order, with their owners. A portion is the same part of each phase of its
+    /// The cells of `portions`, by sweep and in order, with their owners. A portion is the same part of each sweep of its
     /// stretch, so what the owner keeps is spread over the round as well.
-    fn slivers(&self, mut portions: Vec<Portion>, layout: &Layout, phase_cells: u64) -> Vec<Queue> {
+    fn slivers(&self, mut portions: Vec<Portion>, layout: &Layout, sweep_cells: u64) -> Queue {
         portions.sort_by_key(|portion| portion.stretch);
-        let mut phases = BTreeMap::<u64, Queue>::new();
+        let mut sweeps = BTreeMap::<u64, Queue>::new();
         for Portion { stretch, from, to } in portions {
             let stretch = &self.cut.stretches[stretch];
             let first = layout.block(stretch.owner.index()).start;
-            let phase = |sliver: &Sliver| (sliver.start - first) / phase_cells;
+            let sweep = |sliver: &Sliver| (sliver.start - first) / sweep_cells;
             let slivers: Vec<_> =
-                self.cut.slivers(stretch).flat_map(|it| cut_at_phases(it, first, phase_cells)).collect();
-            for slivers in slivers.chunk_by(|a, b| phase(a) == phase(b)) {
+                self.cut.slivers(stretch).flat_map(|it| cut_at_sweeps(it, first, sweep_cells)).collect();
+            for slivers in slivers.chunk_by(|a, b| sweep(a) == sweep(b)) {
                 let share = slivers.iter().map(|sliver| sliver.entries).sum::<f64>() / stretch.entries;
                 let mut before = 0.0;
                 for sliver in slivers {
@@ -265,8 +265,8 @@ impl<'a> Planner<'a> {
                     let cell_at = |entries: f64| sliver.start + cells_for(sliver, entries * share - before);
                     let (start, end) = (cell_at(from), cell_at(to));
                     if start < end {
-                        phases
-                            .entry(phase(sliver))
+                        sweeps
+                            .entry(sweep(sliver))
                             .or_default()
                             .push_back((stretch.owner, sliver.part(start..end)));
                     }
@@ -274,11 +274,11 @@ impl<'a> Planner<'a> {
                 }
             }
         }
-        phases.into_values().collect()
+        sweeps.into_values().flatten().collect()
     }
 }
 
-/// Slivers in the order of their cells, with their owners.
+/// Slivers in the order of their sweeps, with their owners.
 type Queue = VecDeque<(Rank, Sliver)>;
 
 fn entries(queue: &Queue) -> f64 {
@@ -315,16 +315,10 @@ fn deal_out(
     }
 }
 
-/// The cells of a block in a phase: one sweep, or as many as it takes to give no taker more than so many `pieces`.
-fn phase_cells(layout: &Layout, sweep_cells: u64, pieces: u64) -> u64 {
-    let sweeps = layout.largest_block().div_ceil(sweep_cells).max(1);
-    sweeps.div_ceil(pieces.clamp(1, MOST_PHASES)).saturating_mul(sweep_cells)
-}
-
-/// Cuts a sliver of the block that begins at `first` wherever a phase ends.
-fn cut_at_phases(sliver: Sliver, first: u64, phase_cells: u64) -> impl Iterator<Item = Sliver> {
+/// Cuts a sliver of the block that begins at `first` wherever a sweep ends.
+fn cut_at_sweeps(sliver: Sliver, first: u64, sweep_cells: u64) -> impl Iterator<Item = Sliver> {
     let end =
-        move |start: u64| sliver.end.min(start.saturating_add(phase_cells - (start - first) % phase_cells));
+        move |start: u64| sliver.end.min(start.saturating_add(sweep_cells - (start - first) % sweep_cells));
     std::iter::successors(Some(sliver.start), move |&start| Some(end(start)))
         .take_while(move |&start| start < sliver.end)
         .map(move |start| sliver.part(start..end(start)))
