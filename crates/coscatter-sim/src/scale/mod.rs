@@ -110,11 +110,17 @@ impl Trial {
         Ok(trial)
     }
 
-    /// How long a round of this `shape` takes in a job like `scenario`'s, but with no faults and no planted bug.
+    /// How long a round of this `shape` takes in a job like `scenario`'s, but with no faults.
+    ///
+    /// That job has the same bugs, planted or not. An empty round goes first, or a slow start would excuse a slow restart.
     pub(crate) fn time_undisturbed(scenario: &Scenario, shape: Shape) -> Result<Duration> {
         let habits = Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() };
-        let mut trial = Trial::start(Scenario { habits, planted: None, ..scenario.clone() })?;
-        trial.job.judge.prescribe(Round(1), shape);
+        let mut trial = Trial::start(Scenario { habits, ..scenario.clone() })?;
+        let no_writes = (0..scenario.size() as u32).map(|rank| (Rank(rank), 0)).collect();
+        trial.job.judge.prescribe(Round(1), shape.with_counts(no_writes));
+        trial.job.judge.prescribe(Round(2), shape);
+        let empty = trial.call();
+        trial.commit(empty)?;
         let (start, round) = (trial.now(), trial.call());
         trial.commit(round)?;
         Ok(trial.now() - start)
