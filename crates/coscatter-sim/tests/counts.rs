@@ -90,13 +90,19 @@ fn links_are_even(counts: &Counts) -> bool {
     most <= 1.15 * mean || most - mean <= MILLISECOND_BYTES
 }
 
+/// Only rounds with fewer writes a rank than this have that excuse.
+const FEW_WRITES: usize = 4000;
+
 /// Each round's hot spot is somewhere new. It comes after a round that needed no plan, or straight after another.
 fn jumps_are_caught(job: &mut Job, sizes: &[(usize, u64)]) {
     let rounds_before = [Some(Pattern::Halo), None, Some(Pattern::Calm)].into_iter().cycle();
     for ((nth, &(writes, block_cells)), before) in (0..).zip(sizes).zip(rounds_before) {
         before.map(|pattern| job.round(pattern, 10, block_cells));
         let counts = job.round(Pattern::Storm((11 + 37 * nth) % 100), writes, block_cells);
-        assert!(links_are_even(&counts), "{counts}");
+        assert!(
+            if writes < FEW_WRITES { links_are_even(&counts) } else { counts.skew() <= 1.15 },
+            "{counts}"
+        );
     }
 }
 
@@ -113,6 +119,7 @@ fn costs_follow_what_moves((hosts, ranks_each): (usize, usize), storms: &[(usize
 
 #[test]
 fn costs_follow_what_moves_at_64_hosts() {
+    costs_follow_what_moves((64, 2), &[(4000, 2000), (10_000, 4000), (40_000, 16_000)]);
     costs_follow_what_moves((64, 2), &[(2000, 1000), (4000, 2000), (10_000, 4000), (40_000, 16_000)]);
 }
 
