@@ -113,19 +113,20 @@ impl Input for Fickle {
 #[test]
 fn an_input_that_changes_between_passes_is_bad_input_or_counts_as_one_of_its_states() {
     let aims: [fn(u64, u64) -> u64; 3] = [USUAL.aim, |_, random| random % 3000, |_, _| 599_999];
-    let sizes: [fn(u32) -> u64; 2] = [|_| 100_000, |_| 270_000];
-    let mut refused = 0;
-    for seed in 0..36 {
+    // The last takes one pass.
+    let sizes: [fn(u32) -> u64; 3] = [|_| 100_000, |_| 270_000, |_| 20_000];
+    let mut refused = [0, 0];
+    for (seed, has_ones) in (0..54).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (writes, aim) = (sizes[seed / 18], aims[seed % 3]);
         let job =
             Job { ranks: 4, writes, aim, cells: 600_000, moves: seed % 2 == 0, seed: seed as u64, ..USUAL };
         let other = Job { aim: aims[seed / 3 % 3], binades: 0, seed: 99, ..job };
-        // Whichever state each write is read in, it adds 1.
-        let ones = |Held(cells, values): Held| Held(cells, vec![1.0; values.len()]);
+        // A write of 1 adds the same in whichever state it is read. Other values change with their cells.
+        let ones = |it: Held| if has_ones { Held(it.0, vec![1.0; it.1.len()]) } else { it };
         let fickle = |rank| Fickle([job, other].map(|it| ones(it.input(rank))), 5 + seed % 7, Cell::new(0));
         let mut running = Running::new(job, job.workspaces(), |rank| Box::new(fickle(rank)));
         match running.settle(&mut |_, _| {}) {
-            Err(Trouble::BadInput(BadInput::Changed)) => refused += 1,
+            Err(Trouble::BadInput(BadInput::Changed)) => refused[usize::from(has_ones)] += 1,
             other => {
                 other.unwrap();
                 assert!(running.is_done(), "{job:?}");
@@ -134,11 +135,13 @@ fn an_input_that_changes_between_passes_is_bad_input_or_counts_as_one_of_its_sta
                     let sum: f64 = block.touched::<f64>(0).map(|(_, value)| value).sum();
                     (total + sum, balance.wrapping_add(term))
                 });
-                assert_eq!((total, balance), (4.0 * writes(0) as f64, 0), "{job:?}");
+                assert_eq!(balance, 0, "{job:?}");
+                assert!(!has_ones || total == 4.0 * writes(0) as f64, "{total} in {job:?}");
             }
         }
     }
-    assert!(refused > 18, "{refused}");
+    // With six seeds, the two states of ones are the same. Some that do differ must have gone through too.
+    assert!(refused.iter().all(|count| (19..48).contains(count)), "{refused:?}");
 }
 
 /// An input that turns into another for good, once the flag is set.
