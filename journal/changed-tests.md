@@ -100,3 +100,40 @@ Of the job's other 32 steps, one sent 38% more than at 6707c7e, and the rest at 
 **Seed 6000733, promise J: joins timed out after 2.9 to 3.2 s, not 1.5 s**, when 17 ranks restarted at once. `World::join` starts the timeout only after it has opened the
 store, as it did at 6707c7e. With that scene alone, two such restarts were late by 0.14 and 0.32 s then, and by 0.33 and 0.69 s now. So opening is probably what took the time: it now
 reads every file's header first. It was not timed by itself. The timeout now counts from the call, and the seed passes, under less load. Opening itself still can't be cut short.
+
+## A third review: the simulator's limits, and five other tests
+
+**Decision.** A second reader, who wrote none of the changes, held each against the contract of 6707c7e and the test as it was. Three had become
+laxer than they needed to be, and are tightened. The others stand.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| The limit on steps (30db247) | Yes: it called long, sound jobs spinning. | Yes on all that was planted, and twice as soon. It can allow more only after 5 million values have committed, and then two steps for each. |
+| Promise 9's bound (9cb2c38) | Yes, under a budget that no user can set. | With a legal budget, yes. With another, **no:** it timed the first round of a new job, so a process that is slow to start excused its own slow restart. The planted bug hid that, since it was switched off in that job, as no real bug is. Now it stays on, and an empty round goes first. The six seeds still pass. |
+| The twin's scene (75caa95) | Yes: it demanded news that a hang-up may lose, and promise 11 allows the twin to stop. | Yes. The assertions are the same, with 24 seeds for one. |
+| Count 4 (10d8b00) | For tiny rounds. | **No:** it allowed up to 1.52 times the mean at sizes that had met 1.15, and the first series at 64 hosts was gone. From 4,000 writes on, 1.15 is asserted again, and both series run. 10,000 writes on 1,000 hosts miss either form. |
+| The accumulators' claim (b70c4eb) | 320 fitted the old digits. No document promises it. | Stricter than 7ea0898 left it. Against the first test, 12 bytes are accounted for, and the other operations went from 320 to 9. A drained table's size stays unchecked, but the budget across rounds has a test. |
+| An input that changes (0ddeeea) | Yes: it demanded that such a round finish, and let it double and drop writes. | **No:** values no longer changed, and 32 of its 36 jobs were refused. Four have two equal states, so no changed input was seen to finish. The old values are back beside the ones, with a size of one pass, and some changed inputs must finish. |
+| Lent spans (5a03cd5) | It counted notes that are gone. | Yes. It bounds bytes at every reader, where the old one counted at one merger, and it fails without the window. |
+
+The reader's own bugs, planted so that the second job had them too. Each cell is the number of seeds that caught it, from seed 0 on.
+
+| bug | seeds | old check | as replaced | now |
+|---|---|--:|--:|--:|
+| Ranks echo stale messages for ever, and rounds stop. | 6, mild | 6 | 6 | the same check |
+| The same, while rounds go on. | 8, mild | 3 | 3 | the same check |
+| A rank that wakes from a pause does no work on rounds for 5.1 s. | 120, single | 45 | 45 | 45 |
+| Survivors do none for 5.1 s after a founding. | 120, single | 92 | 92 | 92 |
+| A new process does none for 5.1 s. | 120, single | 97 | **62** | 97 |
+
+In the last three rows, the old check and the present one fail the same seeds. A bug that slows *every* round is still excused under an illegal budget, and only there.
+
+### Where the contract is weaker than at 4922cfc
+
+| promise | what it now allows |
+|---|---|
+| 15 (79a4465) | A plain copy for Python's `local` lies outside the bound, though the program wrote nothing: under 2 MiB for each result held, or whole blocks if it holds over 70 or the system refuses a file in memory. So do the pages that it writes to. |
+| 13 (cce0d5c) | A program without a name does not resume even its own store, unless it is given one. Nothing is lost. |
+| 3 (79a4465) | After `np.add.at`, that object's `local` differs from the round's values. It did before too, but the words did not allow it. |
+
+Promise 13's new sentence on refused jobs covers only stores that have a history. Everything else is as strong or stronger.

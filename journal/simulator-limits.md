@@ -35,7 +35,8 @@ In the six jobs the fault was soon over: a restarted rank had joined within 0.2 
 under 4 KiB of credit and a latency of 2 ms. No user can set that budget, which is a 64th of the least.
 
 The outside check allows a round its bytes at the link's rate. Here credit sets the pace, and a formula for that would have to follow every change to the exchange. So the time
-is measured, and only when the 5 s have run out: a second job, with the same hardware, no faults and no planted bug, runs a round of the same shape and counts of writes.
+is measured, and only when the 5 s have run out: a second job, with the same hardware and no faults, runs an empty round and then one of the same shape and counts of writes.
+Only that one is timed, or [a slow start would excuse a slow restart](changed-tests.md#a-third-review-the-simulators-limits-and-five-other-tests).
 A bug that slows every round would stretch that allowance too, which is one reason why legal budgets get none.
 
 `Bug::LateRecovery` keeps a process out of rounds for 5.1 s after its start. Of the first 300 seeds of `--weather single`, the old check caught it in 239, and the new one in the same 239.
