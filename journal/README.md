@@ -88,6 +88,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [launcher](launcher.md) | How does a job leave nothing behind? |
 | [bindings](bindings.md) | How do four languages offer one contract? |
 | [callers-process](callers-process.md) | What may the program around the library do, and why had no check tried it? |
+| [address-space](address-space.md) | How does a rank with no address space left still say so? |
 | [observing](observing.md) | How does a user learn whom a job waits for? |
 | [the last host](the-last-host.md) | Which host finished last, and did its cores or its link hold it? |
 | [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |

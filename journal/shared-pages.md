@@ -44,7 +44,7 @@ A dial to a rank of the same host used to fall back on TCP whenever the local so
 ## Limits
 
 - A rank needs address space for all pools of its host: 3 GiB for 32 ranks at the default budget. That is tried when the
-  roster comes, so `ulimit -v` or a huge budget fails the join, with an error that names the setting.
+  roster comes, so `ulimit -v` or a huge budget fails the join, with an error that names the setting, [on every rank](address-space.md).
 - With `vm.overcommit_memory = 2` the kernel charges a file's page at its first touch, and refuses by SIGBUS. So there the pool
   is allocated at the start and never given back. That setting holds for a whole machine, and this path has not been run.
 - Pools are in 4 KiB pages unless `shmem_enabled` says otherwise, and each reader takes its own faults. So a new link keeps the old mapping.

@@ -3,6 +3,7 @@
 use super::element::Element;
 use super::run::Run;
 use super::writes::Writes;
+use crate::model::Allowance;
 use crate::model::cpu::prefetch;
 use crate::model::memory::{Buffer, Freed};
 use bytemuck::Pod;
@@ -61,5 +62,8 @@ pub(super) fn table<T: Pod>(len: usize) -> Result<Buffer<T>, NoMemory> {
 
 /// A few zeros, on the heap.
 pub(super) fn zeroed<T: Pod>(len: usize) -> Result<Vec<T>, NoMemory> {
-    bytemuck::allocation::try_zeroed_vec(len).map_err(|()| NoMemory(len * size_of::<T>()))
+    let bytes = len * size_of::<T>();
+    Allowance::take(bytes)
+        .and_then(|()| bytemuck::allocation::try_zeroed_vec(len).ok())
+        .ok_or(NoMemory(bytes))
 }

@@ -22,7 +22,7 @@ const MAX_CLAIMS_GAP: Duration = Duration::from_millis(1200);
 const REMINDER_GAP: Duration = Duration::from_secs(3);
 /// How long a survivor's word that a rank is away is passed on. It says it again while it holds.
 const AWAY_LIFE: Duration = Duration::from_secs(3);
-/// How long a rank that has seen settings differ stays, to tell the others.
+/// How long a rank that knows why the job can't begin stays, to tell the others.
 const LINGER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ enum Post {
     Taken(Claim, Stamp),
     Waiting(Vec<Rank>),
     Refused(Stop),
+    /// To the seeds, in place of a hello: the sender cannot join.
+    Withdrawn(Stop),
 }
 
 /// How much a rank has to announce.
@@ -88,6 +90,8 @@ pub(super) struct Directory {
     is_superseded: bool,
     /// Why the job can't begin, and when to stop saying so.
     refusal: Option<(Stop, Time)>,
+    /// This rank is the reason.
+    pub has_withdrawn: bool,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -116,6 +120,7 @@ impl Directory {
             name_to_pass: None,
             is_superseded: false,
             refusal: None,
+            has_withdrawn: false,
             out: VecDeque::new(),
         }
     }
@@ -127,6 +132,19 @@ impl Directory {
     pub fn rename(&mut self, name: Incarnation) {
         self.own.rename(name);
         (self.changed, self.hello_at) = (true, Some(Time::ZERO));
+    }
+
+    /// Tells the seeds, who tell all that greet them, and then has this rank stop.
+    pub fn withdraw(&mut self, now: Time, stop: Stop) {
+        self.refuse_all(now, stop);
+        (self.has_withdrawn, self.hello_at) = (true, Some(now));
+    }
+
+    /// Stays until every rank has greeted the seeds again, which in a large job takes a millisecond a rank.
+    fn refuse_all(&mut self, now: Time, stop: Stop) {
+        let others = self.card().terms.size - 1;
+        let linger = if others == 0 { Duration::ZERO } else { LINGER + Duration::from_millis(2) * others };
+        self.refusal.get_or_insert((stop, now + linger));
     }
 
     /// Takes in a roster's claims, and says whether each holds its seat.
@@ -319,6 +337,7 @@ impl Directory {
             }
             Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
             Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
+            Ok(Post::Withdrawn(stop)) if !joined => self.refuse_all(now, stop),
             _ => {}
         }
     }
@@ -340,7 +359,7 @@ impl Directory {
         if let Some([its, jobs]) = card.terms.difference(&self.card().terms) {
             let stop = Stop::Disagreement { rank: card.rank, its, jobs };
             if !joined {
-                self.refusal.get_or_insert((stop.clone(), now + LINGER));
+                self.refuse_all(now, stop.clone());
             }
             refusal = Some(stop);
         }
@@ -435,8 +454,12 @@ impl Directory {
         };
         // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
         let impatient = away.is_none() && self.gap > 30 * FIRST_GAP;
-        let hello =
-            Post::Hello { claim: self.own.claim(now), others, impatient, away: away.unwrap_or_default() };
+        let hello = match &self.refusal {
+            Some((stop, _)) if self.has_withdrawn => Post::Withdrawn(stop.clone()),
+            _ => {
+                Post::Hello { claim: self.own.claim(now), others, impatient, away: away.unwrap_or_default() }
+            }
+        };
         self.owes_hello = false;
         for to in self.seeds.clone().into_iter().chain(founder) {
             self.post(to, &hello);

@@ -213,6 +213,12 @@ impl Commit {
         self.serving().into_iter().for_each(|council| council.propose(Outcome::Closed));
     }
 
+    /// This rank cannot join. It takes no further step in any recovery, so no epoch begins that would only lose it.
+    pub fn withdraw(&mut self, now: Time, cause: String) {
+        debug_assert!(self.council.is_none());
+        self.directory.withdraw(now, Stop::CannotJoin { rank: self.settings.rank, cause });
+    }
+
     pub fn post(&mut self, mail: &Mail, bytes: &[u8]) {
         self.directory.handle(mail.now, bytes, self.council.as_ref().map(|council| || council.missed(mail)));
     }

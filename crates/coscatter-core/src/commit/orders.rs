@@ -92,7 +92,7 @@ impl Commit {
     }
 
     fn obey(&mut self, mail: &mut Mail, order: Order) {
-        let Some(attempt) = &mut self.attempt else { return };
+        let Some(attempt) = self.attempt.as_mut().filter(|_| !self.directory.has_withdrawn) else { return };
         attempt.pass_on(mail, &order);
         match order {
             Order::RollCall(_) => self.out.push_back(Output::Testify),

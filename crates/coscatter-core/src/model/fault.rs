@@ -32,8 +32,11 @@ pub enum Fault {
     /// A rank could not store its block or a copy.
     #[error("rank {rank} could not write to its store: {error}; free or mend the disk and retry")]
     Disk { rank: Rank, error: String },
-    /// A rank could not allocate its block.
-    #[error("rank {rank} cannot allocate {bytes} bytes for its block; use fewer cells or more ranks")]
+    /// A rank has no memory or address space for its block, or for the round's work.
+    #[error(
+        "rank {rank} is out of memory or address space, and cannot allocate {bytes} bytes; \
+         use fewer cells, more ranks or a lower COSCATTER_BUDGET, or raise ulimit -v"
+    )]
     OutOfMemory { rank: Rank, bytes: u64 },
     /// What was sent is not what was merged, or a message made no sense.
     #[error("rank {rank} found the round's data inconsistent ({what}); retry, and report this as a bug")]

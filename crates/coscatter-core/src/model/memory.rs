@@ -3,6 +3,7 @@
 //! Only this module and `region` call `madvise`, and only on what they have mapped themselves. The heap is the
 //! program's: advice there outlives the allocation, and an MPI library may have registered its pages.
 
+use super::Allowance;
 use super::fork::SetOnce;
 use super::memory_file::MemoryFile;
 use bytemuck::Pod;
@@ -47,6 +48,7 @@ impl<T: Pod> Mapping<T> {
             return Some(Mapping::default());
         }
         let (bytes, access) = (len.checked_mul(size_of::<T>())?, ProtFlags::READ | ProtFlags::WRITE);
+        Allowance::take(bytes)?;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start = unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, access, MapFlags::PRIVATE) }.ok()?;
         Some(Mapping { start: NonNull::new(start.cast())?, len, file: SetOnce::default() })
@@ -160,6 +162,7 @@ impl<T: Pod> Buffer<T> {
             Freed::GoesToKernel => 32 << 10,
         };
         if len.saturating_mul(size_of::<T>()) < mapped_from_bytes {
+            Allowance::take(len * size_of::<T>())?;
             return bytemuck::allocation::try_zeroed_vec(len).ok().map(Buffer::Heap);
         }
         let mut mapping = Mapping::zeroed(len)?;

@@ -1,5 +1,6 @@
 //! The words that every other module shares. Nothing here has behaviour over time.
 
+mod allowance;
 pub mod codec;
 pub mod cpu;
 mod disk;
@@ -20,6 +21,7 @@ mod straggler;
 mod timeline;
 mod writes;
 
+pub use allowance::Allowance;
 pub use codec::Malformed;
 pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest};
 pub use fault::{BadInput, Fault, Field, name_ranks};

@@ -164,6 +164,11 @@ impl Terms {
         self.share(1) / 2
     }
 
+    /// The address space that must be free for a quantum of work, for what it allocates infallibly: partition buffers and scratch space.
+    pub fn turn_bytes(&self) -> usize {
+        self.partition_bytes() + self.share(SLACK) / 3
+    }
+
     /// Room for accumulators, when blocks hold up to `block_values` values.
     ///
     /// Their two blocks of the bound also pay for what blocks take beyond 8 bytes a value: 2% for the record of what was

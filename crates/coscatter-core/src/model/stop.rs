@@ -20,4 +20,7 @@ pub enum Stop {
          bring them back, or start afresh on empty stores"
     )]
     LogLost { round: Round, voters: Vec<u32> },
+    /// The system denies a rank something that it needs in order to join, so the job cannot begin.
+    #[error("rank {rank} cannot join: {cause}")]
+    CannotJoin { rank: Rank, cause: String },
 }

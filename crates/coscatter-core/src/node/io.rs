@@ -51,6 +51,10 @@ pub enum Event {
     Post(Bytes),
     /// The store answered.
     Disk(DiskReply),
+    /// This process cannot have so many more bytes. If the next [`work`](super::Node::work) is on a scatter, that round fails.
+    OutOfMemory(usize),
+    /// This rank, which has begun no epoch, lacks something that it needs. It tells the others who are joining, and stops.
+    CannotJoin(String),
     /// The caller asked for something.
     Request(Request),
 }

@@ -54,6 +54,8 @@ pub struct Node {
     warned: (Round, Duration),
     /// When a cause for a warning was last looked for.
     looked_at: Time,
+    /// See [`Event::OutOfMemory`].
+    denied_bytes: Option<usize>,
     stopped: bool,
     out: VecDeque<Action>,
 }
@@ -87,6 +89,7 @@ impl Node {
             had_state,
             warned: Default::default(),
             looked_at: Time::ZERO,
+            denied_bytes: None,
             stopped: false,
             out: VecDeque::new(),
         }
@@ -127,6 +130,8 @@ impl Node {
                 self.results.sealed(&mut self.mail, id, &result);
                 self.with_round(|round, parts| round.sealed(parts, id, result));
             }
+            Event::OutOfMemory(bytes) => self.denied_bytes = Some(bytes),
+            Event::CannotJoin(cause) => self.commit.withdraw(self.mail.now, cause),
             Event::Request(request) => self.request(request),
         }
         self.hear_commit();
@@ -280,6 +285,9 @@ impl Node {
         if !is_livelocked && !is_late {
             self.start_call();
         }
+        if let Some(bytes) = self.denied_bytes.take() {
+            self.with_round(|round, parts| round.run_out_of_memory(parts, bytes));
+        }
         let busy = self.with_round(Current::work) || is_livelocked || self.settings.has(Bug::BusyWait);
         for _ in 0..self.mail.own.len() {
             let message = self.mail.own.pop_front().unwrap_or_default();
@@ -318,8 +326,8 @@ impl Node {
             return;
         };
         if self.results.has_caught_up() {
-            let call = open.call.take();
-            self.with_round(|round, parts| round.start(parts, call));
+            let (call, denied_bytes) = (open.call.take(), self.denied_bytes);
+            self.with_round(|round, parts| round.start(parts, call, denied_bytes));
         } else {
             // The round must still fail if the holder that this rank is fetching from is away.
             self.commit.called(self.mail.now);
@@ -370,6 +378,11 @@ impl Node {
     /// This rank's own pool, or that of the process on the roster, once a frame from it has come.
     pub fn pool(&self, rank: Rank) -> Option<&Arc<Region>> {
         if rank == self.settings.rank { Some(&self.workspace.pool) } else { self.mail.channels.pool(rank) }
+    }
+
+    /// The number of hosts, once there is a roster. That is before its epoch begins.
+    pub fn hosts(&self) -> Option<usize> {
+        self.mail.channels.roster().map(|roster| roster.topology().hosts())
     }
 
     /// The number of ranks on this host, as far as it is known.

@@ -3,6 +3,7 @@
 mod alarm;
 mod demand;
 mod drivers;
+mod headroom;
 mod helm;
 mod linger;
 mod loan;
@@ -23,6 +24,7 @@ use coscatter_core::Node;
 use coscatter_core::model::{Card, Durability, Incarnation, Settings, Uptime, fork};
 use coscatter_core::node::{Boot, Event};
 use drivers::{Shared, alarm_failed};
+use headroom::Headroom;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
@@ -90,8 +92,9 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
         let (desk, mut store) = (engine_desk, store);
         let shared = Arc::new(Shared::new(alarm, &logs));
         let ran = threads::contain(|| {
-            let node = Node::new(settings, boot);
-            *shared.helm.lock() = Some(Engine::new(node, net, store.take(), desk.clone(), clock, observer));
+            let (headroom, node) = (Headroom::new(&settings.terms), Node::new(settings, boot));
+            *shared.helm.lock() =
+                Some(Engine::new(node, net, store.take(), desk.clone(), clock, observer, headroom));
             desk.offer(Arc::<Shared>::downgrade(&shared));
             shared.run(&mut logs)
         });

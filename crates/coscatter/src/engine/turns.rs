@@ -1,6 +1,7 @@
 //! One turn of the engine: events go to the node, and its actions to the links, the store and the desk.
 
 use super::demand::Demand;
+use super::headroom::Headroom;
 use super::linger::Linger;
 use super::spin::Spin;
 use crate::desk::{Desk, End, Message};
@@ -10,7 +11,7 @@ use crate::observe::Observer;
 use crate::store::Serving;
 use coscatter_core::Node;
 use coscatter_core::model::Time;
-use coscatter_core::node::{Action, Answer, Event, Notice};
+use coscatter_core::node::{Action, Answer, Event, Notice, Request};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,14 @@ impl Clock {
     }
 }
 
+/// Whether the system has given this rank what it needs for its first epoch.
+enum Admission {
+    Pending,
+    Begun,
+    /// The node is telling the other ranks.
+    Denied(Error),
+}
+
 pub(super) struct Engine {
     pub node: Node,
     net: Net,
@@ -42,6 +51,8 @@ pub(super) struct Engine {
     desk: Arc<Desk>,
     clock: Clock,
     observer: Observer,
+    headroom: Headroom,
+    admission: Admission,
     pub spin: Spin,
     pub linger: Linger,
     demand: Demand,
@@ -61,6 +72,7 @@ impl Engine {
         desk: Arc<Desk>,
         clock: Clock,
         observer: Observer,
+        headroom: Headroom,
     ) -> Engine {
         let (spin, linger, demand, events, messages) = Default::default();
         Engine {
@@ -70,6 +82,8 @@ impl Engine {
             desk,
             clock,
             observer,
+            headroom,
+            admission: Admission::Pending,
             spin,
             linger,
             demand,
@@ -88,9 +102,15 @@ impl Engine {
             return None;
         }
         let began = self.clock.now();
+        let mut room = self.headroom.measure(began);
         self.net.turn(&self.node, Duration::ZERO, &mut self.events);
         self.desk.collect(&mut self.messages);
         let (now, was_quiet) = (self.clock.now(), self.events.is_empty() && self.messages.is_empty());
+        if self.messages.iter().any(|it| matches!(it, Message::Event(Event::Request(Request::Begin(..))))) {
+            self.headroom.expire_limits();
+            room = self.headroom.measure(now);
+        }
+        let _allowance = room.allowance();
         for message in self.events.drain(..).map(Message::Event).chain(self.messages.drain(..)) {
             match message {
                 Message::Event(event) => self.node.handle(now, event),
@@ -104,6 +124,7 @@ impl Engine {
         // Votes, credit and echoes leave before the computing, not a millisecond later.
         self.carry_out();
         self.flush();
+        self.report_shortage(now, room.denied_bytes());
         let busy = self.end.is_none() && self.node.work(self.clock.now());
         self.carry_out();
         let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
@@ -115,6 +136,31 @@ impl Engine {
             if spins { std::thread::yield_now() } else { self.linger.give_way() }
         }
         Some(if busy || spins || lingers { Duration::ZERO } else { self.node.wake_at().saturating_sub(now) })
+    }
+
+    /// Tells the node what this process lacks. Before its first epoch that ends the join, and afterwards it fails a round.
+    fn report_shortage(&mut self, now: Time, shortage: Option<usize>) {
+        let denied_bytes = self.net.take_denied_bytes().or(shortage);
+        match (&self.admission, denied_bytes) {
+            (Admission::Begun, Some(bytes)) => self.node.handle(now, Event::OutOfMemory(bytes)),
+            (Admission::Begun, None) | (Admission::Denied(_), _) => {}
+            (Admission::Pending, _) => {
+                let cure = "out of address space; lower COSCATTER_BUDGET, or raise ulimit -v or -d";
+                let denial = denied_bytes.map(|bytes| Error::from_io(format!("mapping {bytes} bytes"), cure));
+                if let Some(error) = self.check_limits().err().or(denial) {
+                    self.node.handle(now, Event::CannotJoin(error.to_string()));
+                    self.admission = Admission::Denied(error);
+                }
+            }
+        }
+    }
+
+    /// Checks that the process's limits allow the links and pools of the latest roster, if there is one.
+    fn check_limits(&self) -> Result<(), Error> {
+        let (Some(hosts), ranks_on_host) = (self.node.hosts(), self.node.ranks_on_host()) else {
+            return Ok(());
+        };
+        check_descriptors(hosts, ranks_on_host).and(self.net.check_room_for_pools(ranks_on_host))
     }
 
     /// Turns on a caller's thread, and gives how long the engine's own may then sleep.
@@ -178,11 +224,9 @@ impl Engine {
         self.observer.note(&notice);
         match notice {
             Notice::Roster(roster) => {
-                let (hosts, ranks_on_host) = (roster.topology().hosts(), self.node.ranks_on_host());
-                self.linger.share_host(ranks_on_host);
-                match check_descriptors(hosts, ranks_on_host)
-                    .and(self.net.check_room_for_pools(ranks_on_host))
-                {
+                self.admission = Admission::Begun;
+                self.linger.share_host(self.node.ranks_on_host());
+                match self.check_limits() {
                     Ok(()) => self.desk.set_roster(roster),
                     Err(error) => self.end = Some(End::Broken(error)),
                 }
@@ -193,6 +237,9 @@ impl Engine {
             // The caller may exit once it hears this, so it hears it last of all, as the desk's end.
             Notice::Answer(_, Answer::Closed) => self.end = Some(End::Closed),
             Notice::Answer(ticket, answer) => self.desk.answer(ticket, answer),
+            Notice::Stopped(_) if let Admission::Denied(error) = &self.admission => {
+                self.end = Some(End::Broken(error.clone()))
+            }
             Notice::Stopped(stop) => self.end = Some(End::Broken(Error::Stopped(stop))),
         }
     }

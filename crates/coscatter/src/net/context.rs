@@ -90,6 +90,8 @@ pub(super) struct Context {
     pub poll: mio::Poll,
     /// Read before and after each wait.
     pub now: Instant,
+    /// A connection has failed for want of address space.
+    pub is_out_of_room: Cell<bool>,
     warned: Cell<Option<Instant>>,
 }
 
@@ -103,6 +105,7 @@ impl Context {
             pool_file: None,
             poll,
             now: Instant::now(),
+            is_out_of_room: Cell::new(false),
             warned: Cell::new(None),
         }
     }
@@ -136,6 +139,7 @@ impl Context {
         if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) {
             self.warn(format_args!("cannot make a connection: {error}; raise the limit (ulimit -n)"));
         } else if error.raw_os_error() == Some(libc::ENOMEM) {
+            self.is_out_of_room.set(true);
             self.warn(format_args!("cannot make a connection: {error}; raise the limit (ulimit -v)"));
         }
     }

@@ -131,6 +131,11 @@ impl Net {
         pool::check_room(ranks_on_host.saturating_sub(1 + self.links.mapped_pools()), &self.context.terms)
     }
 
+    /// The size of a pool, if a link has failed since the last call for want of room to map one.
+    pub fn take_denied_bytes(&mut self) -> Option<usize> {
+        self.context.is_out_of_room.take().then(|| self.pool.bytes())
+    }
+
     /// Lets another thread end the wait of a [`turn`](Net::turn).
     pub fn waker(&self) -> Arc<mio::Waker> {
         Arc::clone(&self.waker)

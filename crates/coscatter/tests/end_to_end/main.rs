@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod address_space;
 mod answers;
 mod bad_input;
 mod crashes;

@@ -21,6 +21,7 @@ pub use recycler::{OpenRound, Recycler};
 
 use super::element::Element;
 use super::run::Run;
+use crate::model::Allowance;
 use crate::model::cpu::at_full_speed;
 use crate::model::fork::{ProcessLock, SetOnce};
 use crate::model::{Malformed, Type};
@@ -333,7 +334,8 @@ fn spread<T: Element>((slots, words): (&[u32], &[u64]), fill: T, values: &mut [T
 }
 
 fn reserve<T>(vector: &mut Vec<T>, more: usize) -> Result<(), BlockError> {
-    vector.try_reserve(more).map_err(|_| BlockError::NoMemory((vector.len() + more) * size_of::<T>()))
+    let reserved = Allowance::take_for(vector, more).and_then(|()| vector.try_reserve(more).ok());
+    reserved.ok_or_else(|| BlockError::NoMemory((vector.len() + more) * size_of::<T>()))
 }
 
 /// Lengthens `words` to end with `count` values from position `first` on, and gives those.

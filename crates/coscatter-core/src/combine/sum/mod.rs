@@ -16,6 +16,7 @@ use super::run::{Entry, Run};
 use super::table::{Dense, NoMemory, Table, table, zeroed};
 use super::touched::{Touched, mark, ones};
 use super::writes::{Writes, slot_mask};
+use crate::model::Allowance;
 use crate::model::Type;
 
 use crate::model::cpu::at_full_speed;
@@ -265,7 +266,8 @@ fn make_room(list: &mut Vec<Entry>) -> Result<(), NoMemory> {
 }
 
 fn reserve(list: &mut Vec<Entry>, more: usize) -> Result<(), NoMemory> {
-    list.try_reserve_exact(more).map_err(|_| NoMemory(more * size_of::<Entry>()))
+    let reserved = Allowance::take_for(list, more).and_then(|()| list.try_reserve_exact(more).ok());
+    reserved.ok_or(NoMemory(more * size_of::<Entry>()))
 }
 
 impl Table for ExactSum {

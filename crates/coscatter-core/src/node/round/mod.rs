@@ -143,8 +143,8 @@ impl Current {
         }
     }
 
-    /// Takes the caller's call, or the lack of one that was withdrawn.
-    pub fn start(&mut self, parts: &mut Parts, call: Option<Call>) {
+    /// Takes the caller's call, or the lack of one that was withdrawn. A scatter fails if memory has just been denied.
+    pub fn start(&mut self, parts: &mut Parts, call: Option<Call>, denied_bytes: Option<usize>) {
         let rank = self.settings.rank;
         parts.commit.called(parts.mail.now);
         self.meter.start(parts.mail);
@@ -155,6 +155,9 @@ impl Current {
             None => self.refuse(parts, Fault::GaveUp { rank }),
             Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
             Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
+            Some(Call::Scatter { .. }) if let Some(bytes) = denied_bytes => {
+                self.trouble(parts, Trouble::NoMemory(bytes))
+            }
             Some(Call::Scatter { spec, layout, input }) => {
                 self.count_from(parts, input.writes().first_index);
                 let (job, call) = (
@@ -184,6 +187,13 @@ impl Current {
     pub fn give_up(&mut self, parts: &mut Parts) {
         if matches!(&self.stage, Stage::Exchanging(it) if it.holds_input() || !it.is_planned()) {
             self.refuse(parts, Fault::GaveUp { rank: self.settings.rank });
+        }
+    }
+
+    /// Fails the round, unless this rank has voted or has no data to move.
+    pub fn run_out_of_memory(&mut self, parts: &mut Parts, bytes: usize) {
+        if matches!(self.stage, Stage::Exchanging(_)) {
+            self.refuse(parts, Trouble::NoMemory(bytes).fault(self.settings.rank));
         }
     }
 

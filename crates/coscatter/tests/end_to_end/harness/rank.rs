@@ -6,6 +6,8 @@ use coscatter_core::model::codec;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};
+use rustix::param::page_size;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,6 +18,8 @@ use std::time::{Duration, Instant};
 
 /// Set for a process that is to be a rank.
 pub const MARK: &str = "END_TO_END_RANK";
+/// Set to the address space that a rank has to spare as it joins.
+pub const SPARE_MIB: &str = "END_TO_END_SPARE_MIB";
 /// The cells of each block.
 pub const BLOCK: u64 = 30_000;
 const WRITES: usize = 60_000;
@@ -31,6 +35,10 @@ pub enum Order {
     /// Sums the input of a step, with the step as its tag.
     Step(u64),
     StepWithin(u64, Duration),
+    /// Makes a step with only so many bytes of address space to spare.
+    StepSqueezed(u64, u64),
+    /// Writes to every cell of an array of so many, with so many bytes to spare.
+    FillSqueezed(u64, u64),
     /// Makes this many small rounds, and holds none of them.
     Spin(u64),
     /// Makes a round of 100 writes all over an array of so many cells, and reads them back.
@@ -109,7 +117,9 @@ fn main() {
     }
     super::clock::set();
     let line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned().unwrap());
-    let world = match Config::from_env().and_then(World::join) {
+    let join = || Config::from_env().and_then(World::join);
+    let spare_mib = std::env::var(SPARE_MIB).ok().and_then(|text| text.parse::<u64>().ok());
+    let world = match spare_mib.map_or_else(join, |mib| squeezed(mib << 20, join)) {
         Ok(world) => world,
         Err(error) => return send(&line, &Got::from(error)).unwrap(),
     };
@@ -135,6 +145,17 @@ impl Caller {
         match order {
             Order::Step(step) => self.step(step, Options::new()),
             Order::StepWithin(step, deadline) => self.step(step, Options::new().deadline(deadline)),
+            Order::StepSqueezed(step, spare_bytes) => {
+                let (cells, masses) = input(step, self.world.rank(), self.world.size());
+                let options = Options::new().tag(step);
+                let scatter = || self.world.scatter_with(&self.layout, Sum, &cells, &masses, options);
+                squeezed(spare_bytes, scatter).map(|result| self.hold(result))
+            }
+            Order::FillSqueezed(count, spare_bytes) => {
+                let layout = Layout::blocks(count, self.world.size());
+                let (cells, masses) = (Vec::from_iter(0..count), masses(1, count as usize));
+                squeezed(spare_bytes, || self.world.scatter(&layout, Sum, &cells, &masses)).map(|_| Got::Done)
+            }
             Order::Spin(rounds) => {
                 let layout = Layout::blocks(64, self.world.size());
                 let round = |at| self.world.scatter(&layout, Sum, &[at % 64], &[0.1]).map(drop);
@@ -204,6 +225,16 @@ impl Caller {
             errors.iter().all(|error| matches!(error, Some(Error::Usage(why)) if why.contains("fork")));
         std::process::exit(i32::from(!refused))
     }
+}
+
+/// Runs `body` with only so many bytes of address space beyond what is mapped now.
+fn squeezed<T>(spare_bytes: u64, body: impl FnOnce() -> T) -> T {
+    let (before, counts) = (getrlimit(Resource::As), std::fs::read_to_string("/proc/self/statm").unwrap());
+    let mapped_bytes = counts.split(' ').next().unwrap().parse::<u64>().unwrap() * page_size() as u64;
+    setrlimit(Resource::As, Rlimit { current: Some(mapped_bytes + spare_bytes), ..before }).unwrap();
+    let result = body();
+    setrlimit(Resource::As, before).unwrap();
+    result
 }
 
 fn fork_idler() -> Got {

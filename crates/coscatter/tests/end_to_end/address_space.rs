@@ -1,0 +1,77 @@
+//! Ranks that run out of address space, as under `ulimit -v`.
+
+use crate::harness::processes::Job;
+use crate::harness::rank::{Got, Order, SPARE_MIB};
+use coscatter::{Fault, Rank};
+
+/// Otherwise each thread has 64 MiB set aside, in which malloc goes on for a while.
+const ONE_ARENA: (&str, &str) = ("MALLOC_ARENA_MAX", "1");
+
+#[test]
+fn with_any_address_space_left_a_round_commits_or_fails_everywhere_with_the_cause_and_the_retry_commits() {
+    for (shape, squeezed) in [(&[1][..], 0), (&[2, 2], 0), (&[2, 2], 3)] {
+        let mut outcomes = [0, 0];
+        for spare_kib in [0, 256, 1 << 10, 2 << 10, 4 << 10, 16 << 10, 1 << 20] {
+            let job = Job::start(shape, &[ONE_ARENA]);
+            job.order(&[squeezed], Order::StepSqueezed(1, spare_kib << 10));
+            job.order(&job.all_but(&[squeezed]), Order::Step(1));
+            let got = Vec::from_iter(job.all().into_iter().map(|rank| job.got(rank)));
+            if let Got::Failed { fault, .. } = &got[0] {
+                assert!(
+                    matches!(*fault, Fault::OutOfMemory { rank, .. } if rank == Rank(squeezed as u32)),
+                    "{fault}"
+                );
+                assert!(fault.to_string().contains("ulimit -v") && got.iter().all(|it| *it == got[0]));
+                outcomes[0] += 1;
+            } else {
+                got.into_iter().enumerate().for_each(|(rank, got)| _ = job.check_block(rank, 1, got));
+                outcomes[1] += 1;
+            }
+            job.commit(2);
+        }
+        assert!(outcomes[0] > 0 && outcomes[1] > 0, "{outcomes:?}");
+    }
+}
+
+#[test]
+fn a_block_that_only_just_fits_leaves_room_for_the_rest_of_its_round() {
+    let job = Job::start(&[1], &[ONE_ARENA, ("COSCATTER_BUDGET", "9MiB")]);
+    // The block takes 4 MB. Each try has 32 KiB more than the last.
+    let mut tries = (64..1000).map(|units| job.ask(&[0], Order::FillSqueezed(500_000, units << 15)));
+    let is_refused = |got: &Got| matches!(got, Got::Failed { fault: Fault::OutOfMemory { .. }, .. });
+    assert!(is_refused(&tries.next().unwrap()));
+    assert_eq!(tries.find(|got| !is_refused(got)), Some(Got::Done));
+}
+
+#[test]
+fn a_rank_that_has_since_lost_the_room_for_a_neighbours_pool_is_out_of_memory_and_not_unreachable() {
+    // Ranks 7 and 8 have no link yet: neither is a voter, or the other's parent.
+    let job = Job::start(&[9], &[ONE_ARENA]);
+    job.order(&[7], Order::StepSqueezed(1, 64 << 20));
+    job.order(&job.all_but(&[7]), Order::Step(1));
+    let got = job.agreed(&job.all());
+    assert!(matches!(got, Got::Failed { fault: Fault::OutOfMemory { rank: Rank(7), .. }, .. }), "{got:?}");
+    job.commit(1);
+}
+
+#[test]
+fn a_rank_without_room_for_its_neighbours_pools_has_every_rank_give_the_cause_at_the_join() {
+    // A pool is 126 MiB. One size has room for no neighbour's, and the other for one of the three.
+    for spare_mib in [200, 330] {
+        for squeezed in [&[0][..], &[3], &[5], &[0, 1, 2, 3, 4, 5, 6, 7]] {
+            let mut job = Job::new(&[4, 4], &[ONE_ARENA, ("COSCATTER_JOIN_TIMEOUT", "20s")]);
+            for rank in [6, 0, 1, 2, 3, 4, 5, 7] {
+                job.set(
+                    SPARE_MIB,
+                    if squeezed.contains(&rank) { spare_mib.to_string() } else { String::new() },
+                );
+                if rank == 6 { job.spawn_seed(rank) } else { job.spawn(rank) }
+            }
+            for rank in job.all() {
+                let Got::Other(error) = job.got(rank) else { panic!("rank {rank} has joined") };
+                let names_it = squeezed.contains(&rank) || error.contains(&format!("rank {}", squeezed[0]));
+                assert!(names_it && error.contains("ulimit -v"), "rank {rank}: {error}");
+            }
+        }
+    }
+}
