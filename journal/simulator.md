@@ -201,3 +201,13 @@ Mild, storm, disaster, blight and partition passed all. [The messages](../docs/r
 
 Two of them passed at later commits, by chance. The other 15 had five causes. Three were [bugs](bugs-found.md#of-900864-seeds), and two were
 [faults of the simulator's own limits](simulator-limits.md).
+
+After those cures, `cargo xtask sim --weather W --from 60000000 --seeds 3000` passed every seed of every weather: feud and aftershock just before 9d0c830, the others at it or within a few commits.
+The 100,000 seeds have not been run again. Core-seconds are for 1,000 seeds, with assertions, on a busy machine.
+
+| mild | single | aftershock | partition | storm | feud | disaster | blight | hostile |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 80 | 199 | 599 | 236 | 49 | 64 | 26 | 54 | 18 |
+
+From the same first seed, 36 of `--beyond-budget` passed at 4.5 core-seconds each, 24 of `--many-hosts` at 0.5, and 16 of `--many-buckets` at about 20.
+Of the 36, 35 committed rounds with several passes, 25 with streaming and 11 with sorting.
