@@ -112,7 +112,7 @@ mod tests {
     }
 
     #[test]
-    fn without_views_the_peak_is_the_kernels_own_also_where_the_library_unmaps_an_array() {
+    fn without_views_the_peak_of_a_result_that_was_dropped_is_the_kernels_own() {
         alone(|meter| {
             let world = World::join(Config::from_env().unwrap()).unwrap();
             let layout = Layout::blocks(8 * MIB as u64, 1);

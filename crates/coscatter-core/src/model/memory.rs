@@ -227,6 +227,17 @@ mod tests {
     }
 
     #[test]
+    fn the_hook_hears_of_every_page_that_is_unmapped() {
+        thread_local!(static HEARD_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+        before_unmap(|bytes| HEARD_BYTES.set(HEARD_BYTES.get() + bytes));
+        let mut mapping = Mapping::<u8>::zeroed(10 * page_size()).unwrap();
+        mapping.truncate(page_size() + 1);
+        assert_eq!(HEARD_BYTES.get(), 8 * page_size());
+        drop(mapping);
+        assert_eq!(HEARD_BYTES.get(), 10 * page_size());
+    }
+
+    #[test]
     fn a_mapping_too_large_for_the_machine_is_refused() {
         assert!(
             [usize::MAX, usize::MAX / 8, 1 << 57].iter().all(|&len| Mapping::<u64>::zeroed(len).is_none())
