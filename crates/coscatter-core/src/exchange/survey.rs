@@ -2,7 +2,7 @@
 
 use super::source::Findings;
 use crate::model::{Fault, Field, Layout, Op, Rank, Round, Spec, Topology};
-use crate::plan::{Exponents, Sample, Strains, Summary};
+use crate::plan::{Exponents, Finishes, Sample, Summary};
 use serde::{Deserialize, Serialize};
 
 /// More kinds of call than this are not told apart: the round fails anyway.
@@ -37,7 +37,7 @@ pub(crate) struct Report {
     pub needs_plan: bool,
     pub exponents: Exponents,
     /// Those of the round before.
-    pub strains: Strains,
+    pub finishes: Finishes,
 }
 
 impl Report {
@@ -68,7 +68,7 @@ impl Report {
         self.fault = self.fault.take().into_iter().chain(other.fault).min_by(|a, b| a.ranks().cmp(b.ranks()));
         self.needs_plan |= other.needs_plan;
         self.exponents.merge(other.exponents);
-        self.strains.merge(other.strains);
+        self.finishes.merge(other.finishes);
         merge_into(&mut self.sample, other.sample, Sample::unite);
         merge_into(&mut self.summary, other.summary, Summary::merge);
     }

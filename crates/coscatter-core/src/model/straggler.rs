@@ -6,7 +6,7 @@
 //! time, so no clocks are compared.
 
 use super::Stats;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A host that had no work for its cores and no full link for this part of the time has waited for others.
 const MOSTLY: f64 = 0.5;
@@ -14,7 +14,7 @@ const MOSTLY: f64 = 0.5;
 const SATURATED: f64 = 0.75;
 
 /// How the entries of a rank or a host ended, in seconds.
-#[derive(Clone, Copy, Debug, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct Finish {
     /// When it last sent and last received entries, before the outcome and so below zero. Minus infinity for never.
@@ -42,6 +42,25 @@ impl Finish {
         let [flowing, working, link_full] =
             [stats.flowing, stats.working, stats.link_full].map(|time| time.as_secs_f64());
         Finish { last, span: flowing, flowing, working, link_full }
+    }
+
+    /// For how long its entries flowed.
+    pub(crate) fn span(&self) -> f64 {
+        self.span
+    }
+
+    /// By how much each of `hosts` held up the round, as a part of the median host's flow. Below zero, it had time to spare.
+    pub(crate) fn delays(hosts: &[Finish]) -> Vec<f64> {
+        let usual = |of: &dyn Fn(&Finish) -> f64| median(hosts.iter().map(of)).unwrap_or(0.0);
+        let (last, span) = ([0, 1].map(|way| usual(&|it| it.last[way])), usual(&Finish::span));
+        let median_busy = usual(&|it| it.busy().most());
+        let delay = |it: &Finish| {
+            let [sending, receiving] = [0, 1].map(|way| (it.last[way] - last[way]).max(-span));
+            let (busy, receiving) = (it.busy().most(), receiving.max(0.0));
+            // As in `blame_as_sender`, but time to spare counts too.
+            (sending * busy + receiving) / span + busy - median_busy
+        };
+        hosts.iter().map(delay).collect()
     }
 
     fn busy(&self) -> Busy {

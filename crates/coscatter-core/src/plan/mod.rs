@@ -29,4 +29,4 @@ pub use routes::{Bucket, Routes};
 pub use sample::{Sample, Sampler};
 pub use summary::Summary;
 pub use tiling::{Tile, Tiling};
-pub use weights::{Balancer, Strain, Strains, Weights};
+pub use weights::{Balancer, Finishes, Weights};

@@ -2,9 +2,7 @@
 
 use super::flow::Flow;
 use crate::channel::{Mail, Traffic};
-use crate::model::{Estimates, Stats, Time, Timeline};
-use crate::plan::Strain;
-use std::time::Duration;
+use crate::model::{Estimates, Finish, Stats, Time, Timeline};
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -14,10 +12,6 @@ pub(super) struct Meter {
     pub planned: Option<Time>,
     pub whole: Option<Time>,
     pub voted: Option<Time>,
-    /// When the last quantum began, and whether it had work for the core, and left the link full.
-    quantum: (Time, [bool; 2]),
-    /// For how long each has been so, from the plan until the block was whole.
-    busy: [Duration; 2],
     pub flow: Flow,
     /// If the run is recorded: the traffic over time, and the totals up to which it has been entered.
     timeline: Option<(Timeline, Traffic)>,
@@ -40,15 +34,6 @@ impl Meter {
         (self.started, self.council_messages_before) = (Some(mail.now), mail.council_messages);
     }
 
-    /// Notes the quantum that began at `now`. The next follows work at once, so the time between them is all that
-    /// the work took: with the sockets' part, and with any wait for a core that others use too.
-    pub fn note_quantum(&mut self, now: Time, is_busy: [bool; 2]) {
-        let (began, was_busy) = std::mem::replace(&mut self.quantum, (now, is_busy));
-        let Some(planned) = self.planned else { return };
-        let time = self.whole.unwrap_or(now).saturating_sub(began.max(planned));
-        self.busy.iter_mut().zip(was_busy).filter(|(_, was)| *was).for_each(|(busy, _)| *busy += time);
-    }
-
     /// Notes the state in which a quantum has left the link, and what it has carried since the last.
     pub fn note_link(&mut self, mail: &Mail) {
         self.flow.note_link(mail.now, mail.channels.room_bytes() == 0);
@@ -60,16 +45,12 @@ impl Meter {
         }
     }
 
-    /// What the round took of this rank.
-    pub fn strain(&self) -> Option<Strain> {
-        let seconds = |from: Option<Time>, to: Option<Time>| Some(to?.saturating_sub(from?).as_secs_f32());
-        let [working, sending] = self.busy.map(|busy| busy.as_secs_f32());
-        Some(Strain {
-            reading: seconds(self.started, self.sampled)?,
-            whole: seconds(self.planned, self.whole)?,
-            working,
-            sending,
-        })
+    /// How this rank's entries ended, in a round whose outcome came at `now`.
+    pub fn finish(&self, now: Time) -> Option<Finish> {
+        // Only the sum of the stages matters.
+        let mut stats = Stats { exchanging: now.saturating_sub(self.started?), ..Stats::default() };
+        self.flow.complete(self.started?, &mut stats);
+        Some(Finish::of(&stats))
     }
 
     /// Completes the statistics of a round that ends now, and whose call was made at `called`.

@@ -10,7 +10,7 @@ use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
 use crate::exchange::{Conditions, Deposit, Exchange, Findings, Intent, Report, Trouble, Workspace};
 use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
-use crate::plan::{Balancer, Strain};
+use crate::plan::Balancer;
 use crate::results::Shelf;
 use bytes::Bytes;
 use meter::Meter;
@@ -114,9 +114,9 @@ impl Current {
         if ledger.decided() == self.round && ledger.kept().last().is_some_and(|last| last.round == self.round)
         {
             (next.may_start_early, next.early) = (true, std::mem::take(&mut self.for_next));
-            let is_large = self.exchange().is_some_and(|it| it.entries() >= Strain::FEWEST_ENTRIES);
-            if let Some(strain) = self.meter.strain().filter(|_| is_large) {
-                next.report.strains.add(self.roster.topology().host(self.settings.rank), strain);
+            if let (Some(exchange), Some(finish)) = (self.exchange(), self.meter.finish(mail.now)) {
+                let host = self.roster.topology().host(self.settings.rank);
+                next.report.finishes.add(host, finish, exchange.entries());
             }
         }
         next.balancer = std::mem::take(&mut self.balancer);
@@ -237,7 +237,6 @@ impl Current {
             worked = true;
         }
         worked |= self.drive(parts);
-        self.meter.note_quantum(parts.mail.now, [worked, parts.mail.channels.room_bytes() == 0]);
         self.meter.note_link(parts.mail);
         worked
     }

@@ -41,10 +41,10 @@ impl Current {
             (Err(fault), _) => self.refuse(parts, fault),
             (Ok(_), None) => parts.commit.close(),
             (Ok(_), Some(layout)) => {
-                let strains = std::mem::take(&mut report.strains);
+                let finishes = std::mem::take(&mut report.finishes);
                 let (needs_plan, exponents, summary) =
                     (report.needs_plan, report.exponents, report.into_summary());
-                let weights = self.balancer.weigh(&strains, roster.topology().hosts(), summary.entries());
+                let weights = self.balancer.weigh(&finishes, roster.topology().hosts(), summary.entries());
                 if self.meter.estimates.remote_cells.is_some() {
                     self.meter.estimates.direct_entries = summary.direct_entries(&layout, roster.topology());
                     self.meter.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);

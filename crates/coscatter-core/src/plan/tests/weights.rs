@@ -2,63 +2,98 @@
 
 use super::balance::{calm, storm};
 use super::jobs::{Job, terms};
-use crate::model::{Host, Policy};
-use crate::plan::{Balancer, Plan, Strain, Strains, Weights};
+use crate::model::{Finish, Host, Policy, Stats};
+use crate::plan::{Balancer, Finishes, Plan, Weights};
+use std::time::Duration;
 
 const HOSTS: usize = 16;
 const SLOW: Host = Host(5);
 const ENTRIES: f64 = 1e8;
-/// A usual host and one at half speed, where cores are the limit.
-const USUAL: Strain = Strain { reading: 0.1, whole: 1.0, working: 0.5, sending: 0.0 };
-const HALF_SPEED: Strain = Strain { reading: 0.2, working: 1.0, ..USUAL };
 
-/// The slow host's weight after a round with these strains, in a round of so many entries.
-fn weigh(balancer: &mut Balancer, [usual, slow]: [Strain; 2], entries: f64) -> f64 {
-    let mut strains = Strains::default();
-    (0..HOSTS as u32).map(Host).for_each(|host| strains.add(host, if host == SLOW { slow } else { usual }));
-    let weights = balancer.weigh(&strains, HOSTS, entries);
+/// A host whose entries flowed for so many seconds of a round of four, with work for its core in that part of them.
+fn finish(seconds: f64, busy: f64) -> Finish {
+    let [flowing, working, exchanging] = [seconds, seconds * busy, 4.0].map(Duration::from_secs_f64);
+    let last_received = exchanging;
+    Finish::of(&Stats { last_sent: flowing, last_received, flowing, working, exchanging, ..Stats::default() })
+}
+
+/// A balancer that has planned one large round.
+fn started() -> Balancer {
+    let mut balancer = Balancer::default();
+    assert_eq!(unmeasured(&mut balancer, ENTRIES), 1.0);
+    balancer
+}
+
+fn unmeasured(balancer: &mut Balancer, entries: f64) -> f64 {
+    balancer.weigh(&Finishes::default(), HOSTS, entries).of(SLOW)
+}
+
+/// The weights after a round in which each host finished so, for one of so many entries.
+fn weigh(balancer: &mut Balancer, finish: impl Fn(Host) -> Finish, entries: f64) -> Weights {
+    let mut finishes = Finishes::default();
+    (0..HOSTS as u32).map(Host).for_each(|host| finishes.add(host, finish(host), u64::MAX));
+    balancer.weigh(&finishes, HOSTS, entries)
+}
+
+/// The slow host's weight after a round in which it took so many seconds, and the others one.
+fn after(balancer: &mut Balancer, seconds: f64) -> f64 {
+    let weights = weigh(balancer, |host| finish(if host == SLOW { seconds } else { 1.0 }, 1.0), ENTRIES);
     assert!(weights.0.keys().all(|&host| host == SLOW));
     weights.of(SLOW)
 }
 
-fn sparing() -> Balancer {
-    let mut balancer = Balancer::default();
-    assert_eq!([0; 2].map(|_| weigh(&mut balancer, [USUAL, HALF_SPEED], ENTRIES)), [1.0, 0.15]);
-    balancer
+#[test]
+fn a_host_is_spared_by_as_much_as_it_is_late() {
+    assert_eq!([1.04, 1.1, 1.2, 2.0].map(|seconds| after(&mut started(), seconds)), [1.0, 0.85, 0.55, 0.05]);
 }
 
 #[test]
-fn a_host_stays_spared_while_it_reads_slowly_however_idle_that_leaves_it() {
-    let (mut balancer, usual) = (sparing(), Strain { working: 0.8, ..USUAL });
-    assert_eq!(weigh(&mut balancer, [usual, Strain { working: 0.4, ..HALF_SPEED }], ENTRIES), 0.15);
-    // Beside links that are never full, any is many times as full.
-    assert_eq!(weigh(&mut balancer, [usual, Strain { sending: 0.01, ..usual }], ENTRIES), 1.0);
-}
-
-#[test]
-fn slow_cores_get_work_back_when_links_have_become_the_limit() {
-    let usual = Strain { working: 0.3, sending: 0.9, ..USUAL };
-    assert_eq!(weigh(&mut sparing(), [usual, Strain { reading: 0.2, working: 0.5, ..usual }], ENTRIES), 0.49);
-}
-
-#[test]
-fn a_host_that_waits_for_another_s_slow_link_is_not_blamed() {
-    let (mut balancer, mut strains) = (Balancer::default(), Strains::default());
-    for host in 0..HOSTS as u32 {
-        let sending = [0.9, 0.7].get(host as usize).copied().unwrap_or(0.3);
-        strains.add(Host(host), Strain { sending, ..USUAL });
+fn a_weight_settles_where_its_host_is_just_in_time() {
+    for merging in [0.3, 0.4, 0.5] {
+        let (mut balancer, mut weight) = (started(), 1.0);
+        let seconds = |weight: f64| 1.25 - merging * (1.0 - weight);
+        for step in 0..20 {
+            weight = after(&mut balancer, seconds(weight));
+            assert!(step < 4 || (seconds(weight) - 1.05).abs() < 0.03, "{weight} in step {step}");
+        }
     }
-    let [_, weights] = [0; 2].map(|_| balancer.weigh(&strains, HOSTS, ENTRIES));
-    assert_eq!(weights, Weights([(Host(0), 5)].into()));
+}
+
+#[test]
+fn a_host_that_has_recovered_gets_its_work_back_and_sooner_if_it_ends_early() {
+    for (seconds, weights) in [(1.0, [0.7, 0.85, 1.0]), (0.9, [1.0; 3])] {
+        let mut balancer = started();
+        assert_eq!(after(&mut balancer, 1.2), 0.55);
+        assert_eq!([seconds; 3].map(|seconds| after(&mut balancer, seconds)), weights);
+    }
+}
+
+#[test]
+fn a_delay_that_the_round_before_did_not_have_moves_nothing() {
+    let mut balancer = started();
+    assert_eq!([1.0, 2.0, 1.0, 2.0, 1.2].map(|it| after(&mut balancer, it)), [1.0, 1.0, 1.0, 1.0, 0.55]);
+}
+
+#[test]
+fn a_host_that_all_waited_for_is_spared_though_they_end_together() {
+    let weights = weigh(&mut started(), |host| finish(1.0, if host == SLOW { 1.0 } else { 0.8 }), ENTRIES);
+    assert_eq!(weights, Weights([(SLOW, 55)].into()));
+}
+
+#[test]
+fn of_hosts_that_all_differ_only_the_last_few_are_spared() {
+    let weights = weigh(&mut started(), |host| finish(1.0 + 0.03 * f64::from(host.0), 1.0), ENTRIES);
+    assert_eq!(weights.0.into_keys().collect::<Vec<_>>(), [14, 15].map(Host));
 }
 
 #[test]
 fn small_rounds_between_long_ones_neither_use_the_weights_nor_lose_them() {
-    let (mut balancer, short) = (sparing(), [Strain::default(); 2]);
-    assert_eq!(weigh(&mut balancer, [USUAL, HALF_SPEED], 100.0), 1.0);
-    assert_eq!(weigh(&mut balancer, short, 100.0), 1.0);
-    assert_eq!(weigh(&mut balancer, short, ENTRIES), 0.05);
-    assert_eq!(weigh(&mut balancer, short, ENTRIES), 1.0, "weights that can't be checked are dropped");
+    let mut balancer = started();
+    let late = |host| finish(if host == SLOW { 1.2 } else { 1.0 }, 1.0);
+    assert_eq!(weigh(&mut balancer, late, 100.0), Weights::default());
+    assert_eq!(unmeasured(&mut balancer, 100.0), 1.0);
+    assert_eq!(unmeasured(&mut balancer, ENTRIES), 0.55);
+    assert_eq!(unmeasured(&mut balancer, ENTRIES), 1.0, "weights that can't be checked are dropped");
 }
 
 #[test]
@@ -80,4 +115,10 @@ fn no_rank_merges_much_more_than_its_weight_even_where_nothing_is_hot() {
             assert!(part < weight(rank) + 0.25, "rank {rank} merges {part} shares at {percent}%");
         }
     }
+}
+
+#[test]
+fn a_job_whose_rounds_have_shrunk_for_good_is_weighed_again() {
+    let (mut balancer, late) = (started(), |host| finish(if host == SLOW { 2.0 } else { 1.0 }, 1.0));
+    assert_eq!([0; 3].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 0.05]);
 }
