@@ -104,10 +104,11 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     let Some((Exit::Stopped(stop), _)) = process.exit.as_ref().filter(|_| process.node.is_none()) else {
         return Ok(None);
     };
-    // Wall clocks are asked only once one of the two has joined.
+    // Wall clocks are asked only once one of the two has joined, or the older is saved as a member and may yet begin.
     let joined = job.judge.enrolled[job.net.ends[pid].rank.index()];
-    let is_twin =
-        |&older: &Pid| job.are_twins(older, pid) && joined.is_some_and(|it| it == older || it == pid);
+    let has_member =
+        |older: Pid| joined.is_some_and(|it| it == older || it == pid) || job.is_saved_as_member(older);
+    let is_twin = |&older: &Pid| job.are_twins(older, pid) && has_member(older);
     let twin = (0..pid).find(is_twin);
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),

@@ -146,6 +146,16 @@ impl Job {
         is_same_rank && is_close && first.wall_clock > second.wall_clock
     }
 
+    /// Whether another rank's disk has this process as a member, under its first name. An epoch is saved before it begins.
+    pub fn is_saved_as_member(&self, pid: Pid) -> bool {
+        let (end, name) =
+            (&self.net.ends[pid], Incarnation(self.processes[pid].wall_clock.as_nanos() as u64));
+        let card = coscatter_core::model::codec::encode(&(end.rank, name, end.address));
+        let others = (0..self.processes.len()).filter(|&other| self.net.ends[other].rank != end.rank);
+        let mut states = others.filter_map(|other| self.processes[other].disk.image.saved.as_ref());
+        states.any(|state| state.windows(card.len()).any(|bytes| bytes == card))
+    }
+
     pub fn start(&mut self, rank: Rank, machine: usize, disk: Disk) {
         let (scenario, rng, pid) = (&self.scenario, &mut self.agenda.rng, self.processes.len());
         let (terms, born) = (scenario.terms, self.agenda.now);

@@ -283,4 +283,6 @@ mod stragglers;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
+mod twins;
+#[cfg(test)]
 mod weights;

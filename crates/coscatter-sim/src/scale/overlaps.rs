@@ -6,7 +6,7 @@ use crate::agenda::Pid;
 use crate::net::Cards;
 
 impl Trial {
-    fn step_until(&mut self, is_done: impl Fn(&Job) -> bool) {
+    pub(super) fn step_until(&mut self, is_done: impl Fn(&Job) -> bool) {
         let end = self.now() + ms(60_000);
         while !is_done(&self.job) {
             assert!(self.now() < end, "waited for a minute");
