@@ -270,6 +270,31 @@ and the scene still hung. No seed had shown that.
 **Others like the panic.** No unit test had a log long enough to be compacted. A property test now sends such a follower, and a leader, runs of messages of every kind with numbers near its own.
 It found this panic in its 18th case, and no other in 50,000 (`PROPTEST_CASES`).
 
+### Of 100,000 more seeds of each weather
+
+These replay at 4022cf9.
+
+**Storm 90094083, a newer process stopped: the check was wrong.** Two processes of rank 1 started 65 ms apart, and the older one's wall clock was ahead by 0.4 s.
+Posts took longer than 65 ms, so no age could prove the order. The ranks saved an epoch with the older one, and their rank 0 was replaced before it began.
+The newer one asked for 3 s, and yielded by the wall clocks. Promise 11 allows that for starts under a second apart, and did at 6707c7e.
+The umpire allowed it only once an epoch had *begun*. Our first suspect, the seat's memory of the greatest name, had no part in it.
+
+| option | verdict |
+|---|---|
+| Let the newer one win. | It can't know that it is the newer. |
+| Let it wait until the epoch begins, and yield then. | The same end, later. |
+| Excuse all close starts with reversed clocks. | Within the promise, but it would miss a process that yields to one that is no member. |
+| **Also count a process that another rank's disk has as a member.** | Chosen. `scale/twins.rs` stages it, and plants a stop without each of the three conditions. |
+
+With that check the seed runs on to its close. An older twin that was renamed before it was saved is not excused, nor is one that ranks hold as a member only in memory.
+
+**Aftershock 90083723, rounds did not fail in time: not cured.** Voters 1, 2 and 4 answered a roll call while they served epoch 2, and had promised epoch 3. Then the old log handed over,
+and a rank that answered later named epoch 3 as the last. By those answers no voter served it, though four did by then. `Evidence::handover` needs one, so rank 0 sealed all ranks.
+Rank 5 had just died, and rank 6 fell silent in the next attempt. Sealed ranks have no log to fail a round with, so they waited, and named both.
+
+Rank 0 could call the roll again when the answers straddle a handover, or count voters that have only promised. The first needs an argument that it ends, and the second changes a rule
+that the model checks. Neither was tried. The guarantees list it as a known violation.
+
 ## I/O errors that pass
 
 **Three losses of committed data**, found by the outside check once it failed reads and syncs *while a store was being opened*
