@@ -98,8 +98,10 @@ impl Balancer {
     fn learn(&mut self, errors: BTreeMap<Host, f64>) {
         debug_assert!(errors.values().filter(|&&error| error > 0.0).count() <= errors.len().div_ceil(4));
         let next = |(&host, &error): (&Host, &f64)| {
-            // A delay counts as far as the round before, if there was one, had it too. A hot spot moves on, and a slow host stays.
-            let lasting = self.errors.get(&host).map_or(error, |before| error.min(before.max(0.0)));
+            // An error counts as far as the round before had it too: a hot spot moves on, and a slow host stays.
+            // Only the drift back to 1 needs no second witness.
+            let before = self.errors.get(&host).unwrap_or(&error);
+            let lasting = error.min(before.max(0.0)).max(before.min(-TOLERATED_DELAY));
             let percent = (100.0 * (self.weights.of(host) - GAIN * lasting)).round() as u8;
             (percent < 100).then_some((host, percent.max(LEAST_PERCENT)))
         };

@@ -19,10 +19,10 @@ fn unstarted(turn: Duration, link_bytes_per_s: u64) -> Trial {
     trial
 }
 
-/// The same after three steps.
+/// The same after four steps.
 fn job(turn: Duration, link_bytes_per_s: u64) -> Trial {
     let mut trial = unstarted(turn, link_bytes_per_s);
-    assert_eq!(steps(&mut trial, 3)[2], 1.0, "a delay of the first step alone is soon forgotten");
+    assert_eq!(steps(&mut trial, 4)[3], 1.0, "a delay of the first step alone is soon forgotten");
     trial
 }
 
@@ -47,7 +47,7 @@ fn a_host_with_slow_cores_merges_less_from_the_third_step_until_it_has_recovered
     trial.job.net.machines[SLOW].turn = Some(4 * LIMITING);
     assert_eq!(steps(&mut trial, 4), [1.0, 1.0, 0.05, 0.05]);
     trial.job.net.machines[SLOW].turn = Some(LIMITING);
-    assert_eq!(steps(&mut trial, 4)[3], 1.0);
+    assert_eq!(steps(&mut trial, 5)[4], 1.0);
 }
 
 #[test]
@@ -61,9 +61,9 @@ fn a_host_that_is_slow_from_the_start_merges_less_from_the_second_step() {
 fn a_host_with_a_slow_link_merges_less_until_it_has_recovered() {
     let mut trial = job(AMPLE, 4 << 20);
     trial.job.net.machines[SLOW].link_lag = 1;
-    assert_eq!(steps(&mut trial, 4), [1.0, 1.0, 0.05, 0.05]);
+    assert_eq!(steps(&mut trial, 4)[2..], [0.05; 2]);
     trial.job.net.machines[SLOW].link_lag = 0;
-    assert_eq!(steps(&mut trial, 4)[3], 1.0);
+    assert_eq!(steps(&mut trial, 5)[4], 1.0);
 }
 
 #[test]

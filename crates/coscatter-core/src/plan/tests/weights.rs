@@ -61,7 +61,7 @@ fn a_weight_settles_where_its_host_is_just_in_time() {
 
 #[test]
 fn a_host_that_has_recovered_gets_its_work_back_and_sooner_if_it_ends_early() {
-    for (seconds, weights) in [(1.0, [0.7, 0.85, 1.0]), (0.9, [1.0; 3])] {
+    for (seconds, weights) in [(1.0, [0.7, 0.85, 1.0]), (0.9, [0.7, 1.0, 1.0])] {
         let mut balancer = started();
         assert_eq!(after(&mut balancer, 1.2), 0.55);
         assert_eq!([seconds; 3].map(|seconds| after(&mut balancer, seconds)), weights);
@@ -72,6 +72,12 @@ fn a_host_that_has_recovered_gets_its_work_back_and_sooner_if_it_ends_early() {
 fn a_delay_that_the_round_before_did_not_have_moves_nothing() {
     let mut balancer = started();
     assert_eq!([1.0, 2.0, 1.0, 2.0, 1.2].map(|it| after(&mut balancer, it)), [1.0, 1.0, 1.0, 1.0, 0.55]);
+}
+
+#[test]
+fn a_slow_host_stays_spared_through_one_round_in_which_others_are_later() {
+    let mut balancer = started();
+    assert_eq!([2.0, 0.5, 2.0].map(|it| after(&mut balancer, it)), [0.05, 0.2, 0.2]);
 }
 
 #[test]
