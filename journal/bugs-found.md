@@ -339,6 +339,25 @@ could count as only slow again during the 0.6 s, so that any frame from it gave 
 verdict on a dead host off to the timeout plus 3 s. At 0.6 s, a suspect's answer would no longer give TCP the time to bring back the other links.
 That reader also found the tighter outside checker (e05b047) only stricter.
 
+## Three starts within a second
+
+**An older process was let in after a newer one had been a member** (feud 90013051 at 4022cf9, 1 in 100,000; promise 11). No answer was wrong.
+Three processes of rank 0 started within 0.15 s. The third joined, and later stopped. The first then beat it by wall clocks, as close starts may,
+and joined. The second beat the first by age, and joined too, though both age and wall clock put it behind the third. Each step was right
+for its pair, but the two orders together make a cycle, and a seat remembers only its last member.
+We suspected 4d06b7d, which had just changed the seats. The scene fails without that commit too.
+
+| option | why not |
+|---|---|
+| Excuse it in the judge. | Promise 11 lets wall clocks order two close starts. Here they agree with the ages. |
+| Never beat a member by wall clocks. | With true clocks the newer of two close starts would stop ([succession](succession.md), seed 15057). |
+| Seats remember beaten members. | The second could still prove itself to the first directly, and stop it for nothing. |
+| **The winner by wall clocks stands for the loser's start too.** | Chosen. Its claim says by how much that may be later, and a proof by age must clear both. |
+
+A process that started between the two is within a second of both, so wall clocks decide. The winner takes a new name, which voids
+earlier proofs against it; that case came from reading, and no test stages it. Claims are saved, so the state and the blocks go to version 4.
+The scene `a_process_that_a_member_beats_by_age_and_by_wall_clock_stays_out_when_an_older_twin_has_won` failed first.
+
 ## In the exchange by tiles
 
 None of these gave a wrong answer. `exchange/tests` runs exchanges without nodes, under seeded lag; 6,000 of its jobs did not jam.

@@ -85,7 +85,7 @@ pub(super) struct Directory {
     waiting_for: Vec<Rank>,
     /// Whom survivors have said to be away, and when. The dead may stand between a seed and the tree's news.
     said_away: BTreeMap<Rank, Time>,
-    /// The greatest name that others hold for a process that this one succeeds, if it is above its own.
+    /// The greatest name that others hold for a process that this one succeeds, if its own is not above it.
     pub name_to_pass: Option<Incarnation>,
     is_superseded: bool,
     /// Why the job can't begin, and when to stop saying so.
@@ -242,8 +242,12 @@ impl Directory {
     }
 
     fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
-        let version = self.own.version();
+        let (version, lead) = (self.own.version(), self.own.lead());
         let verdict = self.own.meet(now, rival, sent);
+        // A proof against the present name says nothing about the start that this process now stands for.
+        if self.own.lead() > lead {
+            self.name_to_pass = self.name_to_pass.max(Some(self.card().incarnation));
+        }
         self.amended |= self.own.version() != version;
         self.is_superseded |= verdict == Verdict::Yields;
         verdict

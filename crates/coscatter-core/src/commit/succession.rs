@@ -5,12 +5,15 @@
 //! about ages proves anything. A claim takes another's place only once its process has settled with that one:
 //! by such a proof, or because the other never joined and does not answer.
 //!
+//! Wall clocks decide between close starts, so an older process may beat a member. It then stands for that
+//! member's start as well as its own. Otherwise a process that started between the two could get in through it.
+//!
 //! Names only tell the channels which incarnation is the newer. A process that prevails takes a greater one.
 
 use super::evidence::Epoch;
 use crate::model::{Card, EpochId, Incarnation, Time};
 use serde::{Deserialize, Serialize};
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,6 +30,14 @@ const MAX_RIVALS: usize = 8;
 enum Ground {
     Silence,
     Proof,
+    /// As final as a proof, but the rival may have started later, by up to this.
+    WallClock(Duration),
+}
+
+impl Ground {
+    fn lead(self) -> Duration {
+        if let Ground::WallClock(lead) = self { lead } else { Duration::ZERO }
+    }
 }
 
 /// A process's claim to be its rank.
@@ -71,6 +82,11 @@ impl Claim {
 
     fn ground(&self, rival: Incarnation) -> Option<Ground> {
         self.succeeds.iter().find(|(name, _)| *name == rival).map(|(_, ground)| *ground)
+    }
+
+    /// The most by which it may have started before a process that it has beaten by wall clocks.
+    fn lead(&self) -> Duration {
+        self.succeeds.iter().map(|(_, ground)| ground.lead()).max().unwrap_or_default()
     }
 
     /// Silence is not enough against a process that has joined: it may have done so since.
@@ -239,6 +255,10 @@ impl Contender {
         self.claim.version
     }
 
+    pub fn lead(&self) -> Duration {
+        self.claim.lead()
+    }
+
     /// The earliest time at which a post with this stamp was sent. It may be for a predecessor at this address.
     pub fn date(&self, Stamp(process, age): Stamp) -> Time {
         if process == self.claim.first_name { age } else { Time::ZERO }
@@ -263,15 +283,22 @@ impl Contender {
         if self.former_names.contains(&rival.name()) {
             return self.settle(rival.name(), Ground::Proof);
         }
-        if epochs == Some(Ordering::Less) || names.any(|name| rival.ground(name) == Some(Ground::Proof)) {
+        if epochs == Some(Ordering::Less) || names.any(|name| rival.ground(name) >= Some(Ground::Proof)) {
             return Verdict::Yields;
         }
+        // The age of the last start that the rival stands for.
+        let least_age = rival.age.saturating_sub(rival.lead());
         // An address that is ours now has been given up by the rival.
-        if epochs == Some(Ordering::Greater) || rival.age > now || rival.card.address == own.card.address {
+        if epochs == Some(Ordering::Greater) || least_age > now || rival.card.address == own.card.address {
             return self.settle(rival.name(), Ground::Proof);
         }
         if own.has_settled_with(rival) {
             return Verdict::Prevails;
+        }
+        let by_wall_clock = Ground::WallClock(now - least_age);
+        // Ages and wall clocks agree on the rival, whose wall clock is ahead of all that it has beaten.
+        if rival.age > now && rival.first_name < own.first_name {
+            return self.settle(rival.name(), by_wall_clock);
         }
         if self.doubts.len() > MAX_RIVALS {
             self.doubts.clear();
@@ -285,12 +312,12 @@ impl Contender {
         let may_be_close = rival.age.saturating_add(CLOSE) > sent;
         let may_win = may_be_close && rival.first_name < self.claim.first_name;
         // A late post makes any two starts look close. Only the rival's age against our present one shows it.
-        let is_close = rival.age.saturating_add(2 * CLOSE) > now;
+        let is_close = least_age.saturating_add(2 * CLOSE) > now;
         match rival.is_witnessed {
             _ if waited < GRACE => Verdict::Undecided,
             false => self.settle(rival.name(), Ground::Silence),
             true if may_be_close && waited < 3 * GRACE => Verdict::Undecided,
-            true if may_win && is_close => self.settle(rival.name(), Ground::Proof),
+            true if may_win && is_close => self.settle(rival.name(), by_wall_clock),
             true if may_win && waited < 10 * GRACE => Verdict::Undecided,
             true => Verdict::Yields,
         }
@@ -299,6 +326,8 @@ impl Contender {
     fn settle(&mut self, rival: Incarnation, ground: Ground) -> Verdict {
         if self.claim.ground(rival) < Some(ground) {
             self.claim.succeeds.retain(|(name, _)| *name != rival);
+            // A lead is never forgotten.
+            self.claim.succeeds.sort_by_key(|(_, ground)| Reverse(ground.lead()));
             self.claim.succeeds.truncate(MAX_RIVALS);
             self.claim.succeeds.insert(0, (rival, ground));
             self.claim.version = self.claim.version.saturating_add(1);
@@ -381,6 +410,26 @@ mod tests {
         restart.rename(Incarnation(10));
         assert!(matches!(seat.offer(at(61), restart.claim(at(2))), Change::Replaced));
         assert_eq!(seat.claims(at(61)).count(), 1);
+    }
+
+    #[test]
+    fn a_winner_by_wall_clock_is_beaten_only_by_one_that_beats_the_loser_too() {
+        // The member started 0.2 s after the winner, which then meets more rivals than it can remember.
+        let (ms, mut winner) = (Duration::from_millis, process(7));
+        let member = seat_of(&process(5));
+        for now in (10..20).map(at) {
+            winner.meet(now, &member.claim(now - ms(200)), now);
+        }
+        (100..120).for_each(|name| winner.rename(Incarnation(name)));
+        let seat = seat_of(&winner);
+        for (later_by, wall_clock, expected) in
+            [(100, 1, Verdict::Yields), (100, 9, Verdict::Prevails), (300, 1, Verdict::Prevails)]
+        {
+            let mut third = process(wall_clock);
+            let mut verdicts =
+                (30..50).map(at).map(|now| third.meet(now, &seat.claim(now + ms(later_by)), now));
+            assert_eq!(verdicts.find(|&verdict| verdict != Verdict::Undecided), Some(expected));
+        }
     }
 
     #[test]

@@ -3,7 +3,9 @@
 use super::scenes::job;
 use super::*;
 use crate::agenda::Pid;
+use crate::job::Exit;
 use crate::net::Cards;
+use coscatter_core::model::Stop;
 
 impl Trial {
     pub(super) fn step_until(&mut self, is_done: impl Fn(&Job) -> bool) {
@@ -101,5 +103,32 @@ fn a_rank_that_begins_an_epoch_late_under_a_replaced_parent_hears_of_a_death_wit
         trial.job.set_paused(7, false);
         trial.step_until(|job| job.judge.witnesses[7].blame.is_some_and(|(round, _)| round > decided));
         assert!(trial.now() < death + ms(1000), "{late:?} late, it heard after {:?}", trial.now() - death);
+    }
+}
+
+#[test]
+fn a_process_that_a_member_beats_by_age_and_by_wall_clock_stays_out_when_an_older_twin_has_won() {
+    for rank in [0, 1] {
+        // The first beats the third by its wall clock, and the second started after the first.
+        let mut trial = job(&[0, 1, 2, 3], 3);
+        trial.job.kill(rank as Pid);
+        let [first, second, third] = [ms(1 << 36), ms(0), ms(1 << 20)].map(|skew| {
+            trial.skew(skew);
+            let pid = trial.start_afresh(rank, 4);
+            trial.job.set_paused(pid, true);
+            trial.pass(ms(100));
+            pid
+        });
+        assert!(trial.job.are_twins(first, third) && !trial.job.are_twins(second, third));
+        trial.job.set_paused(third, false);
+        trial.await_join(third);
+        trial.job.kill(third);
+        trial.job.set_paused(first, false);
+        trial.await_join(first);
+        trial.job.set_paused(second, false);
+        trial.pass(ms(10_000));
+        let exit = |pid: Pid| trial.job.processes[pid].exit.clone().map(|(exit, _)| exit);
+        assert_eq!(exit(second), Some(Exit::Stopped(Stop::Superseded { rank: Rank(rank) })));
+        assert_eq!(exit(first), None);
     }
 }
