@@ -18,10 +18,10 @@ from pathlib import Path
 from plot import line, text
 from plot_steps import BLUE, BOLD, DASHED, ORANGE, WIDTH, page
 
-PERIOD_S, BINS, PANEL = 0.05, 100, 90
+BINS, PANEL = 100, 90
 
 
-def watch(pattern, is_switch):
+def watch(pattern, is_switch, period_s):
     """Prints the time, an interface, the bytes that its host has sent and received, and the machine's busy and all ticks."""
     while True:
         now, ticks = time.time(), [int(it) for it in Path("/proc/stat").read_text().split(None, 9)[1:9]]
@@ -31,7 +31,7 @@ def watch(pattern, is_switch):
                 sent, received = (counts[0], counts[8]) if is_switch else (counts[8], counts[0])
                 print(f"{now:.3f},{name},{sent},{received},{sum(ticks) - ticks[3] - ticks[4]},{sum(ticks)}")
         sys.stdout.flush()
-        time.sleep(PERIOD_S)
+        time.sleep(period_s)
 
 
 def read_hosts(paths):
@@ -78,7 +78,7 @@ def plot(records, hosts):
     steps = [it for it in records if it["kind"] == "step" and not it["warmup"]]
     setup, scale = records[0], (WIDTH - 90) / sum(step["seconds"] * 1.06 for step in steps)
     title = f"{setup['workload']}, {setup['hosts']} hosts at {setup['link_mbit']} Mbit/s"
-    parts = [text(80, 16, f"{title}: the median host, the middle 80%, the least and the most. Dashes mark the floor.", BOLD)]
+    parts = [text(4, 16, title, BOLD), text(330, 16, "The median host, the middle 80%, and all. Dashes mark the floor.")]
     tops, left = [42 + (PANEL + 8) * panel for panel in range(3)], 80
     for top, name in zip(tops, ["sent", "received", "cores"]):
         parts += [text(4, top + PANEL / 2 + 8, name), text(76, top + 12, "100%", 'text-anchor="end" fill="#555"')]
@@ -101,12 +101,13 @@ def main():
     watcher, plotter = verbs.add_parser("watch"), verbs.add_parser("plot")
     watcher.add_argument("pattern")
     watcher.add_argument("--switch", action="store_true", help="the interfaces are the far ends of the hosts' links")
+    watcher.add_argument("--period", type=float, default=0.05, metavar="SECONDS")
     plotter.add_argument("steps", type=Path)
     plotter.add_argument("counters", nargs="+", type=Path)
     plotter.add_argument("-o", "--output", type=Path, required=True)
     args = parser.parse_args()
     if args.verb == "watch":
-        watch(args.pattern, args.switch)
+        watch(args.pattern, args.switch, args.period)
     records = [json.loads(row) for row in args.steps.read_text().splitlines()]
     args.output.write_text("\n".join(plot(records, read_hosts(args.counters))), encoding="utf-8")
 
