@@ -266,7 +266,6 @@ impl Channels {
         let (from, is_far) = (header.from.0, self.is_far(header.from.0));
         let peer = self.peers.get_mut(&from)?;
         let marks: Option<Marks> = (header.kind == Kind::Echo).then(|| decode(&payload).ok()).flatten();
-        let may_leave = marks.as_ref().is_some_and(|marks| peer.should_leave(now, marks, &self.patience));
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
         }
@@ -283,7 +282,7 @@ impl Channels {
             // It was sought under an older roster. Within a host only the direct link brings the pools.
             Kind::Echo if header.way.is_detour() && !is_far => {}
             Kind::Echo => {
-                let rewind = peer.echoed(now, header.way, &marks?, may_leave);
+                let rewind = peer.echoed(now, header.way, &marks?, &self.patience);
                 Lane::BOTH
                     .into_iter()
                     .filter(|&lane| rewind[lane as usize])

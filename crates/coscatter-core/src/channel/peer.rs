@@ -13,6 +13,9 @@ use std::time::Duration;
 /// With up to so many hosts, a stalled stream is probed as soon as it is late.
 const PROMPT_HOSTS: f64 = 48.0;
 
+/// A full queue drops a packet several times in a row, and TCP doubles its pause each time: five losses take so many round trips.
+const BACKOFF_TRIPS: u32 = 32;
+
 /// The two orders in which messages travel. Control overtakes bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -125,6 +128,8 @@ pub(super) struct Peer {
     refused_since: Option<Time>,
     /// When the peer was last known to be there, however slow its way: by an echo on another, or by its vote.
     seen_at: Option<Time>,
+    /// When an echo last came by another way for the first time since `quiet_since`.
+    bypassed_at: Option<Time>,
     /// A link on the way has broken, and no probe has been echoed since.
     shaken: bool,
     /// The first relay on the way is gone or silent, and no probe has been echoed since.
@@ -148,6 +153,7 @@ impl Peer {
             quiet_since: None,
             refused_since: None,
             seen_at: None,
+            bypassed_at: None,
             shaken: false,
             relay_lost: false,
             probed_at: None,
@@ -244,19 +250,26 @@ impl Peer {
         }
     }
 
+    /// Whether the present way is known to be closed.
+    fn is_barred(&self) -> bool {
+        self.relay_lost || (self.refused_since.is_some() && !self.way.is_detour())
+    }
+
     /// Whether the present way has been quiet for so long that others should be tried.
     pub fn wants_detour(&self, now: Time, patience: &Patience) -> bool {
-        let quiet = self.quiet_since.is_some_and(|since| now >= since + patience.detour);
-        quiet || self.relay_lost || (self.refused_since.is_some() && !self.way.is_detour())
+        self.is_barred() || self.quiet_since.is_some_and(|since| now >= since + patience.detour)
     }
 
     /// Whether to leave the present way for the one by which these `marks` have come back.
     ///
-    /// A slow echo means that a link at one of the two ends is full. A detour passes the same links, and
-    /// sending everything again would only fill them further.
-    pub fn should_leave(&self, now: Time, marks: &Marks, patience: &Patience) -> bool {
+    /// The first such echo shows only that the peer is running: it may have just woken, with our frames still unread.
+    /// And a slow echo means that a link at one of the two ends is full. A detour passes the same links, and sending
+    /// everything again would only fill them further. So the present way gets the time that TCP needs there.
+    fn should_leave(&mut self, now: Time, marks: &Marks, patience: &Patience) -> bool {
         let round_trip = now.saturating_sub(marks.sent_at);
-        self.wants_detour(now.saturating_sub(round_trip.saturating_mul(4)), patience)
+        let grace = round_trip.saturating_mul(BACKOFF_TRIPS).min(2 * patience.detour).max(round_trip.saturating_mul(2));
+        self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
+        self.is_barred() || (self.wants_detour(now, patience) && self.bypassed_at.is_some_and(|at| now > at + grace))
     }
 
     /// Whether a link off the rails is worth trying: the relay is lost, or half the timeout has passed.
@@ -265,7 +278,7 @@ impl Peer {
     }
 
     /// Takes in an echo that came by `way`, and says which lanes must be sent again.
-    pub fn echoed(&mut self, now: Time, way: Way, marks: &Marks, may_leave: bool) -> [bool; 2] {
+    pub fn echoed(&mut self, now: Time, way: Way, marks: &Marks, patience: &Patience) -> [bool; 2] {
         let rewind = if way == self.way {
             let behind = |lane: usize| (marks.sent[lane].wrapping_sub(self.streams[lane].acked) as i32) > 0;
             // After a rewind, an older probe no longer travels behind everything.
@@ -273,7 +286,7 @@ impl Peer {
                 return [false; 2];
             }
             [behind(0), behind(1)]
-        } else if way == Way::Usual || may_leave {
+        } else if way == Way::Usual || self.should_leave(now, marks, patience) {
             self.way = way;
             [true; 2]
         } else {

@@ -96,6 +96,29 @@ fn a_cut_in_one_direction_is_gone_round_through_a_third_host() {
 }
 
 #[test]
+fn a_peer_that_wakes_and_reads_a_detour_first_is_sent_nothing_again() {
+    for asleep in (16..40).map(|tenths| Duration::from_millis(100 * tenths)) {
+        let (mut ranks, mut unread) = (Ranks::on(&[0, 1, 2]), Vec::new());
+        ranks.send(0, 1, 0..3);
+        ranks.run(asleep, |(from, to), frame| {
+            unread.extend((to == 1).then(|| (from, frame.clone())));
+            usize::from(to != 1)
+        });
+        // The newest probe through the third host, and a little later all the rest.
+        let newest = unread.remove(unread.iter().rposition(|&(from, _)| from == 2).unwrap());
+        for frames in [vec![newest], unread] {
+            for (from, frame) in frames {
+                ranks.channels[1].receive(ranks.now, Rank(from), frame);
+            }
+            ranks.run(Duration::from_millis(20), |link, _| usize::from(link != (0, 1)));
+        }
+        ranks.run(TIMEOUT, |_, _| 1);
+        let Traffic { resends, detours, .. } = ranks.channels[0].traffic();
+        assert_eq!((resends, detours), (0, 0), "after {asleep:?}");
+    }
+}
+
+#[test]
 fn a_cut_is_gone_round_whichever_other_rank_is_down() {
     for hosts in [&[0, 0, 1, 1, 2, 2][..], &[0, 0, 0, 1, 1, 2, 2, 2], &[0, 0, 1, 1, 2, 2, 3, 3, 4, 4]] {
         let on_host = |host| (0..hosts.len() as u32).filter(move |&rank| hosts[rank as usize] == host);
