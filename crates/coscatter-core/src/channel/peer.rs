@@ -267,9 +267,13 @@ impl Peer {
     /// everything again would only fill them further. So the present way gets the time that TCP needs there.
     fn should_leave(&mut self, now: Time, marks: &Marks, patience: &Patience) -> bool {
         let round_trip = now.saturating_sub(marks.sent_at);
-        let grace = round_trip.saturating_mul(BACKOFF_TRIPS).min(2 * patience.detour).max(round_trip.saturating_mul(2));
+        let grace = round_trip
+            .saturating_mul(BACKOFF_TRIPS)
+            .min(2 * patience.detour)
+            .max(round_trip.saturating_mul(2));
         self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
-        self.is_barred() || (self.wants_detour(now, patience) && self.bypassed_at.is_some_and(|at| now > at + grace))
+        self.is_barred()
+            || (self.wants_detour(now, patience) && self.bypassed_at.is_some_and(|at| now > at + grace))
     }
 
     /// Whether a link off the rails is worth trying: the relay is lost, or half the timeout has passed.

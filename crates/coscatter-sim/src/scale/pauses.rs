@@ -5,12 +5,13 @@ use super::*;
 const HOSTS: usize = 8;
 const SLOW: usize = 5;
 const TICK: Duration = ms(10);
+const TICK_BYTES: u64 = 2500;
 
-/// Runs a step of several passes. Gives each host's sent bytes after every tick.
+/// Runs a step of several passes. Gives the bytes that each host has given its link after every tick.
 fn progress(slow_turn: Duration) -> Vec<Vec<u64>> {
     let size = Size { hosts: HOSTS, writes: 600_000, policy: Policy::Direct, planted: None };
     let mut scenario = size.scenario((0..HOSTS).collect());
-    (scenario.cells, scenario.hardware.link_bytes_per_s) = (HOSTS as u64 * 16_000, 250_000);
+    (scenario.cells, scenario.hardware.link_bytes_per_s) = (HOSTS as u64 * 16_000, 100 * TICK_BYTES);
     scenario.terms.durability = Durability::Bare;
     let mut trial = Trial::start(scenario).unwrap();
     trial.job.net.machines[SLOW].turn = Some(slow_turn);
@@ -24,18 +25,24 @@ fn progress(slow_turn: Duration) -> Vec<Vec<u64>> {
     sent
 }
 
-/// The ticks in which a host sent all but the first and last 2% of its bytes.
-fn ticks_of_sending(sent: &[u64]) -> usize {
-    let all = sent[sent.len() - 1];
-    sent.iter().filter(|bytes| (all / 50..all - all / 50).contains(bytes)).count()
+/// The ticks in which a link was busy, and was idle, from its host's first entries until it had carried the last.
+fn busy_and_idle(sent: &[u64]) -> (u64, u64) {
+    // Heartbeats and counts never fill a tick with so many bytes.
+    let has_entries = |tick: &[u64]| tick[1] - tick[0] > 4 << 10;
+    let [first, last] = [sent.windows(2).position(has_entries), sent.windows(2).rposition(has_entries)];
+    let (mut queued, mut idle) = (0, 0);
+    for tick in sent[first.unwrap()..last.unwrap() + 2].windows(2) {
+        queued += tick[1] - tick[0];
+        idle += u64::from(queued < TICK_BYTES);
+        queued = queued.saturating_sub(TICK_BYTES);
+    }
+    (sent[sent.len() - 1] / TICK_BYTES, idle)
 }
 
 #[test]
 fn the_links_of_the_others_do_not_stop_for_a_host_at_half_speed() {
-    let [equal, unequal] = [0, 480].map(|turn| progress(ms(turn)));
-    let usual = equal.iter().map(|sent| ticks_of_sending(sent)).max().unwrap();
-    let mut ticks = Vec::from_iter(unequal.iter().map(|sent| ticks_of_sending(sent)));
-    let slow = ticks.remove(SLOW);
-    assert!(10 * slow > 17 * usual, "the slow host sends for {slow} ticks, and equal ones for {usual}");
-    assert!(ticks.iter().all(|ticks| 100 * ticks <= 105 * usual), "{ticks:?} ticks against {usual}");
+    let mut links = Vec::from_iter(progress(ms(480)).iter().map(|sent| busy_and_idle(sent)));
+    let (busy, idle) = links.remove(SLOW);
+    assert!(idle >= busy, "the slow host's link is busy for {busy} ticks, and idle for {idle}");
+    assert!(links.iter().all(|&(busy, idle)| 50 * idle <= busy), "busy and idle ticks: {links:?}");
 }

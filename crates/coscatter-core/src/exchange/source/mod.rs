@@ -129,8 +129,11 @@ impl Source {
         if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
             let (writes, observer) = (input.writes(), Some(&mut self.observer).filter(|_| !self.has_found));
             let staged;
-            (worked, staged) =
-                self.passes.work(context, (&writes, observer), (&mut self.pool, &mut outbox.stats))?;
+            (worked, staged) = self.passes.work(
+                (context, outbox.link_is_fast),
+                (&writes, observer),
+                (&mut self.pool, &mut outbox.stats),
+            )?;
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
             self.is_early &= until == context.sweeps();

@@ -17,8 +17,12 @@ use crate::model::cpu::{Simd, with_simd};
 use crate::model::{BadInput, Stats, Writes};
 use std::ops::Range;
 
-/// Each pass reads all of the input, for about a tenth of what a write costs otherwise.
-const MOST_PASSES: usize = 6;
+/// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
+const MOST_POOLS: usize = 6;
+/// A slow link must send one pass's pages while the next fills its own, so each aims at this part of the capacity: half of the pool.
+const OVERLAPPED: f64 = 2.0 / 3.0;
+/// It is idle throughout the first, which therefore takes only enough to keep it busy during the second.
+const FIRST: f64 = OVERLAPPED / 2.0;
 /// Longer pages would only waste more of the last of each partition.
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span takes at its source and its reader.
@@ -80,8 +84,7 @@ impl Passes {
             ((table_bytes / PARTITION_BYTES) as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
         // The rest of the pool is for pages that are not full, and for the next pass to begin in.
         let mut capacity = pool_entries / 5 * 4;
-        let suits_radix =
-            widest as usize * MOST_PASSES >= sweeps as usize && tiles <= 4 * values as u64 + 256;
+        let suits_radix = widest as usize * MOST_POOLS >= sweeps as usize && tiles <= 4 * values as u64 + 256;
         let (partitioner, widest, page_entries) = if suits_radix {
             let radix = Radix::new(std::mem::take(buffers), tiling.shift(), values > CACHED_VALUES);
             let share = (values as u64 / tiles)
@@ -108,13 +111,16 @@ impl Passes {
         (passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
     }
 
-    fn begin(&mut self, context: &Context) -> Pass {
+    fn begin(&mut self, context: &Context, link_is_fast: bool) -> Pass {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
-        let is_long = self.values > MOST_PASSES * self.capacity;
-        let width = match is_long {
-            false => sweeps_left.div_ceil(self.left.div_ceil(self.capacity).max(1) as u32),
-            true if self.count == 0 => 0,
-            true => context.band_end(start) - start,
+        let is_long = self.values > MOST_POOLS * self.capacity;
+        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
+        let passes = |part: f64| (self.left as f64 / (part * self.capacity as f64)).ceil().max(1.0) as u32;
+        let width = match (is_long, self.count) {
+            (true, 0) => 0,
+            (true, _) => context.band_end(start) - start,
+            (false, 0) if overlaps => (sweeps_left / passes(FIRST)).max(1),
+            (false, _) => sweeps_left.div_ceil(passes(if overlaps { OVERLAPPED } else { 1.0 })),
         };
         let window = start..start + width.min(self.widest);
         if let Partitioner::Radix(radix) = &mut self.partitioner {
@@ -134,7 +140,7 @@ impl Passes {
     /// Does one quantum. Says whether it could, and gives pages if any are ready.
     pub fn work(
         &mut self,
-        context: &Context,
+        (context, link_is_fast): (&Context, bool),
         (writes, observer): (&Writes, Option<&mut Observer>),
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
@@ -142,7 +148,7 @@ impl Passes {
         if self.pass.as_ref().is_some_and(|pass| pass.is_stalled) && pool.is_refilling() {
             return Ok((false, None));
         }
-        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context));
+        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, link_is_fast));
         let before = (pass.read, pass.held);
         let has_room = with_simd(
             #[inline(always)]
