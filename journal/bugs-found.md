@@ -256,7 +256,7 @@ short to notice, or a cut. Both cases needed an order of starts that is no wall 
 
 ### Of 900,864 seeds
 
-Each has a staged test, in `scale/overlaps.rs` or `commit/log.rs`, which failed before its cure and needs no seed.
+Each has a staged test, in `scale/overlaps.rs` or `commit/log/tests.rs`, which failed before its cure and needs no seed.
 
 | seed | what showed | cause | cure |
 |---|---|---|---|
@@ -294,6 +294,28 @@ Rank 5 had just died, and rank 6 fell silent in the next attempt. Sealed ranks h
 
 Rank 0 could call the roll again when the answers straddle a handover, or count voters that have only promised. The first needs an argument that it ends, and the second changes a rule
 that the model checks. Neither was tried. The guarantees list it as a known violation.
+
+### A campaign during the save of a snapshot
+
+Feud seed 90002387, at 4022cf9: `raft` panicked with "unexpected error getting unapplied entries [1, 21)". No peer lied. A snapshot replaces the entries
+in memory at once, but we moved raft's `applied` only once the disk had saved it. A voter whose election timeout came in between
+looked for membership changes in the entries after `applied`, which were gone.
+
+| cure | for and against |
+|---|---|
+| **A snapshot counts as applied when it is taken in** (chosen) | It is true: its ledger is reported as decided then. It sets a public field, since `advance_apply_to` refuses what is unsaved. Acknowledgements and requests for votes still wait for the disk. |
+| Stop the election clock until the save ends | The same clock ends the old leader's lease, so the voter would ignore candidates for a further timeout. |
+| Keep the old entries until the save ends | Those between the old log and the snapshot were never there. |
+
+**The property test had missed it** because its voter had no disk and its runs no pauses. A second one adds timeouts, and saves that are late or fail.
+It finds this panic within the default 256 cases. Two more panics came of the search, both of which need a forged message, and both messages are now refused:
+
+| message | what happened | found by |
+|---|---|---|
+| A vote for a candidate whose request still waits for the disk | `raft` asserts that a new leader's log is saved. | reading its assertions |
+| A snapshot at the committed index, with another term | `raft` took it and the store did not, so they disagreed on the last index. | the new property test, in a run of up to 1,000,000 cases; 50,000 had passed |
+
+Each of the three has a staged test that failed first. After the cures 2,000,000 cases passed, and so did the 2,000 feud seeds from 90001000.
 
 ## I/O errors that pass
 

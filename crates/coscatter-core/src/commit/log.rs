@@ -184,10 +184,21 @@ impl Log {
         }
         self.saves.hear(seat, message.saves);
         let message = message.unpack(seat as u64 + 1, self.raft.raft.id, self.voters.len() as u64)?;
+        if self.is_unasked_vote(&message) {
+            return Err(Malformed("a vote that was not asked for yet"));
+        }
         self.raft.step(message).map_err(|_| Malformed("a log message that raft refuses"))?;
         // A snapshot must be taken in before anything looks at the log.
         self.take_ready();
         Ok(())
+    }
+
+    /// A candidate asks for votes only once its log is saved, and raft panics if it wins before that.
+    fn is_unasked_vote(&self, message: &Message) -> bool {
+        let raft = &self.raft.raft;
+        message.msg_type == MessageType::MsgRequestVoteResponse
+            && (raft.state, raft.term) == (StateRole::Candidate, message.term)
+            && raft.raft_log.persisted < raft.raft_log.last_index()
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -269,6 +280,9 @@ impl Log {
             store.decided = Tail { position, ledger: decode(&snapshot.data).unwrap_or_default() };
             self.out.push_back(Output::Decided(store.decided.ledger.clone()));
             _ = store.entries.wl().apply_snapshot(snapshot);
+            // A campaign reads the entries after the last applied one, and those before the snapshot are gone.
+            // `advance_apply_to` would insist on waiting for the disk, which may outlast an election timeout.
+            self.raft.raft.raft_log.applied = position.1;
             self.unsaved = true;
         }
         _ = self.raft.store().entries.wl().append(ready.entries());
@@ -283,6 +297,8 @@ impl Log {
         self.send(heartbeats);
         self.held.push_back((ready.number(), others));
         self.raft.advance_append_async(ready);
+        let log = &self.raft.raft.raft_log;
+        debug_assert!(log.first_index() <= log.applied + 1, "an entry was dropped before it was applied");
     }
 
     fn release_and_save(&mut self, now: Time) {
@@ -357,81 +373,4 @@ impl Log {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::commit::wire::KINDS;
-    use crate::model::Policy;
-    use proptest::prelude::*;
-
-    /// The last entry of the follower's log: far enough on for the first ones to have been compacted.
-    const LAST: u64 = 3 * BACKLOG;
-
-    fn append(term: u64, (log_term, index): (u64, u64), entries: u64) -> Message {
-        let entries = (0..entries).map(|_| Entry { term, ..Entry::default() }).collect();
-        Message { msg_type: MessageType::MsgAppend, term, log_term, index, entries, ..Message::default() }
-    }
-
-    fn give(log: &mut Log, from: u32, message: &Message) -> Result<(), Malformed> {
-        let taken = log.handle(Rank(from), RaftMessage::pack(message).unwrap());
-        log.tick(log.tick_at);
-        taken
-    }
-
-    /// A voter in term 3 with entries of term 2 only, all but the last two committed.
-    fn follower() -> Log {
-        let (durability, policy) = (Durability::Bare, Policy::Direct);
-        let terms = Terms { size: 3, budget_bytes: 0, durability, keep: 2, policy };
-        let mut log = Log::new(Rank(1), &[0, 1, 2].map(Rank), terms, Ledger::default(), Time::ZERO).unwrap();
-        give(&mut log, 0, &Message { commit: LAST - 2, ..append(2, (0, 0), LAST) }).unwrap();
-        give(&mut log, 0, &append(3, (2, LAST), 0)).unwrap();
-        assert!(log.raft.store().first_index().unwrap() > 1);
-        log
-    }
-
-    #[test]
-    fn an_append_that_contradicts_a_committed_entry_is_refused() {
-        for (term, index) in [(3, LAST - 2), (3, LAST), (4, LAST + 9)] {
-            assert!(give(&mut follower(), 0, &append(term, (1, index), 1)).is_err());
-        }
-    }
-
-    #[test]
-    fn a_deposed_leader_and_one_that_probes_an_earlier_entry_are_not_refused() {
-        give(&mut follower(), 2, &append(1, (1, LAST), 1)).unwrap();
-        give(&mut follower(), 0, &append(3, (1, LAST - 3), 0)).unwrap();
-    }
-
-    /// Any message whose numbers are near those of the follower's log.
-    fn message() -> impl Strategy<Value = Message> {
-        let index = || prop_oneof![0..3u64, LAST - BACKLOG - 5..LAST - BACKLOG + 2, LAST - 4..LAST + 4];
-        let position = || (0..6u64, index());
-        let parts = (0..KINDS.len(), 2..7u64, position(), position(), 0..3u64, any::<bool>(), index());
-        parts.prop_map(|(kind, term, after, (commit_term, commit), entries, reject, reject_hint)| {
-            let (msg_type, message) = (KINDS[kind], append(term, after, entries));
-            let mut message = Message { msg_type, commit_term, commit, reject, reject_hint, ..message };
-            if msg_type == MessageType::MsgSnapshot {
-                let about = message.mut_snapshot().mut_metadata();
-                (about.term, about.index) = after;
-            }
-            message
-        })
-    }
-
-    proptest! {
-        #[test]
-        fn no_run_of_log_messages_causes_a_panic(
-            leads: bool,
-            messages in prop::collection::vec((any::<bool>(), message()), 1..40),
-        ) {
-            let mut log = follower();
-            if leads {
-                log.raft.raft.become_candidate();
-                log.raft.raft.become_leader();
-                log.tick(Time::ZERO);
-            }
-            for (from, message) in messages {
-                _ = give(&mut log, 2 * u32::from(from), &message);
-            }
-        }
-    }
-}
+mod tests;

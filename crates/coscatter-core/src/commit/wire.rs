@@ -5,6 +5,7 @@ use crate::model::Malformed;
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
 
 /// No term or index gets this far, and none below it can overflow.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -82,7 +83,15 @@ impl RaftMessage {
             }
             Some(MessageType::MsgAppendResponse) => self.term != term || self.index <= last_index,
             Some(MessageType::MsgHeartbeat) => self.term < term || self.commit.1 <= last_index,
-            Some(MessageType::MsgSnapshot) => snapshot_index > 0 && (1..=self.term).contains(&snapshot_term),
+            Some(MessageType::MsgSnapshot) => {
+                // A snapshot ends at a committed entry, and those are the same in every log.
+                let agrees = match snapshot_index.cmp(&committed.1) {
+                    Ordering::Less => true,
+                    Ordering::Equal => snapshot_term == committed.0,
+                    Ordering::Greater => snapshot_term >= committed.0,
+                };
+                agrees && snapshot_index > 0 && (1..=self.term).contains(&snapshot_term)
+            }
             _ => true,
         };
         fits && self.term > 0 && numbers.iter().all(|&number| number < MAX_NUMBER)
