@@ -150,7 +150,8 @@ impl Channels {
         self.strangers.remove(&rank);
     }
 
-    fn is_far(&self, rank: Rank) -> bool {
+    /// Whether `rank` is on another host, as far as is known.
+    pub fn is_far(&self, rank: Rank) -> bool {
         self.roster
             .as_ref()
             .is_none_or(|roster| roster.topology().host(rank) != roster.topology().host(self.me.0))

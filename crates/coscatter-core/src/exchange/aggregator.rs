@@ -1,14 +1,14 @@
 //! The second stage: one rank of each host gathers all that the host has for a bucket, and sends it to its merger.
 //!
 //! While the link is backed up it merges and encodes the entries, so a cell crosses the link once however many ranks
-//! wrote it. While it is not, they go as they are. It is also a relay: what comes from its row of hosts counts as
-//! one more source, and leaves with the host's own.
+//! wrote it. While it is not, they go as they are. `gateway` says which rank does this, and where it sends them.
 //!
 //! Invariant: a sweep's records are made before any later sweep's, but for streamed ones, which a merger takes at once.
 //! So what the oldest open sweep of the whole job lacks never waits behind anything, and credit cannot deadlock.
 
 use super::accumulators::{Accumulators, Use};
 use super::context::{Context, QUANTUM, Trouble};
+use super::gateway;
 use super::inbox::{Inbox, Inboxes, Turn};
 use super::message::{Form, Header, Stage, begin_record};
 use super::outbox::{Kind, Outbox, Pace};
@@ -40,18 +40,17 @@ pub(super) struct Aggregator {
 }
 
 impl Aggregator {
-    /// Does one quantum of work, if there is any. No more will come for the sweeps before `until`.
+    /// Does one quantum of work, if there is any.
     pub fn work(
         &mut self,
         context: &Context,
         (outbox, inboxes, accumulators): (&mut Outbox, &mut Inboxes, &mut Accumulators),
-        until: u32,
     ) -> Result<bool, Trouble> {
         let mut effort = 0;
         while effort < QUANTUM && !outbox.is_full() {
-            let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes, until));
+            let job = self.job.take().map(Ok).or_else(|| next_job(context, outbox, inboxes));
             let Some(mut job) = job.transpose()? else { break };
-            let (inbox, turn) = (inboxes.of(job.from.0), job.from.1);
+            let (inbox, turn) = (&mut inboxes[job.from.0], job.from.1);
             // The bucket may go on in a source's next list, and its cells should cross the link once.
             if job.added > 0 && !job.is_draining && inbox.count(turn, 1) == 0 {
                 job.is_draining = !inbox.is_starved();
@@ -76,9 +75,9 @@ impl Aggregator {
     }
 
     /// Whether the next quantum will add to the outbox, or will as soon as a source has sent its next list.
-    pub fn has_more(&self, context: &Context, outbox: &Outbox, inboxes: &mut Inboxes, until: u32) -> bool {
-        let is_under_way = self.job.is_some() || inboxes.of(Stage::Aggregator).is_starved();
-        !outbox.is_full() && (is_under_way || next_turn(context, outbox, inboxes, until).is_some())
+    pub fn has_more(&self, context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> bool {
+        let is_under_way = self.job.is_some() || inboxes.is_starved();
+        !outbox.is_full() && (is_under_way || next_turn(context, outbox, inboxes).is_some())
     }
 
     /// Sends one record from the job's table. Its last delivers all that was added.
@@ -96,48 +95,38 @@ impl Aggregator {
         3 * self.run.entries()
     }
 
-    /// Whether it holds nothing.
-    pub fn is_empty(&self) -> bool {
-        self.job.is_none()
-    }
-
     pub fn bytes(&self) -> usize {
         self.job.iter().flat_map(|job| &job.table).map(Accumulator::bytes).sum()
     }
 }
 
-fn next_turn(context: &Context, outbox: &Outbox, inboxes: &mut Inboxes, until: u32) -> Option<(Stage, Turn)> {
-    let relayed = inboxes.of(Stage::Relay);
-    if let Some((turn, _)) = relayed.first(u32::MAX, u32::MAX).filter(|_| relayed.has_heard_all()) {
-        return Some((Stage::Relay, turn));
+/// The first bucket that can be sent, and whether it is streamed.
+fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((Turn, bool), Stage)> {
+    if inboxes.is_starved() || outbox.pace() == Pace::Wait {
+        return None;
     }
-    let (inbox, band_end) =
-        (inboxes.of(Stage::Aggregator), if context.is_planned { context.band_end(until) } else { until });
-    let (turn, _) = inbox.first(until, band_end).filter(|_| !inbox.is_starved())?;
-    (outbox.pace() != Pace::Wait).then_some((Stage::Aggregator, turn))
+    // A relay sends nothing on until it has all, so what is for relays can't wait for its sweep.
+    let relayed = &inboxes[Stage::Relay];
+    let relayed = relayed.first(u32::MAX, u32::MAX).filter(|_| relayed.has_heard_all());
+    let first = |stage: Stage| {
+        let until = inboxes[stage].until();
+        let band_end = if context.is_planned { context.band_end(until) } else { until };
+        Some((inboxes[stage].first(until, band_end)?, stage))
+    };
+    let others = || [Stage::Gateway, Stage::Rail].into_iter().filter_map(first).min_by_key(|&(turn, _)| turn);
+    relayed.map(|turn| (turn, Stage::Relay)).or_else(others)
 }
 
-fn next_job(
-    context: &Context,
-    outbox: &Outbox,
-    inboxes: &mut Inboxes,
-    until: u32,
-) -> Option<Result<Job, Malformed>> {
-    let from @ (stage, turn @ Turn { position, sweep, .. }) = next_turn(context, outbox, inboxes, until)?;
+fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Result<Job, Malformed>> {
+    let ((turn @ Turn { position, .. }, is_streamed), stage) = next_turn(context, outbox, inboxes)?;
     Some(context.bucket(position).and_then(|bucket| {
-        let to = match stage {
-            Stage::Relay => context.relay(bucket.merger).map(|relay| (relay, Kind::Relay)),
-            _ => (!context.is_near(bucket.merger)).then_some((bucket.merger, Kind::Data)),
-        };
         // The plan has balanced merged entries. As they are, those of a hot block would overload its mergers.
-        let is_raw = stage == Stage::Relay
-            || (outbox.pace() == Pace::Raw && !context.routes.relieves(bucket.owner))
-            || inboxes.of(stage).count(turn, FEWEST_ENCODED) < FEWEST_ENCODED;
-        let (form, is_streamed) =
-            (if is_raw { Form::Raw } else { Form::Run }, stage != Stage::Relay && sweep >= until);
-        let header = Header { position, counted: 0, form, is_streamed };
+        let is_raw = (outbox.pace() == Pace::Raw && !context.routes.relieves(bucket.owner))
+            || inboxes[stage].count(turn, FEWEST_ENCODED) < FEWEST_ENCODED;
+        let header =
+            Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
         let usage = if context.aggregates_wide_sums { Use::Merging } else { Use::Combining };
-        let to = to.ok_or(Malformed("a span for another stage"))?;
+        let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
         Ok(Job { from, to, header, table: None, usage, added: 0, is_draining: false })
     }))
 }
@@ -153,7 +142,7 @@ impl Job {
         let turn = self.from.1;
         let count = inbox.count(turn, (outbox.message_bytes() - Header::MOST_BYTES) / size_of::<Entry>());
         self.header.counted = count as u64;
-        outbox.stats.entries_sent += if self.to.1 == Kind::Data { count as u64 } else { 0 };
+        outbox.stats.entries_sent += count as u64;
         outbox.add(self.to, Header::MOST_BYTES + count * size_of::<Entry>(), |out| {
             begin_record(out, &self.header, count * size_of::<Entry>());
             let mut left = count;

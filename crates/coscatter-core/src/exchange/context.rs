@@ -20,10 +20,6 @@ const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
 const MOST_CACHED_TILES: u64 = 2048;
 const LEAST_SHIFT: u32 = 6;
-/// With fewer hosts than this, two hops save too few messages to be worth waiting for.
-const FEWEST_HOSTS_FOR_RELAYS: usize = 25;
-/// What an entry can take at a relay, if it is the only one of its bucket.
-const RELAYED_ENTRY_BYTES: usize = 48;
 
 /// Why an exchange stops.
 #[derive(Debug)]
@@ -88,8 +84,6 @@ pub(super) struct Context {
     pub source_has_no_table: bool,
     /// The most that a slot of a merger's table takes in this round.
     pub slot_bytes: u64,
-    /// The hosts in a row of the square over which relays are chosen, if there are relays.
-    row_hosts: Option<usize>,
 }
 
 /// The memory for a merger's accumulators, beside the source's and the aggregator's tables of `tile_slots`.
@@ -136,8 +130,7 @@ impl Context {
         };
         let too_large = || Trouble::TooLarge(largest().unwrap_or(settings.rank));
         let routes = Routes::direct(tiling(settings, &spec, layout).ok_or_else(too_large)?);
-        let (host, hosts) = (roster.topology().host(settings.rank), roster.topology().hosts());
-        let row_hosts = (hosts >= FEWEST_HOSTS_FOR_RELAYS).then(|| (hosts - 1).isqrt() + 1);
+        let host = roster.topology().host(settings.rank);
         Ok(Context {
             settings: *settings,
             spec,
@@ -149,7 +142,6 @@ impl Context {
             aggregates_wide_sums: false,
             source_has_no_table: false,
             slot_bytes: merging_slot_bytes(&spec, Exponents::WIDEST_SPAN),
-            row_hosts,
         })
     }
 
@@ -207,14 +199,10 @@ impl Context {
         self.topology().host(rank) == self.host
     }
 
-    /// The rank of `host` that gathers what it has for `merger`: the merger itself, on its own host.
-    pub fn aggregator(&self, host: Host, merger: Rank) -> Rank {
-        self.topology().aggregator(host, merger)
-    }
-
     /// The seat that reads this host's entries for a position, as far as the routes are known.
     pub fn reader(&self, position: u64) -> usize {
-        let seat = |bucket: Bucket| self.topology().seat(self.aggregator(self.host, bucket.merger));
+        let seat =
+            |bucket: Bucket| self.topology().seat(self.topology().aggregator(self.host, bucket.merger));
         self.routes.bucket(position).map_or(0, seat)
     }
 
@@ -222,28 +210,6 @@ impl Context {
     pub fn keepers(&self, owner: Rank) -> impl Iterator<Item = Rank> + use<> {
         let is_stored = self.settings.terms.durability == Durability::Stored;
         self.topology().partner(owner).filter(|_| is_stored).into_iter().chain([owner])
-    }
-
-    /// Whether entries may take two hops.
-    pub fn has_relays(&self) -> bool {
-        self.row_hosts.is_some()
-    }
-
-    /// The rank through which this host can reach `merger`: its aggregator on the host in our row and its column.
-    pub fn relay(&self, merger: Rank) -> Option<Rank> {
-        let (row_hosts, to) = (self.row_hosts?, self.topology().host(merger));
-        let in_row = |row: usize| row * row_hosts + to.index() % row_hosts;
-        let (hosts, corner) = (self.topology().hosts(), in_row(self.host.index() / row_hosts));
-        // The last row may be short. Each of its hosts then borrows a different row, so that none takes them all.
-        let borrowed = in_row(self.host.index() % row_hosts % (hosts / row_hosts));
-        let corner = Host(if corner < hosts { corner } else { borrowed } as u32);
-        (corner != self.host && corner != to).then(|| self.aggregator(corner, merger))
-    }
-
-    /// The most entries that a source may send through one relay, which takes them without giving credit.
-    pub fn most_relayed_entries(&self) -> usize {
-        let sources = self.row_hosts.map_or(1, |own_row| own_row + 2) * self.neighbours().len();
-        self.settings.terms.relay_bytes() / RELAYED_ENTRY_BYTES / sources
     }
 
     /// How many bytes an aggregator may have sent to a merger and not seen merged.

@@ -15,7 +15,8 @@ use super::views::Views;
 use crate::combine::{Accumulator, Entry};
 use crate::model::{Malformed, Rank, Region};
 use bytes::{Buf, Bytes};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 /// The order of buckets: by sweep, and then from the next host on, so that each host is sending to a different one.
@@ -107,22 +108,13 @@ pub(super) struct Inbox {
     /// By seat, with the one that was read last.
     feeds: Vec<Feed>,
     seat: usize,
-    /// Entries that have come from other hosts to be relayed, and those of them that were taken last.
-    copied: BTreeMap<Turn, Vec<Entry>>,
-    taken: Vec<Entry>,
     views: Views,
 }
 
 impl Inbox {
     fn new(seats: usize) -> Inbox {
         let feeds = std::iter::repeat_with(Feed::default).take(seats).collect();
-        Inbox { feeds, seat: 0, copied: BTreeMap::new(), taken: Vec::new(), views: Views::default() }
-    }
-
-    pub fn push_copy(&mut self, turn: Turn, entries: &[Entry]) {
-        if !entries.is_empty() {
-            self.copied.entry(turn).or_default().extend_from_slice(entries);
-        }
+        Inbox { feeds, seat: 0, views: Views::default() }
     }
 
     /// Whether every source has begun to hand over.
@@ -142,8 +134,7 @@ impl Inbox {
 
     /// All of the sweeps before this has been read.
     pub fn read_until(&self) -> u32 {
-        let copied = self.copied.keys().next().map(|turn| turn.sweep);
-        self.feeds.iter().map(|feed| feed.read_until).chain(copied).min().unwrap_or(0)
+        self.feeds.iter().map(|feed| feed.read_until).min().unwrap_or(0)
     }
 
     /// The first turn before sweep `until`, or before `streamed_until` if its source has not closed its sweep. True in that case.
@@ -152,13 +143,14 @@ impl Inbox {
             .feeds
             .iter()
             .filter_map(|feed| feed.head.map(|(turn, _)| (turn, turn.sweep >= feed.until())));
-        let all = heads.chain(self.copied.keys().next().map(|&turn| (turn, false)));
-        all.filter(|&(turn, is_streamed)| turn.sweep < if is_streamed { streamed_until } else { until }).min()
+        heads
+            .filter(|&(turn, is_streamed)| turn.sweep < if is_streamed { streamed_until } else { until })
+            .min()
     }
 
     /// How many entries [`take`](Self::take) can give for `turn`, up to `most`.
     pub fn count(&self, turn: Turn, most: usize) -> usize {
-        let mut count = self.copied.get(&turn).map_or(0, Vec::len);
+        let mut count = 0;
         for length in self.feeds.iter().filter(|feed| feed.is_at(turn)).flat_map(|feed| feed.lengths(turn)) {
             count += length;
             if count >= most {
@@ -179,12 +171,7 @@ impl Inbox {
         turn: Turn,
         most: usize,
     ) -> Result<Option<&[Entry]>, Malformed> {
-        let Some(seat) = self.next_feed(turn) else {
-            let Some(mut copied) = self.copied.remove(&turn) else { return Ok(None) };
-            self.taken = copied.split_off(copied.len().saturating_sub(most));
-            self.copied.extend((!copied.is_empty()).then_some((turn, copied)));
-            return Ok(Some(&self.taken));
-        };
+        let Some(seat) = self.next_feed(turn) else { return Ok(None) };
         let (seats, feed) = (self.feeds.len(), &mut self.feeds[seat]);
         let (_, rest) = feed.head.as_mut().expect("it is at this turn");
         let extent = rest.split_off((rest.len as usize).min(most) as u32);
@@ -203,20 +190,40 @@ impl Inbox {
 
     fn bytes(&self) -> usize {
         let lists = self.feeds.iter().flat_map(|feed| &feed.lists).map(|(_, spans)| spans.len());
-        lists.sum::<usize>() + self.copied.len() * size_of::<(Turn, Vec<Entry>)>()
+        lists.sum::<usize>()
     }
 }
 
 /// An inbox for each [`Stage`].
 pub(super) struct Inboxes([Inbox; Stage::ALL.len()]);
 
+impl Index<Stage> for Inboxes {
+    type Output = Inbox;
+
+    fn index(&self, stage: Stage) -> &Inbox {
+        &self.0[stage as usize]
+    }
+}
+
+impl IndexMut<Stage> for Inboxes {
+    fn index_mut(&mut self, stage: Stage) -> &mut Inbox {
+        &mut self.0[stage as usize]
+    }
+}
+
 impl Inboxes {
     pub fn new(context: &Context) -> Inboxes {
         Inboxes(Stage::ALL.map(|_| Inbox::new(context.neighbours().len())))
     }
 
-    pub fn of(&mut self, stage: Stage) -> &mut Inbox {
-        &mut self.0[stage as usize]
+    /// Whether the aggregator can't tell which bucket comes next.
+    pub fn is_starved(&self) -> bool {
+        self.0[..Stage::Merger as usize].iter().any(Inbox::is_starved)
+    }
+
+    /// Whether every source has handed over everything, or is doing so.
+    pub fn has_all_input(&self, context: &Context) -> bool {
+        self[Stage::Rail].until() == context.sweeps()
     }
 
     /// Takes the lists of a handoff from a source of this host.
@@ -228,7 +235,7 @@ impl Inboxes {
     ) -> Result<(), Malformed> {
         while !records.is_empty() {
             let (handoff, spans, _) = take_record::<Handoff>(&mut records)?;
-            let feed = &mut self.of(handoff.stage).feeds[context.topology().seat(from)];
+            let feed = &mut self[handoff.stage].feeds[context.topology().seat(from)];
             let follows = |last: Handoff| match last.is_last {
                 true => last.until < context.sweeps() && last.until <= handoff.until,
                 false => last.until == handoff.until,
@@ -268,7 +275,7 @@ impl Inboxes {
     /// Adds what this round has read to the `views` of earlier ones, and unmaps what is too much.
     pub fn end(mut self, views: &mut Views) {
         let read = self.0.iter_mut().map(|inbox| std::mem::take(&mut inbox.views)).collect();
-        let feeds = &self.of(Stage::Merger).feeds;
+        let feeds = &self[Stage::Merger].feeds;
         views.trim(read, &Vec::from_iter(feeds.iter().map(|feed| feed.pool.as_deref())));
     }
 }

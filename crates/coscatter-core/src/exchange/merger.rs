@@ -27,8 +27,9 @@ struct Delivery {
     bucket: Bucket,
     header: Header,
     data: Bytes,
-    /// The aggregator that gets credit for it, and how much.
-    credit: (Rank, usize),
+    /// What it takes here, and the aggregator that gets so much credit for it, if it came along a rail.
+    bytes: usize,
+    creditor: Option<Rank>,
 }
 
 const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
@@ -48,13 +49,6 @@ struct Open {
     counted: u64,
 }
 
-#[derive(Default)]
-struct Inflow {
-    /// Bytes merged and not yet credited.
-    merged_bytes: usize,
-    has_ended: bool,
-}
-
 /// What a merger works with.
 pub(super) struct Tools<'a> {
     pub outbox: &'a mut Outbox,
@@ -66,8 +60,8 @@ pub(super) struct Tools<'a> {
 pub(super) struct Merger {
     /// By sweep.
     waiting: BTreeMap<u32, VecDeque<Delivery>>,
-    inflows: BTreeMap<Rank, Inflow>,
-    ended_hosts: usize,
+    /// By aggregator: the bytes that are merged and not yet credited.
+    merged_bytes: BTreeMap<Rank, usize>,
     oldest: u32,
     has_finished_any: bool,
     /// By position.
@@ -126,19 +120,14 @@ impl Merger {
             .ok_or(Malformed("entries for a finished sweep, or for another merger"))
     }
 
-    /// Takes a message from the aggregator of another host.
+    /// Takes records from another host.
     pub fn received(
         &mut self,
         context: &Context,
         tally: &mut Tally,
-        (from, is_last): (Rank, bool),
+        creditor: Option<Rank>,
         mut records: Bytes,
     ) -> Result<(), Malformed> {
-        let inflow = self.inflows.entry(from).or_default();
-        if std::mem::replace(&mut inflow.has_ended, is_last) {
-            return Err(Malformed("entries after the last"));
-        }
-        self.ended_hosts += usize::from(is_last);
         while !records.is_empty() {
             let (header, data, bytes) = take_record::<Header>(&mut records)?;
             let ((bucket, sweep), bytes) =
@@ -151,7 +140,8 @@ impl Merger {
                 bucket,
                 header,
                 data,
-                credit: (from, bytes),
+                bytes,
+                creditor,
             });
             tally.receive(Step::Sweep(sweep), header.counted);
         }
@@ -183,11 +173,9 @@ impl Merger {
         Ok(effort > 0)
     }
 
-    /// Where every other host had something for us, their last messages say so sooner than the tally does.
     fn has_oldest_sweep(&self, context: &Context, tally: &Tally, inbox: &Inbox) -> Result<bool, Malformed> {
-        let have_all_ended = self.ended_hosts + 1 == context.topology().hosts();
-        Ok(inbox.read_until() > self.oldest
-            && (have_all_ended || tally.is_complete(Step::Sweep(self.oldest))?))
+        let is_alone = context.topology().hosts() == 1;
+        Ok(inbox.read_until() > self.oldest && (is_alone || tally.is_complete(Step::Sweep(self.oldest))?))
     }
 
     /// Adds something of the earliest sweep that has any, if that is before `end`. Gives the effort.
@@ -213,7 +201,7 @@ impl Merger {
         let Some(mut first) = self.waiting.first_entry().filter(|_| remote.is_some()) else {
             return Ok(None);
         };
-        let Delivery { bucket, header, data, credit: (from, bytes) } =
+        let Delivery { bucket, header, data, bytes, creditor } =
             first.get_mut().pop_front().expect("no empty queue is kept");
         if first.get().is_empty() {
             first.remove();
@@ -228,7 +216,8 @@ impl Merger {
         }
         let effort = self.add(context, tools, (bucket, header), payload)?;
         self.run = run;
-        self.credit(context, tools.outbox, from, bytes);
+        self.held_bytes -= bytes;
+        creditor.inspect(|&to| self.credit(context, tools.outbox, to, bytes));
         Ok(Some(effort))
     }
 
@@ -264,11 +253,11 @@ impl Merger {
         Ok(effort + listed_before.saturating_sub(open.listed.len()))
     }
 
-    fn credit(&mut self, context: &Context, outbox: &mut Outbox, from: Rank, bytes: usize) {
-        let inflow = self.inflows.entry(from).or_default();
-        (self.held_bytes, inflow.merged_bytes) = (self.held_bytes - bytes, inflow.merged_bytes + bytes);
-        if inflow.merged_bytes >= context.withheld_bytes() && !inflow.has_ended {
-            outbox.tell(from, &Message::Credit(std::mem::take(&mut inflow.merged_bytes) as u32));
+    fn credit(&mut self, context: &Context, outbox: &mut Outbox, to: Rank, bytes: usize) {
+        let merged = self.merged_bytes.entry(to).or_default();
+        *merged += bytes;
+        if *merged >= context.withheld_bytes() {
+            outbox.tell(to, &Message::Credit(std::mem::take(merged) as u32));
         }
     }
 

@@ -14,11 +14,11 @@ pub(super) enum Message {
     Handoff,
     /// The answer: so many more spans have been read by each [`Stage`], and their pages can be used again.
     Return([u32; Stage::ALL.len()]),
-    /// Aggregator to merger: records follow, each with a [`Header`]. With `is_last`, its host has no more.
-    Data {
-        is_last: bool,
-    },
-    /// Aggregator to relay: the same, for mergers further on.
+    /// Aggregator to merger, along a rail: records follow, each with a [`Header`].
+    Data,
+    /// Gateway or relay to a host, and on within it: the same, for any of its mergers and without credit.
+    Thin,
+    /// To a relay: the same, for the hosts of its column.
     Relay,
     /// Merger to aggregator: records that cost so much credit have been merged.
     Credit(u32),
@@ -38,14 +38,15 @@ pub(super) enum Message {
 /// The part of a rank that reads a span.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Stage {
-    /// The aggregator, which sends it by way of a third host.
+    /// The aggregator, which sends it by way of a third host; with all else for the merger's host; or straight to the merger.
     Relay,
-    Aggregator,
+    Gateway,
+    Rail,
     Merger,
 }
 
 impl Stage {
-    pub const ALL: [Stage; 3] = [Stage::Relay, Stage::Aggregator, Stage::Merger];
+    pub const ALL: [Stage; 4] = [Stage::Relay, Stage::Gateway, Stage::Rail, Stage::Merger];
 }
 
 /// What a reader must know of a list of spans.
@@ -144,7 +145,7 @@ pub(super) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
     bytemuck::try_cast_slice(data).map_err(|_| Malformed("entries end in the middle of one"))
 }
 
-/// Whether a message, without its address, carries entries from one host to another.
+/// Whether a message, without its address, carries entries.
 pub(crate) fn has_entries(bytes: &Bytes) -> bool {
-    matches!(Message::read(bytes), Ok((Message::Data { .. } | Message::Relay, data)) if !data.is_empty())
+    matches!(Message::read(bytes), Ok((Message::Data | Message::Thin | Message::Relay, data)) if !data.is_empty())
 }

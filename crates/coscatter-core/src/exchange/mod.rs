@@ -8,13 +8,14 @@
 //!
 //! An exchange begins before there is a plan, on the guess that it will move nothing. If it does move something,
 //! all that was sent is void, and the routing begins again under another address. Nothing can have been finished
-//! by then: a merger needs the tally, which waits for the plan, or the last word of every host. And if every rank
-//! has set off without a plan, the plan moves nothing.
+//! by then: a merger needs the tally, which waits for the plan, or on a lone host the pages of every rank. And if every
+//! rank has set off without a plan, the plan moves nothing.
 
 mod accumulators;
 mod aggregator;
 mod cargo;
 mod context;
+mod gateway;
 mod inbox;
 mod merger;
 mod message;
@@ -47,14 +48,15 @@ use accumulators::Accumulators;
 use aggregator::Aggregator;
 use bytes::Bytes;
 use context::Context;
-use inbox::{Inboxes, Turn};
+use gateway::Forwarder;
+use inbox::Inboxes;
 use merger::{Merger, Tools};
-use message::{Header, Message, Stage, entries, take_record};
+use message::{Message, Stage};
 use outbox::Outbox;
 use owner::Owner;
 use source::{Kept, MOST_COMPONENTS, Source};
 use std::sync::Arc;
-use tally::{Step, Tally};
+use tally::Tally;
 use views::Views;
 
 /// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
@@ -121,6 +123,7 @@ pub(crate) struct Conditions {
 struct Routed {
     inboxes: Inboxes,
     aggregator: Aggregator,
+    forwarder: Forwarder,
     merger: Merger,
     tally: Tally,
     outbox: Outbox,
@@ -139,7 +142,8 @@ impl Routed {
         (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
         outbox.stats.hot_ranges = context.routes.moved_from(context.me());
         let (inboxes, tally) = (Inboxes::new(context), Tally::new(context));
-        Routed { inboxes, aggregator: Aggregator::default(), merger: Merger::default(), tally, outbox, topic }
+        let (aggregator, forwarder, merger) = Default::default();
+        Routed { inboxes, aggregator, forwarder, merger, tally, outbox, topic }
     }
 }
 
@@ -225,15 +229,17 @@ impl Exchange {
         (from, pool): (Rank, Option<Arc<Region>>),
         bytes: &Bytes,
     ) -> Result<(), Trouble> {
-        let (context, Routed { inboxes, merger, tally, outbox, .. }) = (&self.context, &mut self.routed);
+        let (context, Routed { inboxes, forwarder, merger, tally, outbox, .. }) =
+            (&self.context, &mut self.routed);
         let is_parent = context.topology().parent(context.me()) == Some(from);
         match (Message::read(bytes)?, context.is_near(from)) {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
-            ((Message::Data { is_last }, data), false) => {
-                merger.received(context, tally, (from, is_last), data)?
-            }
-            ((Message::Relay, data), false) => self.relay(data)?,
+            ((Message::Data, data), false) => merger.received(context, tally, Some(from), data)?,
+            ((Message::Thin, data), _) => Forwarder::deliver(context, outbox, (from, data), |own| {
+                merger.received(context, tally, None, own)
+            })?,
+            ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
             ((Message::Credit(bytes), _), false) => outbox.take_credit(from, bytes as usize),
             ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
             ((Message::Sent { until, counts }, _), _) => tally.sent(from, until, counts)?,
@@ -241,22 +247,6 @@ impl Exchange {
                 tally.expected(context, outbox, until, counts)?
             }
             _ => return Err(Malformed("a message from the wrong rank").into()),
-        }
-        Ok(())
-    }
-
-    fn relay(&mut self, mut records: Bytes) -> Result<(), Malformed> {
-        while !records.is_empty() {
-            let (Header { position, .. }, data, _) = take_record(&mut records)?;
-            let (merger, entries) = (self.context.bucket(position)?.merger, entries(&data)?);
-            if self.context.is_near(merger) {
-                return Err(Malformed("entries to relay that have arrived"));
-            }
-            self.routed.tally.receive(Step::Relay, entries.len() as u64);
-            self.routed
-                .inboxes
-                .of(Stage::Aggregator)
-                .push_copy(Turn::of(&self.context, position, merger), entries);
         }
         Ok(())
     }
@@ -270,17 +260,15 @@ impl Exchange {
         worked |= tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
 
-        let until = self.gathered_until()?;
-        let (context, Routed { inboxes, aggregator, merger, tally, outbox, .. }) =
+        let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
-        outbox.has_all_input = until == context.sweeps();
-        worked |= aggregator.work(context, (outbox, inboxes, accumulators), until)?;
-        let has_read_all = inboxes.of(Stage::Aggregator).read_until() == context.sweeps();
-        outbox.is_closed = has_read_all && aggregator.is_empty() && !context.has_relays();
-        let is_paused = !aggregator.has_more(context, outbox, inboxes, until);
+        outbox.has_all_input = inboxes.has_all_input(context);
+        worked |= aggregator.work(context, (outbox, inboxes, accumulators))?;
+        worked |= forwarder.work(context, tally, outbox)?;
+        let is_paused = !aggregator.has_more(context, outbox, inboxes);
         worked |= merger.work(
             context,
-            (tally, inboxes.of(Stage::Merger)),
+            (tally, &mut inboxes[Stage::Merger]),
             &mut Tools { outbox, accumulators, owner: &mut self.owner },
         )?;
         worked |= self.owner.settle(context, tally)?;
@@ -289,7 +277,11 @@ impl Exchange {
         }
         inboxes.give_back(context, outbox);
         if worked {
-            let stages = self.source.bytes() + aggregator.bytes() + merger.bytes() + accumulators.bytes();
+            let stages = self.source.bytes()
+                + aggregator.bytes()
+                + forwarder.bytes()
+                + merger.bytes()
+                + accumulators.bytes();
             let held =
                 (stages + inboxes.bytes() + tally.bytes() + outbox.bytes() + context.routes.bytes()) as u64;
             outbox.stats.peak_buffer_bytes = outbox.stats.peak_buffer_bytes.max(held);
@@ -303,12 +295,6 @@ impl Exchange {
             self.handle((self.context.me(), Some(self.own_pool.clone())), &bytes)?;
         }
         Ok(has_any)
-    }
-
-    /// The aggregator has all that it must send of the sweeps before this one.
-    fn gathered_until(&mut self) -> Result<u32, Malformed> {
-        let has_relayed = !self.context.has_relays() || self.routed.tally.is_complete(Step::Relay)?;
-        Ok(if has_relayed { self.routed.inboxes.of(Stage::Aggregator).until() } else { 0 })
     }
 
     /// The next message to send. Bulk for other hosts waits for room.

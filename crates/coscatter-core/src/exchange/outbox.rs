@@ -28,6 +28,8 @@ const FAST_BACKLOG_BYTES: usize = 256 << 10;
 pub(super) enum Kind {
     Results,
     Relay,
+    Thin,
+    /// The only kind that needs credit.
     Data,
 }
 
@@ -69,8 +71,6 @@ pub(super) struct Outbox {
     credit_bytes: usize,
     /// The most that a message may cost. So much credit is certain to come back.
     most_cost_bytes: usize,
-    /// No more data will be added, and none of this host's has gone by way of a relay.
-    pub is_closed: bool,
     /// The sources of this host have handed over everything.
     pub has_all_input: bool,
     pub link_is_fast: bool,
@@ -103,7 +103,6 @@ impl Outbox {
             credit_bytes: unless_planted(context.credit_bytes()),
             most_cost_bytes: (context.credit_bytes() - context.withheld_bytes())
                 .min(MOST_MESSAGE_BYTES[1] + WAITING_RECORD_BYTES),
-            is_closed: false,
             has_all_input: false,
             link_is_fast: false,
             link_is_full: false,
@@ -154,14 +153,14 @@ impl Outbox {
         most_bytes: usize,
         write: impl FnOnce(&mut Vec<u8>) -> T,
     ) -> T {
-        let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
+        let (start, limit) = (self.start_bytes(), self.message_bytes());
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1 == Kind::Data { WAITING_RECORD_BYTES } else { 0 };
         let is_full = |(open, cost): &(Vec<u8>, usize)| {
             open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.most_cost_bytes
         };
         let fresh = open.is_none_or(is_full).then(|| {
-            self.begin(&[Message::Results, Message::Relay, Message::Data { is_last: false }][key.1 as usize])
+            self.begin(&[Message::Results, Message::Relay, Message::Thin, Message::Data][key.1 as usize])
         });
         let stream = self.streams.entry(key).or_default();
         stream.messages.extend(fresh.map(|message| (message, 0)));
@@ -188,8 +187,8 @@ impl Outbox {
         written
     }
 
-    fn start_bytes(&self, kind: Kind) -> usize {
-        self.address.len() + 1 + usize::from(kind == Kind::Data)
+    fn start_bytes(&self) -> usize {
+        self.address.len() + 1
     }
 
     /// Lets short messages leave, in the order in which they were begun.
@@ -266,15 +265,13 @@ impl Outbox {
         self.link_is_full = room_bytes == 0;
         let open_queues = if self.link_is_full { 1 } else { self.ready.len() };
         let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
-        let start = self.start_bytes(kind);
+        let start = self.start_bytes();
         let stream = self.streams.get_mut(&key).expect("only streams are listed");
-        let (mut message, cost) =
-            stream.messages.pop_front().expect("only streams with a message are listed");
+        let (message, cost) = stream.messages.pop_front().expect("only streams with a message are listed");
         stream.is_ready = false;
         if kind == Kind::Data {
             stream.owed += cost;
             debug_assert!(stream.owed <= self.credit_bytes, "a merger is sent no more than its credit");
-            message[start - 1] = u8::from(self.is_closed && stream.messages.is_empty());
         }
         self.data_bytes -= if kind == Kind::Results { 0 } else { message.len() - start };
         if !stream.is_waiting_for_more || stream.messages.len() > 1 {

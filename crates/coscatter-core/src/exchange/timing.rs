@@ -3,7 +3,7 @@
 //! One thread takes the host's ranks in turn. There is no network, and the other 255 hosts write nothing, so each
 //! record that leaves is decoded and merged here in place of one that would come.
 
-use super::message::Form;
+use super::message::{Form, Header, take_record};
 use super::*;
 use crate::combine::{Accumulator, Element, Run};
 use crate::model::{
@@ -171,7 +171,7 @@ fn report_cost_of_a_write() {
                 if to.0 < ON_HOST {
                     let reader = &mut all[to.index()].0;
                     timed(&mut aggregator, || reader.handle((me, Some(pool.clone())), &body).unwrap());
-                } else if let (Message::Data { .. }, records) = Message::read(&body).unwrap() {
+                } else if let (Message::Data, records) = Message::read(&body).unwrap() {
                     (bytes_sent, messages_sent) = (bytes_sent + bytes.len(), messages_sent + 1);
                     all[at].0.routed.outbox.take_credit(to, records.len());
                     timed(&mut merger, || stand_in.merge(to, records));
@@ -180,7 +180,7 @@ fn report_cost_of_a_write() {
         }
     }
     let after = thread_times();
-    assert!(all.iter().all(|(it, _)| it.source.is_done() && it.routed.aggregator.is_empty()), "it is stuck");
+    assert!(all.iter().all(|(it, _)| it.source.is_done() && it.routed.inboxes.bytes() == 0), "it is stuck");
 
     let [user, system, first_pass, source, aggregator, merger] =
         [after[0] - before[0], after[1] - before[1], first_pass, source, aggregator, merger]

@@ -219,6 +219,11 @@ impl Terms {
         self.share(RELAYS)
     }
 
+    /// The most thin traffic that a merger is sent, without credit. It comes out of the slack.
+    pub fn thin_bytes(&self) -> usize {
+        self.share(1)
+    }
+
     /// The most entries that a merger is sent before there is a plan, which may void them. They come out of the slack.
     pub fn void_entries(&self) -> usize {
         self.share(1) / 16

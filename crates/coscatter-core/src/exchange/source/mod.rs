@@ -22,11 +22,12 @@ pub(super) use stripes::stripe_bytes;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM, Trouble};
+use super::gateway;
 use super::inbox::Turn;
 use super::message::{Span, Stage};
 use super::outbox::Outbox;
 use super::tally::{Step, Tally};
-use crate::model::{BadInput, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
+use crate::model::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
 use input::Observer;
@@ -34,12 +35,9 @@ use lender::Lender;
 use passes::{Passes, Staged};
 use pool::Pool;
 use radix::Buffer;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use stripes::Claims;
-
-/// With more entries than this for each merger, a second hop costs more in bytes than it saves in messages.
-const MOST_RELAYED_ENTRIES: usize = 32;
 
 /// What the first pass found out.
 #[derive(Default)]
@@ -64,8 +62,8 @@ struct Lot {
     next: usize,
     /// By bucket, each with its merger.
     routed: Vec<(Span, Rank)>,
-    /// The relays that it uses, once it is counted.
-    relays: Option<BTreeSet<Rank>>,
+    /// Its ways to the hosts for which it has little, once it is counted.
+    thin: Option<BTreeMap<Host, Stage>>,
     /// It has been handed over before there was a plan.
     has_left: bool,
 }
@@ -137,14 +135,14 @@ impl Source {
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
             self.is_early &= until == context.sweeps();
-            self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), relays: None, has_left: false });
+            self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), thin: None, has_left: false });
             // The plan is on the critical path, so the findings go before the routing.
             if !self.is_early && self.finish_reading(context, until)? {
                 return Ok(true);
             }
         }
         let Some(mut lot) = self.lot.take() else { return Ok(worked) };
-        if lot.relays.is_none() {
+        if lot.thin.is_none() {
             worked = true;
             self.route(context, accumulators, &mut lot)?;
             if lot.next == lot.staged.spans.len() {
@@ -156,13 +154,13 @@ impl Source {
                 self.count(context, outbox, tally, &mut lot);
             }
         }
-        if lot.relays.is_some() && !lot.has_left && (context.is_planned || self.is_early) {
+        if lot.thin.is_some() && !lot.has_left && (context.is_planned || self.is_early) {
             (worked, lot.has_left) = (true, true);
             self.hand_over(context, outbox, &lot);
         }
         // A lot that left early is kept, in case the plan turns out to move something.
-        self.has_handed_over |= lot.relays.is_some() && context.is_planned;
-        self.lot = Some(lot).filter(|lot| lot.relays.is_none() || !context.is_planned);
+        self.has_handed_over |= lot.thin.is_some() && context.is_planned;
+        self.lot = Some(lot).filter(|lot| lot.thin.is_none() || !context.is_planned);
         Ok(worked)
     }
 
@@ -202,7 +200,7 @@ impl Source {
                     self.pool.copy(span.extent).expect("only a lot with room for a copy leaves early");
             }
             lot.staged.spans.splice(..lot.next, lot.routed.drain(..).map(|(span, _)| span));
-            (lot.next, lot.relays, lot.has_left) = (0, None, false);
+            (lot.next, lot.thin, lot.has_left) = (0, None, false);
         }
     }
 
@@ -246,10 +244,10 @@ impl Source {
         Ok(())
     }
 
-    /// Chooses the relays, and tells the tally what each of them, each merger and each owner has to expect.
+    /// Chooses the ways, and tells the tally what each relay, each merger and each owner has to expect.
     fn count(&mut self, context: &Context, outbox: &mut Outbox, tally: &mut Tally, lot: &mut Lot) {
         let is_everything = !self.has_handed_over && self.input.is_none();
-        let relays = if is_everything { relays(context, &lot.routed) } else { BTreeSet::new() };
+        let thin = if is_everything { gateway::thin_ways(context, &lot.routed) } else { BTreeMap::new() };
         for same in lot.routed.chunk_by(|a, b| a.0.position == b.0.position) {
             let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
             let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
@@ -262,13 +260,14 @@ impl Source {
             if owner != merger {
                 context.keepers(owner).for_each(|keeper| tally.add(Step::Moved, keeper, entries));
             }
-            if let Some(relay) = context.relay(merger).filter(|relay| relays.contains(relay)) {
-                tally.add(Step::Relay, relay, entries);
+            let host = context.topology().host(merger);
+            if thin.get(&host) == Some(&Stage::Relay) {
+                tally.add(Step::Relay, gateway::relay(context, host), entries);
                 outbox.stats.entries_relayed += entries;
             }
         }
         tally.close(lot.staged.until);
-        lot.relays = Some(relays);
+        lot.thin = Some(thin);
     }
 
     /// Gives each rank of the host the spans that it merges or aggregates, and says how far this source has come.
@@ -278,12 +277,9 @@ impl Source {
         let mut lists = vec![Stage::ALL.map(|_| Vec::new()); context.neighbours().len()];
         for spans in buckets {
             let merger = spans[0].1;
-            let stage = match context.relay(merger) {
-                _ if context.is_near(merger) => Stage::Merger,
-                Some(relay) if lot.relays.iter().any(|relays| relays.contains(&relay)) => Stage::Relay,
-                _ => Stage::Aggregator,
-            };
-            let seat = context.topology().seat(context.aggregator(context.host, merger));
+            let thin = lot.thin.as_ref().and_then(|thin| thin.get(&context.topology().host(merger)).copied());
+            let stage = thin.unwrap_or(if context.is_near(merger) { Stage::Merger } else { Stage::Rail });
+            let seat = context.topology().seat(gateway::reader(context, stage, merger));
             lists[seat][stage as usize].extend(spans.iter().map(|&(span, _)| span));
         }
         // Once the input is read, pages are not used again, and need no account.
@@ -334,30 +330,4 @@ fn sampler(context: &Context, round: Round, input: &dyn Input) -> Option<Sampler
     let terms = &context.settings.terms;
     let is_used = terms.policy == Policy::Adaptive && terms.size > 1;
     is_used.then(|| Sampler::new(context.host, round, input.writes().cells.count()))
-}
-
-/// The relays that would spare this rank messages: each stands for several mergers, and for few entries.
-fn relays(context: &Context, routed: &[(Span, Rank)]) -> BTreeSet<Rank> {
-    let mut behind = BTreeMap::<Rank, (BTreeSet<Rank>, usize)>::new();
-    if !context.has_relays()
-        || routed.iter().map(|(span, _)| span.extent.len as usize).sum::<usize>()
-            > 4 * MOST_RELAYED_ENTRIES * context.topology().size()
-    {
-        return BTreeSet::new();
-    }
-    for &(span, merger) in routed {
-        if let Some(relay) = context.relay(merger) {
-            let (mergers, entries) = behind.entry(relay).or_default();
-            mergers.insert(merger);
-            *entries += span.extent.len as usize;
-        }
-    }
-    let pays = |mergers: usize, entries: usize| {
-        mergers > 1 && entries <= (MOST_RELAYED_ENTRIES * mergers).min(context.most_relayed_entries())
-    };
-    behind
-        .into_iter()
-        .filter(|(_, (mergers, entries))| pays(mergers.len(), *entries))
-        .map(|(relay, _)| relay)
-        .collect()
 }

@@ -19,8 +19,8 @@ use std::ops::Range;
 
 /// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
 const MOST_POOLS: usize = 6;
-/// A slow link must send one pass's pages while the next fills its own, so each aims at this part of the capacity: half of the pool.
-const OVERLAPPED: f64 = 2.0 / 3.0;
+/// A slow link must send one pass's pages while the next fills its own, so each aims at this part of the capacity: three fifths of the pool.
+const OVERLAPPED: f64 = 0.75;
 /// It is idle throughout the first, which therefore takes only enough to keep it busy during the second.
 const FIRST: f64 = OVERLAPPED / 2.0;
 /// Longer pages would only waste more of the last of each partition.

@@ -138,6 +138,7 @@ pub struct Running {
     pub turn: Rank,
     /// The senders and receivers of entries between hosts.
     pub pairs: BTreeSet<(Rank, Rank)>,
+    pub messages_of_entries: usize,
     /// The most bytes of entries that were ever on their way from one aggregator to one merger.
     pub most_in_flight: usize,
     /// By reader and then by source: a mapping of the source's pool. Without one, a reader uses the source's own.
@@ -188,6 +189,7 @@ impl Running {
             random,
             turn: Rank(0),
             pairs,
+            messages_of_entries: 0,
             most_in_flight: 0,
             views: Vec::new(),
         }
@@ -283,10 +285,13 @@ impl Running {
     fn send(&mut self, (from, to): (Rank, Rank), lane: Lane, message: Bytes) {
         let entries = |message: &Bytes| match Topic::read(message).and_then(|(_, body)| Message::read(&body))
         {
-            Ok((Message::Data { .. } | Message::Relay, records)) => records.len(),
+            Ok((Message::Data | Message::Thin | Message::Relay, records)) => records.len(),
             _ => 0,
         };
-        self.pairs.extend((entries(&message) > 0).then_some((from, to)));
+        if entries(&message) > 0 && self.roster.topology().host(from) != self.roster.topology().host(to) {
+            self.pairs.insert((from, to));
+            self.messages_of_entries += 1;
+        }
         let member = &mut self.members[to.index()];
         let queue = member.inbox.entry((from, lane == Lane::Bulk)).or_default();
         queue.push_back(message);

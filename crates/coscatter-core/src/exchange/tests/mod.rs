@@ -6,7 +6,6 @@ mod lagging;
 mod passes;
 mod views;
 
-use super::message::Message;
 use crate::model::{Durability, Stats};
 use harness::{Job, Link};
 
@@ -85,14 +84,39 @@ fn what_left_before_a_plan_that_moves_something_is_sent_again_and_counts_once() 
     }
 }
 
-#[test]
-fn few_writes_to_many_hosts_take_relays_and_far_fewer_links() {
-    let mut running = SCATTERED.start();
+/// The messages of entries that cross links in a job, and its counts.
+fn messages(job: Job) -> (usize, Vec<Stats>) {
+    let mut running = job.start();
     running.settle(&mut |_, _| {}).unwrap();
-    // Without relays, each of 72 aggregators would send to 35 mergers. A row and a column are 10.
-    assert!(running.pairs.len() < 72 * 12, "{} pairs", running.pairs.len());
-    assert!(total(&running.finish().0, |stats| stats.entries_relayed) > 72 * 120);
-    for job in [Job { ranks: 48, ..SCATTERED }, Job { writes: |_| 5000, ..SCATTERED }] {
+    (running.messages_of_entries, running.finish().0)
+}
+
+#[test]
+fn thin_traffic_takes_one_message_for_each_pair_of_hosts_however_many_ranks_they_have() {
+    for (ranks, seed) in [(12, 0), (24, 1), (48, 2), (29, 3)] {
+        assert_eq!(
+            messages(Job { ranks, host: |rank| rank % 6, seed, ..SCATTERED }).0,
+            6 * 5,
+            "{ranks} ranks"
+        );
+    }
+}
+
+#[test]
+fn bulk_keeps_to_the_rails() {
+    let mut running = Job { ranks: 24, host: |rank| rank % 6, writes: |_| 30_000, ..SCATTERED }.start();
+    running.settle(&mut |_, _| {}).unwrap();
+    assert_eq!(running.pairs.len(), 24 * 5);
+}
+
+#[test]
+fn few_writes_to_many_hosts_take_relays_and_one_message_to_each_host_of_the_row_and_the_column() {
+    for seed in 0..4 {
+        let (count, stats) = messages(Job { seed, ..SCATTERED });
+        assert_eq!(count, 36 * (5 + 5));
+        assert!(total(&stats, |stats| stats.entries_relayed) > 72 * 190);
+    }
+    for job in [Job { ranks: 48, ..SCATTERED }, Job { writes: |_| 20_000, ..SCATTERED }] {
         assert_eq!(total(&job.run(), |stats| stats.entries_relayed), 0);
     }
 }
@@ -108,18 +132,6 @@ fn relays_serve_uneven_hosts_short_rows_and_neighbours_with_many_writes() {
         let (ranks, budget_bytes) = (40 + seed as u32, [8 << 20, 64 << 20][seed as usize / 18]);
         let job = Job { ranks, host, writes, moves, may_start_early, budget_bytes, seed, ..SCATTERED };
         assert!(total(&job.run(), |stats| stats.entries_relayed) > 0, "{job:?}");
-    }
-}
-
-#[test]
-fn an_aggregator_waits_for_what_it_relays_and_sends_that_with_its_own_in_one_message() {
-    for seed in 0..4 {
-        let (mut running, mut messages) = (Job { seed, ..SCATTERED }.start(), 0);
-        let mut count = |_: &mut _, message: &mut _| {
-            messages += usize::from(matches!(Message::read(message), Ok((Message::Data { .. }, _))));
-        };
-        running.settle(&mut count).unwrap();
-        assert!(messages <= running.pairs.len(), "{messages} messages, {} pairs", running.pairs.len());
     }
 }
 

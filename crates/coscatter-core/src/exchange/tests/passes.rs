@@ -175,7 +175,7 @@ fn the_least_change_after_the_first_pass_is_bad_input() {
             change(&mut states[1]);
             Box::new(Turning(states, has_turned.clone()))
         });
-        // Nothing is sent before every rank has read its input once.
+        // There is no plan before every rank has read its input once.
         let ended = running.settle(&mut |running, _| {
             has_turned.fetch_or(running.members[0].exchange.is_planned(), Relaxed);
         });

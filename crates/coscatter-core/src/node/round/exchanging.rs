@@ -1,7 +1,7 @@
 //! The second half of a round: its exchange runs, the blocks are stored, and this rank votes.
 
 use super::{Current, Letter, Parts, Stage};
-use crate::channel::{Lane, Topic};
+use crate::channel::Topic;
 use crate::exchange::{ToStore, has_entries};
 use crate::model::{BlockId, Bug, Durability, Fault, Rank};
 use crate::results::Label;
@@ -13,10 +13,11 @@ impl Current {
         let is_uncalled = self.is_uncalled();
         match self.exchange_mut() {
             Some(exchange) if exchange.topic() == letter.topic => {
+                let from = letter.from.0;
                 exchange
                     .handle(letter.from, &letter.body)
                     .unwrap_or_else(|trouble| self.trouble(parts, trouble));
-                if has_entries(&letter.body) {
+                if parts.mail.channels.is_far(from) && has_entries(&letter.body) {
                     self.meter.flow.received_entries(parts.mail.now);
                 }
             }
@@ -61,7 +62,8 @@ impl Current {
         while let Some((to, lane, bytes)) =
             self.exchange_mut().and_then(|it| it.poll(parts.mail.channels.room_bytes()))
         {
-            if lane == Lane::Bulk && Topic::read(&bytes).is_ok_and(|(_, body)| has_entries(&body)) {
+            if parts.mail.channels.is_far(to) && Topic::read(&bytes).is_ok_and(|(_, body)| has_entries(&body))
+            {
                 self.meter.flow.sent_entries(parts.mail.now);
             }
             parts.mail.send_bytes(to, lane, bytes);
