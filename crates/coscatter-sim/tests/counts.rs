@@ -71,12 +71,12 @@ fn only_needed_hosts_are_connected(counts: &Counts, reach: usize) {
     }
 }
 
-/// Two hops over a square of hosts. A rank sends two messages to each host of its row, to relay and to merge, and one
-/// to each of its column, and acknowledges as many. The tree and the log add up to 40 frames.
+/// Two hops over a square of hosts. A host sends one message to each host of its row and of its column, and acknowledges
+/// as many. The tree, the log and the copies add up to 40 frames.
 fn few_random_writes_take_few_frames(job: &mut Job) {
     let counts = job.round(Pattern::Calm, 1000, 500);
     let side = (counts.topology.hosts() as f64).sqrt();
-    assert!(counts.frames().0 <= (6 * counts.ranks_each()) as f64 * side + 40.0, "{counts}");
+    assert!(counts.frames().0 <= 4.0 * side + 40.0, "{counts}");
 }
 
 /// What a link of 500 Mbit/s carries in a millisecond.
@@ -144,6 +144,23 @@ fn costs_follow_what_moves_and_jumps_are_caught_at_1000_hosts_of_two() {
 #[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
 fn a_jump_is_caught_at_10_000_writes_on_1000_hosts_of_two() {
     costs_follow_what_moves((1000, 2), &[(10_000, 5000), (40_000, 5000)]);
+}
+
+/// What a rank must still send by itself is the copy of its block and that one's first index, each acknowledged.
+#[test]
+fn a_hosts_messages_do_not_grow_with_its_ranks_but_for_the_copies_of_their_blocks() {
+    // Through relays, through gateways, and to the next hosts alone.
+    let loads = [(Pattern::Calm, 2000), (Pattern::Calm, 40_000), (Pattern::Halo, 8000)];
+    let [two, eight] = [2, 8].map(|ranks_each| {
+        let mut job = Job::new((64, ranks_each), Policy::Adaptive);
+        loads.map(|(pattern, of_host)| job.round(pattern, of_host / ranks_each, 500))
+    });
+    for (two, eight) in two.iter().zip(eight) {
+        let entries =
+            |counts: &Counts| counts.sent(|it| it == Purpose::Exchange(Cargo::Entries)).into_iter().max();
+        assert!(entries(&eight) <= entries(two) && entries(two) < Some(64), "{two}\n{eight}");
+        assert!(eight.frames().1 <= two.frames().1 + 4.0 * 6.0, "{two}\n{eight}");
+    }
 }
 
 #[test]

@@ -120,17 +120,21 @@ impl Forwarder {
         if context.is_near(from) {
             return own(records);
         }
-        for_each_record(context, records, |_, merger, record| match context.is_near(merger) {
-            true if merger == context.me() => own(record),
-            true => Ok(outbox.add((merger, Kind::Thin), record.len(), |out| out.extend_from_slice(&record))),
-            false => Err(Malformed("entries for another host")),
-        })
+        for record in split(context, records) {
+            match record? {
+                (_, merger, record) if merger == context.me() => own(record)?,
+                (_, merger, record) if context.is_near(merger) => pass_on(outbox, merger, &record),
+                _ => return Err(Malformed("entries for another host")),
+            }
+        }
+        Ok(())
     }
 
     /// Takes a message from a host of this row.
     pub fn hold(&mut self, context: &Context, tally: &mut Tally, records: Bytes) -> Result<(), Malformed> {
         self.held.push(records.clone());
-        for_each_record(context, records, |header, _, _| Ok(tally.receive(Step::Relay, header.counted)))
+        split(context, records)
+            .try_for_each(|it| it.map(|(header, ..)| tally.receive(Step::Relay, header.counted)))
     }
 
     /// Sends on what it holds, once that is all. True if it did.
@@ -138,12 +142,10 @@ impl Forwarder {
         if self.held.is_empty() || !tally.is_complete(Step::Relay)? {
             return Ok(false);
         }
-        for records in std::mem::take(&mut self.held) {
-            for_each_record(context, records, |_, merger, record| {
-                let on_rail = context.topology().aggregator(context.topology().host(merger), context.me());
-                let to = if context.is_near(merger) { merger } else { on_rail };
-                Ok(outbox.add((to, Kind::Thin), record.len(), |out| out.extend_from_slice(&record)))
-            })?;
+        for record in std::mem::take(&mut self.held).into_iter().flat_map(|records| split(context, records)) {
+            let (_, merger, record) = record?;
+            let on_rail = context.topology().aggregator(context.topology().host(merger), context.me());
+            pass_on(outbox, if context.is_near(merger) { merger } else { on_rail }, &record);
         }
         Ok(true)
     }
@@ -153,15 +155,18 @@ impl Forwarder {
     }
 }
 
-/// Gives `each` the header, the merger and all the bytes of every record.
-fn for_each_record(
+fn pass_on(outbox: &mut Outbox, to: Rank, record: &[u8]) {
+    outbox.add((to, Kind::Thin), record.len(), |out| out.extend_from_slice(record));
+}
+
+/// The header, the merger and all the bytes of each record. Nothing after an error is sound.
+fn split(
     context: &Context,
     mut records: Bytes,
-    mut each: impl FnMut(Header, Rank, Bytes) -> Result<(), Malformed>,
-) -> Result<(), Malformed> {
-    while !records.is_empty() {
+) -> impl Iterator<Item = Result<(Header, Rank, Bytes), Malformed>> {
+    let next = move |records: &mut Bytes| {
         let (header, _, length) = take_record::<Header>(&mut records.clone())?;
-        each(header, context.bucket(header.position)?.merger, records.split_to(length))?;
-    }
-    Ok(())
+        Ok((header, context.bucket(header.position)?.merger, records.split_to(length)))
+    };
+    std::iter::from_fn(move || (!records.is_empty()).then(|| next(&mut records)))
 }

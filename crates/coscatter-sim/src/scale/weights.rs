@@ -47,7 +47,8 @@ fn a_host_with_slow_cores_merges_less_from_the_third_step_until_it_has_recovered
     trial.job.net.machines[SLOW].turn = Some(4 * LIMITING);
     assert_eq!(steps(&mut trial, 4), [1.0, 1.0, 0.05, 0.05]);
     trial.job.net.machines[SLOW].turn = Some(LIMITING);
-    assert_eq!(steps(&mut trial, 5)[4], 1.0);
+    // A host that keeps step is not early, and regains only the tolerated delay: 15% of a share in each step.
+    assert_eq!(steps(&mut trial, 8)[7], 1.0);
 }
 
 #[test]
