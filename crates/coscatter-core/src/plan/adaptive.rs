@@ -4,14 +4,16 @@
 //! We look for the lowest *level*, a multiple of the fair share, at which what is shed fits the room left.
 //!
 //! Entries travel a sweep at a time, so a link that is even only over the whole round is flooded in one sweep and idle in
-//! another. An owner therefore sheds the same part of each sweep, and takers are dealt ranges in several *laps* over the sweeps.
+//! another. The phases of a round are therefore levelled in turn, each on top of the loads that those before it left: what
+//! one gets wrong, the next puts right, as in error diffusion. Within a phase, an owner keeps the same part of each sweep.
 
-use super::loads::{Load, Loads};
-use super::stretch::{Sliver, Stretches};
+use super::deal::{Dealer, Handover, Piece, Portion, joined};
+use super::loads::{Load, Loads, denoised, doubt_light_ones};
+use super::phase::{LEAST_LAG, Phase};
+use super::stretch::Stretches;
 use super::summary::Summary;
 use super::weights::Weights;
 use crate::model::{Durability, HotRange, Layout, Rank, Topology};
-use std::collections::{BTreeMap, VecDeque};
 
 /// Density is judged over at least this part of a fair share.
 const SHORTEST_STRETCH: f64 = 0.25;
@@ -23,16 +25,12 @@ const OWNER_DEVIATIONS: f64 = 2.0;
 const SMALLEST_PIECE: f64 = 64.0;
 /// Nor is one with less than this part of a fair share.
 const SMALLEST_PIECE_OF_SHARE: f64 = 0.02;
-/// Stretches are of one kind if, for each entry that they load a link with, they load a merger alike
-/// to within this factor.
-const LIKE_KIND: f64 = 1.4;
 /// If everything moved and nothing merged, the traffic would only double.
 const HIGHEST_LEVEL: f64 = 3.0;
 const BISECTIONS: usize = 10;
-/// A taker is dealt a range in each lap, and every rank must hold them all.
-const MOST_LAPS: usize = 8;
-/// A taker's load is split into laps only into parts of at least so many of the smallest pieces.
-const LAP_PIECES: f64 = 2.0;
+/// So many phases are each too short to be estimated alone, and light loads borrow from their neighbours.
+const MANY_PHASES: usize = 4;
+const GOLDEN_RATIO: f64 = 1.618;
 
 /// The ranges to move, in order.
 pub(super) fn moves(
@@ -41,58 +39,121 @@ pub(super) fn moves(
     topology: &Topology,
     durability: Durability,
 ) -> Vec<HotRange> {
-    let Some(mut loads) = Loads::if_uneven(summary, weights, layout, topology) else { return Vec::new() };
-    if topology.hosts() > 1 {
-        loads.add_summaries(summary, topology);
-        loads.add_result_frames(topology, durability, smallest_piece(&loads));
-        if durability == Durability::Stored {
-            loads.add_copies(layout, topology);
+    let whole = Loads::new(summary, weights, &Phase::whole(layout), topology);
+    if !whole.are_uneven(summary, topology) {
+        return Vec::new();
+    }
+    let smallest = SMALLEST_PIECE.max(SMALLEST_PIECE_OF_SHARE * whole.least_share());
+    let excess: f64 = whole.ranks.iter().map(Load::excess).sum();
+    // In a small round the smallest piece is a larger part of a share, and there are fewer to go round.
+    let count = Phase::count(excess / topology.size() as f64 / smallest * SMALLEST_PIECE_OF_SHARE);
+    let phase = |(nth, phase): (usize, Phase)| {
+        let mut loads = Loads::new(summary, weights, &phase, topology);
+        if topology.hosts() > 1 {
+            if nth == 0 {
+                loads.charge(&loads.summaries(summary, topology, count));
+            }
+            loads.charge(&loads.result_frames(topology, durability, smallest));
+            if durability == Durability::Stored {
+                loads.charge(&loads.copies(&phase, topology));
+            }
+        }
+        Planner::new(loads, &whole, summary, &phase)
+    };
+    let mut phases: Vec<Planner> = Phase::split(layout, sweep_cells, count).enumerate().map(phase).collect();
+    accumulate(phases.iter_mut().map(|phase| &mut phase.links).collect(), &whole.links);
+    accumulate(phases.iter_mut().map(|phase| &mut phase.ranks).collect(), &whole.ranks);
+
+    // A piece that goes to the wrong taker is such a lump in a short phase that pieces must be finer there.
+    let (mut dealer, mut moves) =
+        (Dealer::new(layout, sweep_cells, SMALLEST_PIECE.max(smallest / (count as f64).sqrt())), Vec::new());
+    let (mut to_links, mut to_ranks) = (vec![0.0; whole.links.len()], vec![0.0; whole.ranks.len()]);
+    for (nth, mut phase) in phases.into_iter().enumerate() {
+        for (accounts, moved) in [(&mut phase.links, &to_links), (&mut phase.ranks, &to_ranks)] {
+            accounts.iter_mut().zip(moved).for_each(|(account, moved)| account.so_far.entries += moved);
+        }
+        let Draft { within_hosts, mut across_hosts } = phase.lowest_draft();
+        // A host's takers are dealt cells far apart. Those of a thin stretch would all have much to forward.
+        across_hosts.takers.sort_by_key(|&(rank, _)| topology.seat(rank));
+        // Nor should the same takers get the hottest cells of every phase.
+        let first = (nth as f64 * GOLDEN_RATIO).fract() * across_hosts.takers.len() as f64;
+        across_hosts.takers.rotate_left(first as usize);
+        let mut pieces = Vec::new();
+        for handover in within_hosts.into_iter().chain([across_hosts]) {
+            dealer.deal(&phase.cut, handover, &mut pieces);
+        }
+        for Piece { stretch, cells, merger } in pieces {
+            let stretch = &phase.cut.stretches[stretch];
+            let [from, to] = [stretch.owner, merger].map(|rank| phase.link_of[rank.index()]);
+            to_ranks[stretch.owner.index()] -= cells.entries;
+            to_ranks[merger.index()] += cells.entries;
+            if from != to {
+                to_links[from] -= cells.entries * stretch.relief / stretch.entries;
+                to_links[to] += cells.entries / stretch.rate;
+            }
+            moves.push((stretch.owner, HotRange { start: cells.start, end: cells.end, merger }));
         }
     }
-    let planner = Planner::new(loads, summary, layout);
-    let (mut low, mut high) = (1.0, HIGHEST_LEVEL);
-    for _ in 0..BISECTIONS {
-        let level = f64::midpoint(low, high);
-        if planner.draft(level).fits() { high = level } else { low = level }
+    joined(moves)
+}
+
+/// A link or a rank at the end of a phase.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    /// Its load in this phase and those before.
+    so_far: Load,
+    /// Whether it may shed in this phase.
+    is_heavy: bool,
+    /// Whether this phase alone gives it too much.
+    runs_ahead: bool,
+    /// What it could shed in this phase.
+    movable: f64,
+    /// Its load in the later phases, and how much of that it could shed.
+    later: Load,
+    later_movable: f64,
+}
+
+impl Account {
+    /// It must leave room for what will come later and can't be shed.
+    fn room(&self, level: f64) -> f64 {
+        let room = |load: Load| load.share * level - load.entries;
+        let (now, later) = (room(self.so_far), room(self.later));
+        let room = now + (later + self.later_movable).min(0.0);
+        // A small lead that later phases make up for is left alone.
+        if self.runs_ahead { room } else { room.max((now + later).min(0.0)) }
     }
-    let mut draft = planner.draft(high);
-    // A host's takers are dealt cells far apart. Those of a thin stretch would all have much to forward.
-    draft.across_hosts.takers.sort_by_key(|&(rank, _)| topology.seat(rank));
-    planner.deal(draft, layout, sweep_cells)
 }
 
-fn smallest_piece(loads: &Loads) -> f64 {
-    SMALLEST_PIECE.max(SMALLEST_PIECE_OF_SHARE * loads.least_share())
-}
-
-/// Some of one stretch's entries: those from `from` to `to`, counted from its first cell.
-#[derive(Clone, Copy, Debug)]
-struct Portion {
-    stretch: usize,
-    from: f64,
-    to: f64,
-}
-
-impl Portion {
-    fn entries(&self) -> f64 {
-        self.to - self.from
+/// Turns the loads of each phase into running sums. `whole` has those of the whole round.
+fn accumulate(mut phases: Vec<&mut Vec<Account>>, whole: &[Load]) {
+    let are_many = phases.len() >= MANY_PHASES;
+    for accounts in phases.iter_mut().filter(|_| are_many) {
+        let loads: Vec<Load> = accounts.iter().map(|account| account.so_far).collect();
+        // What a heavy one keeps is its load less its stretches, so those must have the same errors.
+        let light = accounts.iter_mut().enumerate().filter(|(_, account)| !account.is_heavy);
+        light.for_each(|(at, account)| account.so_far = denoised(&loads, at));
     }
-}
-
-/// Portions that have left their owners, and the entries that some ranks have room for.
-#[derive(Default)]
-struct Handover {
-    portions: Vec<Portion>,
-    takers: Vec<(Rank, f64)>,
-}
-
-impl Handover {
-    fn shed(&self) -> f64 {
-        self.portions.iter().map(Portion::entries).sum()
+    for nth in (1..phases.len()).rev() {
+        let (before, after) = phases.split_at_mut(nth);
+        for (account, next) in before[nth - 1].iter_mut().zip(after[0].iter()) {
+            account.later.entries = next.later.entries + next.so_far.entries;
+            account.later.share = next.later.share + next.so_far.share;
+            account.later_movable = next.later_movable + next.movable;
+        }
     }
-
-    fn room(&self) -> f64 {
-        self.takers.iter().map(|&(_, room)| room).sum()
+    let mut sums = vec![Load::default(); whole.len()];
+    for accounts in phases {
+        for ((account, sum), whole) in accounts.iter().zip(&mut sums).zip(whole) {
+            (sum.entries, sum.share) =
+                (sum.entries + account.so_far.entries, sum.share + account.so_far.share);
+            // The margins for noise are the whole round's, spread over its time.
+            sum.deviation = whole.deviation * sum.share / (sum.share + account.later.share).max(1.0);
+        }
+        let mut doubted = sums.clone();
+        if !are_many {
+            doubt_light_ones(&mut doubted);
+        }
+        accounts.iter_mut().zip(doubted).for_each(|(account, load)| account.so_far = load);
     }
 }
 
@@ -110,45 +171,69 @@ impl Draft {
     }
 }
 
+/// Plans one phase.
 struct Planner<'a> {
-    loads: Loads<'a>,
+    /// The ranks behind each link.
+    members: Vec<&'a [Rank]>,
+    link_of: Vec<usize>,
+    links: Vec<Account>,
+    ranks: Vec<Account>,
     cut: Stretches,
     /// By link: the stretches behind it, densest first.
     candidates: Vec<Vec<usize>>,
 }
 
 impl<'a> Planner<'a> {
-    fn new(loads: Loads<'a>, summary: &Summary, layout: &Layout) -> Planner<'a> {
-        let (mut wanted, mut link_of) = (vec![false; layout.ranks()], vec![0; layout.ranks()]);
+    fn new(loads: Loads<'a>, whole: &Loads, summary: &Summary, phase: &Phase) -> Planner<'a> {
+        let account = |(&so_far, whole): (&Load, &Load)| {
+            let runs_ahead = so_far.excess() > LEAST_LAG * whole.share;
+            Account { so_far, is_heavy: runs_ahead || whole.is_heavy(), runs_ahead, ..Account::default() }
+        };
+        let mut links: Vec<Account> = loads.links.iter().zip(&whole.links).map(account).collect();
+        let mut ranks: Vec<Account> = loads.ranks.iter().zip(&whole.ranks).map(account).collect();
+        let (mut wanted, mut link_of) = (vec![false; ranks.len()], vec![0; ranks.len()]);
         for (link, members) in loads.members.iter().enumerate() {
             for rank in members.iter().map(|rank| rank.index()) {
-                wanted[rank] = loads.links[link].is_heavy() || loads.ranks[rank].is_heavy();
+                wanted[rank] = links[link].is_heavy || ranks[rank].is_heavy;
                 link_of[rank] = link;
             }
         }
-        let cut = Stretches::new(summary, layout, &wanted, loads.least_share() * SHORTEST_STRETCH);
-        let mut candidates = vec![Vec::new(); loads.links.len()];
+        let cut = Stretches::new(summary, phase, &wanted, loads.least_share() * SHORTEST_STRETCH);
+        let mut candidates = vec![Vec::new(); links.len()];
         for (at, stretch) in cut.stretches.iter().enumerate() {
-            candidates[link_of[stretch.owner.index()]].push(at);
+            let owner = stretch.owner.index();
+            candidates[link_of[owner]].push(at);
+            links[link_of[owner]].movable += stretch.relief;
+            ranks[owner].movable += stretch.entries;
         }
         for list in &mut candidates {
             list.sort_by(|&a, &b| cut.stretches[b].density.total_cmp(&cut.stretches[a].density));
         }
-        Planner { loads, cut, candidates }
+        Planner { members: loads.members, link_of, links, ranks, cut, candidates }
+    }
+
+    fn lowest_draft(&self) -> Draft {
+        let (mut low, mut high) = (1.0, HIGHEST_LEVEL);
+        for _ in 0..BISECTIONS {
+            let level = f64::midpoint(low, high);
+            if self.draft(level).fits() { high = level } else { low = level }
+        }
+        self.draft(high)
     }
 
     fn draft(&self, level: f64) -> Draft {
-        let room = |load: &Load, level: f64| load.share * level - load.entries;
         // What a heavy rank keeps is the small difference of two large estimates. So it gets no slack,
         // and sheds a little more than it seems to need.
-        let rank_room = |rank: &Load| match rank.is_heavy() {
-            true => room(rank, level) - OWNER_DEVIATIONS * rank.deviation,
-            false => room(rank, level + RANK_SLACK),
+        let rank_room = |rank: &Account| match rank.is_heavy {
+            true => rank.room(level) - OWNER_DEVIATIONS * rank.so_far.deviation,
+            false => rank.room(level) + RANK_SLACK * (rank.so_far.share + rank.later.share),
         };
-        let mut rank_room: Vec<f64> = self.loads.ranks.iter().map(rank_room).collect();
+        let mut rank_room: Vec<f64> = self.ranks.iter().map(rank_room).collect();
         let mut draft = Draft::default();
-        let shed = |(link, load)| self.shed(link, room(load, level), &mut rank_room, &mut draft).max(0.0);
-        let link_rooms: Vec<f64> = self.loads.links.iter().enumerate().map(shed).collect();
+        let shed = |(link, account): (usize, &Account)| {
+            self.shed(link, account.room(level), &mut rank_room, &mut draft).max(0.0)
+        };
+        let link_rooms: Vec<f64> = self.links.iter().enumerate().map(shed).collect();
         // Each taker gets the same mixture, so one rate turns a link's room into a merger's entries.
         let carried = |portion: &Portion| portion.entries() / self.cut.stretches[portion.stretch].rate;
         let carried: f64 = draft.across_hosts.portions.iter().map(carried).sum();
@@ -163,7 +248,7 @@ impl<'a> Planner<'a> {
 
     /// The ranks behind `link` that have room.
     fn takers(&self, link: usize, rank_room: &[f64]) -> impl Iterator<Item = (Rank, f64)> + Clone {
-        let members = self.loads.members[link].iter();
+        let members = self.members[link].iter();
         members.map(|&rank| (rank, rank_room[rank.index()])).filter(|&(_, room)| room > 0.0)
     }
 
@@ -183,7 +268,7 @@ impl<'a> Planner<'a> {
         };
         // First only what also relieves a rank, so that one move does both jobs.
         for only_from_full_ranks in [true, false] {
-            for rest in left.iter_mut().filter(|_| self.loads.links[link].is_heavy()) {
+            for rest in left.iter_mut().filter(|_| self.links[link].is_heavy) {
                 let stretch = &self.cut.stretches[rest.stretch];
                 let relief = stretch.relief / stretch.entries;
                 let most = if only_from_full_ranks { -rank_room[stretch.owner.index()] } else { f64::MAX };
@@ -200,7 +285,7 @@ impl<'a> Planner<'a> {
         for rest in &mut left {
             let stretch = &self.cut.stretches[rest.stretch];
             let owner = stretch.owner.index();
-            if self.loads.ranks[owner].is_heavy() {
+            if self.ranks[owner].is_heavy {
                 spare -= take(rest, spare.min(-rank_room[owner]), &mut within, rank_room);
                 let sent = take(rest, -rank_room[owner], &mut draft.across_hosts, rank_room);
                 link_room += sent * stretch.relief / stretch.entries;
@@ -213,141 +298,4 @@ impl<'a> Planner<'a> {
         }
         link_room
     }
-
-    /// Splits a handover by the kind of its stretches, and the takers' room in the same proportions.
-    fn by_kind(&self, mut all: Handover) -> Vec<Handover> {
-        let kind = |portion: &Portion| self.cut.stretches[portion.stretch].rate.log(LIKE_KIND) as u32;
-        all.portions.sort_by_key(kind);
-        let part = |portions: &[Portion]| {
-            let share = portions.iter().map(Portion::entries).sum::<f64>() / all.shed();
-            let takers = all.takers.iter().map(|&(rank, room)| (rank, room * share)).collect();
-            Handover { portions: portions.to_vec(), takers }
-        };
-        all.portions.chunk_by(|a, b| kind(a) == kind(b)).map(part).collect()
-    }
-
-    /// Gives the portions to the takers in proportion to their room, in the order of the sweeps.
-    fn deal(&self, draft: Draft, layout: &Layout, sweep_cells: u64) -> Vec<HotRange> {
-        let (mut cell_room, mut moves) = (vec![layout.largest_block(); layout.ranks()], Vec::new());
-        let smallest = smallest_piece(&self.loads);
-        let mut handovers = draft.within_hosts;
-        let pieces =
-            draft.across_hosts.shed() / draft.across_hosts.takers.len() as f64 / (LAP_PIECES * smallest);
-        let sweeps = layout.largest_block().div_ceil(sweep_cells).max(1);
-        let laps = (pieces as usize).clamp(1, MOST_LAPS).min(sweeps as usize);
-        handovers.extend(self.by_kind(draft.across_hosts));
-        for handover in handovers {
-            let (room, part) = (handover.room(), 1.0 / laps as f64);
-            let lap = handover.takers.iter().map(|&(merger, room)| (merger, room * part));
-            let takers = std::iter::repeat_n(lap, laps).flatten();
-            let queue = self.slivers(handover.portions, layout, sweep_cells);
-            deal_out(queue, (takers, room), smallest * part, &mut cell_room, &mut moves);
-        }
-        joined(moves)
-    }
-
-    /// The cells of `portions`, by sweep and in order, with their owners. A portion is the same part of each sweep of its
-    /// stretch, so what the owner keeps is spread over the round as well.
-    fn slivers(&self, mut portions: Vec<Portion>, layout: &Layout, sweep_cells: u64) -> Queue {
-        portions.sort_by_key(|portion| portion.stretch);
-        let mut sweeps = BTreeMap::<u64, Queue>::new();
-        for Portion { stretch, from, to } in portions {
-            let stretch = &self.cut.stretches[stretch];
-            let first = layout.block(stretch.owner.index()).start;
-            let sweep = |sliver: &Sliver| (sliver.start - first) / sweep_cells;
-            let slivers: Vec<_> =
-                self.cut.slivers(stretch).flat_map(|it| cut_at_sweeps(it, first, sweep_cells)).collect();
-            for slivers in slivers.chunk_by(|a, b| sweep(a) == sweep(b)) {
-                let share = slivers.iter().map(|sliver| sliver.entries).sum::<f64>() / stretch.entries;
-                let mut before = 0.0;
-                for sliver in slivers {
-                    // Two portions that meet get the same cell from this, so they can't overlap.
-                    let cell_at = |entries: f64| sliver.start + cells_for(sliver, entries * share - before);
-                    let (start, end) = (cell_at(from), cell_at(to));
-                    if start < end {
-                        sweeps
-                            .entry(sweep(sliver))
-                            .or_default()
-                            .push_back((stretch.owner, sliver.part(start..end)));
-                    }
-                    before += sliver.entries;
-                }
-            }
-        }
-        sweeps.into_values().flatten().collect()
-    }
-}
-
-/// Slivers in the order of their sweeps, with their owners.
-type Queue = VecDeque<(Rank, Sliver)>;
-
-fn entries(queue: &Queue) -> f64 {
-    queue.iter().map(|(_, sliver)| sliver.entries).sum()
-}
-
-/// Gives each taker the next cells of the queue, in proportion to its part of all their `room`.
-fn deal_out(
-    mut queue: Queue,
-    (takers, mut room): (impl Iterator<Item = (Rank, f64)>, f64),
-    smallest: f64,
-    cell_room: &mut [u64],
-    moves: &mut Vec<(Rank, HotRange)>,
-) {
-    let (mut shed, mut owed) = (entries(&queue), 0.0);
-    for (merger, its_room) in takers {
-        // What one taker could not hold is shared among all the later ones, within their room.
-        owed += its_room * ((shed - owed) / room).min(1.0);
-        room -= its_room;
-        if owed < smallest.min(shed) {
-            continue;
-        }
-        let cell_room = &mut cell_room[merger.index()];
-        while let Some((owner, sliver)) = queue.front_mut().filter(|_| owed > 0.0 && *cell_room > 0) {
-            let piece = split_off(sliver, owed, *cell_room);
-            moves.push((*owner, HotRange { start: piece.start, end: piece.end, merger }));
-            *cell_room -= piece.end - piece.start;
-            (owed, shed) = (owed - piece.entries, shed - piece.entries);
-            if sliver.start == sliver.end {
-                queue.pop_front();
-            }
-        }
-        owed = 0.0;
-    }
-}
-
-/// Cuts a sliver of the block that begins at `first` wherever a sweep ends.
-fn cut_at_sweeps(sliver: Sliver, first: u64, sweep_cells: u64) -> impl Iterator<Item = Sliver> {
-    let end =
-        move |start: u64| sliver.end.min(start.saturating_add(sweep_cells - (start - first) % sweep_cells));
-    std::iter::successors(Some(sliver.start), move |&start| Some(end(start)))
-        .take_while(move |&start| start < sliver.end)
-        .map(move |start| sliver.part(start..end(start)))
-}
-
-/// How many of the sliver's cells hold `entries`.
-fn cells_for(sliver: &Sliver, entries: f64) -> u64 {
-    let cells = sliver.end - sliver.start;
-    ((entries / sliver.entries * cells as f64).round() as u64).min(cells)
-}
-
-/// Takes about `entries` from the front of a sliver: at least one cell, and at most `most_cells`.
-fn split_off(sliver: &mut Sliver, entries: f64, most_cells: u64) -> Sliver {
-    let cut = sliver.start + cells_for(sliver, entries).clamp(1, most_cells);
-    let front = sliver.part(sliver.start..cut);
-    *sliver = sliver.part(cut..sliver.end);
-    front
-}
-
-/// Sorts the moves, joins those that continue each other, and drops any that came back to their owners.
-fn joined(mut moves: Vec<(Rank, HotRange)>) -> Vec<HotRange> {
-    moves.retain(|(owner, range)| range.merger != *owner);
-    moves.sort_by_key(|(_, range)| range.start);
-    moves.dedup_by(|(owner, next), (kept_owner, kept)| {
-        let continues = (*owner, next.merger, next.start) == (*kept_owner, kept.merger, kept.end);
-        if continues {
-            kept.end = next.end;
-        }
-        continues
-    });
-    moves.into_iter().map(|(_, range)| range).collect()
 }

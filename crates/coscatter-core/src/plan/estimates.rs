@@ -1,5 +1,6 @@
 //! What samples and summaries say about a round, for people to look at. No plan depends on it.
 
+use super::phase::Phase;
 use super::sample::Sample;
 use super::summary::Summary;
 use crate::model::{Estimates, Host, Layout, Topology};
@@ -21,7 +22,7 @@ impl Summary {
     /// The entries that would come in over each host's link if no range were moved.
     pub fn direct_entries(&self, layout: &Layout, topology: &Topology) -> Vec<u64> {
         let mut by_host = vec![0; topology.hosts()];
-        for (rank, entries) in topology.ranks().zip(self.remote.by_owner(layout)) {
+        for (rank, entries) in topology.ranks().zip(self.remote.by_owner(&Phase::whole(layout))) {
             let sum: &mut u64 = &mut by_host[topology.host(rank).index()];
             // On a lone host the summary counts ranks as hosts, but there is no link.
             *sum = sum.saturating_add(if topology.hosts() > 1 { entries as u64 } else { 0 });

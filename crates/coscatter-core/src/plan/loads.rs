@@ -1,8 +1,9 @@
 //! What each link and each rank would take if nothing moved, and which of them take too much.
 
+use super::phase::Phase;
 use super::summary::Summary;
 use super::weights::Weights;
-use crate::model::{Durability, Host, Layout, Rank, Topology};
+use crate::model::{Durability, Host, Rank, Topology};
 use std::slice;
 
 /// When a load is more than its share by enough to act on.
@@ -22,13 +23,15 @@ const LONE_HOST_ALARM: Margin = Margin { ratio: 2.0, entries: 50_000.0, deviatio
 const WORTH_MOVING: Margin = Margin { ratio: 1.0, entries: 1000.0, deviations: 2.5 };
 /// A load that is this near below the usual one is taken to be usual.
 const DOUBT_DEVIATIONS: f64 = 2.0;
+/// A light load is compared with so many on either side.
+const NEIGHBOURS: usize = 8;
 /// What a value of a copy costs a link, in entries. Where there are many, their places take few bits.
 const COPIED_VALUE: f64 = 0.8;
 /// What a frame of results costs beside its values, in entries: about 100 bytes of headers.
 const RESULT_FRAME: f64 = 13.0;
 
 /// The estimated entries of one link or one rank.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Load {
     pub entries: f64,
     /// What it would have if all were even, by their weights.
@@ -47,9 +50,14 @@ impl Load {
     pub fn is_heavy(&self) -> bool {
         self.exceeds(WORTH_MOVING)
     }
+
+    /// What it has beyond its share, if it is heavy.
+    pub fn excess(&self) -> f64 {
+        if self.is_heavy() { self.entries - self.share } else { 0.0 }
+    }
 }
 
-/// The loads under the direct plan.
+/// The loads of a phase under the direct plan.
 pub(super) struct Loads<'a> {
     /// The ranks behind each link. On a lone host, each rank counts as having its own.
     pub members: Vec<&'a [Rank]>,
@@ -64,26 +72,13 @@ pub(super) struct Loads<'a> {
 }
 
 impl<'a> Loads<'a> {
-    /// The loads, if any is so high that something should move.
-    pub fn if_uneven(
-        summary: &Summary,
-        weights: &Weights,
-        layout: &Layout,
-        topology: &'a Topology,
-    ) -> Option<Loads<'a>> {
-        let (remote, home) = (summary.remote.by_owner(layout), summary.home.by_owner(layout));
+    pub fn new(summary: &Summary, weights: &Weights, phase: &Phase, topology: &'a Topology) -> Loads<'a> {
+        let (remote, home) = (summary.remote.by_owner(phase), summary.home.by_owner(phase));
         let (remote_total, home_total) = (remote.iter().sum::<f64>(), home.iter().sum::<f64>());
-        let (members, link_alarm, rank_alarm): (Vec<&[Rank]>, _, _) = match topology.hosts() as u32 {
-            1 => {
-                let each_alone = topology.members(Host(0)).iter().map(slice::from_ref);
-                (each_alone.collect(), LONE_HOST_ALARM, LONE_HOST_ALARM)
-            }
-            hosts => ((0..hosts).map(|host| topology.members(Host(host))).collect(), LINK_ALARM, RANK_ALARM),
+        let members: Vec<&[Rank]> = match topology.hosts() as u32 {
+            1 => topology.members(Host(0)).iter().map(slice::from_ref).collect(),
+            hosts => (0..hosts).map(|host| topology.members(Host(host))).collect(),
         };
-        // With two links a cell has one remote entry, and forwarding would only replace it by another.
-        if members.len() < 3 {
-            return None;
-        }
         let (size, noise) = (topology.size() as f64, summary.remote.noise());
         let link = |ranks: &&[Rank]| {
             // A host with more ranks than most also sends more, so it gains nothing by receiving less.
@@ -92,12 +87,13 @@ impl<'a> Loads<'a> {
             let entries = ranks.iter().map(|rank| remote[rank.index()]).sum();
             Load { entries, share, deviation: noise.variance(share, ranges).sqrt() }
         };
-        let mut links: Vec<Load> = members.iter().map(link).collect();
+        let links: Vec<Load> = members.iter().map(link).collect();
 
-        let surplus = summary.surplus.by_owner(layout);
-        let spreads = [&summary.remote, &summary.home, &summary.surplus];
-        let variance: f64 =
-            spreads.iter().map(|spread| spread.noise().variance(spread.entries() / size, 1)).sum();
+        let surplus = summary.surplus.by_owner(phase);
+        let spreads = [(&summary.remote, &remote), (&summary.home, &home), (&summary.surplus, &surplus)];
+        let variances =
+            spreads.map(|(spread, entries)| spread.noise().variance(entries.iter().sum::<f64>() / size, 1));
+        let variance: f64 = variances.iter().sum();
         let weight = |rank: Rank| weights.of(topology.host(rank));
         let full_share = (remote_total + home_total + surplus.iter().sum::<f64>())
             / topology.ranks().map(weight).sum::<f64>();
@@ -107,19 +103,24 @@ impl<'a> Loads<'a> {
             share: full_share * weight(rank),
             deviation: variance.sqrt(),
         };
-        let mut ranks: Vec<Load> = topology.ranks().map(rank).collect();
+        let ranks: Vec<Load> = topology.ranks().map(rank).collect();
+        Loads { members, links, ranks, full_share, written }
+    }
 
+    /// Whether any load is so high that something should move.
+    pub fn are_uneven(&self, summary: &Summary, topology: &Topology) -> bool {
+        // With two links a cell has one remote entry, and forwarding would only replace it by another.
+        if self.links.len() < 3 {
+            return false;
+        }
+        let (link_alarm, rank_alarm) =
+            if topology.hosts() == 1 { (LONE_HOST_ALARM, LONE_HOST_ALARM) } else { (LINK_ALARM, RANK_ALARM) };
         // A host receives nothing from itself, so even under even input the quietest receives the most.
-        let others = members.len() as f64 - 1.0;
-        let natural = (remote_total / (others + 1.0) - summary.least_sent()).max(0.0) / others;
-        let uneven =
-            links.iter().any(|&link| Load { share: link.share + natural, ..link }.exceeds(link_alarm))
-                || ranks.iter().any(|rank| rank.exceeds(rank_alarm));
-        uneven.then(|| {
-            doubt_light_ones(&mut links);
-            doubt_light_ones(&mut ranks);
-            Loads { members, links, ranks, full_share, written }
-        })
+        let (all, others) =
+            (self.links.iter().map(|link| link.entries).sum::<f64>(), self.links.len() as f64 - 1.0);
+        let natural = (all / (others + 1.0) - summary.least_sent()).max(0.0) / others;
+        self.links.iter().any(|&link| Load { share: link.share + natural, ..link }.exceeds(link_alarm))
+            || self.ranks.iter().any(|rank| rank.exceeds(rank_alarm))
     }
 
     /// The smallest share of any link, or of a rank whose weight is 1.
@@ -127,50 +128,55 @@ impl<'a> Loads<'a> {
         self.links.iter().map(|link| link.share).fold(self.full_share, f64::min)
     }
 
-    /// Charges the partners' links for the blocks' copies. Those can't move, but they take room, and
+    /// What the copies of the blocks cost their partners' links. Those can't move, but they take room, and
     /// under a wide hot spot the copy of a full block is far larger than that of a cold one.
-    pub fn add_copies(&mut self, layout: &Layout, topology: &Topology) {
+    pub fn copies(&self, phase: &Phase, topology: &Topology) -> Vec<f64> {
         let mut copies = vec![0.0; self.links.len()];
         for (owner, partner) in topology.ranks().filter_map(|rank| Some((rank, topology.partner(rank)?))) {
-            let block = layout.block(owner.index());
-            let cells = ((block.end - block.start) as f64).max(1.0);
+            let cells = phase.cells(owner.index());
+            let cells = ((cells.end - cells.start) as f64).max(1.0);
             copies[topology.host(partner).index()] +=
                 COPIED_VALUE * touched(cells, self.written[owner.index()]);
         }
-        self.charge(&copies);
+        copies
     }
 
-    /// Charges the parents in the tree for the summaries and counts that they take in. With little input
+    /// What the parents in the tree take in of summaries and counts. With little input
     /// and many hosts, those are a tenth of what the root's link carries.
-    pub fn add_summaries(&mut self, summary: &Summary, topology: &Topology) {
+    pub fn summaries(&self, summary: &Summary, topology: &Topology, phases: u64) -> Vec<f64> {
         let (mut hosts_below, mut costs) = (vec![1; self.links.len()], vec![0.0; self.links.len()]);
         for (host, members) in self.members.iter().enumerate().rev() {
             let Some(parent) = topology.parent(members[0]).map(|rank| topology.host(rank).index()) else {
                 continue;
             };
             hosts_below[parent] += hosts_below[host];
-            costs[parent] += summary.cost_of_part(hosts_below[host], topology.size());
+            costs[parent] += summary.cost_of_part(hosts_below[host], topology.size(), phases);
         }
-        self.charge(&costs);
+        costs
     }
 
-    /// Charges the keepers of overloaded blocks for the frames that will bring their results, one from each taker.
+    /// What the keepers of overloaded blocks pay for the frames that will bring their results, one from each taker.
     /// A taker gets at least `smallest_piece` entries. With little input and many hosts, frames outweigh the values.
-    pub fn add_result_frames(&mut self, topology: &Topology, durability: Durability, smallest_piece: f64) {
-        let excess = |load: &Load| if load.is_heavy() { load.entries - load.share } else { 0.0 };
-        let (all, mut costs) = (self.ranks.iter().map(excess).sum::<f64>(), vec![0.0; self.links.len()]);
+    pub fn result_frames(
+        &self,
+        topology: &Topology,
+        durability: Durability,
+        smallest_piece: f64,
+    ) -> Vec<f64> {
+        let (all, mut costs) =
+            (self.ranks.iter().map(Load::excess).sum::<f64>(), vec![0.0; self.links.len()]);
         let piece = smallest_piece.max(all / self.ranks.len() as f64);
         for (owner, load) in topology.ranks().zip(&self.ranks) {
             let partner = topology.partner(owner).filter(|_| durability == Durability::Stored);
             for keeper in partner.into_iter().chain([owner]) {
-                costs[topology.host(keeper).index()] += RESULT_FRAME * excess(load) / piece;
+                costs[topology.host(keeper).index()] += RESULT_FRAME * load.excess() / piece;
             }
         }
-        self.charge(&costs);
+        costs
     }
 
     /// Adds entries that can't move to each link, and raises the shares to match.
-    fn charge(&mut self, entries: &[f64]) {
+    pub fn charge(&mut self, entries: &[f64]) {
         let before = self.links.iter().map(|link| link.entries).sum::<f64>();
         let growth = 1.0 + entries.iter().sum::<f64>() / before.max(1.0);
         for (link, entries) in self.links.iter_mut().zip(entries) {
@@ -185,10 +191,22 @@ pub(super) fn touched(cells: f64, entries: f64) -> f64 {
 }
 
 /// Whoever looks lightest is given most, and is the likeliest to have been underestimated.
-fn doubt_light_ones(loads: &mut [Load]) {
+pub(super) fn doubt_light_ones(loads: &mut [Load]) {
     let mut entries: Vec<f64> = loads.iter().map(|load| load.entries).collect();
     let usual = *entries.select_nth_unstable_by(loads.len() / 2, f64::total_cmp).1;
     for load in loads.iter_mut().filter(|load| load.entries < usual) {
         load.entries = usual.min(load.entries + DOUBT_DEVIATIONS * load.deviation);
     }
+}
+
+/// Lee's filter: draws each load towards the mean of its neighbours, as far as noise explains how they differ.
+/// Otherwise equal ranks would be dealt unequal parts.
+pub(super) fn denoised(loads: &[Load], at: usize) -> Load {
+    let near = &loads[at.saturating_sub(NEIGHBOURS)..loads.len().min(at + NEIGHBOURS + 1)];
+    let mean =
+        |of: &dyn Fn(f64) -> f64| near.iter().map(|load| of(load.entries)).sum::<f64>() / near.len() as f64;
+    let (load, usual) = (loads[at], mean(&|entries| entries));
+    let variance = mean(&|entries| (entries - usual).powi(2));
+    let noise = (load.deviation.powi(2) / variance.max(1.0)).min(1.0);
+    Load { entries: load.entries + noise * (usual - load.entries), ..load }
 }

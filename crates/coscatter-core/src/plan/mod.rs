@@ -9,11 +9,13 @@
 //! A poor plan costs time only. Whatever a peer puts in a sample or a summary, the plan is valid.
 
 mod adaptive;
+mod deal;
 mod dealt;
 mod estimates;
 mod exponents;
 mod loads;
 mod moves;
+mod phase;
 mod routes;
 mod sample;
 mod stretch;

@@ -1,8 +1,9 @@
 //! Cuts the blocks of overloaded owners into stretches, and says what moving each would gain.
 
 use super::loads::touched;
+use super::phase::Phase;
 use super::summary::{Noise, Point, Spread, Summary};
-use crate::model::{Layout, Rank};
+use crate::model::Rank;
 use std::ops::Range;
 
 /// Neighbouring cells make one stretch until their density changes by this factor.
@@ -50,16 +51,16 @@ pub(super) struct Stretches {
 }
 
 impl Stretches {
-    /// Cuts the blocks of the `wanted` ranks into stretches of at least `entries_each`.
-    pub fn new(summary: &Summary, layout: &Layout, wanted: &[bool], entries_each: f64) -> Stretches {
+    /// Cuts what the `wanted` ranks own of `phase` into stretches of at least `entries_each`.
+    pub fn new(summary: &Summary, phase: &Phase, wanted: &[bool], entries_each: f64) -> Stretches {
         let (mut points, mut slivers, mut stretches) =
-            (points(summary, layout, wanted), Vec::new(), Vec::new());
+            (points(summary, phase, wanted), Vec::new(), Vec::new());
         let (mut first, unseen_home) = (0, 2.0 * summary.home.noise().variance(0.0, 1).sqrt());
         let noise = summary.remote.noise();
-        let mut surplus: Vec<Point> = wanted_points(&summary.surplus, layout, wanted).collect();
+        let mut surplus: Vec<Point> = wanted_points(&summary.surplus, phase, wanted).collect();
         surplus.sort_by_key(|point| point.cell);
-        while let Some(owner) = points.get(first).and_then(|point| layout.owner(point.start)) {
-            let block = layout.block(owner);
+        while let Some(owner) = points.get(first).and_then(|point| phase.layout.owner(point.start)) {
+            let block = phase.cells(owner);
             let end = first + points[first..].partition_point(|point| point.start < block.end);
             let mut runs = Vec::new();
             for pair in widen(&mut points[first..end], block).windows(2) {
@@ -109,17 +110,17 @@ fn smooth(slivers: &[Sliver], noise: Noise, into: &mut Vec<Sliver>) {
 
 fn wanted_points<'a>(
     spread: &'a Spread,
-    layout: &'a Layout,
+    phase: &'a Phase,
     wanted: &'a [bool],
 ) -> impl Iterator<Item = Point> {
-    spread.owned(layout).filter(|&(owner, _)| wanted[owner]).map(|(_, point)| point)
+    spread.owned(phase).filter(|&(owner, _)| wanted[owner]).map(|(_, point)| point)
 }
 
 /// The summary's points in the wanted blocks, as slivers of one cell, in order.
-fn points(summary: &Summary, layout: &Layout, wanted: &[bool]) -> Vec<Sliver> {
+fn points(summary: &Summary, phase: &Phase, wanted: &[bool]) -> Vec<Sliver> {
     let mut slivers = Vec::new();
     for (spread, home_part) in [(&summary.remote, 0.0), (&summary.home, 1.0)] {
-        let points = wanted_points(spread, layout, wanted).filter(|point| point.entries > 0.0);
+        let points = wanted_points(spread, phase, wanted).filter(|point| point.entries > 0.0);
         slivers.extend(points.map(|Point { cell, entries }| Sliver {
             start: cell,
             end: cell + 1,

@@ -1,5 +1,6 @@
 //! Where the entries of some hosts go, as quantiles of bounded size that can be merged.
 
+use super::phase::Phase;
 use super::sample::{Sample, Tally};
 use crate::model::{Host, Layout, Rank, Topology, mix};
 use serde::{Deserialize, Serialize};
@@ -7,6 +8,13 @@ use serde::{Deserialize, Serialize};
 const POINTS_PER_RANK: usize = 8;
 const FEWEST_POINTS: usize = 256;
 const MOST_POINTS: usize = 16_384;
+/// A plan of several phases needs that many points for each. But a summary grows only to so many for each of its
+/// hosts, to so many in all, and to one for so many entries of a link, which is a thousandth of the bytes.
+const DETAILED_POINTS_A_HOST: usize = 1024;
+const MOST_DETAILED_POINTS: usize = 65_536;
+const LINK_ENTRIES_A_POINT: f64 = 250.0;
+/// How uneven a summary is, is judged over so many equal stripes of its cells.
+const STRIPES: usize = 64;
 /// A point of one host's summary takes 2 bytes and stands for at least this many entries, of 8 bytes each.
 const LEAST_ENTRIES_A_POINT: f64 = 64.0;
 /// The digits of a word, and the bits that a link needs for an entry, and for a remainder beside its digits.
@@ -96,28 +104,38 @@ impl Spread {
         self.parts.iter().map(Quantiles::points)
     }
 
-    /// The points that lie in `layout`, with their owners.
-    pub fn owned<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = (usize, Point)> + 'a {
+    /// The points that lie in `phase`, with their owners.
+    pub fn owned<'a>(&'a self, phase: &'a Phase) -> impl Iterator<Item = (usize, Point)> + 'a {
+        let layout = phase.layout;
         self.parts().flat_map(move |part| {
             let mut owner = 0;
-            part.take_while(|point| point.cell < layout.cells()).map(move |point| {
+            part.take_while(|point| point.cell < layout.cells()).filter_map(move |point| {
                 while point.cell >= layout.block(owner).end {
                     owner += 1;
                 }
-                (owner, point)
+                phase.cells(owner).contains(&point.cell).then_some((owner, point))
             })
         })
     }
 
-    /// The entries for each rank's block.
-    pub fn by_owner(&self, layout: &Layout) -> Vec<f64> {
-        let mut entries = vec![0.0; layout.ranks()];
-        self.owned(layout).for_each(|(owner, point)| entries[owner] += point.entries);
+    /// The entries for each rank's cells in `phase`.
+    pub fn by_owner(&self, phase: &Phase) -> Vec<f64> {
+        let mut entries = vec![0.0; phase.layout.ranks()];
+        self.owned(phase).for_each(|(owner, point)| entries[owner] += point.entries);
         entries
     }
 
     pub fn entries(&self) -> f64 {
         self.parts.iter().map(|part| sane(part.entries_each) * part.gaps.len() as f64).sum()
+    }
+
+    /// About what part of the entries would have to move, for all stripes to have the same.
+    fn uneven_part(&self) -> f64 {
+        let last = self.parts().flatten().map(|point| point.cell).max().unwrap_or(0);
+        let (mut stripes, width) = ([0.0; STRIPES], last / STRIPES as u64 + 1);
+        self.parts().flatten().for_each(|point| stripes[(point.cell / width) as usize] += point.entries);
+        let all = self.entries().max(1.0);
+        stripes.iter().map(|entries| (entries / all - 1.0 / STRIPES as f64).max(0.0)).sum()
     }
 
     pub fn noise(&self) -> Noise {
@@ -229,7 +247,7 @@ impl Summary {
             }
         }
         let totals = points.each_ref().map(|points| points.iter().map(|point| point.entries).sum());
-        let steps = steps(totals, topology.size(), 1);
+        let steps = steps(totals, topology.size(), 1, 1);
         let [remote, home, surplus] = [0, 1, 2].map(|kind| {
             let sampling_variance = (squares[kind] * weight * (weight - 1.0)) as f32;
             let mut spread = Spread { sampling_variance, ..Spread::default() };
@@ -260,18 +278,20 @@ impl Summary {
     }
 
     /// About what a link takes, in entries, for the summary and the tally's counts of `hosts` of those in this one.
-    pub(super) fn cost_of_part(&self, hosts: u32, ranks: usize) -> f64 {
+    pub(super) fn cost_of_part(&self, hosts: u32, ranks: usize, phases: u64) -> f64 {
         let part = f64::from(hosts) / f64::from(self.hosts.max(hosts));
         let entries = [&self.remote, &self.home, &self.surplus].map(|spread| spread.entries() * part);
-        let points = entries.iter().zip(steps(entries, ranks, hosts)).map(|(entries, step)| entries / step);
+        let points =
+            entries.iter().zip(steps(entries, ranks, hosts, phases)).map(|(entries, step)| entries / step);
         (points.sum::<f64>() * POINT_BITS + entries[0].min(ranks as f64) * COUNTS_BITS) / ENTRY_BITS
     }
 
     /// Cuts the summary down to a size that is bounded by `ranks`, and small beside the traffic that it
     /// describes. Each sender needs its own `salt`.
     pub fn shrink(&mut self, ranks: usize, salt: u64) {
+        let phases = Phase::count(self.remote.uneven_part());
         let spreads = [&mut self.remote, &mut self.home, &mut self.surplus];
-        let steps = steps(spreads.each_ref().map(|spread| spread.entries()), ranks, self.hosts);
+        let steps = steps(spreads.each_ref().map(|spread| spread.entries()), ranks, self.hosts, phases);
         for (kind, (spread, step)) in (0..).zip(spreads.into_iter().zip(steps)) {
             spread.resample(step, mix(salt) ^ kind);
         }
@@ -279,8 +299,11 @@ impl Summary {
 }
 
 /// The entries that a point should stand for, given the remote, home and surplus entries of `hosts`.
-fn steps([remote, home, surplus]: [f64; 3], ranks: usize, hosts: u32) -> [f64; 3] {
-    let points = ranks.saturating_mul(POINTS_PER_RANK).clamp(FEWEST_POINTS, MOST_POINTS) as f64;
+fn steps([remote, home, surplus]: [f64; 3], ranks: usize, hosts: u32, phases: u64) -> [f64; 3] {
+    let usual = ranks.saturating_mul(POINTS_PER_RANK).clamp(FEWEST_POINTS, MOST_POINTS);
+    let affordable = (remote / f64::from(hosts.max(1)) / LINK_ENTRIES_A_POINT) as usize;
+    let most = affordable.min(DETAILED_POINTS_A_HOST * hosts as usize).min(MOST_DETAILED_POINTS);
+    let points = ranks.saturating_mul(POINTS_PER_RANK * phases as usize).min(most).max(usual) as f64;
     // With the root, each level of the tree adds the same variance.
     let least = LEAST_ENTRIES_A_POINT * f64::from(hosts.max(1)).sqrt();
     // The last two matter only as a part of a rank's whole load, so a few of them need few points.

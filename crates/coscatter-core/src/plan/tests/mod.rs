@@ -2,6 +2,7 @@
 
 mod balance;
 mod jobs;
+mod level;
 mod routing;
 mod sampling;
 mod tidewater;

@@ -6,7 +6,7 @@ use super::Rng;
 use super::jobs::{Counts, Job};
 use crate::model::{Host, Policy, Rank, Topology, codec};
 use crate::plan::sample::Tally;
-use crate::plan::{Sample, Summary};
+use crate::plan::{Plan, Sample, Summary};
 use std::ops::Range;
 
 const CELLS: u64 = 2_000_000_000;
@@ -25,7 +25,7 @@ pub struct Tidewater {
     pub summary: Summary,
 }
 
-fn poisson(rng: &mut Rng, mean: f64) -> u16 {
+pub fn poisson(rng: &mut Rng, mean: f64) -> u16 {
     let (mut count, mut product, limit) = (0, rng.unit(), (-mean).exp());
     while product > limit {
         (count, product) = (count + 1, product * rng.unit());
@@ -58,7 +58,11 @@ fn sample_of_host(rng: &mut Rng, ranks: u16, shore: &Range<u64>) -> Sample {
 
 impl Tidewater {
     pub fn new(hosts: usize, seed: u64) -> Tidewater {
-        let job = Job::on(Topology::new((0..2048).map(|rank| rank * hosts / 2048)), 40_000_000);
+        Tidewater::on(Topology::new((0..2048).map(|rank| rank * hosts / 2048)), seed)
+    }
+
+    pub fn on(topology: Topology, seed: u64) -> Tidewater {
+        let (hosts, job) = (topology.hosts(), Job::on(topology, 40_000_000));
         let mut rng = Rng(seed);
         let start = rng.below(1_988_000_000);
         let shore = start..start + 12_000_000;
@@ -69,6 +73,11 @@ impl Tidewater {
 
     /// The expected loads of a float sum. A link's are in whole entries, of which a remainder is a fifth.
     pub fn counts(&self, policy: Policy) -> Counts {
+        self.counts_within(&self.job.plan(policy, &self.summary), 0..u64::MAX)
+    }
+
+    /// Those of some offsets of every block.
+    pub fn counts_within(&self, plan: &Plan, within: Range<u64>) -> Counts {
         let Job { topology, layout, .. } = &self.job;
         let (mut counts, others) = (Counts::none(topology), topology.hosts() as f64 - 1.0);
         let ranks = topology.size() as f64 / topology.hosts() as f64;
@@ -82,9 +91,16 @@ impl Tidewater {
             cells[merger.index()].0 += sign * hot;
             cells[merger.index()].1 += sign * ((end - start) as f64 - hot);
         };
-        topology.ranks().for_each(|rank| add(rank, layout.block(rank.index()), 1.0));
-        for range in self.job.plan(policy, &self.summary).ranges(layout).unwrap() {
+        let clamp = |owner: Rank, cell: u64| {
+            let first = layout.block(owner.index()).start;
+            first + (cell - first).clamp(within.start, within.end)
+        };
+        for (rank, block) in topology.ranks().map(|rank| (rank, layout.block(rank.index()))) {
+            add(rank, clamp(rank, block.start)..clamp(rank, block.end), 1.0);
+        }
+        for mut range in plan.ranges(layout).unwrap() {
             let owner = Rank(layout.owner(range.start).unwrap() as u32);
+            (range.start, range.end) = (clamp(owner, range.start), clamp(owner, range.end));
             add(owner, range.start..range.end, -1.0);
             add(range.merger, range.start..range.end, 1.0);
             if topology.host(owner) != topology.host(range.merger) {
