@@ -204,9 +204,9 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
-    /// A round's data begins to flow.
-    pub fn begin_round(&mut self, now: Time) {
-        self.pacer.round_began = now;
+    /// A round's data begins to flow, of which this rank has about so many `bytes`.
+    pub fn begin_round(&mut self, now: Time, bytes: usize) {
+        self.pacer.round = (now, bytes);
     }
 
     /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.

@@ -20,8 +20,8 @@ const SAMPLE_BYTES: usize = 1 << 20;
 /// The least and the most time in flight, beyond the fixed amount. Ranks that share cores acknowledge late, so more
 /// keeps a link fuller. But it loses more packets, and a loss at the end holds up a round for TCP's timeout of 200 ms.
 const FLIGHT: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(70)];
-/// So a round has in flight this part of the time that it has lasted: only a long one can afford a loss.
-const FLIGHT_PART: u32 = 32;
+/// So a round has in flight this part of the time that it has lasted, or will: only a long one can afford a loss.
+const FLIGHT_PART: f64 = 32.0;
 /// The fixed amount, for all the ranks of a host together.
 const HOST_FLOOR_BYTES: usize = 768 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
@@ -35,7 +35,8 @@ pub(super) struct Pacer {
     window: usize,
     floor: usize,
     ceiling: usize,
-    pub round_began: Time,
+    /// When the round began, and about how much this rank has to send in it.
+    pub round: (Time, usize),
     /// Since when enough is in flight to be acknowledged at once.
     busy_since: Option<Time>,
     /// The sample that is being taken.
@@ -55,7 +56,7 @@ impl Pacer {
             window: floor,
             floor,
             ceiling,
-            round_began: Time::ZERO,
+            round: (Time::ZERO, 0),
             busy_since: None,
             busy,
             delivered: 0,
@@ -111,9 +112,11 @@ impl Pacer {
                 true => (score + 2).min(2 * FAST_SCORE),
                 false => score.saturating_sub(1),
             });
-            let flight = (now.saturating_sub(self.round_began) / FLIGHT_PART).clamp(FLIGHT[0], FLIGHT[1]);
+            let lasts =
+                now.saturating_sub(self.round.0).as_secs_f64().max(self.round.1 as f64 / self.bytes_per_s);
+            let flight = (lasts / FLIGHT_PART).clamp(FLIGHT[0].as_secs_f64(), FLIGHT[1].as_secs_f64());
             // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
-            let wanted = self.floor + (rate * flight.as_secs_f64()) as usize;
+            let wanted = self.floor + (rate * flight) as usize;
             self.window = wanted.clamp(self.window / 2, self.window.saturating_mul(4));
         }
         self.window = self.window.min(self.ceiling);

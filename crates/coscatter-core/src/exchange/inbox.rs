@@ -221,11 +221,6 @@ impl Inboxes {
         self.0[..Stage::Merger as usize].iter().any(Inbox::is_starved)
     }
 
-    /// Whether every source has handed over everything, or is doing so.
-    pub fn has_all_input(&self, context: &Context) -> bool {
-        self[Stage::Rail].until() == context.sweeps()
-    }
-
     /// Takes the lists of a handoff from a source of this host.
     pub fn accept(
         &mut self,

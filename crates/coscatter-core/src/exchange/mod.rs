@@ -262,7 +262,6 @@ impl Exchange {
 
         let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
-        outbox.has_all_input = inboxes.has_all_input(context);
         worked |= aggregator.work(context, (outbox, inboxes, accumulators))?;
         worked |= forwarder.work(context, tally, outbox)?;
         let is_paused = !aggregator.has_more(context, outbox, inboxes);
@@ -310,6 +309,11 @@ impl Exchange {
     /// The entries that this rank has written and merged so far.
     pub fn entries(&self) -> u64 {
         self.routed.outbox.stats.writes + self.routed.outbox.stats.entries_merged
+    }
+
+    /// The bytes of this rank's values, once it has begun to read them.
+    pub fn input_bytes(&self) -> usize {
+        self.routed.outbox.stats.writes as usize * self.context.spec.ty.bytes()
     }
 
     /// Whether the caller's input is still needed.

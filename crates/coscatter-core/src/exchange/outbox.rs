@@ -71,8 +71,6 @@ pub(super) struct Outbox {
     credit_bytes: usize,
     /// The most that a message may cost. So much credit is certain to come back.
     most_cost_bytes: usize,
-    /// The sources of this host have handed over everything.
-    pub has_all_input: bool,
     pub link_is_fast: bool,
     /// As of the last poll.
     link_is_full: bool,
@@ -103,7 +101,6 @@ impl Outbox {
             credit_bytes: unless_planted(context.credit_bytes()),
             most_cost_bytes: (context.credit_bytes() - context.withheld_bytes())
                 .min(MOST_MESSAGE_BYTES[1] + WAITING_RECORD_BYTES),
-            has_all_input: false,
             link_is_fast: false,
             link_is_full: false,
             balance: 0,
@@ -229,8 +226,8 @@ impl Outbox {
             // It is the receivers that are behind, and encoding would only give them more to do.
             true if !self.link_is_full && self.limit_bytes < usize::MAX / 2 => Pace::Wait,
             // A slow link has enough to go on with. Running further ahead would only take cores from ranks that have
-            // yet to start theirs. But while the sources need their pages back, the outbox covers the gaps between passes.
-            false if self.link_is_full && self.has_all_input && self.has_lead() => Pace::Wait,
+            // yet to start theirs.
+            false if self.link_is_full && self.has_lead() => Pace::Wait,
             _ => Pace::Merge,
         }
     }

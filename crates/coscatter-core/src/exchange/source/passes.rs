@@ -111,10 +111,9 @@ impl Passes {
         (passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
     }
 
-    fn begin(&mut self, context: &Context, link_is_fast: bool) -> Pass {
+    fn begin(&mut self, context: &Context, overlaps: bool) -> Pass {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
         let is_long = self.values > MOST_POOLS * self.capacity;
-        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
         let passes = |part: f64| (self.left as f64 / (part * self.capacity as f64)).ceil().max(1.0) as u32;
         let width = match (is_long, self.count) {
             (true, 0) => 0,
@@ -144,11 +143,13 @@ impl Passes {
         (writes, observer): (&Writes, Option<&mut Observer>),
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
+        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
+        pool.set_awaited(overlaps);
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
         if self.pass.as_ref().is_some_and(|pass| pass.is_stalled) && pool.is_refilling() {
             return Ok((false, None));
         }
-        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, link_is_fast));
+        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, overlaps));
         let before = (pass.read, pass.held);
         let has_room = with_simd(
             #[inline(always)]

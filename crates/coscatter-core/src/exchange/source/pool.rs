@@ -67,6 +67,11 @@ impl Pool {
         self.stripes.claims
     }
 
+    /// Says whether a slow link will run dry unless the pass ends in time.
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        self.stripes.is_awaited = is_awaited;
+    }
+
     pub fn page_entries(&self) -> u32 {
         1 << self.shift
     }

@@ -2,7 +2,7 @@
 //!
 //! The kernel maps a whole huge page, or sixteen small ones, for a reader who touches one byte. Were pages mixed,
 //! every rank would have all its host's pools resident. So a pool is cut into *stripes*, and the first reader who needs
-//! one keeps it, as a thread keeps its arena in malloc. A reader gets another's pages only if it could not go on otherwise.
+//! one keeps it, as a thread keeps its arena in malloc. A reader gets another's pages only if the pass would otherwise wait for it alone.
 //!
 //! Invariant: a stripe changes hands only before its first page of the round is taken.
 
@@ -40,6 +40,7 @@ impl Arena {
 
 pub(super) struct Stripes {
     pub claims: Claims,
+    pub is_awaited: bool,
     arenas: Vec<Arena>,
     /// By stripe: whether this round has used it.
     is_open: Vec<bool>,
@@ -62,7 +63,17 @@ impl Stripes {
         let (arenas, is_open) =
             (vec![Arena::default(); seats], vec![false; pool_bytes.div_ceil(stripe_bytes)]);
         let enough = input_bytes.div_ceil(stripe_bytes) + seats;
-        Stripes { claims, enough, arenas, is_open, pool_bytes, stripe_bytes, page_bytes, reach_bytes: 0 }
+        Stripes {
+            claims,
+            is_awaited: false,
+            enough,
+            arenas,
+            is_open,
+            pool_bytes,
+            stripe_bytes,
+            page_bytes,
+            reach_bytes: 0,
+        }
     }
 
     /// A page for the reader in `seat`, and the seat whose arena it is from. None also if its own will come back.
@@ -76,7 +87,7 @@ impl Stripes {
         }
         // Always in the same order, so that a stripe has few thieves.
         let mut others = (seat + 1..self.arenas.len()).chain(0..seat);
-        let may_steal = self.arenas[seat].lent_extents == 0;
+        let may_steal = self.arenas[seat].lent_extents == 0 || self.has_plenty();
         may_steal.then(|| others.find_map(|other| Some((self.arenas[other].pop()?, other))))?
     }
 
@@ -134,6 +145,12 @@ impl Stripes {
     /// Whether less than a sixteenth of an arena is free, and more will come back.
     pub fn is_refilling(&self, seat: usize) -> bool {
         let Arena { pages, free, lent_extents, .. } = &self.arenas[seat];
-        *lent_extents > 0 && free.len() < pages / 16
+        *lent_extents > 0 && free.len() < pages / 16 && !self.has_plenty()
+    }
+
+    /// Whether a link waits for the pass, and an eighth of the pool is free. One slow reader must not then hold up the others.
+    fn has_plenty(&self) -> bool {
+        let all = |of: fn(&Arena) -> usize| self.arenas.iter().map(of).sum::<usize>();
+        self.is_awaited && 8 * all(|it| it.free.len() + it.fresh.len()) > all(|it| it.pages)
     }
 }
