@@ -46,6 +46,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [research-two-stage-routing](research-two-stage-routing.md) | What did others do, and what did we take? |
 | [sampling](sampling.md) | How are hot spots found without an all-to-all? |
 | [planning](planning.md) | Which ranges move, and where to? |
+| [level-in-time](level-in-time.md) | How does a plan keep links even in every part of a round, and not only in total? |
 | [weights](weights.md) | When does a slow host get less to merge, and what can that gain? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |

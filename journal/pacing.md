@@ -9,6 +9,7 @@ On a slow link, four rules keep every link busy in both directions, and no queue
 3. Messages leave in the order in which they were begun, once those that wait have 4 KB *on average*.
 4. The plan evens out each *phase*, and not only the whole round. A phase is one sweep, or several: there are at most 8, and a taker's part
    of one is at least 4% of a fair share. An owner sheds the same part of each phase, and each is dealt over all takers.
+   That was not enough at full size: see [level-in-time](level-in-time.md).
 
 ## The problem
 
