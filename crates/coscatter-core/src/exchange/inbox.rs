@@ -56,6 +56,11 @@ impl Feed {
         self.reading.map_or(0, |handoff| handoff.until)
     }
 
+    /// Whether its source has sent its last list, and so has no use for more pages or for more room.
+    fn has_ended(&self, context: &Context) -> bool {
+        self.latest.is_some_and(|it| it.is_last && it.until == context.sweeps())
+    }
+
     fn is_at(&self, turn: Turn) -> bool {
         self.head.is_some_and(|(head, _)| head == turn)
     }
@@ -125,6 +130,12 @@ impl Inbox {
     /// Whether some source's next span is still to come, so that its turn is unknown.
     pub fn is_starved(&self) -> bool {
         self.feeds.iter().any(|feed| feed.head.is_none() && feed.reading.is_some_and(|it| !it.is_last))
+    }
+
+    /// Whether some source needs its spans back, or has a later lot behind them, which may go back to an earlier sweep.
+    pub fn is_urgent(&self, context: &Context) -> bool {
+        let can_wait = |feed: &Feed| feed.has_ended(context) && feed.until() == context.sweeps();
+        self.feeds.iter().any(|feed| feed.head.is_some() && !can_wait(feed))
     }
 
     /// The spans of the sweeps before this come in order, and no source will add to them.
@@ -253,9 +264,7 @@ impl Inboxes {
     pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {
         for (seat, &source) in context.neighbours().iter().enumerate() {
             let spans = self.0.each_mut().map(|Inbox { feeds, .. }| {
-                let has_ended =
-                    feeds[seat].latest.is_some_and(|it| it.is_last && it.until == context.sweeps());
-                if has_ended { 0 } else { std::mem::take(&mut feeds[seat].unreturned) }
+                if feeds[seat].has_ended(context) { 0 } else { std::mem::take(&mut feeds[seat].unreturned) }
             });
             if spans.iter().any(|&spans| spans > 0) {
                 outbox.tell(source, &Message::Return(spans));

@@ -1,8 +1,8 @@
 //! The third stage: the writes of all hosts for a bucket meet here, and are rounded once.
 //!
-//! The oldest unfinished sweep comes first, so that the tables in use stay in the cache. Later ones are added as soon as there is
-//! nothing else to do, and memory for their tables. Waiting for their turn would hold back the senders' credit and the
-//! sources' pages until the slowest host of all had caught up.
+//! Sweeps take turns, so that the tables in use stay in the cache. Only *urgent* entries are added before their turn, if there is
+//! memory for their tables: pages that a source needs back, streamed records, and encoded ones, whose link is slow. Were
+//! those to wait, a source or a link would stand idle until the slowest host of all had caught up.
 //!
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
@@ -17,7 +17,7 @@ use crate::combine::{Accumulator, Entry, Run};
 use crate::model::{Bug, Malformed, Rank};
 use crate::plan::Bucket;
 use bytes::Bytes;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map};
 
 /// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
 const SLOTS_A_LISTED_ENTRY: usize = 16;
@@ -58,8 +58,8 @@ pub(super) struct Tools<'a> {
 
 #[derive(Default)]
 pub(super) struct Merger {
-    /// By sweep.
-    waiting: BTreeMap<u32, VecDeque<Delivery>>,
+    /// By whether they are urgent, and by sweep.
+    waiting: BTreeMap<(bool, u32), VecDeque<Delivery>>,
     /// By aggregator: the bytes that are merged and not yet credited.
     merged_bytes: BTreeMap<Rank, usize>,
     oldest: u32,
@@ -136,7 +136,8 @@ impl Merger {
                 entries(&data)?;
             }
             self.held_bytes += bytes;
-            self.waiting.entry(sweep).or_default().push_back(Delivery {
+            let is_urgent = header.is_streamed || matches!(header.form, Form::Run);
+            self.waiting.entry((is_urgent, sweep)).or_default().push_back(Delivery {
                 bucket,
                 header,
                 data,
@@ -178,7 +179,7 @@ impl Merger {
         Ok(inbox.read_until() > self.oldest && (is_alone || tally.is_complete(Step::Sweep(self.oldest))?))
     }
 
-    /// Adds something of the earliest sweep that has any, if that is before `end`. Gives the effort.
+    /// Adds something of the earliest sweep that has any: the oldest, or if it is urgent, any before `end`. Gives the effort.
     fn add_first(
         &mut self,
         context: &Context,
@@ -186,8 +187,10 @@ impl Merger {
         tools: &mut Tools,
         end: u32,
     ) -> Result<Option<usize>, Trouble> {
-        let remote = self.waiting.keys().next().copied().filter(|&sweep| sweep < end);
-        let local_end = remote.map_or(end, |sweep| sweep + 1);
+        let due = [(false, 0)..(false, self.oldest + 1), (true, 0)..(true, end)];
+        let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
+        let end = remote.map_or(end, |(_, sweep)| sweep + 1);
+        let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
         if let Some((turn @ Turn { position, .. }, is_streamed)) = inbox.first(local_end, local_end) {
             let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
             while effort < QUANTUM
@@ -198,7 +201,7 @@ impl Merger {
             }
             return Ok(Some(effort));
         }
-        let Some(mut first) = self.waiting.first_entry().filter(|_| remote.is_some()) else {
+        let Some(btree_map::Entry::Occupied(mut first)) = remote.map(|key| self.waiting.entry(key)) else {
             return Ok(None);
         };
         let Delivery { bucket, header, data, bytes, creditor } =
@@ -289,6 +292,11 @@ impl Merger {
     #[cfg(test)]
     pub fn waiting_deliveries(&self) -> usize {
         self.waiting.values().map(VecDeque::len).sum()
+    }
+
+    #[cfg(test)]
+    pub fn open_buckets(&self) -> usize {
+        self.open.len()
     }
 
     pub fn has_finished_any(&self) -> bool {

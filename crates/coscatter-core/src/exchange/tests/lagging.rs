@@ -149,6 +149,19 @@ fn records_of_one_entry_each_take_no_more_of_a_merger_than_its_credit() {
     }
 }
 
+#[test]
+fn a_merger_opens_one_sweep_at_a_time_while_nobody_waits_for_it() {
+    for seed in 0..4 {
+        let job = Job { cells: 900_000, budget_bytes: 8 << 20, link: Link::Fast, seed, ..USUAL };
+        let (mut running, mut most) = (job.start(), 0);
+        let mut look = |running: &mut Running, _: &mut _| {
+            most = most.max(running.members[0].exchange.routed.merger.open_buckets());
+        };
+        running.settle(&mut look).unwrap();
+        assert!(running.finish().0[0].sweeps > 2 && most <= 1, "{most} buckets");
+    }
+}
+
 /// The most bytes of lists that ever wait at one rank, when a host of many ranks has everything for one block.
 fn most_lent(aim: fn(u64, u64) -> u64, cells: u64, planted: Option<Bug>) -> (usize, usize) {
     let job = Job { ranks: 32, host: |rank| rank / 16, cells, aim, planted, link: Link::Slow, ..USUAL };
