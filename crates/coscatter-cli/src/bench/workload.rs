@@ -29,6 +29,10 @@ pub enum Workload {
     Binades,
     /// On the four cells nearest to each particle of a 2-D grid, in no order, weighted by area
     Stencil,
+    /// On the eight corners of each hexahedron of the rank's own slab, in order
+    Mesh,
+    /// Through the rank's own block, anywhere within a cross-section of a mesh, but 1% anywhere at all
+    Unstructured,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -145,6 +149,8 @@ enum Aim {
     Ordered { cells: u64, cells_per_write: f64 },
     Graph { cells: u64, mask: u64 },
     Stencil { width: u64, height: u64, particle: Particle },
+    Mesh { cells: u64, first: u64, block: u64 },
+    Unstructured { cells: u64, first: u64, band: u64, cells_per_write: f64 },
 }
 
 /// A place on a periodic 2-D grid: a cell, and the fractions of the way to the next column and row.
@@ -183,6 +189,12 @@ impl Aim {
                 let width = cells.isqrt();
                 Aim::Stencil { width, height: cells / width, particle: Particle::default() }
             }
+            Workload::Mesh => Aim::Mesh { cells, first: rank * block, block },
+            Workload::Unstructured => {
+                let (band, cells_per_write) =
+                    (((block as f64).cbrt() as u64).pow(2), block as f64 / writes.mean_count as f64);
+                Aim::Unstructured { cells, first: rank * block + cells - band, band, cells_per_write }
+            }
         }
     }
 
@@ -212,6 +224,15 @@ impl Aim {
             }
             // Each bit of the cell is set one time in four.
             Aim::Graph { cells, mask } => (random.bits() & random.bits() & mask) % cells,
+            Aim::Mesh { cells, first, block } => {
+                const SIDE: u64 = 64;
+                let corner = (position & 1) + SIDE * (position >> 1 & 1) + SIDE * SIDE * (position >> 2 & 1);
+                (first + position / 8 % block + corner) % cells
+            }
+            Aim::Unstructured { cells, first, band, cells_per_write } => {
+                let near = first + (position as f64 * cells_per_write) as u64 + random.below(2 * band + 1);
+                if random.unit() < 0.01 { random.below(cells) } else { near % cells }
+            }
             Aim::Stencil { width, height, ref mut particle } => {
                 if position.is_multiple_of(4) {
                     let (x, y) = (random.below(width), random.below(height));
