@@ -99,6 +99,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | page | question |
 |---|---|
 | [checking-answers](checking-answers.md) | How is an answer checked that no rank can hold? |
+| [fresh-pages](fresh-pages.md) | Which pages does a steady job touch for the first time, or again? |
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |

@@ -54,8 +54,8 @@ A dial to a rank of the same host used to fall back on TCP whenever the local so
 The kernel maps a huge page, or sixteen small ones, for a reader of one byte. While pages were handed out in any order, every rank
 had all pools of its host resident. That costs no memory, but a scheduler that adds up resident sizes would kill the job, and
 `coscatter bench` called it past its bound. Now a pool is cut into stripes of 2 MiB (`exchange/source/stripes.rs`). A tile's pages come
-from the stripes of the rank that is expected to read them, which keeps those from round to round. A reader whose views have outgrown
-one pool unmaps the stripes that the last round did not read (`exchange/views.rs`).
+from the stripes of the rank that is expected to read them, which keeps those from round to round. A reader whose views had outgrown
+one pool used to unmap the stripes that the last round did not read; [it no longer does](fresh-pages.md).
 
 | MiB, bare, default budget (a pool is 118) | mean rank's resident shared memory, with its own pool | the meter of that time, in the first step |
 |---|--:|--:|

@@ -84,6 +84,8 @@ pub struct Step {
     pub stages: BTreeMap<&'static str, StageSeconds>,
     pub memory: Memory,
     pub with_views: WithViews,
+    /// The fresh pages that the timed round touched, on the rank with the most and on the mean one.
+    pub page_faults: PageFaults,
     /// The part of a core that the memory meter took on the mean rank.
     pub meter_share: f64,
     pub checked_cells: u64,
@@ -132,6 +134,12 @@ pub struct WithViews {
     pub most_bytes: u64,
     /// The sum over the ranks of the fullest host.
     pub host_bytes: u64,
+}
+
+#[derive(Serialize)]
+pub struct PageFaults {
+    pub most: u64,
+    pub mean: f64,
 }
 
 #[derive(Serialize)]
@@ -258,6 +266,7 @@ impl Step {
         let seconds = ranks.iter().map(|rank| rank.seconds).fold(0.0, f64::max);
         let floor_bytes = 8 * Loads::of_hosts(world, &ranks, |rank| rank.floor_cells).most();
         let floor_seconds = args.link_mbit.map(|mbit| floor_bytes as f64 * 8e-6 / mbit as f64);
+        let page_faults = Loads(ranks.iter().map(|rank| rank.page_faults).collect());
         let stage = |at: usize| {
             let times = ranks.iter().map(|rank| rank.stage_seconds[at]);
             StageSeconds {
@@ -297,6 +306,7 @@ impl Step {
                 most_bytes: ranks.iter().map(|rank| rank.peak.with_views_bytes).max().unwrap_or(0),
                 host_bytes: Loads::of_hosts(world, &ranks, |rank| rank.peak.with_views_bytes).most(),
             },
+            page_faults: PageFaults { most: page_faults.most(), mean: page_faults.mean() },
             meter_share: ranks.iter().map(|rank| rank.peak.meter_share).sum::<f64>() / ranks.len() as f64,
             checked_cells: ranks.iter().map(|rank| rank.checked_cells).sum(),
             wrong_cells: ranks.iter().map(|rank| rank.wrong_cells).sum(),

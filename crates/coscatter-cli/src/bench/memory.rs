@@ -15,6 +15,17 @@ pub fn resident_buffer<T: bytemuck::Pod>(len: u64) -> Result<Vec<T>> {
     Ok(buffer)
 }
 
+/// The minor faults of all threads of this process so far. A huge page takes one, as a small one does.
+pub fn page_faults() -> u64 {
+    // SAFETY: zeros are a valid `rusage`, and the kernel writes no more than one.
+    let usage = unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage
+    };
+    usage.ru_minflt as u64
+}
+
 /// The most that the library held during one step.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]

@@ -4,7 +4,7 @@ use super::args::Args;
 use super::check::{Fingerprint, Imbalance, Reference, Verdict, untouched};
 use super::floor::RemoteCells;
 use super::input::Input;
-use super::memory::{Meter, Peak};
+use super::memory::{Meter, Peak, page_faults};
 use super::rounds::{Phase, Rounds};
 use coscatter::observe::Finish;
 use coscatter::{Layout, Stats};
@@ -27,6 +27,7 @@ pub struct RankReport {
     pub first_sent_seconds: f64,
     pub finish: Finish,
     pub peak: Peak,
+    pub page_faults: u64,
     pub memory_bound_bytes: u64,
     /// This rank's share of the cells that its host's floor counts.
     pub floor_cells: u64,
@@ -146,10 +147,11 @@ impl<'a> Stepper<'a> {
             let count_remote = self.remote.unite(rounds, Phase::Barrier.of(step))?;
             self.began = Instant::now();
             on_start();
+            let faults_before = page_faults();
             let block = self.input.scatter(rounds, Phase::Timed.of(step), &self.grid)?;
-            coscatter::Result::Ok((self.began.elapsed(), block, count_remote))
+            coscatter::Result::Ok((self.began.elapsed(), page_faults() - faults_before, block, count_remote))
         });
-        let (elapsed, block, count_remote) = timed?;
+        let (elapsed, page_faults, block, count_remote) = timed?;
 
         let (cells, bits, stats) = (self.grid.block(world.rank()), block.bits(), block.stats());
         let comparison = self.reference.compare(
@@ -169,6 +171,7 @@ impl<'a> Stepper<'a> {
             first_sent_seconds: stats.first_sent.as_secs_f64(),
             finish: Finish::of(stats),
             peak,
+            page_faults,
             memory_bound_bytes: self.memory_bound_bytes,
             floor_cells: if world.hosts() > 1 { count_remote() + written } else { 0 },
             checked_cells: comparison.checked,

@@ -3,7 +3,8 @@
 //! malloc hands a freed buffer of this size back to the kernel, and the next then costs a page fault for every
 //! 4 KiB. Here the buffer that was freed last is used first, while it is still in the cache.
 //!
-//! Invariant: the idle buffers hold at most `most_idle_bytes`.
+//! Invariant: all buffers together hold at most `slack_bytes` more than were ever in use at once. Those in use have
+//! their shares of the budget, so a free one is kept until a buffer of another size needs its room.
 
 use crate::model::Terms;
 use bytes::Bytes;
@@ -21,16 +22,16 @@ struct Idle {
     /// The last that was freed is at the back.
     buffers: VecDeque<Vec<u8>>,
     bytes: usize,
-    most_idle_bytes: usize,
+    slack_bytes: usize,
 }
 
 /// A buffer that returns to its list when it is dropped, on whichever thread.
 struct Frozen(Vec<u8>, Buffers);
 
 impl Buffers {
-    /// An empty list, which keeps up to [`Terms::idle_buffer_bytes`].
+    /// An empty list, with a slack of [`Terms::idle_buffer_bytes`].
     pub fn new(terms: &Terms) -> Buffers {
-        let idle = Idle { buffers: VecDeque::new(), bytes: 0, most_idle_bytes: terms.idle_buffer_bytes() };
+        let idle = Idle { buffers: VecDeque::new(), bytes: 0, slack_bytes: terms.idle_buffer_bytes() };
         Buffers(Arc::new(Mutex::new(idle)))
     }
 
@@ -71,22 +72,23 @@ fn size_class(bytes: usize) -> usize {
 }
 
 impl Idle {
+    /// A buffer of this size, or else room for a new one.
     fn take(&mut self, class: usize) -> Option<Vec<u8>> {
-        let at = self.buffers.iter().rposition(|buffer| buffer.capacity() == class)?;
-        self.bytes -= class;
-        self.buffers.remove(at)
+        if let Some(at) = self.buffers.iter().rposition(|buffer| buffer.capacity() == class) {
+            self.bytes -= class;
+            return self.buffers.remove(at);
+        }
+        let kept_bytes = self.bytes.saturating_sub(class).max(self.slack_bytes);
+        while let Some(oldest) = self.buffers.pop_front_if(|_| self.bytes > kept_bytes) {
+            self.bytes -= oldest.capacity();
+        }
+        None
     }
 
     fn put(&mut self, mut buffer: Vec<u8>) {
-        if buffer.capacity() > self.most_idle_bytes {
-            return;
-        }
         buffer.clear();
         self.bytes += buffer.capacity();
         self.buffers.push_back(buffer);
-        while let Some(oldest) = self.buffers.pop_front_if(|_| self.bytes > self.most_idle_bytes) {
-            self.bytes -= oldest.capacity();
-        }
     }
 }
 
@@ -141,14 +143,16 @@ mod tests {
     }
 
     #[test]
-    fn idle_buffers_stay_within_their_share_whatever_the_sizes() {
-        let buffers = Buffers::new(&TERMS);
+    fn buffers_hold_only_their_slack_more_than_was_ever_in_use_whatever_the_sizes() {
+        let (buffers, mut most_used) = (Buffers::new(&TERMS), 0);
         for seed in 0..100 {
-            let sizes = (0..20).map(|at| mix(seed << 8 | at) as usize % (4 << at));
-            drop(sizes.map(|size| payload(&buffers, size, size)).collect::<Vec<_>>());
+            let sizes =
+                Vec::from_iter((0..20).map(|at| LEAST_BYTES + mix(seed << 8 | at) as usize % (4 << at)));
+            most_used = most_used.max(sizes.iter().map(|&size| size_class(size)).sum());
+            drop(Vec::from_iter(sizes.iter().map(|&size| payload(&buffers, size, size))));
             let idle = buffers.idle();
             assert_eq!(idle.buffers.iter().map(Vec::capacity).sum::<usize>(), idle.bytes);
-            assert!((1..=TERMS.idle_buffer_bytes()).contains(&idle.bytes));
+            assert!((1..=most_used + TERMS.idle_buffer_bytes()).contains(&idle.bytes));
         }
     }
 }

@@ -19,6 +19,8 @@ pub(super) struct Accumulators {
     purpose: Option<(Op, Type, usize, u64)>,
     spare: BTreeMap<(Use, usize), Vec<Accumulator>>,
     spare_bytes: usize,
+    /// The slots of all tables for merging, spare or in use.
+    merging_slots: usize,
     /// Whether they fill the source's room too.
     have_source_room: bool,
     /// What a slot could take in the round that last merged.
@@ -33,11 +35,14 @@ impl Accumulators {
         if purpose != self.purpose {
             *self = Accumulators { purpose, ..Accumulators::default() };
         }
+        // A failed round does not return the tables that it was using.
+        self.merging_slots = self.spare_merging_slots();
     }
 
     pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
         // Those of a round that shared the room out otherwise would add to this one's.
         if self.have_source_room != context.source_has_no_table {
+            self.merging_slots -= self.spare_merging_slots();
             self.spare.clear();
             (self.spare_bytes, self.have_source_room) = (0, context.source_has_no_table);
         }
@@ -48,11 +53,9 @@ impl Accumulators {
             self.spare_bytes -= table.bytes();
             return Ok(table);
         }
-        // Spares stand for tables in use. They must not add to those of other sizes.
-        while self.spare_bytes > context.settings.terms.spare_bytes()
-            && let Some((_, tables)) = self.spare.pop_last()
-        {
-            self.spare_bytes -= tables.iter().map(Accumulator::bytes).sum::<usize>();
+        if usage == Use::Merging {
+            self.merging_slots += slots;
+            self.shed(context, context.settings.terms.spare_bytes());
         }
         let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
         let is_inexact = context.settings.has(Bug::InexactSum);
@@ -60,17 +63,36 @@ impl Accumulators {
     }
 
     /// An empty table keeps the digits that it has grown. So a round keeps only the tables that it could have made itself:
-    /// none wider than its values need, and no more than its band and its aggregator hold.
+    /// none wider than its values need, and no more than it has room for.
     fn refit(&mut self, context: &Context) {
-        let mut room =
-            u64::from(context.band()) * context.routes.sweep_slots() + context.routes.tiling.slots() as u64;
         for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
-            tables.retain(|table| table.bytes() as u64 <= slots as u64 * context.slot_bytes);
-            tables.truncate(room as usize / slots);
-            room -= (tables.len() * slots) as u64;
+            let too_wide =
+                tables.extract_if(.., |table| table.bytes() as u64 > slots as u64 * context.slot_bytes);
+            for table in too_wide {
+                (self.spare_bytes, self.merging_slots) =
+                    (self.spare_bytes - table.bytes(), self.merging_slots - slots);
+            }
         }
-        self.spare_bytes = self.spare.values().flatten().map(Accumulator::bytes).sum();
+        self.shed(context, 0);
         self.slot_bytes = context.slot_bytes;
+    }
+
+    /// Frees spare tables, the smallest first, until all fit the room of a band and an aggregator or the spares fit `slack_bytes`.
+    fn shed(&mut self, context: &Context, slack_bytes: usize) {
+        let room =
+            context.band() as usize * context.routes.sweep_slots() as usize + context.routes.tiling.slots();
+        for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
+            while let Some(table) =
+                tables.pop_if(|_| self.merging_slots > room && self.spare_bytes > slack_bytes)
+            {
+                (self.spare_bytes, self.merging_slots) =
+                    (self.spare_bytes - table.bytes(), self.merging_slots - slots);
+            }
+        }
+    }
+
+    fn spare_merging_slots(&self) -> usize {
+        self.spare.range((Use::Merging, 0)..).map(|((_, slots), tables)| slots * tables.len()).sum()
     }
 
     /// Takes back an empty table.

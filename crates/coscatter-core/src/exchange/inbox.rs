@@ -11,7 +11,6 @@
 use super::context::Context;
 use super::message::{Extent, Handoff, Message, Span, Stage, take_record};
 use super::outbox::Outbox;
-use super::views::Views;
 use crate::combine::{Accumulator, Entry};
 use crate::model::{Malformed, Rank, Region};
 use bytes::{Buf, Bytes};
@@ -113,13 +112,12 @@ pub(super) struct Inbox {
     /// By seat, with the one that was read last.
     feeds: Vec<Feed>,
     seat: usize,
-    views: Views,
 }
 
 impl Inbox {
     fn new(seats: usize) -> Inbox {
         let feeds = std::iter::repeat_with(Feed::default).take(seats).collect();
-        Inbox { feeds, seat: 0, views: Views::default() }
+        Inbox { feeds, seat: 0 }
     }
 
     /// Whether every source has begun to hand over.
@@ -183,15 +181,12 @@ impl Inbox {
         most: usize,
     ) -> Result<Option<&[Entry]>, Malformed> {
         let Some(seat) = self.next_feed(turn) else { return Ok(None) };
-        let (seats, feed) = (self.feeds.len(), &mut self.feeds[seat]);
+        let feed = &mut self.feeds[seat];
         let (_, rest) = feed.head.as_mut().expect("it is at this turn");
         let extent = rest.split_off((rest.len as usize).min(most) as u32);
         if rest.len == 0 {
             feed.unreturned += 1;
             feed.advance(context)?;
-        }
-        if let Some(pool) = feed.pool.as_ref().filter(|_| context.neighbours()[seat] != context.me()) {
-            self.views.add((seat, seats), pool, extent);
         }
         self.seat = seat;
         let next = &self.feeds[self.next_feed(turn).unwrap_or(seat)];
@@ -274,12 +269,5 @@ impl Inboxes {
 
     pub fn bytes(&self) -> usize {
         self.0.iter().map(Inbox::bytes).sum()
-    }
-
-    /// Adds what this round has read to the `views` of earlier ones, and unmaps what is too much.
-    pub fn end(mut self, views: &mut Views) {
-        let read = self.0.iter_mut().map(|inbox| std::mem::take(&mut inbox.views)).collect();
-        let feeds = &self[Stage::Merger].feeds;
-        views.trim(read, &Vec::from_iter(feeds.iter().map(|feed| feed.pool.as_deref())));
     }
 }

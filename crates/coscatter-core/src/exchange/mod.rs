@@ -28,7 +28,6 @@ mod tally;
 mod tests;
 #[cfg(test)]
 mod timing;
-mod views;
 
 pub use cargo::Cargo;
 pub(crate) use context::Trouble;
@@ -57,14 +56,12 @@ use owner::Owner;
 use source::{Kept, MOST_COMPONENTS, Source};
 use std::sync::Arc;
 use tally::Tally;
-use views::Views;
 
 /// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
 pub(crate) struct Workspace {
     pub pool: Arc<Region>,
     messages: Buffers,
     source: Kept,
-    views: Views,
     accumulators: Accumulators,
     pub recycler: Recycler,
 }
@@ -75,7 +72,6 @@ impl Workspace {
             pool,
             messages,
             source: Kept::default(),
-            views: Views::default(),
             accumulators: Accumulators::default(),
             recycler: Recycler::default(),
         }
@@ -343,7 +339,6 @@ impl Exchange {
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.source.end(&mut workspace.source);
-        self.routed.inboxes.end(&mut workspace.views);
         self.routed.outbox.stats
     }
 }

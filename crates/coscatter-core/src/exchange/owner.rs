@@ -193,7 +193,9 @@ impl Owner {
         // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
         for keeper in context.keepers(receipt.owner) {
             if keeper == context.me() {
-                self.keep(context, receipt, piece, Bytes::copy_from_slice(&self.encoded))?;
+                let mut copy = outbox.buffers.take(self.encoded.len());
+                copy.extend_from_slice(&self.encoded);
+                self.keep(context, receipt, piece, outbox.buffers.freeze(copy))?;
                 continue;
             }
             outbox.count_sent(keeper, PIECES, piece.width);

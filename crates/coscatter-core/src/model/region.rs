@@ -3,8 +3,6 @@
 use super::memory::HUGE_PAGE_BYTES;
 use rustix::fd::BorrowedFd;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
-use rustix::param::page_size;
-use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -22,7 +20,7 @@ const HUGE_STEP_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 pub struct Region {
     start: *mut u8,
     bytes: usize,
-    /// Whether this process may free its pages, as it does when it exchanges them for huge ones. If not, it is shared.
+    /// Whether this process may free its pages, as it does when it exchanges them for huge ones.
     may_free_pages: bool,
     /// Huge pages have been asked for up to here.
     huge_bytes: AtomicUsize,
@@ -110,15 +108,6 @@ impl Region {
                 _ = madvise(self.start.add(at).cast(), 1, Advice::LinuxPopulateWrite);
             }
             libc::madvise(self.start.add(from).cast(), end - from, MADV_COLLAPSE);
-        }
-    }
-
-    /// Takes a part of a neighbour's pool out of this process's resident memory. The next read maps it again.
-    pub fn unmap_view(&self, bytes: Range<usize>) {
-        let (start, end) = (bytes.start / page_size() * page_size(), bytes.end.min(self.bytes));
-        if !self.may_free_pages && start < end {
-            // SAFETY: the range lies in the mapping. It is a shared one, so its contents stay in the file.
-            _ = unsafe { madvise(self.start.add(start).cast(), end - start, Advice::LinuxDontNeed) };
         }
     }
 }

@@ -209,7 +209,7 @@ impl Terms {
         1 << (self.share(RINGS) / (2 * ranks_on_host.max(1))).clamp(4 << 10, 1 << 20).ilog2()
     }
 
-    /// Room for payload buffers that wait to be used again. It comes out of the slack.
+    /// Room for payload buffers of sizes that are not in demand. It comes out of the slack.
     pub fn idle_buffer_bytes(&self) -> usize {
         self.share(1) / 2
     }

@@ -11,6 +11,7 @@ mod crashes;
 mod disks;
 mod float_modes;
 mod formats;
+mod fresh_pages;
 mod housekeeping;
 mod inputs;
 mod jobs;

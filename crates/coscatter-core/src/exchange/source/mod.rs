@@ -18,7 +18,6 @@ mod stripes;
 mod tests;
 
 pub(super) use input::MOST_COMPONENTS;
-pub(super) use stripes::stripe_bytes;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM, Trouble};
@@ -53,6 +52,7 @@ pub(crate) struct Findings {
 pub(super) struct Kept {
     buffers: Vec<Buffer>,
     claims: Claims,
+    cutter: Cutter,
 }
 
 /// Pages on their way from the partitioner to their readers.
@@ -89,7 +89,7 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, Kept { buffers, claims }): (Arc<Region>, &mut Kept),
+        (region, Kept { buffers, claims, cutter }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let values = input.writes().values.shape().1;
@@ -108,7 +108,7 @@ impl Source {
             is_early,
             passes,
             pool: Pool::new(region, (page_entries, values), (claims.clone(), context.neighbours().len())),
-            cutter: Cutter::default(),
+            cutter: std::mem::take(cutter),
             lender: Lender::new(context),
             lot: None,
             has_found: false,
@@ -321,7 +321,7 @@ impl Source {
 
     pub fn end(self, kept: &mut Kept) {
         self.passes.into_buffers().into_iter().for_each(|buffers| kept.buffers = buffers);
-        kept.claims = self.pool.into_claims();
+        (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A pool that is too small to give each seat a huge page has one stripe for each.
-pub(in crate::exchange) fn stripe_bytes(pool_bytes: usize, seats: usize) -> usize {
+fn stripe_bytes(pool_bytes: usize, seats: usize) -> usize {
     pool_bytes.div_ceil(seats).clamp(1, HUGE_PAGE_BYTES)
 }
 

@@ -59,17 +59,6 @@ fn a_ranks_views_of_seven_pools_take_about_one() {
 }
 
 #[test]
-fn views_do_not_pile_up_when_the_skew_moves() {
-    fn towards<const RANK: u64>(_: u64, random: u64) -> u64 {
-        RANK << 21 | random >> 43
-    }
-    let job = Job { writes: |_| 250_000, budget_bytes: 16 << 20, ..HOST };
-    let rounds = [towards::<0>, towards::<1>, towards::<2>].map(|aim| Job { aim, ..job });
-    let ((_, views), pool) = (weigh(&rounds), job.terms().staging_bytes());
-    assert!(views[2] > 2 * pool && views[0].max(views[1]) < pool, "{views:?} bytes of pools of {pool}");
-}
-
-#[test]
 fn a_small_round_touches_little_of_a_large_pool() {
     let (pool, views) = weigh(&[Job { writes: |_| 100, budget_bytes: 256 << 20, ..HOST }]);
     assert!(views.iter().all(|views| pool + views < 1 << 20), "{pool} and {views:?} bytes");

@@ -4,6 +4,7 @@ mod clock;
 pub mod processes;
 pub mod rank;
 pub mod reference;
+pub mod storm;
 pub mod threads;
 
 use std::net::{Ipv4Addr, SocketAddr};

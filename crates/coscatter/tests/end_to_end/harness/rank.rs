@@ -1,6 +1,7 @@
 //! A rank in a process of its own. It makes the calls that the test orders, and says what it got.
 
 use super::reference::{bits, masses, skewed_cells};
+use super::storm::{Storm, Touched};
 use coscatter::{Config, Error, Fault, Layout, Options, Rank, Round, Scattered, Sum, World};
 use coscatter_core::model::codec;
 use nix::sys::signal::{SigSet, Signal};
@@ -43,6 +44,8 @@ pub enum Order {
     Spin(u64),
     /// Makes a round of 100 writes all over an array of so many cells, and reads them back.
     Sprinkle(u64),
+    /// Makes these rounds, and counts the page faults of each.
+    Storm(Storm),
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
@@ -66,6 +69,7 @@ pub enum Got {
     Values(Bits),
     Commit { round: Round, tag: u64 },
     Done,
+    Touched(Vec<Touched>),
     Child { pid: i32 },
     Ranks(Vec<Rank>),
     Failed { round: Round, fault: Fault, host: String },
@@ -172,6 +176,7 @@ impl Caller {
                 )?;
                 Ok(Got::Values(Bits(bits(&result.read(&written)?))))
             }
+            Order::Storm(storm) => storm.run(&self.world).map(Got::Touched),
             Order::Open(round) => self.world.open(round, &self.layout).map(|result| self.hold(result)),
             Order::ReadAll(round) => {
                 let values = self.held[&round].read(&(0..self.layout.cells()).collect::<Vec<_>>())?;
