@@ -241,8 +241,9 @@ impl Passes {
         });
         pass.window.end = match fit.count() as u32 {
             0 if self.count > 1 => {
+                // A cell may cross the link once for every lot, so only the sweep that must be streamed is.
                 pass.streams = true;
-                pass.window.end.min(context.band_end(start))
+                start + 1
             }
             fit => start + fit,
         };
