@@ -1,13 +1,18 @@
 //! A rank's writes as the library takes them, and its block as the checks take it: both as bits.
 
 use super::args::Args;
+use super::check::untouched;
 use super::memory::resident_buffer;
 use super::random::scramble;
 use super::rounds::{Position, Rounds};
 use super::workload::Operation;
 use anyhow::ensure;
 use coscatter::{Element, Layout, Op, Result, Round, Scattered, Stats, World};
+use std::borrow::Cow;
 use std::iter::zip;
+
+/// An array of up to so many cells is read as a dense slice, however few writes it has.
+const MOST_ALWAYS_DENSE: u64 = 1 << 27;
 
 enum Cells {
     Narrow(Vec<u32>),
@@ -87,10 +92,21 @@ impl Block {
         }
     }
 
-    pub fn bits(&self) -> &[u64] {
+    /// Its dense slice, unless the array is so large and thinly written that a program would walk its touched cells.
+    pub fn values(&self, args: &Args, ranks: usize) -> Values<'_> {
+        fn of<T: Element>(result: &Scattered<T>, is_thin: bool, fill: u64) -> Values<'_> {
+            let (touched, bits) = if is_thin {
+                let (cells, values): (Vec<_>, Vec<_>) = result.touched().unzip();
+                (Some(cells), bytemuck::pod_collect_to_vec(&values).into())
+            } else {
+                (None, bytemuck::cast_slice(result.local()).into())
+            };
+            Values { first_cell: result.local_cells().start, touched, bits, fill }
+        }
+        let is_thin = args.cells() > MOST_ALWAYS_DENSE.max(args.writes.saturating_mul(16 * ranks as u64));
         match self {
-            Block::Floats(result) => bytemuck::cast_slice(result.local()),
-            Block::Flags(result) => result.local(),
+            Block::Floats(result) => of(result, is_thin, untouched(args.op)),
+            Block::Flags(result) => of(result, is_thin, untouched(args.op)),
         }
     }
 
@@ -100,11 +116,33 @@ impl Block {
             Block::Flags(result) => result.stats(),
         }
     }
+}
+
+/// The bits of a block's cells: of all, or of the touched ones.
+pub struct Values<'a> {
+    first_cell: u64,
+    touched: Option<Vec<u64>>,
+    bits: Cow<'a, [u64]>,
+    fill: u64,
+}
+
+impl Values<'_> {
+    /// Cells and their bits, in order. Any that are left out hold the fill.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, u64)> {
+        let cell = |at: usize| self.touched.as_ref().map_or(self.first_cell + at as u64, |cells| cells[at]);
+        self.bits.iter().enumerate().map(move |(at, &bits)| (cell(at), bits))
+    }
+
+    pub fn get(&self, cell: u64) -> Option<u64> {
+        match &self.touched {
+            Some(cells) => Some(cells.binary_search(&cell).map_or(self.fill, |at| self.bits[at])),
+            None => self.bits.get((cell - self.first_cell) as usize).copied(),
+        }
+    }
 
     /// The wrapping sum of all ranks' digests stands for the whole result.
-    pub fn digest(&self, first_cell: u64) -> u64 {
-        let hashes =
-            self.bits().iter().zip(first_cell..).map(|(&bits, cell)| scramble(scramble(cell) ^ bits));
+    pub fn digest(&self) -> u64 {
+        let hashes = self.iter().map(|(cell, bits)| scramble(scramble(cell) ^ bits));
         hashes.fold(0, u64::wrapping_add)
     }
 }

@@ -135,7 +135,7 @@ impl Bench<'_> {
     /// Runs from wherever the log says that the job stands, to its end.
     fn attempt(&mut self) -> coscatter::Result<()> {
         let (args, world) = (self.args, self.rounds.world);
-        let regrouped = regroup(self.rounds, &self.stepper.grid, args.op, self.refusal.unwrap_or_default())?;
+        let regrouped = regroup(self.rounds, &self.stepper.grid, args, self.refusal.unwrap_or_default())?;
         (self.step, self.refusal) = (regrouped.step, None);
         if let Some(judge) = &mut self.judge {
             regrouped.recovery.iter().for_each(|recovery| judge.print(&Record::Recovery(recovery)));

@@ -1,11 +1,11 @@
 //! The first round after a start or a failure. All ranks find their place from the log's tags, and
 //! read back their blocks of the last timed round that committed.
 
+use super::args::Args;
 use super::figures::{ReadBack, Recovery, unix_now, whole_digest};
 use super::input::Block;
 use super::rounds::{Phase, Position, Rounds};
 use super::step::RankReport;
-use super::workload::Operation;
 use coscatter::{Commit, Error, Layout};
 
 /// When a rank first heard that a round had failed.
@@ -38,7 +38,7 @@ pub struct Regrouped {
 pub fn regroup(
     rounds: &Rounds,
     grid: &Layout,
-    op: Operation,
+    args: &Args,
     refusal: Refusal,
 ) -> coscatter::Result<Regrouped> {
     let world = rounds.world;
@@ -56,8 +56,8 @@ pub fn regroup(
     let timed = newest(&|at| at.phase == Phase::Timed);
     let mut sign = Sign { refusal, digest: 0, unreadable_blocks: 0 };
     if let Some((commit, _)) = timed {
-        match Block::open(world, commit.round, grid, op) {
-            Ok(block) => sign.digest = block.digest(grid.block(world.rank()).start),
+        match Block::open(world, commit.round, grid, args.op) {
+            Ok(block) => sign.digest = block.values(args, world.size()).digest(),
             Err(Error::Lost { .. }) => sign.unreadable_blocks = 1,
             Err(error) => return Err(error),
         }

@@ -153,15 +153,15 @@ impl<'a> Stepper<'a> {
         });
         let (elapsed, page_faults, block, count_remote) = timed?;
 
-        let (cells, bits, stats) = (self.grid.block(world.rank()), block.bits(), block.stats());
+        let (values, stats) = (block.values(self.args, world.size()), block.stats());
         let comparison = self.reference.compare(
             rounds,
             Phase::Reference.of(step),
             &reference_layout,
-            cells.clone(),
-            bits,
+            self.grid.block(world.rank()),
+            &values,
         )?;
-        let written = bits.iter().filter(|&&bits| bits != untouched(self.args.op)).count() as u64;
+        let written = values.iter().filter(|&(_, bits)| bits != untouched(self.args.op)).count() as u64;
         let stages =
             [stats.queued, stats.sampling, stats.waiting, stats.exchanging, stats.storing, stats.committing];
         let report = RankReport {
@@ -176,8 +176,8 @@ impl<'a> Stepper<'a> {
             floor_cells: if world.hosts() > 1 { count_remote() + written } else { 0 },
             checked_cells: comparison.checked,
             wrong_cells: comparison.wrong,
-            imbalance: fingerprint.less_block(cells.start, bits),
-            digest: block.digest(cells.start),
+            imbalance: fingerprint.less_block(values.iter()),
+            digest: values.digest(),
         };
         self.memory_bound_bytes = self.memory_bound_bytes.max(world.memory_bound_bytes(&reference_layout));
         let ranks = rounds.gather(Phase::Report.of(step), &report)?;

@@ -59,11 +59,11 @@ impl Fingerprint {
         self.count += writes.len() as u64;
     }
 
-    pub fn less_block(&self, first_cell: u64, block: &[u64]) -> Imbalance {
+    pub fn less_block(&self, block: impl Iterator<Item = (u64, u64)>) -> Imbalance {
         // Both writes and cells lose less than one part when they are made integers.
         let (mut parts, mut allowed_parts) = (self.parts, self.count as f64 * f64::from(u32::MAX));
         let possible = 0.0..=MAX_MASS * self.writes.total_count() as f64;
-        for (&bits, cell) in block.iter().zip(first_cell..).filter(|(bits, _)| self.applies && **bits != 0) {
+        for (cell, bits) in block.filter(|&(_, bits)| self.applies && bits != 0) {
             let (mass, weight) = (f64::from_bits(bits), self.weight(cell));
             parts = parts.wrapping_sub(((mass * PARTS) as i128).wrapping_mul(weight.into()));
             allowed_parts += (mass * PARTS * (f64::EPSILON / 2.0) + 1.0) * f64::from(weight);
@@ -105,7 +105,7 @@ mod tests {
         }
         let mut block: Vec<u64> = tallies.iter_mut().map(|words| tally.answer(words)).collect();
         spoil(bytemuck::cast_slice_mut(&mut block));
-        fingerprint.judge([fingerprint.less_block(0, &block)].into_iter())
+        fingerprint.judge([fingerprint.less_block((0..).zip(block))].into_iter())
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use super::tally::Tally;
 use crate::bench::args::Args;
+use crate::bench::input::Values;
 use crate::bench::memory::resident_buffer;
 use crate::bench::random::scramble;
 use crate::bench::rounds::{Position, Rounds, Words, layout_of};
@@ -108,15 +109,14 @@ impl Reference {
         at: Position,
         layout: &Layout,
         cells: Range<u64>,
-        block: &[u64],
+        block: &Values,
     ) -> coscatter::Result<Comparison> {
         let (tally, mut comparison) = (self.tally, Comparison::default());
         let mut scratch = vec![0; tally.words()];
         let mut compare = |(cell, words): (u64, &[u64])| {
             scratch.copy_from_slice(words);
             comparison.checked += 1;
-            comparison.wrong +=
-                u64::from(block.get((cell - cells.start) as usize) != Some(&tally.answer(&mut scratch)));
+            comparison.wrong += u64::from(block.get(cell) != Some(tally.answer(&mut scratch)));
         };
         match &self.scope {
             Scope::Full(words) => {
