@@ -13,7 +13,7 @@ Loops were therefore compared in turn within one process, as the median of 21 ru
 ## The problem
 
 The first version of this path took 40 to 47 ns a write at full size (`report_cost_of_a_write`), about what 6707c7e did.
-With a budget of 16 MiB, a write cost 3.5 times as much in an input of four budgets as in one of one (`bench/linear`).
+With a budget of 16 MiB, a write cost 3.5 times as much in an input of four budgets as in one of one (`bench/sweep writes`).
 
 | ns a write at full size, from `perf` | before | after | what changed |
 |---|--:|--:|---|
