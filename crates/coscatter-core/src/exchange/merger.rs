@@ -13,6 +13,7 @@ use super::message::{Form, Header, Message, entries, take_record};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::tally::{Step, Tally};
+use super::thin::{self, Thin, Write};
 use crate::combine::{Accumulator, Entry, Run};
 use crate::model::{Bug, Malformed, Rank};
 use crate::plan::Bucket;
@@ -21,6 +22,9 @@ use std::collections::{BTreeMap, VecDeque, btree_map};
 
 /// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
 const SLOTS_A_LISTED_ENTRY: usize = 16;
+
+/// Thin tiles are finished together while their slots, counted from the first, have 31 bits.
+const WIDEST_THIN_RANGE: u64 = 1 << 31;
 
 /// A record from another host, which waits to be added.
 struct Delivery {
@@ -38,6 +42,15 @@ const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
 enum Payload<'a> {
     Raw(&'a [Entry]),
     Run(&'a Run),
+}
+
+impl Payload<'_> {
+    fn entries(self) -> usize {
+        match self {
+            Payload::Raw(entries) => entries.len(),
+            Payload::Run(run) => run.entries(),
+        }
+    }
 }
 
 /// A bucket that has had entries, and is not finished.
@@ -66,6 +79,9 @@ pub(super) struct Merger {
     has_finished_any: bool,
     /// By position.
     open: BTreeMap<u64, Open>,
+    thin: Thin,
+    entries: Vec<Entry>,
+    slots: Vec<u32>,
     run: Run,
     held_bytes: usize,
 }
@@ -231,6 +247,50 @@ impl Merger {
         (bucket, Header { counted, is_streamed, .. }): (Bucket, Header),
         payload: Payload,
     ) -> Result<usize, Trouble> {
+        let (tiling, entries) = (&context.routes.tiling, payload.entries());
+        let sweep = tiling.sweep(bucket.position);
+        tools.outbox.stats.entries_merged += entries as u64;
+        tools.outbox.count_merged(sweep.into(), counted);
+        let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
+        if !is_own_tile || entries >= thin::crowd(tiling) || self.open.contains_key(&bucket.position) {
+            return self.add_to_open(context, tools, (bucket, counted, is_streamed), payload);
+        }
+        let entries = match payload {
+            Payload::Raw(entries) => entries,
+            Payload::Run(run) => {
+                self.entries.clear();
+                run.append_to(&mut self.entries);
+                &self.entries
+            }
+        };
+        let (effort, crowded) = (entries.len(), self.thin.add(tiling, (bucket.position, sweep), entries));
+        self.open_tiles(context, tools, &crowded)?;
+        Ok(effort)
+    }
+
+    /// Moves writes of thin tiles, which are in order, to those tiles' buckets.
+    fn open_tiles(&mut self, context: &Context, tools: &mut Tools, writes: &[Write]) -> Result<(), Trouble> {
+        let mask = context.routes.tiling.slots() as u64 - 1;
+        for tile in writes.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
+            let entries =
+                Vec::from_iter(tile.iter().map(|&(at, word)| Entry { slot: (at & mask) as u16, word }));
+            self.add_to_open(
+                context,
+                tools,
+                (context.bucket(tile[0].0 & !mask)?, 0, false),
+                Payload::Raw(&entries),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn add_to_open(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        (bucket, counted, is_streamed): (Bucket, u64, bool),
+        payload: Payload,
+    ) -> Result<usize, Trouble> {
         let open = self.open.entry(bucket.position).or_insert(Open {
             bucket,
             listed: Vec::new(),
@@ -240,10 +300,8 @@ impl Merger {
         });
         open.counted = open.counted.saturating_add(counted);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
-        let (entries, effort) = match payload {
-            Payload::Raw(entries) => (entries.len(), entries.len()),
-            Payload::Run(run) => (run.entries(), 3 * run.entries()),
-        };
+        let entries = payload.entries();
+        let effort = if matches!(payload, Payload::Run(_)) { 3 * entries } else { entries };
         match (payload, open.lists(entries, is_streamed)) {
             (Payload::Raw(entries), true) => open.listed.extend_from_slice(entries),
             (Payload::Raw(entries), false) => open.table(context, tools.accumulators)?.add(entries)?,
@@ -251,8 +309,6 @@ impl Merger {
             (Payload::Run(run), false) => open.table(context, tools.accumulators)?.add_run(run)?,
         }
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
-        tools.outbox.stats.entries_merged += entries as u64;
-        tools.outbox.count_merged(context.routes.tiling.sweep(bucket.position).into(), counted);
         Ok(effort + listed_before.saturating_sub(open.listed.len()))
     }
 
@@ -264,15 +320,56 @@ impl Merger {
         }
     }
 
-    /// Finishes one bucket of the oldest sweep, or closes that sweep.
+    /// Finishes the thin tiles that follow `position` closely, up to position `end`, in one table with a slot for each cell written.
+    fn finish_thin(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        position: u64,
+        end: u64,
+    ) -> Result<usize, Trouble> {
+        let tiling = &context.routes.tiling;
+        let first = context.bucket(position & !(tiling.slots() as u64 - 1))?;
+        let end_offset = tools.owner.end_of_range(first.offset).min(first.offset + WIDEST_THIN_RANGE);
+        let writes = self.thin.take(end.min(tiling.position(first.owner, end_offset)));
+        self.entries.clear();
+        self.slots.clear();
+        for same in writes.chunk_by(|a, b| a.0 == b.0) {
+            self.entries.extend(same.iter().map(|&(_, word)| Entry { slot: self.slots.len() as u16, word }));
+            self.slots.push((tiling.place(same[0].0).1 - first.offset) as u32);
+        }
+        let mut table = tools.accumulators.take(context, tiling.slots(), Use::Merging)?;
+        table.add(&self.entries)?;
+        table.finish(&mut self.run);
+        tools.accumulators.put(table, Use::Merging);
+        std::mem::swap(&mut self.run.slots, &mut self.slots);
+        let width =
+            self.run.slots.last().map_or(0, |&last| (last as usize + 1).next_multiple_of(tiling.slots()));
+        tools.owner.deliver_run(context, tools.outbox, &Bucket { width, ..first }, &mut self.run)?;
+        Ok(16 * self.entries.len())
+    }
+
+    /// Finishes one bucket of the oldest sweep, or some thin tiles, or closes that sweep.
     fn finish(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, Trouble> {
         self.has_finished_any = true;
-        let first =
-            self.open.first_entry().filter(|first| context.routes.tiling.sweep(*first.key()) == self.oldest);
+        let end = context.routes.tiling.positions(&(self.oldest..self.oldest + 1)).end;
+        let next = self.open.values().next().map(|open| open.bucket).filter(|next| next.position < end);
+        match (self.thin.first(end).first(), next) {
+            (Some(&(position, _)), None) => return self.finish_thin(context, tools, position, end),
+            (Some(&(position, _)), Some(next)) if position < next.position => {
+                return self.finish_thin(context, tools, position, next.position);
+            }
+            (Some(_), Some(next)) => {
+                let writes = self.thin.take(next.position + next.width as u64).to_vec();
+                self.open_tiles(context, tools, &writes)?;
+            }
+            (None, _) => {}
+        }
+        let first = next.and_then(|_| self.open.first_entry());
         let Some(mut open) = first.map(|first| first.remove()) else {
             self.oldest += 1;
             if self.is_done(context) {
-                debug_assert!(self.open.is_empty() && self.held_bytes == 0, "all that came has been merged");
+                debug_assert!(self.open.is_empty() && self.bytes() == 0, "all that came has been merged");
                 tools.owner.deliver_the_rest(context, tools.outbox)?;
             }
             return Ok(0);
@@ -308,6 +405,6 @@ impl Merger {
     }
 
     pub fn bytes(&self) -> usize {
-        self.held_bytes
+        self.held_bytes + self.thin.bytes()
     }
 }

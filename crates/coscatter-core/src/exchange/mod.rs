@@ -26,6 +26,7 @@ mod survey;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod thin;
 #[cfg(test)]
 mod timing;
 

@@ -102,10 +102,7 @@ impl Owner {
     ) -> Result<(), Trouble> {
         let (&Bucket { owner, offset, width, .. }, is_stored) = (bucket, self.is_stored);
         if owner == context.me() {
-            let at = self.undelivered.partition_point(|offsets| offsets.end <= offset);
-            let untouched = std::mem::replace(&mut self.undelivered[at].start, offset + width as u64)..offset;
-            self.send_untouched(context, outbox, untouched)?;
-            self.foretell(context, context.routes.tiling.sweep(bucket.position))?;
+            self.reach(context, outbox, bucket)?;
         }
         let (block, run) = self.block()?;
         if owner == context.me() && entries >= width / SLOTS_A_DENSE_ENTRY {
@@ -120,7 +117,48 @@ impl Owner {
                 false => outbox.stats.entries_forwarded += run.entries() as u64,
             }
         }
-        if owner == context.me() && !is_stored {
+        self.send_run(context, outbox, bucket, counted)
+    }
+
+    /// Takes the finished values of a range of this rank's own block, which may be wider than a tile.
+    pub fn deliver_run(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        range: &Bucket,
+        run: &mut Run,
+    ) -> Result<(), Trouble> {
+        self.reach(context, outbox, range)?;
+        std::mem::swap(&mut self.run, run);
+        let (block, run) = self.block()?;
+        block.insert(range.offset, range.width as u64, run)?;
+        self.send_run(context, outbox, range, 0)
+    }
+
+    /// Where the values that this rank merges of its own block end, from `offset` on.
+    pub fn end_of_range(&self, offset: u64) -> u64 {
+        self.undelivered[self.undelivered.partition_point(|offsets| offsets.end <= offset)].end
+    }
+
+    /// The merger has come to a bucket of this rank's own block, so nobody wrote what it has skipped.
+    fn reach(&mut self, context: &Context, outbox: &mut Outbox, bucket: &Bucket) -> Result<(), Trouble> {
+        let &Bucket { offset, width, .. } = bucket;
+        let at = self.undelivered.partition_point(|offsets| offsets.end <= offset);
+        let untouched = std::mem::replace(&mut self.undelivered[at].start, offset + width as u64)..offset;
+        self.send_untouched(context, outbox, untouched)?;
+        Ok(self.foretell(context, context.routes.tiling.sweep(bucket.position))?)
+    }
+
+    /// Sends the values of `run`, which are those of `bucket`, to whoever keeps them.
+    fn send_run(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        bucket: &Bucket,
+        counted: u64,
+    ) -> Result<(), Trouble> {
+        let &Bucket { owner, offset, width, .. } = bucket;
+        if owner == context.me() && !self.is_stored {
             return Ok(self.arrived(owner, width as u64, Bytes::new())?);
         }
         let (mut done, mut start) = (0, 0);

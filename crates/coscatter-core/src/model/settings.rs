@@ -103,7 +103,7 @@ impl Settings {
 // The budget, in 32nds. Every holder of memory has its share here.
 /// The pool of pages.
 const STAGING: u64 = 16;
-/// Write-combining buffers, or entries being sorted and their spans.
+/// Write-combining buffers and, beside those of coarse partitions, the entries being sorted and their spans.
 const PARTITIONS: u64 = 1;
 /// Accumulators at their widest, beside two blocks.
 const ACCUMULATORS: u64 = 4;

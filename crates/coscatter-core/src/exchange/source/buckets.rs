@@ -154,17 +154,17 @@ impl Cutter {
 }
 
 /// Writes over the entries of some spans, from the front.
-struct Rewriter<'a> {
+pub(super) struct Rewriter<'a> {
     current: Extent,
     later: &'a [Span],
 }
 
 impl Rewriter<'_> {
-    fn new(spans: &[Span]) -> Rewriter<'_> {
+    pub fn new(spans: &[Span]) -> Rewriter<'_> {
         Rewriter { current: Extent { start: 0, len: 0 }, later: spans }
     }
 
-    fn write(&mut self, pool: &mut Pool, position: u64, mut entries: &[Entry], out: &mut Vec<Span>) {
+    pub fn write(&mut self, pool: &mut Pool, position: u64, mut entries: &[Entry], out: &mut Vec<Span>) {
         while !entries.is_empty() {
             if self.current.len == 0 {
                 (self.current, self.later) = (self.later[0].extent, &self.later[1..]);
@@ -178,7 +178,7 @@ impl Rewriter<'_> {
     }
 
     /// Frees what has not been written.
-    fn release(self, pool: &mut Pool) {
+    pub fn release(self, pool: &mut Pool) {
         pool.release(self.current);
         self.later.iter().for_each(|span| pool.release(span.extent));
     }

@@ -12,7 +12,7 @@ mod lender;
 mod passes;
 mod pool;
 mod radix;
-mod sorter;
+mod refiner;
 mod stripes;
 #[cfg(test)]
 mod tests;
@@ -320,7 +320,7 @@ impl Source {
     }
 
     pub fn end(self, kept: &mut Kept) {
-        self.passes.into_buffers().into_iter().for_each(|buffers| kept.buffers = buffers);
+        kept.buffers = self.passes.into_buffers();
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

@@ -5,12 +5,12 @@
 //! up its pages as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
 //!
 //! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
-//! streams, since nothing may leave before there is a plan.
+//! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
 
 use super::input::{Batch, Checksum, Observer};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
-use super::sorter::Sorter;
+use super::refiner::Refiner;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
 use crate::model::cpu::{Simd, with_simd};
@@ -25,15 +25,13 @@ const OVERLAPPED: f64 = 0.75;
 const FIRST: f64 = OVERLAPPED / 2.0;
 /// Longer pages would only waste more of the last of each partition.
 const MOST_PAGE_ENTRIES: usize = 2048;
-/// What a span takes at its source and its reader.
-const SPAN_BYTES: usize = 128;
+/// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
+const SPAN_BYTES: usize = 192;
+/// The buffers of more coarse partitions would leave the cache, and those of emptier ones would cost more than their writes.
+const MOST_COARSE_PARTITIONS: usize = 2048;
+const LEAST_COARSE_VALUES: usize = 256;
 /// The pages of an input of up to so many values are still in the cache when they are read.
 const CACHED_VALUES: usize = 256 << 10;
-
-enum Partitioner {
-    Radix(Radix),
-    Sorter(Sorter),
-}
 
 /// Partitioned entries, for the next stage.
 pub(super) struct Staged {
@@ -51,11 +49,17 @@ struct Pass {
     held: usize,
     /// Whether its last quantum ran out of pages.
     is_stalled: bool,
+    /// Whether it is giving up its pages, and whether those are its last.
+    is_emptying: bool,
+    has_ended: bool,
     checksum: Checksum,
 }
 
 pub(super) struct Passes {
-    partitioner: Partitioner,
+    radix: Radix,
+    refiner: Refiner,
+    /// The most spans in a lot of coarse partitions.
+    most_spans: usize,
     batch: Box<Batch>,
     /// The most entries that a pass should expect, and the most sweeps that it can take.
     capacity: usize,
@@ -80,24 +84,31 @@ impl Passes {
     ) -> (Passes, usize) {
         let (tiling, table_bytes) = (&context.routes.tiling, context.settings.terms.partition_bytes());
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
-        let widest =
-            ((table_bytes / PARTITION_BYTES) as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
+        let mut partitions = table_bytes / PARTITION_BYTES;
+        let mut widest = (partitions as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
         // The rest of the pool is for pages that are not full, and for the next pass to begin in.
         let mut capacity = pool_entries / 5 * 4;
-        let suits_radix = widest as usize * MOST_POOLS >= sweeps as usize && tiles <= 4 * values as u64 + 256;
-        let (partitioner, widest, page_entries) = if suits_radix {
-            let radix = Radix::new(std::mem::take(buffers), tiling.shift(), values > CACHED_VALUES);
-            let share = (values as u64 / tiles)
-                .min(pool_entries as u64 / (u64::from(widest) * tiling.tiles_a_sweep()) * 2);
-            (Partitioner::Radix(radix), widest, share as usize / 4)
-        } else {
-            let most_spans = (table_bytes / SPAN_BYTES).max(BUFFER_ENTRIES);
-            capacity = capacity.min(most_spans / 2);
-            (Partitioner::Sorter(Sorter::new(tiling.shift(), most_spans)), sweeps, 0)
-        };
+        let (mut sweep_partitions, mut page_entries) = (tiling.tiles_a_sweep(), MOST_PAGE_ENTRIES);
+        let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
+        if widest as usize * MOST_POOLS < sweeps as usize || tiles > 4 * values as u64 + 256 {
+            partitions = (partitions / 4).clamp(1, MOST_COARSE_PARTITIONS);
+            // A long input takes as many passes as it would with fewer tiles. That makes its spans so many times longer.
+            let passes = if values > MOST_POOLS * capacity / 2 { MOST_POOLS as u32 } else { 1 };
+            widest = sweeps.div_ceil(passes).min(partitions as u32);
+            sweep_partitions =
+                (partitions.min(values / LEAST_COARSE_VALUES) as u64 / u64::from(widest)).max(1);
+            (capacity, page_entries) = (capacity / 2, page_entries.min(most_spans / 2));
+        }
+        let sweep_partitions = sweep_partitions.min(tiling.tiles_a_sweep());
+        let radix = Radix::new(std::mem::take(buffers), tiling, sweep_partitions, values > CACHED_VALUES);
+        let share = (values as u64 / (u64::from(sweeps) * sweep_partitions))
+            .min(pool_entries as u64 / (u64::from(widest) * sweep_partitions) * 2);
+        let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
         let (batch, pass, left) = (Batch::new(), None, values);
         let passes = Passes {
-            partitioner,
+            radix,
+            refiner: Refiner::default(),
+            most_spans,
             batch,
             capacity,
             widest,
@@ -108,7 +119,7 @@ impl Passes {
             count: 0,
             checksum: None,
         };
-        (passes, 1 << page_entries.clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES).ilog2())
+        (passes, 1 << page_entries.ilog2())
     }
 
     fn begin(&mut self, context: &Context, overlaps: bool) -> Pass {
@@ -122,9 +133,7 @@ impl Passes {
             (false, _) => sweeps_left.div_ceil(passes(if overlaps { OVERLAPPED } else { 1.0 })),
         };
         let window = start..start + width.min(self.widest);
-        if let Partitioner::Radix(radix) = &mut self.partitioner {
-            radix.begin(&context.routes.tiling.positions(&window), |tile| context.reader(tile));
-        }
+        self.radix.begin(&window, |tile| context.reader(tile));
         self.count += 1;
         Pass {
             window,
@@ -132,6 +141,8 @@ impl Passes {
             read: 0,
             held: 0,
             is_stalled: false,
+            is_emptying: false,
+            has_ended: false,
             checksum: Checksum::default(),
         }
     }
@@ -145,6 +156,10 @@ impl Passes {
     ) -> Result<(bool, Option<Staged>), BadInput> {
         let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
         pool.set_awaited(overlaps);
+        if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
+            let staged = self.give_up(context, pool);
+            return Ok((staged.is_some(), staged));
+        }
         // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
         if self.pass.as_ref().is_some_and(|pass| pass.is_stalled) && pool.is_refilling() {
             return Ok((false, None));
@@ -157,32 +172,31 @@ impl Passes {
         );
         radix::finish_writing();
         (stats.writes, stats.passes) = (self.values as u64, self.count);
-        if matches!(self.partitioner, Partitioner::Sorter(_)) {
+        if self.radix.is_coarse() {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
         let has_read_all = has_room? && pass.read == writes.cells.count();
         if has_read_all && *self.checksum.get_or_insert(pass.checksum) != pass.checksum {
             return Err(BadInput::Changed);
         }
-        if has_read_all && self.close(pool) {
-            let spans = self.give_up(pool);
-            self.until = if self.left == 0 { context.sweeps() } else { pass.window.end };
-            return Ok((true, Some(Staged { spans, until: self.until })));
-        }
+        pass.has_ended = has_read_all && self.radix.close(pool);
         // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
         let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
-        let mut staged = None;
-        if pass.streams && (overflows || pass.held >= self.capacity / 2) {
-            stats.entries_streamed += pass.held as u64;
-            (staged, pass.held) = (Some(Staged { spans: self.give_up(pool), until: self.until }), 0);
+        // Coarse partitions free half of their pages as they are refined, so the pool need keep none for the next lot.
+        let is_due = pass.held >= if self.radix.is_coarse() { self.capacity } else { self.capacity / 2 };
+        if pass.has_ended {
+            pass.is_emptying = true;
+        } else if pass.streams && (overflows || is_due) {
+            stats.entries_streamed += std::mem::take(&mut pass.held) as u64;
+            pass.is_emptying = true;
         } else if overflows {
             stats.narrowings += 1;
             self.narrow(context, writes, pool, &mut pass);
         }
-        let worked = overflows || before != (pass.read, pass.held);
+        let (is_emptying, worked) = (pass.is_emptying, overflows || before != (pass.read, pass.held));
         pass.is_stalled = !self.batch.is_empty();
         self.pass = Some(pass);
-        Ok((worked, staged))
+        Ok((worked || is_emptying, is_emptying.then(|| self.give_up(context, pool)).flatten()))
     }
 
     /// False if it stopped for want of room.
@@ -196,18 +210,13 @@ impl Passes {
     ) -> Result<bool, BadInput> {
         let tiling = &context.routes.tiling;
         let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
-        let quantum =
-            if matches!(self.partitioner, Partitioner::Radix(_)) { 2 * QUANTUM } else { QUANTUM / 4 };
-        let end =
-            writes.cells.count().min(pass.read + quantum.div_ceil(tiling.layout().components() as usize));
+        let components = tiling.layout().components() as usize;
+        let end = writes.cells.count().min(pass.read + (2 * QUANTUM).div_ceil(components));
         loop {
             self.batch.offer(
                 #[inline(always)]
                 |positions, words| {
-                    let taken = match &mut self.partitioner {
-                        Partitioner::Radix(radix) => radix.put(simd, pool, positions, words),
-                        Partitioner::Sorter(sorter) => sorter.put(pool, positions, words),
-                    };
+                    let taken = self.radix.put(simd, pool, positions, words);
                     pass.held += taken;
                     taken
                 },
@@ -227,11 +236,8 @@ impl Passes {
     fn narrow(&mut self, context: &Context, writes: &Writes, pool: &mut Pool, pass: &mut Pass) {
         let (tiling, start) = (&context.routes.tiling, pass.window.start);
         let mut counts = vec![0; pass.window.len()];
-        let mut count =
-            |(position, entries): (u64, usize)| counts[(tiling.sweep(position) - start) as usize] += entries;
-        match &self.partitioner {
-            Partitioner::Radix(radix) => radix.counts().for_each(&mut count),
-            Partitioner::Sorter(sorter) => sorter.counts().for_each(&mut count),
+        for (position, entries) in self.radix.counts() {
+            counts[(tiling.sweep(position) - start) as usize] += entries;
         }
         let held = counts.iter().sum::<usize>() as f64;
         let mut room = held * 0.8 * pass.read as f64 / writes.cells.count() as f64;
@@ -248,41 +254,34 @@ impl Passes {
             fit => start + fit,
         };
         let window = tiling.positions(&pass.window);
-        for span in self.take(pool, window.end) {
+        for span in self.radix.take(pool, window.end) {
             pool.release(span.extent);
         }
-        match &mut self.partitioner {
-            Partitioner::Radix(radix) => radix.truncate(window.end),
-            Partitioner::Sorter(sorter) => sorter.truncate(window.end),
-        }
+        self.radix.truncate(window.end);
         self.batch.retain(Simd::Plain, &window);
     }
 
-    fn close(&mut self, pool: &mut Pool) -> bool {
-        match &mut self.partitioner {
-            Partitioner::Radix(radix) => radix.close(pool),
-            Partitioner::Sorter(sorter) => sorter.close(pool),
-        }
-    }
-
-    fn take(&mut self, pool: &mut Pool, from: u64) -> Vec<Span> {
-        let mut spans = Vec::new();
-        match &mut self.partitioner {
-            Partitioner::Radix(radix) => radix.take(pool, from, &mut spans),
-            Partitioner::Sorter(sorter) => sorter.take(from, &mut spans),
-        }
-        spans
-    }
-
-    fn give_up(&mut self, pool: &mut Pool) -> Vec<Span> {
-        let spans = self.take(pool, 0);
+    /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
+    fn give_up(&mut self, context: &Context, pool: &mut Pool) -> Option<Staged> {
+        let (tiling, pass) = (&context.routes.tiling, self.pass.as_mut()?);
+        let spans = match self.radix.is_coarse() {
+            false => self.radix.take(pool, tiling.positions(&pass.window).start),
+            true if pool.lent_extents() > self.most_spans => return None,
+            true => self.refiner.take(tiling, (&mut self.radix, pool), self.most_spans),
+        };
         // A changed input can make a streaming pass find more than there is, before its checksum shows that.
         self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());
-        spans
+        let next = self.radix.first_filled().map(|(positions, _)| tiling.sweep(positions.start));
+        pass.is_emptying = next.is_some();
+        if pass.has_ended {
+            self.until = next.unwrap_or(if self.left == 0 { context.sweeps() } else { pass.window.end });
+            self.pass.take_if(|pass| !pass.is_emptying);
+        }
+        Some(Staged { spans, until: self.until })
     }
 
     /// The write-combining buffers, for the next round.
-    pub fn into_buffers(self) -> Option<Vec<Buffer>> {
-        if let Partitioner::Radix(radix) = self.partitioner { Some(radix.buffers) } else { None }
+    pub fn into_buffers(self) -> Vec<Buffer> {
+        self.radix.buffers
     }
 }

@@ -2,11 +2,15 @@
 //!
 //! Entries go to a small buffer for each tile. A full buffer is written to the tile's chain of pages as whole cache
 //! lines, which the processor need not read first.
+//!
+//! Where tiles outnumber the buffers, partitions are *coarse*: each has several tiles of one sweep, and a write takes a
+//! second entry there, for its position. The `refiner` sorts them by tile.
 
 use super::pool::Pool;
 use crate::combine::Entry;
 use crate::exchange::message::{Extent, Span};
 use crate::model::cpu::Simd;
+use crate::plan::Tiling;
 use bytemuck::{Pod, Zeroable};
 use std::ops::Range;
 
@@ -30,6 +34,12 @@ struct Chain {
 pub(super) struct Radix {
     shift: u32,
     first_tile: u64,
+    /// The tiles and the partitions of a sweep, and the logarithm of the tiles in a partition.
+    sweep_tiles: u64,
+    sweep_partitions: u64,
+    coarseness: u32,
+    /// No earlier partition has pages.
+    first_filled: usize,
     pub buffers: Vec<Buffer>,
     /// By partition: where its next entry goes, among the entries of all buffers.
     cursors: Vec<u32>,
@@ -39,25 +49,61 @@ pub(super) struct Radix {
 }
 
 impl Radix {
-    pub fn new(buffers: Vec<Buffer>, shift: u32, bypasses_cache: bool) -> Radix {
-        Radix { shift, first_tile: 0, buffers, cursors: Vec::new(), chains: Vec::new(), bypasses_cache }
+    /// With at most `sweep_partitions` for each sweep.
+    pub fn new(buffers: Vec<Buffer>, tiling: &Tiling, sweep_partitions: u64, bypasses_cache: bool) -> Radix {
+        let sweep_tiles = tiling.tiles_a_sweep();
+        let coarseness = sweep_tiles.div_ceil(sweep_partitions).next_power_of_two().ilog2();
+        Radix {
+            shift: tiling.shift(),
+            first_tile: 0,
+            sweep_tiles,
+            sweep_partitions: sweep_tiles.div_ceil(1 << coarseness),
+            coarseness,
+            first_filled: 0,
+            buffers,
+            cursors: Vec::new(),
+            chains: Vec::new(),
+            bypasses_cache,
+        }
     }
 
-    /// Begins a pass with a partition for each tile of `window`. `reader` gives a seat for a tile's position.
-    pub fn begin(&mut self, window: &Range<u64>, reader: impl Fn(u64) -> usize) {
-        let partitions = ((window.end - window.start) >> self.shift) as usize;
-        self.first_tile = window.start >> self.shift;
+    pub fn is_coarse(&self) -> bool {
+        self.coarseness > 0
+    }
+
+    /// Begins a pass over some sweeps. `reader` gives a seat for a tile's position.
+    pub fn begin(&mut self, sweeps: &Range<u32>, reader: impl Fn(u64) -> usize) {
+        let partitions = sweeps.len() * self.sweep_partitions as usize;
+        self.first_tile = u64::from(sweeps.start) * self.sweep_tiles;
         self.buffers.reserve_exact(partitions.saturating_sub(self.buffers.len()));
         self.buffers.resize(self.buffers.len().max(partitions), Buffer::zeroed());
         self.cursors = (0..partitions).map(|partition| (partition * BUFFER_ENTRIES) as u32).collect();
-        let chain = |tile: u64| Chain { end: 0, entries: 0, reader: reader(tile << self.shift) as u32 };
-        self.chains = (self.first_tile..window.end >> self.shift).map(chain).collect();
+        // A coarse partition has every reader's entries.
+        let reader = |partition| if self.is_coarse() { 0 } else { reader(self.start(partition)) as u32 };
+        self.chains = (0..partitions).map(|it| Chain { end: 0, entries: 0, reader: reader(it) }).collect();
+    }
+
+    /// The first position of a partition.
+    fn start(&self, partition: usize) -> u64 {
+        let (sweep, nth) =
+            (partition as u64 / self.sweep_partitions, partition as u64 % self.sweep_partitions);
+        (self.first_tile + sweep * self.sweep_tiles + (nth << self.coarseness)) << self.shift
+    }
+
+    #[inline(always)]
+    fn partition(&self, position: u64) -> usize {
+        let tile = (position >> self.shift) - self.first_tile;
+        (tile / self.sweep_tiles * self.sweep_partitions + ((tile % self.sweep_tiles) >> self.coarseness))
+            as usize
     }
 
     /// Takes entries, whose positions lie in the window, until the pool has no page for one. Says how many.
     #[inline(always)]
     pub fn put(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
         let Some(&first) = positions.first() else { return 0 };
+        if self.is_coarse() {
+            return self.put_with_positions(simd, pool, positions, words);
+        }
         let (start, width) = (self.first_tile << self.shift, (self.cursors.len() as u64) << self.shift);
         // One loop that vectorises, in place of a branch for each entry. Outside the window, a difference is negative.
         let (signs, differences) = positions.iter().fold((0, 0), |(signs, differences), &position| {
@@ -70,6 +116,24 @@ impl Radix {
             // SAFETY: that has just been checked.
             _ => unsafe { self.scatter(simd, pool, positions, words) },
         }
+    }
+
+    /// [`put`](Self::put) for coarse partitions.
+    #[inline(always)]
+    fn put_with_positions(&mut self, simd: Simd, pool: &mut Pool, positions: &[u64], words: &[u64]) -> usize {
+        self.first_filled = 0;
+        for (at, (&position, &word)) in positions.iter().zip(words).enumerate() {
+            let partition = self.partition(position);
+            let place = self.cursors[partition] as usize % BUFFER_ENTRIES;
+            let pair = [word, position].map(|word| Entry { slot: 0, word });
+            self.buffers[partition].0[place..place + 2].copy_from_slice(&pair);
+            self.cursors[partition] += 2;
+            if place + 2 == BUFFER_ENTRIES && !self.flush(simd, pool, partition) {
+                self.cursors[partition] -= 1;
+                return at;
+            }
+        }
+        positions.len()
     }
 
     /// [`put`](Self::put) for entries of one tile, as sorted input has them. None waits for the cursor of the one before.
@@ -140,6 +204,7 @@ impl Radix {
 
     /// Empties the buffers into the pages. False if the pool ran out first.
     pub fn close(&mut self, pool: &mut Pool) -> bool {
+        self.first_filled = 0;
         for ((cursor, chain), Buffer(buffer)) in
             self.cursors.iter_mut().zip(&mut self.chains).zip(&self.buffers)
         {
@@ -153,26 +218,40 @@ impl Radix {
         true
     }
 
-    /// The position of each tile, and its entries in pages.
+    /// The position of each partition, and its entries in pages.
     pub fn counts(&self) -> impl Iterator<Item = (u64, usize)> {
-        (self.first_tile..)
-            .zip(&self.chains)
-            .map(|(tile, chain)| (tile << self.shift, chain.entries as usize))
+        self.chains
+            .iter()
+            .enumerate()
+            .map(|(partition, chain)| (self.start(partition), chain.entries as usize))
     }
 
-    /// Gives up the pages of the tiles from position `from` on, in order.
-    pub fn take(&mut self, pool: &mut Pool, from: u64, spans: &mut Vec<Span>) {
-        finish_writing();
-        for (tile, chain) in (self.first_tile..).zip(&mut self.chains) {
-            if tile << self.shift >= from {
-                chain.take(pool, |extent| spans.push(Span { position: tile << self.shift, extent }));
-            }
+    /// Gives up the pages of the partitions from position `from` on, in order.
+    pub fn take(&mut self, pool: &mut Pool, from: u64) -> Vec<Span> {
+        let mut spans = Vec::new();
+        for partition in self.partition(from)..self.chains.len() {
+            let position = self.start(partition);
+            self.chains[partition].take(pool, usize::MAX, |extent| spans.push(Span { position, extent }));
         }
+        spans
     }
 
-    /// Ends the window at position `end`. The pages beyond it must have been taken.
+    /// The positions of the first coarse partition that has pages, and the writes in those.
+    pub fn first_filled(&mut self) -> Option<(Range<u64>, usize)> {
+        self.first_filled += self.chains.get(self.first_filled..)?.iter().position(|it| it.entries > 0)?;
+        let positions = self.start(self.first_filled)..self.start(self.first_filled + 1);
+        Some((positions, self.chains[self.first_filled].entries as usize / 2))
+    }
+
+    /// Gives up some of its pages, with up to `most` writes.
+    pub fn take_first(&mut self, pool: &mut Pool, most: usize, pages: &mut Vec<Span>) {
+        let position = self.start(self.first_filled);
+        self.chains[self.first_filled].take(pool, 2 * most, |extent| pages.push(Span { position, extent }));
+    }
+
+    /// Ends the window at the sweep that begins at position `end`. The pages beyond it must have been taken.
     pub fn truncate(&mut self, end: u64) {
-        let partitions = ((end >> self.shift) - self.first_tile) as usize;
+        let partitions = self.partition(end);
         self.cursors.truncate(partitions);
         self.chains.truncate(partitions);
     }
@@ -189,14 +268,17 @@ impl Chain {
         Some(Extent { start: self.end - len, len })
     }
 
-    fn take(&mut self, pool: &mut Pool, mut each: impl FnMut(Extent)) {
-        let (mut end, mut entries) = (std::mem::take(&mut self.end), std::mem::take(&mut self.entries));
+    /// Gives up pages, from the last, with up to `most` entries.
+    fn take(&mut self, pool: &mut Pool, mut most: usize, mut each: impl FnMut(Extent)) {
         let page = pool.page_entries();
-        pool.release(Extent { start: end, len: end.next_multiple_of(page) - end });
-        while entries > 0 {
-            let start = (end - 1) & !(page - 1);
-            each(Extent { start, len: end - start });
-            (entries, end) = (entries - (end - start), pool.link(start));
+        debug_assert!(most >= page as usize, "it gives up at least one page");
+        pool.release(Extent { start: self.end, len: self.end.next_multiple_of(page) - self.end });
+        while self.entries > 0 {
+            let start = (self.end - 1) & !(page - 1);
+            let len = self.end - start;
+            let Some(left) = most.checked_sub(len as usize) else { break };
+            each(Extent { start, len });
+            (self.entries, self.end, most) = (self.entries - len, pool.link(start), left);
         }
     }
 }

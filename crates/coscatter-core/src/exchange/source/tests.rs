@@ -3,7 +3,8 @@
 use super::buckets::has_many_repeats;
 use super::input::Batch;
 use super::pool::Pool;
-use super::radix::Radix;
+use super::radix::{self, Radix};
+use super::refiner::Refiner;
 use super::stripes::Claims;
 use crate::combine::Entry;
 use crate::exchange::message::Span;
@@ -13,6 +14,7 @@ use crate::plan::Tiling;
 use std::sync::Arc;
 
 const SHIFT: u32 = 8;
+const SWEEPS: std::ops::Range<u32> = 1..4;
 
 fn pool(entries: usize, page_entries: usize) -> Pool {
     Pool::new(
@@ -23,9 +25,14 @@ fn pool(entries: usize, page_entries: usize) -> Pool {
 }
 
 /// Empties the pages into `found`, as words and positions.
-fn collect(radix: &mut Radix, pool: &mut Pool, found: &mut Vec<(u64, u64)>) {
-    let mut spans = Vec::new();
-    radix.take(pool, 0, &mut spans);
+fn collect(tiling: &Tiling, radix: &mut Radix, pool: &mut Pool, found: &mut Vec<(u64, u64)>) {
+    let mut spans =
+        if radix.is_coarse() { Vec::new() } else { radix.take(pool, tiling.positions(&SWEEPS).start) };
+    while radix.first_filled().is_some() {
+        let lot = Refiner::default().take(tiling, (radix, pool), 40);
+        assert!(lot.len() <= 42 && lot.is_sorted_by_key(|span| span.position));
+        spans.extend(lot);
+    }
     for Span { position, extent } in spans {
         found.extend(pool.entries(extent).iter().map(|entry| (entry.word, position + u64::from(entry.slot))));
         pool.release(extent);
@@ -35,26 +42,29 @@ fn collect(radix: &mut Radix, pool: &mut Pool, found: &mut Vec<(u64, u64)>) {
 #[test]
 fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_keeps_running_out() {
     let tiling = Tiling::new(&Layout::blocks(5000, 4), SHIFT).unwrap();
-    let (window, values) = (tiling.positions(&(1..4)), Vec::from_iter(0..20_003u64));
+    let (window, values) = (tiling.positions(&SWEEPS), Vec::from_iter(0..20_003u64));
     let orders: [fn(u64) -> u64; 3] = [|n| mix(n) % 5000, |n| n / 5, |n| 300 + mix(n) % 64 / 63 * 2500];
-    for (simd, order) in Simd::ALL.into_iter().flat_map(|simd| orders.map(|order| (simd, order))) {
+    let ways = Simd::ALL.into_iter().flat_map(|simd| [1, 3, 4].map(|partitions| (simd, partitions)));
+    for ((simd, partitions), order) in ways.flat_map(|way| orders.map(|order| (way, order))) {
         let (simd, cells) = (simd.min(Simd::best()), Vec::from_iter(values.iter().map(|&n| order(n))));
         let writes = Writes { cells: Cells::U64(&cells), values: Values::U64(&values), first_index: 0 };
-        let (mut radix, mut pool) = (Radix::new(Vec::new(), SHIFT, true), pool(1024, 64));
+        let (mut radix, mut pool) = (Radix::new(Vec::new(), &tiling, partitions, true), pool(1024, 64));
         let (mut batch, mut read, mut found) = (Batch::new(), 0, Vec::new());
-        radix.begin(&window, |_| 0);
+        radix.begin(&SWEEPS, |_| 0);
         while read < cells.len() || !batch.is_empty() {
             if batch.is_empty() {
                 read += batch.read((&writes, read), &tiling, None).unwrap();
                 batch.retain(simd, &window);
             } else {
-                collect(&mut radix, &mut pool, &mut found);
+                radix::finish_writing();
+                collect(&tiling, &mut radix, &mut pool, &mut found);
             }
             batch.offer(|positions, words| radix.put(simd, &mut pool, positions, words));
         }
-        collect(&mut radix, &mut pool, &mut found);
+        radix::finish_writing();
+        collect(&tiling, &mut radix, &mut pool, &mut found);
         assert!(radix.close(&mut pool));
-        collect(&mut radix, &mut pool, &mut found);
+        collect(&tiling, &mut radix, &mut pool, &mut found);
         found.sort_unstable();
         let positions = cells.iter().map(|cell| tiling.position(Rank((cell / 1250) as u32), cell % 1250));
         let expected = Vec::from_iter((0..).zip(positions).filter(|(_, position)| window.contains(position)));

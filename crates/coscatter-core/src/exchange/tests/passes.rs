@@ -3,7 +3,7 @@
 use super::harness::{Held, Job, Link, Running};
 use super::{USUAL, total};
 use crate::exchange::Trouble;
-use crate::model::{BadInput, Input, Stats, Writes};
+use crate::model::{BadInput, Durability, Input, Stats, Writes, mix};
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -74,10 +74,20 @@ fn thinly_spread_writes_are_sorted_whether_they_fit_or_crowd_or_stream() {
     assert!(
         runs(Job { writes: |_| 900, ..sparse }).iter().all(|it| (it.entries_sorted, it.passes) == (900, 1))
     );
-    let crowded = runs(Job { writes: |_| 5000, aim: |_, random| random >> 30, ..sparse });
-    assert!(crowded.iter().all(|it| it.entries_sorted >= 5000 && it.narrowings > 0), "{crowded:?}");
-    let long = runs(Job { writes: |_| 15_000, ..sparse });
-    assert!(long.iter().all(|it| it.entries_sorted == 15_000 && it.entries_streamed > 0), "{long:?}");
+    let sparse = Job { ranks: 4, budget_bytes: 1 << 20, ..sparse };
+    let crowded = runs(Job { writes: |_| 40_000, aim: |_, random| random >> 30, ..sparse });
+    assert!(crowded.iter().all(|it| it.entries_sorted >= 40_000 && it.narrowings > 0), "{crowded:?}");
+    let long = runs(Job { writes: |_| 300_000, ..sparse });
+    assert!(long.iter().all(|it| it.entries_sorted == 300_000 && it.entries_streamed > 0), "{long:?}");
+}
+
+#[test]
+fn thin_and_crowded_tiles_side_by_side_are_merged_exactly_and_stored() {
+    // Each halving of the range doubles the density, from one write in many tiles to many in one cell.
+    let aim = |_, random| (1 << 38) + (random >> (26 + mix(random) % 38));
+    for (durability, binades) in [(Durability::Bare, 0), (Durability::Stored, 2000)] {
+        runs(Job { cells: 1 << 40, writes: |_| 20_000, aim, durability, binades, ..USUAL });
+    }
 }
 
 #[test]
