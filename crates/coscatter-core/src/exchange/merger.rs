@@ -22,6 +22,8 @@ use std::collections::{BTreeMap, VecDeque, btree_map};
 
 /// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
 const SLOTS_A_LISTED_ENTRY: usize = 16;
+/// A shorter list would soon be moved.
+const FIRST_LISTED_ENTRIES: usize = 64;
 
 /// Thin tiles are finished together while their slots, counted from the first, have 31 bits.
 const WIDEST_THIN_RANGE: u64 = 1 << 31;
@@ -120,7 +122,8 @@ impl Open {
             false => self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY,
         };
         if lists {
-            self.listed.reserve_exact(len.next_power_of_two() - self.listed.len());
+            let least = FIRST_LISTED_ENTRIES.min(self.bucket.width / SLOTS_A_LISTED_ENTRY);
+            self.listed.reserve_exact(len.max(least).next_power_of_two() - self.listed.len());
         }
         lists
     }
@@ -252,7 +255,8 @@ impl Merger {
         tools.outbox.stats.entries_merged += entries as u64;
         tools.outbox.count_merged(sweep.into(), counted);
         let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
-        if !is_own_tile || entries >= thin::crowd(tiling) || self.open.contains_key(&bucket.position) {
+        // Several sources write to a tile, so a part of a crowd promises a whole one.
+        if !is_own_tile || 4 * entries >= thin::crowd(tiling) || self.open.contains_key(&bucket.position) {
             return self.add_to_open(context, tools, (bucket, counted, is_streamed), payload);
         }
         let entries = match payload {

@@ -109,11 +109,12 @@ impl ExactSum {
                     });
                     *later = bits.reverse_bits() >> (64 - entries.len());
                 }
-                for (words, ranks) in touched.chunks(32).zip(ranks.chunks_mut(32)) {
-                    if words.iter().fold(0, |any, word| any | word) != 0 {
-                        for (word, rank) in words.iter().zip(ranks) {
-                            (*rank, count) = (count as u16, count + word.count_ones() as usize);
-                        }
+                // Only the words that have ones, since most of a thin tile's have none.
+                for (words, ranks) in touched.chunks(64).zip(ranks.chunks_mut(64)) {
+                    let filled =
+                        (0..).zip(words).fold(0, |bits, (at, &word)| bits | u64::from(word != 0) << at);
+                    for at in ones(filled) {
+                        (ranks[at], count) = (count as u16, count + words[at].count_ones() as usize);
                     }
                 }
                 let rank = |slot: usize| {
