@@ -9,12 +9,15 @@ use crate::combine::Entry;
 use crate::exchange::context::QUANTUM;
 use crate::exchange::message::Span;
 use crate::plan::Tiling;
+use std::ops::Range;
 
 #[derive(Default)]
 pub(super) struct Refiner {
     pages: Vec<Span>,
     /// Positions and words.
     writes: Vec<(u64, u64)>,
+    sorted: Vec<(u64, u64)>,
+    ends: Vec<u32>,
     entries: Vec<Entry>,
 }
 
@@ -45,9 +48,9 @@ impl Refiner {
                 self.writes.extend(pool.entries(page.extent).as_chunks().0.iter().map(read));
             }
             let shift = tiling.shift();
-            self.writes.sort_unstable_by_key(|&(position, _)| position >> shift);
+            self.sort(&positions, shift);
             let mut rewriter = Rewriter::new(&self.pages);
-            for tile in self.writes.chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
+            for tile in self.sorted.chunk_by(|a, b| a.0 >> shift == b.0 >> shift) {
                 let start = tile[0].0 >> shift << shift;
                 self.entries.clear();
                 self.entries.extend(tile.iter().map(|&(at, word)| Entry { slot: (at - start) as u16, word }));
@@ -59,5 +62,25 @@ impl Refiner {
         // A crowded partition was sorted a part at a time.
         spans.sort_by_key(|span| span.position);
         spans
+    }
+
+    /// A counting sort by tile. Where tiles outnumber the writes, several share a bin, which is then sorted by comparing.
+    fn sort(&mut self, positions: &Range<u64>, shift: u32) {
+        let last = positions.end - 1 - positions.start;
+        let bin_shift = shift.max((last / self.writes.len() as u64 + 1).next_power_of_two().ilog2());
+        let bin = |position: u64| ((position - positions.start) >> bin_shift) as usize;
+        self.ends.clear();
+        self.ends.resize((last >> bin_shift) as usize + 2, 0);
+        self.writes.iter().for_each(|write| self.ends[bin(write.0) + 1] += 1);
+        (1..self.ends.len()).for_each(|at| self.ends[at] += self.ends[at - 1]);
+        self.sorted.resize(self.writes.len(), (0, 0));
+        for &write in &self.writes {
+            let end = &mut self.ends[bin(write.0)];
+            (self.sorted[*end as usize], *end) = (write, *end + 1);
+        }
+        if bin_shift > shift {
+            let bins = self.sorted.chunk_by_mut(|a, b| bin(a.0) == bin(b.0));
+            bins.for_each(|bin| bin.sort_unstable_by_key(|write| write.0 >> shift));
+        }
     }
 }
