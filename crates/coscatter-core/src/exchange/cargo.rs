@@ -32,7 +32,7 @@ impl Cargo {
             Message::Handoff | Message::Return(_) => return Ok(Some(Cargo::Pages)),
             Message::Credit(_) => return Ok(Some(Cargo::Credit)),
             Message::Sent { .. } | Message::Expected { .. } => return Ok(Some(Cargo::Counts)),
-            Message::Data | Message::Thin | Message::Relay => {
+            Message::Data(_) | Message::Thin | Message::Relay => {
                 while !records.is_empty() {
                     if !take_record::<Header>(&mut records)?.1.is_empty() {
                         return Ok(Some(Cargo::Entries));

@@ -13,8 +13,6 @@ pub(super) const QUANTUM: usize = 128 << 10;
 pub(super) const COMBINING_SLOT_BYTES: usize = 96;
 /// What a merger's list of entries may take for a slot, beside its table: an entry for every second slot.
 pub(super) const LISTED_SLOT_BYTES: usize = size_of::<combine::Entry>() / 2;
-/// What a record takes at its merger, beside its bytes, while it waits. It costs that much more credit.
-pub(super) const WAITING_RECORD_BYTES: usize = 144;
 /// The accumulators of such a tile fit the second-level cache. Slots of 16 bits allow for twice as many.
 const CACHED_SHIFT: u32 = 15;
 /// Beyond so many tiles, the write-combining buffers leave that cache, which costs more.
@@ -210,15 +208,5 @@ impl Context {
     pub fn keepers(&self, owner: Rank) -> impl Iterator<Item = Rank> + use<> {
         let is_stored = self.settings.terms.durability == Durability::Stored;
         self.topology().partner(owner).filter(|_| is_stored).into_iter().chain([owner])
-    }
-
-    /// How many bytes an aggregator may have sent to a merger and not seen merged.
-    pub fn credit_bytes(&self) -> usize {
-        self.settings.terms.credit_bytes(self.topology().hosts())
-    }
-
-    /// A merger gives credit back once it owes so much. That should be several messages', since each time costs packets.
-    pub fn withheld_bytes(&self) -> usize {
-        self.credit_bytes() / 8 * 3
     }
 }

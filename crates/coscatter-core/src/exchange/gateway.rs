@@ -6,7 +6,8 @@
 //!
 //! Invariant: thin traffic needs no credit, since each source keeps to its share of what any rank on the way can hold.
 
-use super::context::{Context, WAITING_RECORD_BYTES};
+use super::context::Context;
+use super::credit::WAITING_RECORD_BYTES;
 use super::message::{Header, Span, Stage, take_record};
 use super::outbox::{Kind, Outbox};
 use super::tally::{Step, Tally};

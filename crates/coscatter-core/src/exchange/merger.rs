@@ -7,9 +7,10 @@
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
-use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble, WAITING_RECORD_BYTES};
+use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble};
+use super::credit::WAITING_RECORD_BYTES;
 use super::inbox::{Inbox, Turn};
-use super::message::{Form, Header, Message, entries, take_record};
+use super::message::{Form, Header, entries, take_record};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::tally::{Step, Tally};
@@ -75,8 +76,6 @@ pub(super) struct Tools<'a> {
 pub(super) struct Merger {
     /// By whether they are urgent, and by sweep.
     waiting: BTreeMap<(bool, u32), VecDeque<Delivery>>,
-    /// By aggregator: the bytes that are merged and not yet credited.
-    merged_bytes: BTreeMap<Rank, usize>,
     oldest: u32,
     has_finished_any: bool,
     /// By position.
@@ -239,7 +238,7 @@ impl Merger {
         let effort = self.add(context, tools, (bucket, header), payload)?;
         self.run = run;
         self.held_bytes -= bytes;
-        creditor.inspect(|&to| self.credit(context, tools.outbox, to, bytes));
+        creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));
         Ok(Some(effort))
     }
 
@@ -314,14 +313,6 @@ impl Merger {
         }
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
         Ok(effort + listed_before.saturating_sub(open.listed.len()))
-    }
-
-    fn credit(&mut self, context: &Context, outbox: &mut Outbox, to: Rank, bytes: usize) {
-        let merged = self.merged_bytes.entry(to).or_default();
-        *merged += bytes;
-        if *merged >= context.withheld_bytes() {
-            outbox.tell(to, &Message::Credit(std::mem::take(merged) as u32));
-        }
     }
 
     /// Finishes the thin tiles that follow `position` closely, up to position `end`, in one table with a slot for each cell written.

@@ -14,8 +14,9 @@ pub(super) enum Message {
     Handoff,
     /// The answer: so many more spans have been read by each [`Stage`], and their pages can be used again.
     Return([u32; Stage::ALL.len()]),
-    /// Aggregator to merger, along a rail: records follow, each with a [`Header`].
-    Data,
+    /// Aggregator to merger, along a rail: records follow, each with a [`Header`]. It brings credit for the other way,
+    /// whose bytes are filled in as it leaves.
+    Data([u8; 4]),
     /// Gateway or relay to a host, and on within it: the same, for any of its mergers and without credit.
     Thin,
     /// To a relay: the same, for the hosts of its column.
@@ -147,5 +148,5 @@ pub(super) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
 
 /// Whether a message, without its address, carries entries.
 pub(crate) fn has_entries(bytes: &Bytes) -> bool {
-    matches!(Message::read(bytes), Ok((Message::Data | Message::Thin | Message::Relay, data)) if !data.is_empty())
+    matches!(Message::read(bytes), Ok((Message::Data(_) | Message::Thin | Message::Relay, data)) if !data.is_empty())
 }

@@ -15,6 +15,7 @@ mod accumulators;
 mod aggregator;
 mod cargo;
 mod context;
+mod credit;
 mod gateway;
 mod inbox;
 mod merger;
@@ -232,12 +233,15 @@ impl Exchange {
         match (Message::read(bytes)?, context.is_near(from)) {
             ((Message::Handoff, data), true) => inboxes.accept(context, (from, pool), data)?,
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
-            ((Message::Data, data), false) => merger.received(context, tally, Some(from), data)?,
+            ((Message::Data(credit), data), false) => {
+                outbox.take_credit(from, u32::from_le_bytes(credit));
+                merger.received(context, tally, Some(from), data)?
+            }
             ((Message::Thin, data), _) => Forwarder::deliver(context, outbox, (from, data), |own| {
                 merger.received(context, tally, None, own)
             })?,
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
-            ((Message::Credit(bytes), _), false) => outbox.take_credit(from, bytes as usize),
+            ((Message::Credit(bytes), _), false) => outbox.take_credit(from, bytes),
             ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,
             ((Message::Sent { until, counts }, _), _) => tally.sent(from, until, counts)?,
             ((Message::Expected { until, counts }, _), _) if is_parent => {

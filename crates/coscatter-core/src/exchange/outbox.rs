@@ -2,9 +2,10 @@
 //!
 //! Records for one receiver are gathered into messages while they wait, so a busy link carries few and large ones.
 //!
-//! Invariant: no merger is owed more than its credit, and a stream's records leave in the order in which they came.
+//! Invariant: a stream's records leave in the order in which they came.
 
-use super::context::{Context, WAITING_RECORD_BYTES};
+use super::context::Context;
+use super::credit::{Credit, WAITING_RECORD_BYTES};
 use super::message::Message;
 use crate::channel::{Buffers, Lane};
 use crate::model::codec::append;
@@ -47,8 +48,6 @@ pub(super) enum Pace {
 struct Stream {
     /// Only the last is still added to. Each comes with the credit that it costs.
     messages: VecDeque<(Vec<u8>, usize)>,
-    /// Bytes sent and not yet credited.
-    owed: usize,
     is_ready: bool,
     is_waiting_for_more: bool,
 }
@@ -68,9 +67,7 @@ pub(super) struct Outbox {
     near: Vec<Rank>,
     data_bytes: usize,
     limit_bytes: usize,
-    credit_bytes: usize,
-    /// The most that a message may cost. So much credit is certain to come back.
-    most_cost_bytes: usize,
+    credit: Credit,
     pub link_is_fast: bool,
     /// As of the last poll.
     link_is_full: bool,
@@ -85,7 +82,7 @@ fn token(to: Rank, place: u64) -> u64 {
 
 impl Outbox {
     pub fn new(context: &Context, address: Vec<u8>, buffers: Buffers) -> Outbox {
-        let unless_planted = |bytes| if context.settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes };
+        let is_planted = context.settings.has(Bug::NoCredit);
         Outbox {
             me: context.me(),
             address,
@@ -97,10 +94,8 @@ impl Outbox {
             waiting_for_more: Vec::new(),
             near: context.neighbours().to_vec(),
             data_bytes: 0,
-            limit_bytes: unless_planted(context.settings.terms.outbox_bytes()),
-            credit_bytes: unless_planted(context.credit_bytes()),
-            most_cost_bytes: (context.credit_bytes() - context.withheld_bytes())
-                .min(MOST_MESSAGE_BYTES[1] + WAITING_RECORD_BYTES),
+            limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.terms.outbox_bytes() },
+            credit: Credit::new(&context.settings, context.topology().hosts()),
             link_is_fast: false,
             link_is_full: false,
             balance: 0,
@@ -140,7 +135,7 @@ impl Outbox {
 
     /// The most in a message of data, and so in a record.
     pub fn message_bytes(&self) -> usize {
-        (self.most_cost_bytes - WAITING_RECORD_BYTES).min(MOST_MESSAGE_BYTES[usize::from(self.link_is_fast)])
+        (self.credit.most_cost - WAITING_RECORD_BYTES).min(MOST_MESSAGE_BYTES[usize::from(self.link_is_fast)])
     }
 
     /// Has `write` add a record of up to `most_bytes` to a stream.
@@ -150,14 +145,16 @@ impl Outbox {
         most_bytes: usize,
         write: impl FnOnce(&mut Vec<u8>) -> T,
     ) -> T {
-        let (start, limit) = (self.start_bytes(), self.message_bytes());
+        let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1 == Kind::Data { WAITING_RECORD_BYTES } else { 0 };
         let is_full = |(open, cost): &(Vec<u8>, usize)| {
-            open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.most_cost_bytes
+            open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.credit.most_cost
         };
         let fresh = open.is_none_or(is_full).then(|| {
-            self.begin(&[Message::Results, Message::Relay, Message::Thin, Message::Data][key.1 as usize])
+            self.begin(
+                &[Message::Results, Message::Relay, Message::Thin, Message::Data([0; 4])][key.1 as usize],
+            )
         });
         let stream = self.streams.entry(key).or_default();
         stream.messages.extend(fresh.map(|message| (message, 0)));
@@ -184,8 +181,8 @@ impl Outbox {
         written
     }
 
-    fn start_bytes(&self) -> usize {
-        self.address.len() + 1
+    fn start_bytes(&self, kind: Kind) -> usize {
+        self.address.len() + 1 + if kind == Kind::Data { size_of::<u32>() } else { 0 }
     }
 
     /// Lets short messages leave, in the order in which they were begun.
@@ -200,20 +197,36 @@ impl Outbox {
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
         let Some(&(_, cost)) = stream.messages.front() else { return };
-        // A message can grow while it is listed, up to the credit that is certain to come back.
-        let may_grow = stream.messages.len() == 1;
-        let cost = if may_grow { self.most_cost_bytes } else { cost };
-        stream.is_ready = kind != Kind::Data || stream.owed + cost <= self.credit_bytes;
+        stream.is_ready = kind != Kind::Data || self.credit.covers(to, cost);
         let queue = if self.near.contains(&to) { 0 } else { 1 + usize::from(kind != Kind::Results) };
         self.ready[queue].extend(stream.is_ready.then_some(key));
         self.stats.credit_stalls += u64::from(!stream.is_ready);
     }
 
-    pub fn take_credit(&mut self, from: Rank, bytes: usize) {
-        self.streams
-            .entry((from, Kind::Data))
-            .and_modify(|stream| stream.owed = stream.owed.saturating_sub(bytes));
-        self.offer((from, Kind::Data));
+    pub fn take_credit(&mut self, from: Rank, bytes: u32) {
+        if bytes > 0 {
+            self.credit.regain(from, bytes);
+            self.offer_if_long((from, Kind::Data));
+        }
+    }
+
+    /// Offers a stream, unless its only message is waiting for more.
+    fn offer_if_long(&mut self, key: (Rank, Kind)) {
+        if self
+            .streams
+            .get(&key)
+            .is_some_and(|stream| !stream.is_waiting_for_more || stream.messages.len() > 1)
+        {
+            self.offer(key);
+        }
+    }
+
+    /// Records of that cost, from an aggregator, have been merged.
+    pub fn give_credit(&mut self, to: Rank, cost: usize) {
+        if self.credit.earn(to, cost) {
+            let message = Message::Credit(self.credit.grant(to));
+            self.tell(to, &message);
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -261,19 +274,26 @@ impl Outbox {
         }
         self.link_is_full = room_bytes == 0;
         let open_queues = if self.link_is_full { 1 } else { self.ready.len() };
-        let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
-        let start = self.start_bytes();
-        let stream = self.streams.get_mut(&key).expect("only streams are listed");
-        let (message, cost) = stream.messages.pop_front().expect("only streams with a message are listed");
-        stream.is_ready = false;
+        let (key @ (to, kind), (mut message, cost)) = loop {
+            let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
+            let stream = self.streams.get_mut(&key).expect("only streams are listed");
+            stream.is_ready = false;
+            // It may have outgrown its credit while it was listed.
+            match stream
+                .messages
+                .pop_front_if(|(_, cost)| kind != Kind::Data || self.credit.covers(to, *cost))
+            {
+                Some(first) => break (key, first),
+                None => self.stats.credit_stalls += 1,
+            }
+        };
+        let start = self.start_bytes(kind);
         if kind == Kind::Data {
-            stream.owed += cost;
-            debug_assert!(stream.owed <= self.credit_bytes, "a merger is sent no more than its credit");
+            self.credit.spend(to, cost);
+            message[start - size_of::<u32>()..start].copy_from_slice(&self.credit.grant(to).to_le_bytes());
         }
         self.data_bytes -= if kind == Kind::Results { 0 } else { message.len() - start };
-        if !stream.is_waiting_for_more || stream.messages.len() > 1 {
-            self.offer(key);
-        }
+        self.offer_if_long(key);
         Some((to, Lane::Bulk, self.buffers.freeze(message)))
     }
 }

@@ -171,9 +171,9 @@ fn report_cost_of_a_write() {
                 if to.0 < ON_HOST {
                     let reader = &mut all[to.index()].0;
                     timed(&mut aggregator, || reader.handle((me, Some(pool.clone())), &body).unwrap());
-                } else if let (Message::Data, records) = Message::read(&body).unwrap() {
+                } else if let (Message::Data(_), records) = Message::read(&body).unwrap() {
                     (bytes_sent, messages_sent) = (bytes_sent + bytes.len(), messages_sent + 1);
-                    all[at].0.routed.outbox.take_credit(to, records.len());
+                    all[at].0.routed.outbox.take_credit(to, records.len() as u32);
                     timed(&mut merger, || stand_in.merge(to, records));
                 }
             }

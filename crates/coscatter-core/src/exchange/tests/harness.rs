@@ -285,7 +285,7 @@ impl Running {
     fn send(&mut self, (from, to): (Rank, Rank), lane: Lane, message: Bytes) {
         let entries = |message: &Bytes| match Topic::read(message).and_then(|(_, body)| Message::read(&body))
         {
-            Ok((Message::Data | Message::Thin | Message::Relay, records)) => records.len(),
+            Ok((Message::Data(_) | Message::Thin | Message::Relay, records)) => records.len(),
             _ => 0,
         };
         if entries(&message) > 0 && self.roster.topology().host(from) != self.roster.topology().host(to) {

@@ -3,7 +3,7 @@
 use super::USUAL;
 use super::harness::{Job, Link, Running};
 use crate::exchange::Workspace;
-use crate::exchange::context::WAITING_RECORD_BYTES;
+use crate::exchange::credit::WAITING_RECORD_BYTES;
 use crate::model::{Bug, Durability, Terms, mix};
 
 const AIMS: [fn(u64, u64) -> u64; 6] = [
