@@ -109,7 +109,7 @@ fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((
     let relayed = &inboxes[Stage::Relay];
     let relayed = relayed.first(u32::MAX, u32::MAX).filter(|_| relayed.has_heard_all());
     let first = |stage: Stage| {
-        let until = inboxes[stage].until();
+        let until = Some(&inboxes[stage]).filter(|inbox| !inbox.is_empty())?.until();
         let band_end = if context.is_planned { context.band_end(until) } else { until };
         Some((inboxes[stage].first(until, band_end)?, stage))
     };

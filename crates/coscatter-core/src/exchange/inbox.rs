@@ -60,6 +60,10 @@ impl Feed {
         self.latest.is_some_and(|it| it.is_last && it.until == context.sweeps())
     }
 
+    fn is_starved(&self) -> bool {
+        self.head.is_none() && self.reading.is_some_and(|it| !it.is_last)
+    }
+
     fn is_at(&self, turn: Turn) -> bool {
         self.head.is_some_and(|(head, _)| head == turn)
     }
@@ -112,12 +116,32 @@ pub(super) struct Inbox {
     /// By seat, with the one that was read last.
     feeds: Vec<Feed>,
     seat: usize,
+    /// How many feeds have a head, and how many are starved. Each turn of the engine asks, and most find nothing.
+    heads: usize,
+    starved: usize,
+    /// Whether a span has been read since the sources were last told.
+    has_read: bool,
 }
 
 impl Inbox {
     fn new(seats: usize) -> Inbox {
         let feeds = std::iter::repeat_with(Feed::default).take(seats).collect();
-        Inbox { feeds, seat: 0 }
+        Inbox { feeds, seat: 0, heads: 0, starved: 0, has_read: false }
+    }
+
+    fn advance(&mut self, context: &Context, seat: usize) -> Result<(), Malformed> {
+        let feed = &mut self.feeds[seat];
+        self.heads -= usize::from(feed.head.is_some());
+        self.starved -= usize::from(feed.is_starved());
+        let outcome = feed.advance(context);
+        self.heads += usize::from(feed.head.is_some());
+        self.starved += usize::from(feed.is_starved());
+        outcome
+    }
+
+    /// Whether no span waits to be read.
+    pub fn is_empty(&self) -> bool {
+        self.heads == 0
     }
 
     /// Whether every source has begun to hand over.
@@ -127,13 +151,13 @@ impl Inbox {
 
     /// Whether some source's next span is still to come, so that its turn is unknown.
     pub fn is_starved(&self) -> bool {
-        self.feeds.iter().any(|feed| feed.head.is_none() && feed.reading.is_some_and(|it| !it.is_last))
+        self.starved > 0
     }
 
     /// Whether some source needs its spans back, or has a later lot behind them, which may go back to an earlier sweep.
     pub fn is_urgent(&self, context: &Context) -> bool {
         let can_wait = |feed: &Feed| feed.has_ended(context) && feed.until() == context.sweeps();
-        self.feeds.iter().any(|feed| feed.head.is_some() && !can_wait(feed))
+        !self.is_empty() && self.feeds.iter().any(|feed| feed.head.is_some() && !can_wait(feed))
     }
 
     /// The spans of the sweeps before this come in order, and no source will add to them.
@@ -148,6 +172,9 @@ impl Inbox {
 
     /// The first turn before sweep `until`, or before `streamed_until` if its source has not closed its sweep. True in that case.
     pub fn first(&self, until: u32, streamed_until: u32) -> Option<(Turn, bool)> {
+        if self.is_empty() {
+            return None;
+        }
         let heads = self
             .feeds
             .iter()
@@ -186,7 +213,8 @@ impl Inbox {
         let extent = rest.split_off((rest.len as usize).min(most) as u32);
         if rest.len == 0 {
             feed.unreturned += 1;
-            feed.advance(context)?;
+            self.has_read = true;
+            self.advance(context, seat)?;
         }
         self.seat = seat;
         let next = &self.feeds[self.next_feed(turn).unwrap_or(seat)];
@@ -236,7 +264,8 @@ impl Inboxes {
     ) -> Result<(), Malformed> {
         while !records.is_empty() {
             let (handoff, spans, _) = take_record::<Handoff>(&mut records)?;
-            let feed = &mut self[handoff.stage].feeds[context.topology().seat(from)];
+            let (inbox, seat) = (&mut self[handoff.stage], context.topology().seat(from));
+            let feed = &mut inbox.feeds[seat];
             let follows = |last: Handoff| match last.is_last {
                 true => last.until < context.sweeps() && last.until <= handoff.until,
                 false => last.until == handoff.until,
@@ -249,7 +278,7 @@ impl Inboxes {
             feed.pool = feed.pool.take().or_else(|| pool.clone());
             feed.lists.push_back((handoff, spans));
             if feed.head.is_none() {
-                feed.advance(context)?;
+                inbox.advance(context, seat)?;
             }
         }
         Ok(())
@@ -257,6 +286,9 @@ impl Inboxes {
 
     /// Tells the sources what has been read, unless they have no use for more pages or for more room.
     pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.0.each_mut().map(|inbox| std::mem::take(&mut inbox.has_read)) == [false; _] {
+            return;
+        }
         for (seat, &source) in context.neighbours().iter().enumerate() {
             let spans = self.0.each_mut().map(|Inbox { feeds, .. }| {
                 if feeds[seat].has_ended(context) { 0 } else { std::mem::take(&mut feeds[seat].unreturned) }
