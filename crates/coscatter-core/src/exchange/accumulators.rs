@@ -1,6 +1,8 @@
 //! Empty tables of accumulators, kept from bucket to bucket and from round to round, so that a steady job maps no memory.
 
-use super::context::{COMBINING_SLOT_BYTES, Context, Trouble};
+use super::budget::COMBINING_SLOT_BYTES;
+use super::context::Context;
+use super::trouble::Trouble;
 use crate::combine::Accumulator;
 use crate::model::{Bug, Op, Type};
 use std::collections::BTreeMap;
@@ -41,12 +43,12 @@ impl Accumulators {
 
     pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
         // Those of a round that shared the room out otherwise would add to this one's.
-        if self.have_source_room != context.source_has_no_table {
+        if self.have_source_room != context.budget.source_has_no_table {
             self.merging_slots -= self.spare_merging_slots();
             self.spare.clear();
-            (self.spare_bytes, self.have_source_room) = (0, context.source_has_no_table);
+            (self.spare_bytes, self.have_source_room) = (0, context.budget.source_has_no_table);
         }
-        if usage == Use::Merging && self.slot_bytes != context.slot_bytes {
+        if usage == Use::Merging && self.slot_bytes != context.budget.slot_bytes {
             self.refit(context);
         }
         if let Some(table) = self.spare.get_mut(&(usage, slots)).and_then(Vec::pop) {
@@ -66,21 +68,21 @@ impl Accumulators {
     /// none wider than its values need, and no more than it has room for.
     fn refit(&mut self, context: &Context) {
         for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
-            let too_wide =
-                tables.extract_if(.., |table| table.bytes() as u64 > slots as u64 * context.slot_bytes);
+            let too_wide = tables
+                .extract_if(.., |table| table.bytes() as u64 > slots as u64 * context.budget.slot_bytes);
             for table in too_wide {
                 (self.spare_bytes, self.merging_slots) =
                     (self.spare_bytes - table.bytes(), self.merging_slots - slots);
             }
         }
         self.shed(context, 0);
-        self.slot_bytes = context.slot_bytes;
+        self.slot_bytes = context.budget.slot_bytes;
     }
 
     /// Frees spare tables, the smallest first, until all fit the room of a band and an aggregator or the spares fit `slack_bytes`.
     fn shed(&mut self, context: &Context, slack_bytes: usize) {
-        let room =
-            context.band() as usize * context.routes.sweep_slots() as usize + context.routes.tiling.slots();
+        let room = context.budget.band as usize * context.routes.sweep_slots() as usize
+            + context.routes.tiling.slots();
         for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
             while let Some(table) =
                 tables.pop_if(|_| self.merging_slots > room && self.spare_bytes > slack_bytes)

@@ -7,11 +7,13 @@
 //! So what the oldest open sweep of the whole job lacks never waits behind anything, and credit cannot deadlock.
 
 use super::accumulators::{Accumulators, Use};
-use super::context::{Context, QUANTUM, Trouble};
+use super::context::{Context, QUANTUM};
 use super::gateway;
 use super::inbox::{Inbox, Inboxes, Turn};
 use super::message::{Form, Header, Stage, begin_record};
-use super::outbox::{Kind, Outbox, Pace};
+use super::outbox::{Kind, Outbox};
+use super::pace::Pace;
+use super::trouble::Trouble;
 use crate::combine::{Accumulator, Entry, Run};
 use crate::model::{Malformed, Rank};
 
@@ -125,7 +127,7 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
             || inboxes[stage].count(turn, FEWEST_ENCODED) < FEWEST_ENCODED;
         let header =
             Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
-        let usage = if context.aggregates_wide_sums { Use::Merging } else { Use::Combining };
+        let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
         let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
         Ok(Job { from, to, header, table: None, usage, added: 0, is_draining: false })
     }))

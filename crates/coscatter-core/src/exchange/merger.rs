@@ -7,7 +7,8 @@
 //! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
 
 use super::accumulators::{Accumulators, Use};
-use super::context::{Context, LISTED_SLOT_BYTES, QUANTUM, Trouble};
+use super::budget::LISTED_SLOT_BYTES;
+use super::context::{Context, QUANTUM};
 use super::credit::WAITING_RECORD_BYTES;
 use super::inbox::{Inbox, Turn};
 use super::message::{Form, Header, entries, take_record};
@@ -15,6 +16,7 @@ use super::outbox::Outbox;
 use super::owner::Owner;
 use super::tally::{Step, Tally};
 use super::thin::{self, Thin, Write};
+use super::trouble::Trouble;
 use crate::combine::{Accumulator, Entry, Run};
 use crate::model::{Bug, Malformed, Rank};
 use crate::plan::Bucket;
@@ -182,7 +184,7 @@ impl Merger {
                 } else if self.has_oldest_sweep(context, tally, inbox)? {
                     self.finish(context, tools)?
                 } else if let Some(effort) =
-                    self.add_first(context, inbox, tools, self.oldest + context.band())?
+                    self.add_first(context, inbox, tools, self.oldest + context.budget.band)?
                 {
                     effort
                 } else {
@@ -252,7 +254,7 @@ impl Merger {
         let (tiling, entries) = (&context.routes.tiling, payload.entries());
         let sweep = tiling.sweep(bucket.position);
         tools.outbox.stats.entries_merged += entries as u64;
-        tools.outbox.count_merged(sweep.into(), counted);
+        tools.outbox.balance.count_merged(sweep.into(), counted);
         let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
         // Several sources write to a tile, so a part of a crowd promises a whole one.
         if !is_own_tile || 4 * entries >= thin::crowd(tiling) || self.open.contains_key(&bucket.position) {

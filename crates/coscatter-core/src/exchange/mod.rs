@@ -13,7 +13,9 @@
 
 mod accumulators;
 mod aggregator;
+mod budget;
 mod cargo;
+mod conservation;
 mod context;
 mod credit;
 mod gateway;
@@ -22,6 +24,7 @@ mod merger;
 mod message;
 mod outbox;
 mod owner;
+mod pace;
 mod source;
 mod survey;
 mod tally;
@@ -30,13 +33,14 @@ mod tests;
 mod thin;
 #[cfg(test)]
 mod timing;
+mod trouble;
 
 pub use cargo::Cargo;
-pub(crate) use context::Trouble;
 pub(crate) use message::has_entries;
 pub(crate) use owner::ToStore;
 pub(crate) use source::Findings;
 pub(crate) use survey::{Intent, Report};
+pub(crate) use trouble::Trouble;
 
 use crate::channel::{Buffers, Lane, Topic};
 use crate::combine::{Block, Recycler};
@@ -255,7 +259,7 @@ impl Exchange {
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
-        outbox.link_is_fast = conditions.link_is_fast;
+        outbox.link.is_fast = conditions.link_is_fast;
         let mut worked =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.fast_bytes_per_s)?;
         worked |= tally.work(&self.context, outbox, conditions.can_report);
@@ -333,7 +337,7 @@ impl Exchange {
             self.is_done() && self.source.is_done(),
             "a merger waits for its own rank's source too"
         );
-        Some((self.owner.take_block()?, self.routed.outbox.balance))
+        Some((self.owner.take_block()?, self.routed.outbox.balance.sum))
     }
 
     /// The ranks whose credit is being waited for.

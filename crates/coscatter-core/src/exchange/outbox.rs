@@ -1,28 +1,22 @@
-//! What an exchange has to send, the credit that holds it back, and the sum that proves none was lost.
+//! What an exchange has to send.
 //!
 //! Records for one receiver are gathered into messages while they wait, so a busy link carries few and large ones.
 //!
 //! Invariant: a stream's records leave in the order in which they came.
 
+use super::conservation::Balance;
 use super::context::Context;
 use super::credit::{Credit, WAITING_RECORD_BYTES};
 use super::message::Message;
+use super::pace::{Backlog, Link, Pace};
 use crate::channel::{Buffers, Lane};
 use crate::model::codec::append;
-use crate::model::{Bug, Rank, Stats, mix};
+use crate::model::{Bug, Rank, Stats};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
 /// A message with less than this waits for more, while more is being made.
 const LEAST_MESSAGE_BYTES: usize = 16 << 10;
-/// A slow link takes several times as long over so much as a core takes over a message.
-const LEAST_MEAN_BYTES: usize = 4 << 10;
-/// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
-const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
-/// So many keep a slow link busy, beside those in flight.
-const LEAD_MESSAGES: usize = 8;
-/// What may wait for a fast link. More would leave the cache before it is sent.
-const FAST_BACKLOG_BYTES: usize = 256 << 10;
 
 /// What a stream carries. Results go first, or they would pile up on a few links at the end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,16 +26,6 @@ pub(super) enum Kind {
     Thin,
     /// The only kind that needs credit.
     Data,
-}
-
-/// What the aggregator should do with its next bucket.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Pace {
-    /// The link takes bytes faster than a core can save them.
-    Raw,
-    /// It is backed up.
-    Merge,
-    Wait,
 }
 
 #[derive(Default)]
@@ -68,16 +52,9 @@ pub(super) struct Outbox {
     data_bytes: usize,
     limit_bytes: usize,
     credit: Credit,
-    pub link_is_fast: bool,
-    /// As of the last poll.
-    link_is_full: bool,
-    /// A token for each entry that was sent, less one for each that was merged. Over all ranks it must be zero.
-    pub balance: u64,
+    pub link: Link,
+    pub balance: Balance,
     pub stats: Stats,
-}
-
-fn token(to: Rank, place: u64) -> u64 {
-    mix(mix(to.0.into()) ^ place) | 1
 }
 
 impl Outbox {
@@ -96,9 +73,8 @@ impl Outbox {
             data_bytes: 0,
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.terms.outbox_bytes() },
             credit: Credit::new(&context.settings, context.topology().hosts()),
-            link_is_fast: false,
-            link_is_full: false,
-            balance: 0,
+            link: Link::default(),
+            balance: Balance::new(context.me()),
             stats: Stats::default(),
         }
     }
@@ -125,17 +101,9 @@ impl Outbox {
         self.send_now(to, self.begin(message));
     }
 
-    pub fn count_sent(&mut self, to: Rank, place: u64, count: u64) {
-        self.balance = self.balance.wrapping_add(token(to, place).wrapping_mul(count));
-    }
-
-    pub fn count_merged(&mut self, place: u64, count: u64) {
-        self.balance = self.balance.wrapping_sub(token(self.me, place).wrapping_mul(count));
-    }
-
     /// The most in a message of data, and so in a record.
     pub fn message_bytes(&self) -> usize {
-        (self.credit.most_cost - WAITING_RECORD_BYTES).min(MOST_MESSAGE_BYTES[usize::from(self.link_is_fast)])
+        (self.credit.most_cost - WAITING_RECORD_BYTES).min(self.link.most_message_bytes())
     }
 
     /// Has `write` add a record of up to `most_bytes` to a stream.
@@ -175,7 +143,7 @@ impl Outbox {
             self.waiting_for_more.push(key);
         }
         // Were each to wait for its own length, all hosts would send to the heaviest mergers first, and flood them.
-        if !self.link_is_fast && self.are_long_enough() {
+        if !self.link.is_fast && self.backlog().is_worth_sending() {
             self.flush();
         }
         written
@@ -234,27 +202,13 @@ impl Outbox {
     }
 
     pub fn pace(&self) -> Pace {
-        match self.link_is_fast {
-            true if self.data_bytes < FAST_BACKLOG_BYTES.min(self.limit_bytes) => Pace::Raw,
-            // It is the receivers that are behind, and encoding would only give them more to do.
-            true if !self.link_is_full && self.limit_bytes < usize::MAX / 2 => Pace::Wait,
-            // A slow link has enough to go on with. Running further ahead would only take cores from ranks that have
-            // yet to start theirs.
-            false if self.link_is_full && self.has_lead() => Pace::Wait,
-            _ => Pace::Merge,
-        }
+        self.link.pace(&self.backlog())
     }
 
-    /// Whether several messages are ready for the link, and are long enough not to gain from waiting for more.
-    fn has_lead(&self) -> bool {
+    fn backlog(&self) -> Backlog {
         let [_, _, ready] = &self.ready;
-        ready.len() >= LEAD_MESSAGES && self.are_long_enough()
-    }
-
-    /// Whether the messages that wait are, on average, worth sending over a slow link.
-    fn are_long_enough(&self) -> bool {
-        let [_, _, ready] = &self.ready;
-        self.data_bytes >= (ready.len() + self.waiting_for_more.len()) * LEAST_MEAN_BYTES
+        let (bytes, limit_bytes) = (self.data_bytes, self.limit_bytes);
+        Backlog { bytes, limit_bytes, ready: ready.len(), short: self.waiting_for_more.len() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -272,8 +226,8 @@ impl Outbox {
         if let Some((to, bytes)) = self.prompt.pop_front() {
             return Some((to, Lane::Control, bytes));
         }
-        self.link_is_full = room_bytes == 0;
-        let open_queues = if self.link_is_full { 1 } else { self.ready.len() };
+        self.link.is_full = room_bytes == 0;
+        let open_queues = if self.link.is_full { 1 } else { self.ready.len() };
         let (key @ (to, kind), (mut message, cost)) = loop {
             let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
             let stream = self.streams.get_mut(&key).expect("only streams are listed");

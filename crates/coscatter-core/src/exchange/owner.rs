@@ -4,10 +4,11 @@
 //! The merger of a moved range sends no such piece. Owner and partner fill those in, once the tally shows that they
 //! have the results of all the entries for moved ranges.
 
-use super::context::{Context, Trouble};
+use super::context::Context;
 use super::message::{Receipt, begin_record, take_record};
 use super::outbox::{Kind, Outbox};
 use super::tally::{Step, Tally};
+use super::trouble::Trouble;
 use crate::combine::{Accumulator, Block, OpenRound, Piece, Recycler, Run};
 use crate::model::{Durability, Malformed, Rank};
 use crate::plan::Bucket;
@@ -236,7 +237,7 @@ impl Owner {
                 self.keep(context, receipt, piece, outbox.buffers.freeze(copy))?;
                 continue;
             }
-            outbox.count_sent(keeper, PIECES, piece.width);
+            outbox.balance.count_sent(keeper, PIECES, piece.width);
             outbox.add((keeper, Kind::Results), 24 + self.encoded.len(), |out| {
                 begin_record(out, &receipt, self.encoded.len());
                 out.extend_from_slice(&self.encoded);
@@ -260,7 +261,7 @@ impl Owner {
                 Piece::decode(context.spec.ty, &bytes, run)?;
                 block.insert(piece.offset, piece.width, run)?;
             }
-            outbox.count_merged(PIECES, piece.width);
+            outbox.balance.count_merged(PIECES, piece.width);
             self.keep(context, receipt, piece, bytes)?;
         }
         Ok(())

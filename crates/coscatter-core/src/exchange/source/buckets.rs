@@ -5,8 +5,9 @@
 use super::pool::Pool;
 use crate::combine::{Entry, Run};
 use crate::exchange::accumulators::{Accumulators, Use};
-use crate::exchange::context::{Context, Trouble};
+use crate::exchange::context::Context;
 use crate::exchange::message::{Extent, Span};
+use crate::exchange::trouble::Trouble;
 use crate::plan::Bucket;
 
 /// Combining costs about as much as moving an entry does, so it must leave under a third.
@@ -80,7 +81,7 @@ impl Cutter {
         spans: &[Span],
         out: &mut Vec<Span>,
     ) -> Result<(), Trouble> {
-        if context.source_has_no_table {
+        if context.budget.source_has_no_table {
             out.extend(spans);
             return Ok(());
         }

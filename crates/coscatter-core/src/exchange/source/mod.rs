@@ -20,12 +20,13 @@ mod tests;
 pub(super) use input::MOST_COMPONENTS;
 
 use super::accumulators::Accumulators;
-use super::context::{Context, QUANTUM, Trouble};
+use super::context::{Context, QUANTUM};
 use super::gateway;
 use super::inbox::Turn;
 use super::message::{Span, Stage};
 use super::outbox::Outbox;
 use super::tally::{Step, Tally};
+use super::trouble::Trouble;
 use crate::model::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
@@ -128,7 +129,7 @@ impl Source {
             let (writes, observer) = (input.writes(), Some(&mut self.observer).filter(|_| !self.has_found));
             let staged;
             (worked, staged) = self.passes.work(
-                (context, outbox.link_is_fast),
+                (context, outbox.link.is_fast),
                 (&writes, observer),
                 (&mut self.pool, &mut outbox.stats),
             )?;
@@ -252,7 +253,7 @@ impl Source {
             let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
             let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
             outbox.stats.entries_combined += entries;
-            outbox.count_sent(merger, sweep.into(), entries);
+            outbox.balance.count_sent(merger, sweep.into(), entries);
             if !context.is_near(merger) {
                 tally.add(Step::Sweep(sweep), merger, entries);
             }

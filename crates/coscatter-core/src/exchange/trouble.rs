@@ -1,0 +1,51 @@
+//! Why an exchange stops, and the fault that its round then reports.
+
+use crate::combine::{BlockError, NoMemory};
+use crate::model::{BadInput, Fault, Malformed, Rank};
+
+#[derive(Debug)]
+pub(crate) enum Trouble {
+    Malformed(Malformed),
+    NoMemory(usize),
+    /// The array has more tiles than can be numbered. This rank owns its largest block.
+    TooLarge(Rank),
+    BadInput(BadInput),
+}
+
+impl From<Malformed> for Trouble {
+    fn from(error: Malformed) -> Trouble {
+        Trouble::Malformed(error)
+    }
+}
+
+impl From<NoMemory> for Trouble {
+    fn from(NoMemory(bytes): NoMemory) -> Trouble {
+        Trouble::NoMemory(bytes)
+    }
+}
+
+impl From<BlockError> for Trouble {
+    fn from(error: BlockError) -> Trouble {
+        match error {
+            BlockError::Malformed(error) => Trouble::Malformed(error),
+            BlockError::NoMemory(bytes) => Trouble::NoMemory(bytes),
+        }
+    }
+}
+
+impl From<BadInput> for Trouble {
+    fn from(what: BadInput) -> Trouble {
+        Trouble::BadInput(what)
+    }
+}
+
+impl Trouble {
+    pub fn fault(self, rank: Rank) -> Fault {
+        match self {
+            Trouble::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
+            Trouble::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
+            Trouble::TooLarge(rank) => Fault::OutOfMemory { rank, bytes: u64::MAX },
+            Trouble::BadInput(what) => Fault::BadInput { rank, what },
+        }
+    }
+}
