@@ -90,8 +90,8 @@ fn links_are_even(counts: &Counts) -> bool {
     most <= 1.15 * mean || most - mean <= MILLISECOND_BYTES
 }
 
-/// Only rounds with fewer writes a rank than this have that excuse.
-const FEW_WRITES: usize = 4000;
+/// The only hosts and writes a rank at which a jump has that excuse.
+const EXCUSED: (usize, usize) = (256, 2000);
 
 /// Each round's hot spot is somewhere new. It comes after a round that needed no plan, or straight after another.
 fn jumps_are_caught(job: &mut Job, sizes: &[(usize, u64)]) {
@@ -99,10 +99,8 @@ fn jumps_are_caught(job: &mut Job, sizes: &[(usize, u64)]) {
     for ((nth, &(writes, block_cells)), before) in (0..).zip(sizes).zip(rounds_before) {
         before.map(|pattern| job.round(pattern, 10, block_cells));
         let counts = job.round(Pattern::Storm((11 + 37 * nth) % 100), writes, block_cells);
-        assert!(
-            if writes < FEW_WRITES { links_are_even(&counts) } else { counts.skew() <= 1.15 },
-            "{counts}"
-        );
+        let is_excused = (counts.topology.hosts(), writes) == EXCUSED;
+        assert!(if is_excused { links_are_even(&counts) } else { counts.skew() <= 1.15 }, "{counts}");
     }
 }
 

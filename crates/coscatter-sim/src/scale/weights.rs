@@ -22,7 +22,7 @@ fn unstarted(turn: Duration, link_bytes_per_s: u64) -> Trial {
 /// The same after four steps.
 fn job(turn: Duration, link_bytes_per_s: u64) -> Trial {
     let mut trial = unstarted(turn, link_bytes_per_s);
-    assert_eq!(steps(&mut trial, 4)[3], 1.0, "a delay of the first step alone is soon forgotten");
+    assert_eq!(steps(&mut trial, 4), [1.0; 4], "it is not slow yet");
     trial
 }
 
@@ -62,9 +62,9 @@ fn a_host_that_is_slow_from_the_start_merges_less_from_the_second_step() {
 fn a_host_with_a_slow_link_merges_less_until_it_has_recovered() {
     let mut trial = job(AMPLE, 4 << 20);
     trial.job.net.machines[SLOW].link_lag = 1;
-    assert_eq!(steps(&mut trial, 4)[2..], [0.05; 2]);
+    assert_eq!(steps(&mut trial, 4), [1.0, 1.0, 0.05, 0.05]);
     trial.job.net.machines[SLOW].link_lag = 0;
-    assert_eq!(steps(&mut trial, 5)[4], 1.0);
+    assert_eq!(steps(&mut trial, 5)[2..], [1.0; 3]);
 }
 
 #[test]
@@ -87,5 +87,8 @@ fn a_host_that_is_slow_for_one_step_at_a_time_moves_nothing() {
 fn short_rounds_say_nothing_about_a_host() {
     let mut trial = job(AMPLE, 1 << 30);
     trial.job.net.machines[SLOW].turn = Some(10 * AMPLE);
-    assert_eq!(steps(&mut trial, 3), [1.0; 3]);
+    for _ in 0..3 {
+        steps(&mut trial, 1);
+        assert!(trial.job.processes.iter().all(|process| process.merged.1 == 1.0));
+    }
 }

@@ -144,8 +144,8 @@ fn records_of_one_entry_each_take_no_more_of_a_merger_than_its_credit() {
     let job =
         Job { host: |rank| rank, writes: |rank| 5000 * u64::from(rank.min(1)), cells: 6 << 34, aim, ..USUAL };
     // Wide values leave room for few open sweeps, so records must wait.
-    for seed in 0..4 {
-        let bytes = most_waiting(Job { seed, link: Link::Fast, binades: 2000, ..job }) * WAITING_RECORD_BYTES;
+    for (seed, binades) in (0..4).flat_map(|seed| [(seed, 0), (seed, 2000)]) {
+        let bytes = most_waiting(Job { seed, link: Link::Fast, binades, ..job }) * WAITING_RECORD_BYTES;
         assert!((1..=5 * job.terms().credit_bytes(6)).contains(&bytes), "{bytes} bytes");
     }
 }
