@@ -16,6 +16,10 @@ pub enum Pattern {
     Calm,
     /// In the rank's own block, but 5% in a neighbour's.
     Halo,
+    /// Like halo, but the ranks form a periodic 3-D grid of so many along two axes, so each has 26 neighbours.
+    Bricks(usize, usize),
+    /// In the rank's own block, but 5% in that of one rank, the same for all.
+    Towards(usize),
     /// Like calm, but 30% on 0.1% of the cells, from so many hundredths of the array on.
     Storm(u64),
 }
@@ -28,7 +32,7 @@ pub struct Shape {
     /// Where some of the writes pile up, and how many in a hundred.
     hot: Range<u64>,
     hot_percent: u32,
-    is_halo: bool,
+    pattern: Pattern,
     /// How many binades the floats span.
     binades: u64,
     writes: Range<usize>,
@@ -48,7 +52,7 @@ impl Shape {
             layout,
             hot: start..start + cells.div_ceil(1000),
             hot_percent,
-            is_halo: pattern == Pattern::Halo,
+            pattern,
             binades: 4,
             writes: writes..writes + 1,
             is_lopsided: false,
@@ -83,7 +87,7 @@ impl Shape {
             layout,
             hot: start..cells.min(start + 1 + cells / rng.pick(&[4, 20, 1000])),
             hot_percent: rng.pick(if is_large { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
-            is_halo: false,
+            pattern: Pattern::Calm,
             binades: rng.pick(&[1, 20, 200, 3000]),
             writes: if is_large { writes / 2 } else { 0 }..writes + 1,
             is_lopsided: scenario.inputs == Inputs::Lopsided,
@@ -103,11 +107,22 @@ impl Shape {
         let count = self.counts.get(&rank).copied().unwrap_or(count);
         let cell = |_| {
             let (percent, ranks) = (rng.u32(..100), self.layout.ranks());
-            let range = match percent {
-                0..5 if self.is_halo => self.layout.block((rank.index() + rng.pick(&[1, ranks - 1])) % ranks),
-                _ if self.is_halo => self.layout.block(rank.index()),
-                _ if percent < self.hot_percent => self.hot.clone(),
-                _ => 0..self.spec.cells,
+            let range = match self.pattern {
+                Pattern::Calm | Pattern::Storm(_) if percent < self.hot_percent => self.hot.clone(),
+                Pattern::Calm | Pattern::Storm(_) => 0..self.spec.cells,
+                _ if percent >= 5 => self.layout.block(rank.index()),
+                Pattern::Halo => self.layout.block((rank.index() + rng.pick(&[1, ranks - 1])) % ranks),
+                Pattern::Towards(hot) => self.layout.block(hot),
+                Pattern::Bricks(nx, ny) => {
+                    // A digit in base 3 for each axis. 13 would be straight home.
+                    let way = (14 + rng.usize(..26)) % 27;
+                    let step = |stride: usize, digit: usize, side: usize| {
+                        (rank.index() / stride + side + digit % 3 - 1) % side * stride
+                    };
+                    self.layout.block(
+                        step(1, way, nx) + step(nx, way / 3, ny) + step(nx * ny, way / 9, ranks / nx / ny),
+                    )
+                }
             };
             rng.u64(range)
         };

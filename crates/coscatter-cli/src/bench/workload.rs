@@ -33,6 +33,8 @@ pub enum Workload {
     Mesh,
     /// Through the rank's own block, anywhere within a cross-section of a mesh, but 1% anywhere at all
     Unstructured,
+    /// Like halo, but the ranks form a 3-D grid, so each has 26 neighbours
+    Bricks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -146,6 +148,7 @@ enum Aim {
     Shore { cells: u64, share: f64, first: u64, hot: u64, gap: u64 },
     Zipf { cells: u64, log_cells: f64 },
     Halo { cells: u64, block: u64, before_own_after: [u64; 3] },
+    Bricks { cells: u64, block: u64, rank: u64, sides: [u64; 3] },
     Ordered { cells: u64, cells_per_write: f64 },
     Graph { cells: u64, mask: u64 },
     Stencil { width: u64, height: u64, particle: Particle },
@@ -179,6 +182,17 @@ impl Aim {
             Workload::Halo => {
                 let before_own_after = [ranks - 1, 0, 1].map(|ahead| (rank + ahead) % ranks * block);
                 Aim::Halo { cells, block, before_own_after }
+            }
+            Workload::Bricks => {
+                let side = |n: u64, power| {
+                    (1..=n)
+                        .take_while(|d| d.pow(power) <= n)
+                        .filter(|&d| n.is_multiple_of(d))
+                        .fold(1, u64::max)
+                };
+                let nx = side(ranks, 3);
+                let ny = side(ranks / nx, 2);
+                Aim::Bricks { cells, block, rank, sides: [nx, ny, ranks / nx / ny] }
             }
             Workload::OneBlock => Aim::Even { first: shared.below(cells / block) * block, cells: block },
             Workload::Ordered => {
@@ -218,6 +232,14 @@ impl Aim {
                     _ => own,
                 };
                 (first + random.below(block)) % cells
+            }
+            Aim::Bricks { cells, block, rank, sides: [nx, ny, nz] } => {
+                // A digit in base 3 for each axis. 13 is straight home.
+                let way = if random.unit() < 0.05 { (14 + random.below(26)) % 27 } else { 13 };
+                let step = |at: u64, digit: u64, side: u64| (at + side + digit % 3 - 1) % side;
+                let (x, y, z) =
+                    (step(rank, way, nx), step(rank / nx, way / 3, ny), step(rank / nx / ny, way / 9, nz));
+                (((z * ny + y) * nx + x) * block + random.below(block)) % cells
             }
             Aim::Ordered { cells, cells_per_write } => {
                 (((position as f64 + random.unit()) * cells_per_write) as u64).min(cells - 1)
@@ -276,6 +298,7 @@ pub mod tests {
             (Workload::Storm, 0x4aac51db7378eb48),
             (Workload::Zipf, 0x7c4882d1ed307bdf),
             (Workload::Halo, 0x12c5698f7166bdc),
+            (Workload::Bricks, 0x85ab75523f8ad13f),
             (Workload::Stencil, 0x1c43710863539bd5),
         ] {
             let writes = writes(workload, Values::Masses).of_rank(3);
