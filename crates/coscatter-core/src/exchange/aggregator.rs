@@ -122,9 +122,11 @@ fn next_turn(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<((
 fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Result<Job, Malformed>> {
     let ((turn @ Turn { position, .. }, is_streamed), stage) = next_turn(context, outbox, inboxes)?;
     Some(context.bucket(position).and_then(|bucket| {
+        // A moved bucket may be a single hot cell. With more entries than slots, merging is sure to shorten it.
+        let fewest = FEWEST_ENCODED.min(bucket.width + 1);
         // The plan has balanced merged entries. As they are, those of a hot block would overload its mergers.
         let is_raw = (outbox.pace() == Pace::Raw && !context.routes.relieves(bucket.owner))
-            || inboxes[stage].count(turn, FEWEST_ENCODED) < FEWEST_ENCODED;
+            || inboxes[stage].count(turn, fewest) < fewest;
         let header =
             Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
         let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
