@@ -1,7 +1,51 @@
 # Small rounds
 
-**A rank sets off without a plan if no link would take long, were all ranks to write as it does** (`exchange/source/early.rs`).
+**A rank sets off without a plan if it stays within its share of 8,192 entries a link, whatever the link's speed** (`exchange/source/early.rs`).
 It samples only if it then needs a plan. Its caller drives the round, and spins, for up to 12 ms. Each round is still agreed in the log.
+
+## The early start against its absence
+
+Median milliseconds, bare, as ranges over three runs on a virtual machine with 32 AMD cores. The builds of a row took turns in one `bench/run`, by `BUILDS`.
+
+| option | `8x2 0 storm 1e3 5e4` | `1x32`, the same | `8x2 0 storm 1e5 5e6` | at 2,500 Mbit/s | at 5,000 |
+|---|--:|--:|--:|--:|--:|
+| never early | 1.37-1.47 | 1.34-1.43 | 11.4-12.1 | 12.4-13.2 | 11.4-12.2 |
+| **8,192 entries a link** | 1.03-1.09 | 1.13-1.24 | 12.0-12.4 | 12.2-13.4 | 11.6-12.6 |
+| and on a fast link, 12 ms at its measured rate (last in 8429b0b) | as above | as above | 15.0-23.0 | 13.1-14.6 | 12.6-14.4 |
+| and on a fast link, 524,288 entries | as above | as above | 12.8-16.2 | 13.6-15.9 | 14.2-14.8 |
+| 4922cfc, which has the 12 ms | 1.00-1.05 | 0.95-1.01 | 9.9-14.2 | | |
+
+The early start gains a quarter on tiny rounds, and stays. **The larger share of a fast link went,** with its fitted constant: it lost in all nine comparisons, where
+[it had once won](#the-rule-for-fast-links-since-removed). Probably ranks measure unequal rates, so that only some set off; we did not count them. Seven builds in one job also disturb each other more than two do.
+
+In the simulator, with 64 hosts of 4 ranks, stored, and hops of 3 to 6 ms, a round without a plan saves only one or two of about a dozen hops. The counts go up and down the tree in any case.
+
+| simulated ms | early | `COSCATTER_POLICY=direct`, which waits for an empty plan |
+|---|--:|--:|
+| halo, 100 writes | 62 | 63-67 |
+| bricks, 5,000 writes | 61-63 | 68-69 |
+| storm, 100 writes: some ranks set off, and the plan moves a range | 88-110 | 72-74 |
+
+## Who is near
+
+**A rank's neighbours are the few hosts that it wrote to when a plan last counted them.** Each report names up to 32 hosts, the survey adds up the ranks that name each,
+and the plan brings back the most. Local input then shares a neighbour's link with that many ranks, and not with all.
+
+| option | verdict |
+|---|---|
+| The next host on either side | Until 8429b0b, and still the guess before any count. A 3-D grid had a plan in every round that exceeded one share in all the ranks. |
+| Any few hosts, judged by each rank alone | Unsound. It also describes everybody writing to one hot host. |
+| What a rank sent when the plan last moved nothing | Weighed. A hot spot that grows slowly is sampled a few ranks at a time, and each few look harmless. |
+| **Count the ranks that name each host** | Built. The shares add up by construction. It costs a report two or three bytes a host. |
+
+A round in which some rank writes widely, or all write to one host, leaves the neighbours as they were. So a reduction between two steps costs nothing.
+A corner that a rank had not written to can still call for a plan, and is a neighbour from then on. With `bricks` a host sends 61 frames in the mean and has 30 peers, at 256 hosts as at 1,000 (`counts.rs`).
+
+Two mistakes showed in count 4. Giving the larger share to *any* input let the hot host's neighbours go unsampled in a storm: up to 1.20 at 64 hosts, from 1.12.
+And at 256 hosts and 5,000 writes, the count had held only by the luck of its draw since [thin traffic was gathered](ending-an-exchange.md): a third of the rounds exceeded 1.15 before this change too.
+A host's few entries for a single hot cell went unmerged. Merging them took the median of ten rounds from 1.15 to 1.10, but **two of the ten still reach 1.18**.
+
+# Earlier: a share by the link's speed
 
 ## Where the bars stand
 
@@ -40,7 +84,7 @@ From a record of every frame and turn, patched in. Microseconds from the first c
 - **At 1e5** the median rank votes at 5.4 ms and the last at 6.6. The yardstick then copies the block, for about a millisecond that MPI does not spend.
 - **With eight ranks a core,** entering and leaving take 7 of the 11 ms.
 
-## The rule
+## The rule for fast links, since removed
 
 Each rank has a share of what a link takes while a plan is made: 8,192 entries on a slow or unmeasured link, and 12 ms at the measured rate on a fast one, up to 524,288.
 The shares add up, so the ranks that set off cannot overload a link together. Input that stays within the next host on either side gets a larger share, since few ranks can claim it.

@@ -161,6 +161,37 @@ fn a_hosts_messages_do_not_grow_with_its_ranks_but_for_the_copies_of_their_block
     }
 }
 
+/// The first round writes to every neighbour. In the second each gets ten writes, too many if 1,000 ranks shared its link.
+#[test]
+fn a_halo_of_26_neighbours_costs_no_more_on_more_hosts_and_needs_a_plan_only_at_first() {
+    let [few, many] = [(8, 4, 256), (10, 10, 1000)].map(|(nx, ny, hosts)| {
+        let mut job = Job::new((hosts, 1), Policy::Adaptive);
+        job.round(Pattern::Halo, 0, 500);
+        assert!(job.round(Pattern::Bricks(nx, ny), 20_000, 5000).had_plan);
+        let counts = job.round(Pattern::Bricks(nx, ny), 5000, 5000);
+        assert!(!counts.had_plan, "{counts}");
+        counts
+    });
+    let peers = |counts: &Counts| counts.connected.iter().map(|hosts| hosts.len()).max().unwrap() as f64;
+    let ((most, mean), (most_before, mean_before)) = (many.frames(), few.frames());
+    assert!(most <= 1.5 * most_before && mean <= 1.5 * mean_before, "{few}\n{many}");
+    assert!(peers(&many) <= 1.5 * peers(&few), "{few}\n{many}");
+}
+
+/// To each rank it looks like a halo with one neighbour, and the hot host is some ranks' neighbour indeed.
+#[test]
+fn ranks_that_all_stray_to_one_host_do_not_pass_for_its_neighbours() {
+    let mut job = Job::new((64, 2), Policy::Adaptive);
+    for writes in [10, 10_000, 10_000] {
+        job.round(Pattern::Halo, writes, 4000);
+    }
+    for writes in [10, 100, 10_000, 10_000, 10_000] {
+        let counts = job.round(Pattern::Towards(41), writes, 4000);
+        assert_eq!(counts.had_plan, writes == 10_000, "{counts}");
+    }
+    assert!(!job.round(Pattern::Halo, 10_000, 4000).had_plan, "the halo's neighbours are remembered");
+}
+
 #[test]
 fn a_hot_spot_is_not_caught_without_a_plan() {
     let counts = Job::new((64, 2), Policy::Direct).round(Pattern::Storm(11), 4000, 2000);

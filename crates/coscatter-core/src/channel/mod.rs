@@ -214,11 +214,6 @@ impl Channels {
         self.pacer.is_fast()
     }
 
-    /// How much of this rank's they have delivered lately, if they are fast.
-    pub fn fast_bytes_per_s(&self) -> Option<f64> {
-        (self.is_fast() == Some(true)).then_some(self.pacer.bytes_per_s)
-    }
-
     /// Whether so much waits for `rank` that messages which will be repeated anyway should be skipped.
     pub fn is_congested(&self, rank: Rank) -> bool {
         self.peers.get(&rank).is_some_and(|peer| peer.streams[Lane::Control as usize].unacked.len() >= 256)

@@ -45,7 +45,7 @@ pub(super) struct Pacer {
     /// Up by two for a fast sample, and down by one for a slow one. None before the first.
     score: Option<u8>,
     /// The rate in the last few samples.
-    pub bytes_per_s: f64,
+    bytes_per_s: f64,
 }
 
 impl Pacer {

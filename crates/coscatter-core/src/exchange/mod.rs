@@ -115,8 +115,6 @@ impl Deposit {
 pub(crate) struct Conditions {
     /// See `Channels::is_fast`.
     pub link_is_fast: bool,
-    /// See `Channels::fast_bytes_per_s`.
-    pub fast_bytes_per_s: Option<f64>,
     /// Whether the parent in the tree is ready to hear of this round.
     pub can_report: bool,
 }
@@ -189,6 +187,7 @@ impl Exchange {
     /// The plan has come.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Trouble> {
         self.context.follow(plan)?;
+        plan.fan_in.inspect(|&fan_in| self.source.adopt_neighbours(fan_in));
         if !self.context.routes.is_direct() {
             if self.routed.merger.has_finished_any() {
                 return Err(Malformed("a plan that moves what is finished").into());
@@ -260,8 +259,7 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
-        let mut worked =
-            self.source.work(&self.context, (outbox, tally, accumulators), conditions.fast_bytes_per_s)?;
+        let mut worked = self.source.work(&self.context, (outbox, tally, accumulators))?;
         worked |= tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
 

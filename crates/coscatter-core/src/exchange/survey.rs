@@ -1,9 +1,10 @@
 //! What goes up the tree before a round moves any data: who called what, and a sketch of the writes.
 
 use super::source::Findings;
-use crate::model::{Fault, Field, Layout, Op, Rank, Round, Spec, Topology};
+use crate::model::{Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
 use crate::plan::{Exponents, Finishes, Sample, Summary};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// More kinds of call than this are not told apart: the round fails anyway.
 const MAX_CAMPS: usize = 4;
@@ -35,6 +36,9 @@ pub(crate) struct Report {
     summary: Option<Summary>,
     /// Some rank has not set off without a plan.
     pub needs_plan: bool,
+    /// How many ranks have named each host as a neighbour, unless some rank writes to too many to name them.
+    writers: BTreeMap<Host, u32>,
+    writes_widely: bool,
     pub exponents: Exponents,
     /// Those of the round before.
     pub finishes: Finishes,
@@ -44,10 +48,12 @@ impl Report {
     pub fn called(
         rank: Rank,
         intent: Intent,
-        Findings { sample, exponents, needs_plan }: Findings,
+        Findings { sample, exponents, needs_plan, neighbours }: Findings,
     ) -> Report {
         let camps = vec![Camp { intent, lowest: rank, count: 1 }];
-        Report { camps, sample, exponents, needs_plan, ..Report::default() }
+        let writes_widely = neighbours.is_none();
+        let writers = neighbours.into_iter().flatten().map(|host| (host, 1)).collect();
+        Report { camps, sample, exponents, needs_plan, writers, writes_widely, ..Report::default() }
     }
 
     pub fn faulty(fault: Fault) -> Report {
@@ -67,6 +73,14 @@ impl Report {
         self.camps.truncate(MAX_CAMPS);
         self.fault = self.fault.take().into_iter().chain(other.fault).min_by(|a, b| a.ranks().cmp(b.ranks()));
         self.needs_plan |= other.needs_plan;
+        self.writes_widely |= other.writes_widely;
+        for (host, ranks) in other.writers {
+            let ours = self.writers.entry(host).or_default();
+            *ours = ours.saturating_add(ranks);
+        }
+        if self.writes_widely {
+            self.writers.clear();
+        }
         self.exponents.merge(other.exponents);
         self.finishes.merge(other.finishes);
         merge_into(&mut self.sample, other.sample, Sample::unite);
@@ -116,6 +130,11 @@ impl Report {
     pub fn remote_cells(&self, rank: Rank, layout: &Layout, topology: &Topology) -> Option<u64> {
         let sample = self.sample.as_ref().filter(|_| topology.seat(rank) == 0)?;
         Some(sample.remote_cells(topology.host(rank), layout, topology))
+    }
+
+    /// The most ranks that have named one host. A round of another kind, such as a reduction, leaves the neighbourhoods as they are.
+    pub fn fan_in(&self, topology: &Topology) -> Option<u32> {
+        self.writers.values().copied().max().filter(|&ranks| (ranks as usize) < topology.size())
     }
 
     pub fn into_summary(self) -> Summary {

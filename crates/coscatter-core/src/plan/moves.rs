@@ -15,6 +15,8 @@ pub struct Plan {
     pub(crate) exponents: Exponents,
     /// Those by which the merging was shared out.
     pub(crate) weights: Weights,
+    /// If each rank writes to few hosts and no host is written to by all: the most ranks that write to one.
+    pub(crate) fan_in: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

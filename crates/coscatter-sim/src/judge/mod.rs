@@ -101,6 +101,8 @@ pub struct Judge {
     pub is_closed: bool,
     /// Which of [`RARE_PATHS`] a committed round has taken.
     pub took: [bool; RARE_PATHS.len()],
+    /// The messages of surveys and plans that ranks have sent and received.
+    pub plan_messages: u64,
 }
 
 impl Judge {
@@ -132,6 +134,7 @@ impl Judge {
             committed_values: 0,
             is_closed: false,
             took: Default::default(),
+            plan_messages: 0,
         }
     }
 
@@ -423,6 +426,7 @@ impl Judge {
             stats.resends,
             stats.detours,
         ];
+        self.plan_messages += stats.plan_messages;
         self.took.iter_mut().zip(counts).for_each(|(took, count)| *took |= count > 0);
         let budget_bytes =
             self.scenario.terms.budget_bytes.max(Terms::min_budget_bytes(self.scenario.terms.size));

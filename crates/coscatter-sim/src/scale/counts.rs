@@ -79,6 +79,8 @@ pub struct Counts {
     pub received_bytes: Vec<u64>,
     /// The simulated time from the calls until all ranks had the outcome.
     pub time: Duration,
+    /// Whether a plan came down the tree.
+    pub had_plan: bool,
 }
 
 impl Counts {
@@ -153,7 +155,7 @@ impl Trial {
         let ranks = topology.size();
         self.job.judge.prescribe(round, Shape::sum(pattern, writes, block_cells * ranks as u64, ranks));
         self.job.net.machines.iter_mut().for_each(|machine| machine.received_bytes = 0);
-        self.job.traffic = Some(Traffic::default());
+        (self.job.traffic, self.job.judge.plan_messages) = (Some(Traffic::default()), 0);
         while self.job.judge.witnesses.iter().any(|witness| witness.decided < round) {
             ensure!(self.now() < start + ms(60_000), "waited a minute for an outcome");
             self.pass_time(us(50))?;
@@ -169,7 +171,9 @@ impl Trial {
         }
         let received_bytes = net.machines[..topology.hosts()].iter().map(|it| it.received_bytes).collect();
         let traffic = self.job.traffic.take().unwrap_or_default();
-        Ok(Counts { topology, traffic, connected, received_bytes, time })
+        // Each edge of the tree carries a report, which both ends count.
+        let had_plan = self.job.judge.plan_messages > 2 * (ranks as u64 - 1);
+        Ok(Counts { topology, traffic, connected, received_bytes, time, had_plan })
     }
 }
 
@@ -177,7 +181,8 @@ impl fmt::Display for Counts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let peers = most_and_mean(&Vec::from_iter(self.connected.iter().map(|hosts| hosts.len() as u64)));
         let (frames, bytes) = (self.frames(), self.bytes());
-        write!(f, "{} hosts, {:.1?}; a host's most/mean: ", self.topology.hosts(), self.time)?;
+        let plan = if self.had_plan { "a" } else { "no" };
+        write!(f, "{} hosts, {plan} plan, {:.1?}; a host's most/mean: ", self.topology.hosts(), self.time)?;
         write!(f, "frames {}/{:.1}, peers {}/{:.1}, ", frames.0, frames.1, peers.0, peers.1)?;
         write!(f, "bytes in {}/{:.0} = {:.2};", bytes.0, bytes.1, self.skew())?;
         for purpose in BTreeSet::from_iter(self.traffic.frames.keys().map(|&(.., purpose)| purpose)) {

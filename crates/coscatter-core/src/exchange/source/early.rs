@@ -1,52 +1,82 @@
-//! When a rank sets off without a plan: if no link would take long, were all ranks to write as it does.
+//! When a rank sets off without a plan: if it stays within its share of what each link can take while a plan is made.
 //!
-//! So each rank has a share of what a link can take while a plan is made. The shares add up, so those who set off can't
-//! overload a link together, whatever each of them writes, and a plan for the others need not know of them.
-//! journal/small-rounds.md has the figures.
+//! Any rank may write to a host, so each has one part in all the ranks. But a mesh code writes to a few *neighbour* hosts, and each
+//! host hears from few ranks. No rank can tell that from its own writes, which look the same if all write to one hot host. So the survey
+//! counts the ranks that name each host, and a plan brings back the most, the *fan-in*. From then on, that many share a neighbour's link.
+//!
+//! Invariant: the shares of a link add up, once for all ranks and once for its neighbours. So those who set off can't overload it
+//! together, whatever each of them writes, and a plan for the others need not know of them. journal/small-rounds.md has the figures.
 
 use super::buckets::LEAST_REPEATS;
-use crate::combine::Entry;
 use crate::exchange::context::Context;
 use crate::exchange::message::Span;
-use crate::model::Rank;
-use std::collections::BTreeMap;
+use crate::model::{Host, Rank};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Beside the time that more values take, a plan costs next to nothing.
 pub(super) const MOST_VALUES: usize = 256 << 10;
 /// What a link of a gigabit takes in about the time that a plan for so few entries does.
-const SLOW_LINK_ENTRIES: usize = 8 << 10;
-/// How long a fast link may take, at the rate that was measured. That includes its receivers' computing.
-const FAST_LINK_S: f64 = 0.012;
-/// What a merger adds in about the time of a plan. No link is trusted with more.
+const LINK_ENTRIES: usize = 8 << 10;
+/// What a merger adds in about the time of a plan.
 const MERGER_ENTRIES: usize = 512 << 10;
+/// It keeps a rank's report short, and has room for the 27 hosts that a brick of a 3-D grid can write to.
+const MOST_NEIGHBOURS: usize = 32;
 
-/// Whether these spans, with their mergers, exceed this rank's share of any link or merger.
-///
-/// `fast_bytes_per_s` is what this rank gets through its link, if that is known to be fast.
-pub(super) fn needs_plan(context: &Context, routed: &[(Span, Rank)], fast_bytes_per_s: Option<f64>) -> bool {
-    let (topology, near) = (context.topology(), context.neighbours().len());
-    let for_merger = MERGER_ENTRIES.min(context.settings.terms.void_entries());
-    let in_time = fast_bytes_per_s.unwrap_or(0.0) * near as f64 * FAST_LINK_S / size_of::<Entry>() as f64;
-    let for_link = (in_time as usize).max(SLOW_LINK_ENTRIES).min(for_merger);
-    let hosts_apart = |merger: Rank| {
-        let apart = topology.host(merger).index().abs_diff(context.host.index());
-        apart.min(topology.hosts() - apart)
-    };
-    // Local input strays only to the next host on either side. Few ranks are next to a host, so they have larger shares.
-    let is_local = routed.iter().all(|&(_, merger)| hosts_apart(merger) <= 1);
-    let sharers = if is_local { topology.size().min(4 * near) } else { topology.size() };
-    let mut loads = BTreeMap::<_, usize>::new();
-    routed.iter().any(|&(span, merger)| {
-        let host = topology.host(merger);
-        // Other input counts against this host's link too. So a hot host's own ranks are sampled, as the rest are.
-        let (place, share) = match is_local && host == context.host {
-            true if merger == context.me() => return false,
-            true => (Some(merger), for_merger / near),
-            false => (None, for_link / sharers),
-        };
-        let load = loads.entry((host, place)).or_default();
-        // What stays with this rank is never combined. In other ranks' lots, the same hot cells would be.
-        *load += span.extent.len as usize / if merger == context.me() { LEAST_REPEATS } else { 1 };
-        *load > share
-    })
+/// The hosts of whose links this rank has a larger share. It outlasts the round.
+#[derive(Default)]
+pub(super) struct Neighbourhood {
+    hosts: BTreeSet<Host>,
+    /// No host is in the neighbourhood of more ranks.
+    fan_in: usize,
+    /// The hosts that this rank named in this round's report, if they were few.
+    pub named: Option<BTreeSet<Host>>,
+}
+
+impl Neighbourhood {
+    /// Until a plan has counted, it guesses the next host on either side, which suits an array that is cut into slabs.
+    pub fn next_round(&self, context: &Context) -> Neighbourhood {
+        if self.hosts.is_empty() {
+            let count = context.topology().hosts() as u32;
+            let hosts = [count - 1, 0, 1].map(|ahead| Host((context.host.0 + ahead) % count)).into();
+            return Neighbourhood { hosts, fan_in: 3 * context.neighbours().len(), named: None };
+        }
+        Neighbourhood { hosts: self.hosts.clone(), fan_in: self.fan_in, named: None }
+    }
+
+    /// A plan has counted the hosts that all ranks named.
+    pub fn adopt(&mut self, fan_in: u32) {
+        if let Some(hosts) = self.named.take() {
+            (self.hosts, self.fan_in) = (hosts, fan_in as usize);
+        }
+    }
+
+    /// Names the hosts of these spans' mergers, and says whether they exceed this rank's share of any link or merger.
+    pub fn needs_plan(&mut self, context: &Context, routed: &[(Span, Rank)]) -> bool {
+        let (topology, near) = (context.topology(), context.neighbours().len());
+        let (mut by_host, mut by_seat) = (BTreeMap::<Host, usize>::new(), vec![0; near]);
+        for &(Span { extent, .. }, merger) in routed {
+            *by_host.entry(topology.host(merger)).or_default() += extent.len as usize;
+            if context.is_near(merger) {
+                by_seat[topology.seat(merger)] += extent.len as usize;
+            }
+        }
+        // A far corner is not written to in every round, so earlier neighbours stay while there is room.
+        let named = |earlier| BTreeSet::from_iter(by_host.keys().chain(earlier).copied());
+        self.named =
+            [&self.hosts, &BTreeSet::new()].into_iter().map(named).find(|it| it.len() <= MOST_NEIGHBOURS);
+
+        let for_merger = MERGER_ENTRIES.min(context.settings.terms.void_entries());
+        let for_link = LINK_ENTRIES.min(for_merger);
+        let stays_at_home = 2 * by_seat.iter().sum::<usize>() >= by_host.values().sum();
+        let is_local = stays_at_home || by_host.keys().all(|host| self.hosts.contains(host));
+        let own = std::mem::take(&mut by_seat[topology.seat(context.me())]);
+        by_host.iter().any(|(host, &entries)| match (is_local, *host == context.host) {
+            (true, true) => by_seat.iter().any(|&entries| entries > for_merger / near),
+            (true, false) if self.hosts.contains(host) => entries > for_link / self.fan_in.max(1),
+            (_, false) => entries > for_link / topology.size(),
+            // It counts as if it crossed the link, so that a hot host's own ranks are sampled, as the rest are.
+            // What stays with this rank is never combined. In other ranks' lots, the same hot cells would be.
+            (false, true) => entries - own + own / LEAST_REPEATS > for_link / topology.size(),
+        })
+    }
 }

@@ -30,12 +30,13 @@ use super::trouble::Trouble;
 use crate::model::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
+use early::Neighbourhood;
 use input::Observer;
 use lender::Lender;
 use passes::{Passes, Staged};
 use pool::Pool;
 use radix::Buffer;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use stripes::Claims;
 
@@ -46,6 +47,8 @@ pub(crate) struct Findings {
     pub sample: Option<Sample>,
     pub exponents: Exponents,
     pub needs_plan: bool,
+    /// The hosts that the rank writes to, if it knows that they are few.
+    pub neighbours: Option<BTreeSet<Host>>,
 }
 
 /// What a source leaves for that of the next round.
@@ -54,6 +57,7 @@ pub(super) struct Kept {
     buffers: Vec<Buffer>,
     claims: Claims,
     cutter: Cutter,
+    neighbourhood: Neighbourhood,
 }
 
 /// Pages on their way from the partitioner to their readers.
@@ -76,6 +80,7 @@ pub(super) struct Source {
     findings: Option<Findings>,
     /// Whether it may hand over before there is a plan.
     is_early: bool,
+    neighbourhood: Neighbourhood,
     passes: Passes,
     pool: Pool,
     cutter: Cutter,
@@ -90,7 +95,7 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, Kept { buffers, claims, cutter }): (Arc<Region>, &mut Kept),
+        (region, Kept { buffers, claims, cutter, neighbourhood }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let values = input.writes().values.shape().1;
@@ -107,6 +112,7 @@ impl Source {
             observer,
             findings: None,
             is_early,
+            neighbourhood: neighbourhood.next_round(context),
             passes,
             pool: Pool::new(region, (page_entries, values), (claims.clone(), context.neighbours().len())),
             cutter: std::mem::take(cutter),
@@ -122,7 +128,6 @@ impl Source {
         &mut self,
         context: &Context,
         (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
-        fast_bytes_per_s: Option<f64>,
     ) -> Result<bool, Trouble> {
         let mut worked = false;
         if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
@@ -150,7 +155,7 @@ impl Source {
                 // Should a plan move anything after all, the lot will need as many pages again.
                 self.is_early = self.is_early
                     && lot.routed.len() <= self.pool.free_pages()
-                    && !early::needs_plan(context, &lot.routed, fast_bytes_per_s);
+                    && !self.neighbourhood.needs_plan(context, &lot.routed);
                 self.finish_reading(context, lot.staged.until)?;
                 self.count(context, outbox, tally, &mut lot);
             }
@@ -179,7 +184,12 @@ impl Source {
             let mut sample = taken.map(Sampler::finish);
             sample.iter_mut().for_each(|sample| sample.binades = input::binades(writes.values));
             let exponents = exponents.unwrap_or_default();
-            self.findings = Some(Findings { sample, exponents, needs_plan: !self.is_early });
+            self.findings = Some(Findings {
+                sample,
+                exponents,
+                needs_plan: !self.is_early,
+                neighbours: self.neighbourhood.named.clone(),
+            });
         }
         self.input.take_if(|_| until == context.sweeps());
         Ok(is_first)
@@ -188,6 +198,11 @@ impl Source {
     /// What the first pass found, once.
     pub fn take_findings(&mut self) -> Option<Findings> {
         self.findings.take()
+    }
+
+    /// The plan says that no host was named by more ranks than this.
+    pub fn adopt_neighbours(&mut self, fan_in: u32) {
+        self.neighbourhood.adopt(fan_in);
     }
 
     /// The plan has moved something, so the first lot is routed again.
@@ -321,7 +336,7 @@ impl Source {
     }
 
     pub fn end(self, kept: &mut Kept) {
-        kept.buffers = self.passes.into_buffers();
+        (kept.buffers, kept.neighbourhood) = (self.passes.into_buffers(), self.neighbourhood);
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

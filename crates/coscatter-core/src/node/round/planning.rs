@@ -42,6 +42,7 @@ impl Current {
             (Ok(_), None) => parts.commit.close(),
             (Ok(_), Some(layout)) => {
                 let finishes = std::mem::take(&mut report.finishes);
+                let fan_in = report.fan_in(roster.topology()).filter(|_| report.needs_plan);
                 let (needs_plan, exponents, summary) =
                     (report.needs_plan, report.exponents, report.into_summary());
                 let weights = self.balancer.weigh(&finishes, roster.topology().hosts(), summary.entries());
@@ -59,7 +60,7 @@ impl Current {
                     ),
                     false => Plan::default(),
                 };
-                plan.exponents = exponents;
+                (plan.exponents, plan.fan_in) = (exponents, fan_in);
                 // Ranks that have all set off need no word of it, but this rank's tally does.
                 if needs_plan { self.pass_on(parts, plan) } else { self.follow(parts, &plan) }
             }
