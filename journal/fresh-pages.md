@@ -5,7 +5,7 @@ fresh ones whenever a queue is longer than ever before, so the aim of none after
 
 | option | verdict |
 |---|---|
-| Keep spares up to a fixed slack, and unmap views beyond one pool | Until 9d468ed. A moving hot spot made several-pass rounds take up to a third of the first round's faults again. |
+| Keep spares up to a fixed slack, and unmap views beyond one pool | Until 9d468ed. A moving hot spot made several-pass rounds take up to two fifths of the first round's faults again. |
 | **Keep all until the room is needed** | Built. The bound is unchanged, since what is kept was once in use within its share. |
 | Touch every share in the first round | Weighed. It alone would give exactly none, but the first round is the dear one, and most jobs never need their tables for a whole band. |
 | `mallopt`, to stop malloc from trimming | No: [the heap is the program's](callers-process.md). |
@@ -24,11 +24,11 @@ The source's scratch vectors are now kept as well. Minor faults of one rank, sto
 
 | writes, budget | first round | before | after |
 |---|--:|--:|--:|
-| 3e6 and 32 MiB, four to six passes | 14,400 | 10,700 to 27,100 | 580 to 1,390 |
-| 2e6 and 256 MiB, one pass | 21,000 | 1,160 to 10,400 | 950 to 1,190 |
-| 1e3 | 70 to 110 | 40 to 90 | 50 to 90 |
+| 3e6 and 32 MiB, four to six passes | 14,400 | 10,700 to 26,600 | 570 to 1,410 |
+| 2e6 and 256 MiB, one pass | 21,000 | 1,060 to 10,400 | 850 to 1,180 |
+| 1e3 | 70 to 110 | 25 to 88 | 46 to 88 |
 
-The ranges are over three ranks of one run. The first three rounds also make the blocks, of which two were kept.
+The ranges are over three ranks of one run. In one pass the difference is chance: see the high-water marks below. The first three rounds also make the blocks, of which two were kept.
 
 **The wrong guess** was the views. Unmapping them cost few faults, since one maps sixteen pages. They went because the advice to users already counts
 every neighbour's pool, and a skewed job reached five of seven in spite of the trimming. With them went the test that they don't pile up.

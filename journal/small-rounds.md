@@ -18,6 +18,9 @@ Median milliseconds, bare, as ranges over three runs on a virtual machine with 3
 The early start gains a quarter on tiny rounds, and stays. **The larger share of a fast link went,** with its fitted constant: it lost in all nine comparisons, where
 [it had once won](#the-rule-for-fast-links-since-removed). Probably ranks measure unequal rates, so that only some set off; we did not count them. Seven builds in one job also disturb each other more than two do.
 
+**Tiny rounds had become slower than 4922cfc's,** by 5% on `8x2` and 20% on `1x32`. On `1x32`, `perf` showed a fifth of the library's samples in scans of every source's lists,
+which each idle turn made for each stage. An inbox now counts what waits (8429b0b). That has not been timed on a quiet machine, nor have `halo` and `bricks` on `64x4 100`, nor the 12 ms of spinning under the present rule.
+
 In the simulator, with 64 hosts of 4 ranks, stored, and hops of 3 to 6 ms, a round without a plan saves only one or two of about a dozen hops. The counts go up and down the tree in any case.
 
 | simulated ms | early | `COSCATTER_POLICY=direct`, which waits for an empty plan |
