@@ -142,6 +142,12 @@ impl Topology {
         }
     }
 
+    /// The most links between hosts that lie on a way to the root.
+    pub fn depth(&self) -> u32 {
+        let up = |&host: &usize| host.checked_sub(1).map(|it| it / self.arity);
+        std::iter::successors(Some(self.hosts() - 1), up).count() as u32 - 1
+    }
+
     /// The children in the tree: first those on other hosts, which have the longest way to go.
     pub fn children(&self, rank: Rank) -> Vec<Rank> {
         let (host, seat) = (self.host(rank), self.seat(rank));
@@ -205,6 +211,12 @@ fn partners(members: &[Vec<Rank>]) -> Vec<Rank> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
+        let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
+        assert_eq!([1, 2, 9, 10, 73, 74, 585, 586].map(depth), [0, 1, 1, 2, 2, 3, 3, 4]);
+    }
 
     #[test]
     fn a_copy_is_on_another_host_and_a_third_of_the_way_round_where_there_are_many() {

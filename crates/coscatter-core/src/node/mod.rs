@@ -362,6 +362,12 @@ impl Node {
         self.calls.as_ref().is_some_and(|calls| !calls.open.is_empty())
     }
 
+    /// If the open round moves so little that its time is a chain of messages: how often that crosses between hosts
+    /// along the tree. Otherwise zero.
+    pub fn latency_bound_hops(&self) -> u32 {
+        self.current.as_ref().map_or(0, Current::latency_bound_hops)
+    }
+
     /// The newest card known of `rank`. This rank's own incarnation can rise.
     pub fn card(&self, rank: Rank) -> Option<&Card> {
         if rank == self.settings.rank {

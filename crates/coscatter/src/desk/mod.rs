@@ -80,7 +80,7 @@ struct State {
 
 /// An engine that a waiting caller can drive.
 pub(crate) trait Drive: Send + Sync {
-    /// Drives it on this thread, for at most a few milliseconds, and no longer than until `is_done`.
+    /// Drives it on this thread, for at most a brief round, and no longer than until `is_done`.
     fn drive(&self, is_done: &dyn Fn() -> bool);
 
     /// Has the engine's thread go on with this thread's core, which is about to be idle.

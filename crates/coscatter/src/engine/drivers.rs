@@ -4,7 +4,7 @@ use super::alarm::Alarm;
 use super::demand::RunQueue;
 use super::helm::Helm;
 use super::loan::Loan;
-use super::spin::BRIEF_ROUND;
+use super::spin::{BRIEF_ROUND, Driver};
 use super::turns::Engine;
 use crate::desk::{Drive, End};
 use crate::error::Error;
@@ -58,7 +58,7 @@ impl Shared {
             let mut helm = self.helm.lock();
             let Some(engine) = helm.as_mut() else { return End::Dropped };
             engine.node.note_work(std::mem::take(&mut waited));
-            let sleep = engine.turn().unwrap_or_default();
+            let sleep = engine.turn(Driver::Thread).unwrap_or_default();
             if let Some(end) = engine.finish() {
                 return end;
             }
@@ -80,17 +80,17 @@ impl Shared {
 impl Drive for Shared {
     fn drive(&self, is_done: &dyn Fn() -> bool) {
         let began = Instant::now();
-        let is_over = || is_done() || began.elapsed() > BRIEF_ROUND;
+        let gives_up = || is_done() || began.elapsed() > BRIEF_ROUND;
         if !self.is_brisk.load(Relaxed) {
             return;
         }
         with_default_floats(|| {
-            self.helm.take_over(is_over, |engine| {
+            self.helm.take_over(gives_up, |engine| {
                 let Some(engine) = engine else { return };
                 let _logs = Logs::share(self.logs.clone());
                 // If this fails, the thread only wakes for nothing.
                 let _ = self.alarm.turn_off();
-                let drove = threads::contain(|| engine.drive(is_over));
+                let drove = threads::contain(|| engine.drive(began, is_done));
                 let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
                 match drove.and(sleep.map_err(alarm_failed)) {
                     Ok(()) => self.is_brisk.store(engine.spin.is_brisk(), Relaxed),

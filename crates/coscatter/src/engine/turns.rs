@@ -3,7 +3,7 @@
 use super::demand::Demand;
 use super::headroom::Headroom;
 use super::linger::Linger;
-use super::spin::Spin;
+use super::spin::{Driver, Spin};
 use crate::desk::{Desk, End, Message};
 use crate::error::Error;
 use crate::net::{Net, check_descriptors};
@@ -14,7 +14,7 @@ use coscatter_core::model::Time;
 use coscatter_core::node::{Action, Answer, Event, Notice, Request};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a rank that is done may spend on sending its last frames.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
@@ -97,7 +97,7 @@ impl Engine {
     /// Takes in what has come, and works for about a millisecond at most.
     ///
     /// Gives how long the engine may then sleep, unless it has stopped.
-    pub fn turn(&mut self) -> Option<Duration> {
+    pub fn turn(&mut self, driver: Driver) -> Option<Duration> {
         if self.end.is_some() || self.halt.is_some() {
             return None;
         }
@@ -129,8 +129,8 @@ impl Engine {
         self.carry_out();
         let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
         self.node.note_work(self.demand.note([began, now], worked));
-        let (spins, lingers) =
-            (self.spin.should_spin(now, is_open), self.linger.note([began, now], worked, is_open));
+        let spins = self.spin.should_spin(now, is_open.then(|| self.node.latency_bound_hops()), driver);
+        let lingers = self.linger.note([began, now], worked, is_open);
         if (spins || lingers) && !worked {
             self.flush();
             if spins { std::thread::yield_now() } else { self.linger.give_way() }
@@ -163,11 +163,11 @@ impl Engine {
         check_descriptors(hosts, ranks_on_host).and(self.net.check_room_for_pools(ranks_on_host))
     }
 
-    /// Turns on a caller's thread, and gives how long the engine's own may then sleep.
-    pub fn drive(&mut self, is_over: impl Fn() -> bool) -> Duration {
-        let mut sleep = self.turn();
-        while sleep == Some(Duration::ZERO) && !is_over() {
-            sleep = self.turn();
+    /// Turns on a caller's thread, for no longer than a brief round. Gives how long the engine's own may then sleep.
+    pub fn drive(&mut self, began: Instant, is_done: impl Fn() -> bool) -> Duration {
+        let mut sleep = self.turn(Driver::Caller);
+        while sleep == Some(Duration::ZERO) && !is_done() && began.elapsed() <= self.spin.allowance() {
+            sleep = self.turn(Driver::Caller);
         }
         if self.end.is_some() || self.halt.is_some() {
             return Duration::ZERO;

@@ -69,6 +69,8 @@ pub(super) struct Current {
     /// Only right after a commit of the same epoch may data leave before the plan. Then nobody is more than
     /// one round behind, and retries can't pile up data for a rank that is away.
     may_start_early: bool,
+    /// This rank has so few writes that it asked for no plan, and none has come for the sake of others.
+    started_early: bool,
     /// Messages that came before the call or the plan did. Credit bounds them.
     early: Vec<Letter>,
     /// Messages from ranks that have heard this round's outcome, and have started the next early.
@@ -99,6 +101,7 @@ impl Current {
             first_index: 0,
             report: Report::default(),
             may_start_early: false,
+            started_early: false,
             early: Vec::new(),
             for_next: Vec::new(),
             unsealed: None,
@@ -125,6 +128,12 @@ impl Current {
 
     pub fn is_uncalled(&self) -> bool {
         matches!(self.stage, Stage::Uncalled)
+    }
+
+    /// See [`Node::latency_bound_hops`](crate::Node::latency_bound_hops).
+    pub fn latency_bound_hops(&self) -> u32 {
+        // Counts go up the tree and totals down, then votes up and the outcome down.
+        if self.started_early { 4 * self.roster.topology().depth() } else { 0 }
     }
 
     fn exchange(&self) -> Option<&Exchange> {
@@ -226,6 +235,7 @@ impl Current {
             let findings = outcome.is_ok().then(|| exchange.take_findings()).flatten();
             if let Some(findings) = findings {
                 let intent = Intent::Scatter(exchange.call().0);
+                self.started_early = !findings.needs_plan;
                 self.report_own(Report::called(rank, intent, findings));
             }
             worked = outcome.unwrap_or_else(|trouble| (self.trouble(parts, trouble), true).1);

@@ -79,6 +79,7 @@ impl Current {
         if self.survey != Survey::Over || self.exchange().is_none_or(|exchange| exchange.is_planned()) {
             return;
         }
+        self.started_early = false;
         let message = Message::Plan(plan.clone());
         for child in self.roster.topology().children(self.settings.rank) {
             self.send(parts.mail, child, &message);
