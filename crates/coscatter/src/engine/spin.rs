@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// A round is brief if it takes less than this, and as much again for each hop. No round is spun on for longer.
 pub(super) const BRIEF_ROUND: Duration = Duration::from_millis(12);
+/// A caller who gets to look less often than this shares its core with threads that compute. It would be woken sooner.
+const LONGEST_MEAN_GAP: Duration = Duration::from_micros(500);
 /// Rounds can be slow just because nobody spins, so after this many slow ones it is tried again.
 const RETRY_ROUNDS: u32 = 32;
 /// How many slow rounds it takes to stop the spinning.
@@ -31,6 +33,9 @@ pub(super) struct Spin {
     opened_at: Option<Time>,
     /// As of the last turn of the open round.
     hops: u32,
+    turns: u32,
+    /// Whether the caller's turns were far apart, when it last spun for long enough to tell. Hops then earn no time.
+    is_crowded: bool,
     /// The slow rounds since the last brief one.
     slow_rounds: u32,
 }
@@ -43,7 +48,7 @@ impl Spin {
 
     /// How long the open round may take, and still be brief.
     pub fn allowance(&self) -> Duration {
-        BRIEF_ROUND * (1 + self.hops)
+        if self.is_crowded { BRIEF_ROUND } else { BRIEF_ROUND * (1 + self.hops) }
     }
 
     /// `hops` are those of the open round, if there is one. See [`Node::latency_bound_hops`](coscatter_core::Node::latency_bound_hops).
@@ -53,12 +58,16 @@ impl Spin {
                 let was_brief = now < opened_at + self.allowance();
                 self.slow_rounds = if was_brief { 0 } else { (self.slow_rounds + 1) % RETRY_ROUNDS };
             }
-            self.hops = 0;
+            (self.hops, self.turns) = (0, 0);
             return false;
         };
-        self.hops = hops;
+        (self.hops, self.turns) = (hops, self.turns.saturating_add(1));
+        let elapsed = now.saturating_sub(*self.opened_at.get_or_insert(now));
+        if driver == Driver::Caller && (BRIEF_ROUND / 2..self.allowance()).contains(&elapsed) {
+            self.is_crowded = elapsed / self.turns > LONGEST_MEAN_GAP;
+        }
         let limit = if driver == Driver::Caller { self.allowance() } else { BRIEF_ROUND };
-        now < *self.opened_at.get_or_insert(now) + limit && self.is_brisk()
+        elapsed < limit && self.is_brisk()
     }
 }
 
@@ -81,15 +90,26 @@ mod tests {
         assert_eq!([1, 20].map(spins_in_round_of), [false, true]);
     }
 
+    /// Takes turns `gap_us` apart until the spinning stops, in a round of eight hops and `millis`. Gives the milliseconds spun.
+    fn spun(spin: &mut Spin, driver: Driver, gap_us: u64, millis: u64) -> u64 {
+        let mut turns = (0..millis * 1000).step_by(gap_us as usize);
+        let stop = turns.find(|&at| !spin.should_spin(Duration::from_micros(at), Some(8), driver));
+        spin.should_spin(Duration::from_millis(millis), None, driver);
+        stop.map_or(millis, |at| at / 1000)
+    }
+
     #[test]
     fn a_waiting_caller_spins_for_longer_where_there_are_hops_but_the_engines_thread_does_not() {
-        let (mut spin, ms) = (Spin::default(), Duration::from_millis);
-        for start in [0, 200, 400, 600, 800] {
-            let mut spins_after = |millis, driver| spin.should_spin(ms(start + millis), Some(8), driver);
-            assert!(spins_after(0, Driver::Thread) && !spins_after(12, Driver::Thread));
-            assert!(spins_after(107, Driver::Caller));
-            assert!(!spin.should_spin(ms(start + 107), None, Driver::Caller));
-        }
-        assert_eq!([1000, 1108].map(|at| spin.should_spin(ms(at), Some(8), Driver::Caller)), [true, false]);
+        let mut spin = Spin::default();
+        assert_eq!([100; 5].map(|millis| spun(&mut spin, Driver::Caller, 100, millis)), [100; 5]);
+        assert_eq!(spun(&mut spin, Driver::Caller, 100, 1000), 108);
+        assert_eq!(spun(&mut spin, Driver::Thread, 100, 100), 12);
+    }
+
+    #[test]
+    fn hops_earn_no_time_while_the_caller_seldom_gets_its_core() {
+        let mut spin = Spin::default();
+        assert_eq!([3000, 100].map(|gap_us| spun(&mut spin, Driver::Caller, gap_us, 100)), [12, 100]);
+        assert_eq!([3000; 5].map(|gap_us| spun(&mut spin, Driver::Caller, gap_us, 100)), [12, 12, 12, 0, 0]);
     }
 }
