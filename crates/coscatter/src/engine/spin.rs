@@ -34,13 +34,27 @@ pub(super) struct Spin {
     /// As of the last turn of the open round.
     hops: u32,
     turns: u32,
-    /// Whether the caller's turns were far apart, when it last spun for long enough to tell. Hops then earn no time.
+    /// Whether other work wanted the cores, when the caller last spun for long enough to tell. Hops then earn no time.
     is_crowded: bool,
+    /// The most threads that may want a core on a machine that is ours, and whether more did in the open round.
+    most_runnable: Option<usize>,
+    is_oversubscribed: Option<bool>,
     /// The slow rounds since the last brief one.
     slow_rounds: u32,
 }
 
+/// Those of the whole machine: the fourth field of the file, before its slash.
+fn runnable_threads() -> Option<usize> {
+    std::fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse().ok()
+}
+
 impl Spin {
+    /// Each rank has a caller and a store, and each core may have one thread more.
+    pub fn share_host(&mut self, ranks_on_host: usize) {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+        self.most_runnable = Some(2 * ranks_on_host + cores);
+    }
+
     /// Whether the open round, or else the next, begins with spinning.
     pub fn is_brisk(&self) -> bool {
         self.slow_rounds < TRIES
@@ -58,13 +72,16 @@ impl Spin {
                 let was_brief = now < opened_at + self.allowance();
                 self.slow_rounds = if was_brief { 0 } else { (self.slow_rounds + 1) % RETRY_ROUNDS };
             }
-            (self.hops, self.turns) = (0, 0);
+            (self.hops, self.turns, self.is_oversubscribed) = (0, 0, None);
             return false;
         };
         (self.hops, self.turns) = (hops, self.turns.saturating_add(1));
         let elapsed = now.saturating_sub(*self.opened_at.get_or_insert(now));
         if driver == Driver::Caller && (BRIEF_ROUND / 2..self.allowance()).contains(&elapsed) {
-            self.is_crowded = elapsed / self.turns > LONGEST_MEAN_GAP;
+            let count =
+                || self.most_runnable.is_some_and(|most| runnable_threads().is_some_and(|now| now > most));
+            self.is_crowded =
+                *self.is_oversubscribed.get_or_insert_with(count) || elapsed / self.turns > LONGEST_MEAN_GAP;
         }
         let limit = if driver == Driver::Caller { self.allowance() } else { BRIEF_ROUND };
         elapsed < limit && self.is_brisk()
@@ -111,5 +128,12 @@ mod tests {
         let mut spin = Spin::default();
         assert_eq!([3000, 100].map(|gap_us| spun(&mut spin, Driver::Caller, gap_us, 100)), [12, 100]);
         assert_eq!([3000; 5].map(|gap_us| spun(&mut spin, Driver::Caller, gap_us, 100)), [12, 12, 12, 0, 0]);
+    }
+
+    #[test]
+    fn hops_earn_no_time_while_more_threads_want_the_machine_than_are_ours() {
+        let spun_beside =
+            |most| spun(&mut Spin { most_runnable: Some(most), ..Spin::default() }, Driver::Caller, 100, 100);
+        assert_eq!([0, usize::MAX].map(spun_beside), [12, 100]);
     }
 }

@@ -225,6 +225,7 @@ impl Engine {
         match notice {
             Notice::Roster(roster) => {
                 self.admission = Admission::Begun;
+                self.spin.share_host(self.node.ranks_on_host());
                 self.linger.share_host(self.node.ranks_on_host());
                 match self.check_limits() {
                     Ok(()) => self.desk.set_roster(roster),
