@@ -1,7 +1,7 @@
 # Small rounds
 
 **A rank sets off without a plan if it stays within its share of 8,192 entries a link, whatever the link's speed** (`exchange/source/early.rs`).
-It samples only if it then needs a plan. Its caller drives the round, and spins, for up to 12 ms. Each round is still agreed in the log.
+It samples only if it then needs a plan. Its caller drives the round, and spins, for up to 12 ms, or [longer between machines](chain-of-waits.md). Each round is still agreed in the log.
 
 ## The early start against its absence
 
