@@ -52,6 +52,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
+| [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
