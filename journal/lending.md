@@ -32,4 +32,4 @@ A bucket that is longer than the window keeps its table open until the next list
 Passes take different cells from the same arrays. If those change in between, a write can move from one window to another, and count
 twice or never: totals of 4.4e7 and 1.9e7 were committed for 4e7. Each pass now has a checksum of what it has read, after conversion, so that
 no change can slip between the check and the use. It is 16 lanes of xor, rotate and add. A plain sum would miss a swap, and Fletcher's
-would miss a change of every sign. A count of entries, which the first data path had, misses any change of values.
+would miss a change of every sign. A pass that should be the only one takes none, and begins again with one if it overflows after all. A count of entries, which the first data path had, misses any change of values.

@@ -52,7 +52,8 @@ struct Pass {
     /// Whether it is giving up its pages, and whether those are its last.
     is_emptying: bool,
     has_ended: bool,
-    checksum: Checksum,
+    /// None if it should be the only pass.
+    checksum: Option<Checksum>,
 }
 
 pub(super) struct Passes {
@@ -135,6 +136,7 @@ impl Passes {
         let window = start..start + width.min(self.widest);
         self.radix.begin(&window, |tile| context.reader(tile));
         self.count += 1;
+        let is_only = self.count == 1 && window.end == context.sweeps() && self.values <= self.capacity;
         Pass {
             window,
             streams: is_long && self.count > 1,
@@ -143,7 +145,7 @@ impl Passes {
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
-            checksum: Checksum::default(),
+            checksum: (!is_only).then(Checksum::default),
         }
     }
 
@@ -176,7 +178,7 @@ impl Passes {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
         let has_read_all = has_room? && pass.read == writes.cells.count();
-        if has_read_all && *self.checksum.get_or_insert(pass.checksum) != pass.checksum {
+        if has_read_all && pass.checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
             return Err(BadInput::Changed);
         }
         pass.has_ended = has_read_all && self.radix.close(pool);
@@ -225,7 +227,9 @@ impl Passes {
                 return Ok(self.batch.is_empty());
             }
             pass.read += self.batch.read((writes, pass.read), tiling, observer.as_deref_mut())?;
-            self.batch.add_to(&mut pass.checksum);
+            if let Some(checksum) = &mut pass.checksum {
+                self.batch.add_to(checksum);
+            }
             if !takes_all {
                 self.batch.retain(simd, &window);
             }
@@ -246,6 +250,11 @@ impl Passes {
             room >= 0.0
         });
         pass.window.end = match fit.count() as u32 {
+            // Nothing vouches for what it has read, so it keeps none of that, and begins again for the checksum's sake.
+            _ if pass.checksum.is_none() => {
+                (pass.read, pass.checksum) = (0, Some(Checksum::default()));
+                start
+            }
             0 if self.count > 1 => {
                 // A cell may cross the link once for every lot, so only the sweep that must be streamed is.
                 pass.streams = true;
