@@ -48,11 +48,13 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [sampling](sampling.md) | How are hot spots found without an all-to-all? |
 | [planning](planning.md) | Which ranges move, and where to? |
 | [level-in-time](level-in-time.md) | How does a plan keep links even in every part of a round, and not only in total? |
+| [full-links](full-links.md) | Why did links stand idle in turn while their hosts read, and how large should a pass be? |
 | [weights](weights.md) | When does a slow host get less to merge, and what can that gain? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
+| [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, and when may a merger add out of turn? |

@@ -2,8 +2,9 @@
 
 **Decision.** A merger learns that it has everything from counts of entries, which go up the tree and come down again,
 sweep by sweep. Owners learn of their moved ranges in the same way. So nobody sends an empty message. From 25 hosts on,
-thin traffic takes two hops over a square of hosts. Below that, a mark on each sender's last message lets a merger
-finish before the counts have come.
+thin traffic takes two hops over a square of hosts.
+
+The marks on last messages that this page describes went in 3e2632f, and relays were [rebuilt and timed on real machines](thin-traffic.md).
 
 | a host's frames in a round of halo | 64 hosts | 256 | 1,000 | after the last entry | |
 |---|---|---|---|---|---|
@@ -82,8 +83,8 @@ Credit goes only to a host that has sent entries, and counts only along the tree
 
 Count 4 is that the busiest host receives at most 1.15 times the mean, in the round in which a hot spot jumps, unless its whole excess
 takes under 1 ms at 500 Mbit/s (62.5 kB). The bare ratio was ill posed for tiny rounds, in which headers and the tree's own messages are most of the traffic.
-It is asserted at every size, and without that excuse from 4,000 writes a rank on, or from 2,000 at 64 hosts. **It is still missed at 1,000 hosts and 10,000 writes**, by 566 kB against a mean of 427, or 2.2 ms, and
-`cargo xtask scale` fails there. Without a plan, 4,000 writes at 64 hosts give 2.25 and 2.2 ms.
+It is asserted at every size, and without that excuse from 4,000 writes a rank on, or from 2,000 at 64 hosts. With the planner of the table below it was missed at 1,000 hosts and 10,000 writes, by 566 kB against a mean of 427, or 2.2 ms.
+That case now gives 1.10. Without a plan, 4,000 writes at 64 hosts give 2.25 and 2.2 ms.
 
 Below a mean of 417 kB the excuse would allow more: 1.52 times the mean at 64 hosts and 4,000 writes, and 1.21 at 256 hosts and 10,000. The ratios are:
 

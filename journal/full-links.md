@@ -9,7 +9,7 @@ All but the first row have the [level plan](level-in-time.md)'s first cure. The 
 
 | option | passes | steps | |
 |---|--:|---|---|
-| 4922cfc | 4 | BASE | |
+| 4922cfc | 4 | (1.53) 1.40 | 417 and 564 resends |
 | lent pages are merged at once | 4 | (1.36) 1.24, 1.21 | no stops, but three dips |
 | streaming in place of passes | 4 | (2.21) 1.96 | 1.49 floors of bytes, where passes send 0.93 |
 | passes of 55% of the pool, and a first of one sweep | 6 | (1.25) 1.16, 1.16; later (1.41) 1.31, 1.26, 1.20, 1.25 | smaller dips |
@@ -18,7 +18,7 @@ All but the first row have the [level plan](level-in-time.md)'s first cure. The 
 | passes of 60%, taking any reader's pages | 6 | (1.39) 1.15 | no dips |
 | 55%, and 140 ms in flight for 70 | 6 | (1.36) 1.17, 1.23 | hundreds of resends |
 | 60%, with weights, and the source waits while the aggregator has work | 6 | (1.43) 1.27, 1.21 | no gain, dropped |
-| **as it is** | 6 | FINAL | |
+| **as it is** | 6 | (1.29) 1.19, 1.14, 1.19, 1.14, 1.15 | one job, just after the first row's; 4 resends in all |
 
 ```sh
 bench/model storm       # the scale model, with a plot; on machines, `bench/links.py watch` runs beside `coscatter bench --record`
@@ -55,7 +55,7 @@ What is left is cores. The slowest hosts are 85 to 90% busy over a whole step: a
 
 ## The start
 
-The first pass reads all of the input, since it also samples. With one sweep to partition, entries leave 0.5 to 0.7 s after the call, which is 2.1 to 2.9% of the floor; **the aim was 2%**.
+The first pass reads all of the input, since it also samples. With one sweep to partition, entries leave 0.5 to 0.7 s after the call in most steps and 1.1 s in some, which is 1.9 to 4.6% of the floor; **the aim was 2%**.
 With four sweeps it was 0.7 to 0.9 s. In a job's first step it is 1.2 s, and the link then runs at a fifth for 2 s more, while the pools' pages are first touched.
 
 | option | |

@@ -71,7 +71,7 @@ These are expected loads for the model's size, with drawn samples. *End* is when
 
 ## What is left
 
-- **Zipf's mean link carries 1.05 floors or more,** and finer dealing did not help. Half its writes lie in the first sweep, which overflows the pool. Our reading is that the source then streams, and sends the
-  hottest cells several times. We did not count that.
+- **Zipf's mean link carries 1.05 floors or more,** and finer dealing did not help. Half its writes lie in the first sweep, which overflows the pool. Our reading was that the source then streams, and sends the
+  hottest cells several times. Since 8bf4e31 only that sweep streams, and the busiest link carries 1.05 to 1.08 floors.
 - **Giving keepers their entries early** was not built. The last sweep's results and copies leave when it closes, however early their link was free. Only a shorter last sweep shortens that tail.
 - The alarm still looks at the whole round. Input that is even in total, but not in time, gets no plan.

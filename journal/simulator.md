@@ -211,3 +211,13 @@ The 100,000 seeds have not been run again. Core-seconds are for 1,000 seeds, wit
 
 From the same first seed, 36 of `--beyond-budget` passed at 4.5 core-seconds each, 24 of `--many-hosts` at 0.5, and 16 of `--many-buckets` at about 20.
 Of the 36, 35 committed rounds with several passes, 25 with streaming and 11 with sorting.
+
+At 4022cf9, with assertions, 100,000 new seeds from 90000000 of each of the nine scenarios: 4.13 million faults and 86.3 million commits. **Four seeds failed.**
+None gave a wrong answer or lost a commit. [bugs-found](bugs-found.md) has each.
+
+| scenario and seed | failure | |
+|---|---|---|
+| feud 90013051 | promise 11: an older process was let in | cured in 05fc703 |
+| feud 90002387 | a panic in `raft` | cured in 1e7b3e4 |
+| storm 90094083 | a newer process was stopped | the check was wrong, and is replaced in 90e6aa7 |
+| aftershock 90083723 | promise 12: rounds did not fail in time | **not cured**; a [known violation](../docs/guarantees.md) |
