@@ -1,6 +1,6 @@
 # Small rounds
 
-**A rank sets off without a plan if it stays within its share of 8,192 entries a link, whatever the link's speed** (`exchange/source/early.rs`).
+**A rank sets off without a plan if it stays within its share of 8,192 entries a link, or of 524,288 if the link is known to be fast** (`exchange/source/early.rs`).
 It samples only if it then needs a plan. Its caller drives the round, and spins, for up to 12 ms, or [longer between machines](chain-of-waits.md). Each round is still agreed in the log.
 
 ## The early start against its absence
@@ -10,16 +10,27 @@ Median milliseconds, bare, as ranges over three runs on a virtual machine with 3
 | option | `8x2 0 storm 1e3 5e4` | `1x32`, the same | `8x2 0 storm 1e5 5e6` | at 2,500 Mbit/s | at 5,000 |
 |---|--:|--:|--:|--:|--:|
 | never early | 1.37-1.47 | 1.34-1.43 | 11.4-12.1 | 12.4-13.2 | 11.4-12.2 |
-| **8,192 entries a link** | 1.03-1.09 | 1.13-1.24 | 12.0-12.4 | 12.2-13.4 | 11.6-12.6 |
+| 8,192 entries a link (084ee83) | 1.03-1.09 | 1.13-1.24 | 12.0-12.4 | 12.2-13.4 | 11.6-12.6 |
 | and on a fast link, 12 ms at its measured rate (last in 8429b0b) | as above | as above | 15.0-23.0 | 13.1-14.6 | 12.6-14.4 |
-| and on a fast link, 524,288 entries | as above | as above | 12.8-16.2 | 13.6-15.9 | 14.2-14.8 |
+| **and on a fast link, 524,288 entries** | as above | as above | 12.8-16.2 | 13.6-15.9 | 14.2-14.8 |
 | 4922cfc, which has the 12 ms | 1.00-1.05 | 0.95-1.01 | 9.9-14.2 | | |
 
-The early start gains a quarter on tiny rounds, and stays. **The larger share of a fast link went,** with its fitted constant: it lost in all nine comparisons, where
-[it had once won](#the-rule-for-fast-links-since-removed). Probably ranks measure unequal rates, so that only some set off; we did not count them. Seven builds in one job also disturb each other more than two do.
+The early start gains a quarter on tiny rounds, and stays. The measured rate went, with its fitted 12 ms. **Our wrong guess** was that this table condemned any larger share.
+Seven builds in one job disturb each other, and races of two or three told otherwise. Each figure is one run:
+
+| | 4922cfc beside it | ms |
+|---|--:|--:|
+| `8x2 0 storm 1e5 5e6`, 8,192 entries | 12.6, 12.5, 9.1, 9.3 | 12.1, 12.6, 11.0, 11.5 |
+| the same, 524,288 on any link | 21.8, 10.7, 11.2, 8.3 | 13.3, 8.1, 8.3, 8.0 |
+| the same, 8,192 entries, spinning for 4, 12 and 50 ms | | 15.3, 10.9, 11.0 |
+| `64x4 100 halo 1e3 5e5`, early and never | 18.5 | 18.0 and 19.4 |
+| `64x4 100 bricks 1e4 5e5`, early and never | 25.0 | **30.2** and 23.0 |
+
+So a fast link keeps a larger share, and the spinning its 12 ms. The rule as it stands was timed only in the first table, and at 2,500 and 5,000 Mbit/s it loses 10 to 25% to a plan.
+We don't know why `bricks` was slower early; a round without a plan sends its entries unencoded on a link of unknown speed.
 
 **Tiny rounds had become slower than 4922cfc's,** by 5% on `8x2` and 20% on `1x32`. On `1x32`, `perf` showed a fifth of the library's samples in scans of every source's lists,
-which each idle turn made for each stage. An inbox now counts what waits (8429b0b). That has not been timed on a quiet machine, nor have `halo` and `bricks` on `64x4 100`, nor the 12 ms of spinning under the present rule.
+which each idle turn made for each stage. An inbox now counts what waits (8429b0b). They are **still slower**: 0.93 and 1.07 ms against 0.87 and 0.97 on `8x2`, and 1.04 and 1.13 against 0.93 and 0.98 on `1x32`.
 
 In the simulator, with 64 hosts of 4 ranks, stored, and hops of 3 to 6 ms, a round without a plan saves only one or two of about a dozen hops. The counts go up and down the tree in any case.
 

@@ -115,6 +115,8 @@ impl Deposit {
 pub(crate) struct Conditions {
     /// See `Channels::is_fast`.
     pub link_is_fast: bool,
+    /// Whether that has been measured, and is no guess.
+    pub is_known_fast: bool,
     /// Whether the parent in the tree is ready to hear of this round.
     pub can_report: bool,
 }
@@ -259,7 +261,8 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
-        let mut worked = self.source.work(&self.context, (outbox, tally, accumulators))?;
+        let mut worked =
+            self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
         worked |= tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
 

@@ -24,7 +24,7 @@ const TERMS: Terms = Terms {
     policy: Policy::Adaptive,
 };
 /// Tidewater's links are slow, so everything is merged and encoded.
-const CONDITIONS: Conditions = Conditions { link_is_fast: false, can_report: true };
+const CONDITIONS: Conditions = Conditions { link_is_fast: false, is_known_fast: false, can_report: true };
 
 struct Particles(Vec<u32>, Vec<f64>);
 
@@ -159,7 +159,10 @@ fn report_cost_of_a_write() {
             // The source goes on until it waits for pages, so that what follows is the other stages' time.
             let Routed { outbox, tally, .. } = &mut exchange.routed;
             while timed(&mut source, || {
-                exchange.source.work(&exchange.context, (outbox, tally, &mut workspace.accumulators)).unwrap()
+                exchange
+                    .source
+                    .work(&exchange.context, (outbox, tally, &mut workspace.accumulators), false)
+                    .unwrap()
             }) {}
             is_busy |= timed(&mut aggregator, || exchange.work(workspace, CONDITIONS).unwrap());
             while let Some((to, _, bytes)) = all[at].0.poll(usize::MAX) {

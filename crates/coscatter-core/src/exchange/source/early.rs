@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) const MOST_VALUES: usize = 256 << 10;
 /// What a link of a gigabit takes in about the time that a plan for so few entries does.
 const LINK_ENTRIES: usize = 8 << 10;
-/// What a merger adds in about the time of a plan.
+/// What a merger adds in about the time of a plan. A link that is known to be fast is trusted with as much.
 const MERGER_ENTRIES: usize = 512 << 10;
 /// It keeps a rank's report short, and has room for the 27 hosts that a brick of a 3-D grid can write to.
 const MOST_NEIGHBOURS: usize = 32;
@@ -51,7 +51,7 @@ impl Neighbourhood {
     }
 
     /// Names the hosts of these spans' mergers, and says whether they exceed this rank's share of any link or merger.
-    pub fn needs_plan(&mut self, context: &Context, routed: &[(Span, Rank)]) -> bool {
+    pub fn needs_plan(&mut self, context: &Context, routed: &[(Span, Rank)], link_is_fast: bool) -> bool {
         let (topology, near) = (context.topology(), context.neighbours().len());
         let (mut by_host, mut by_seat) = (BTreeMap::<Host, usize>::new(), vec![0; near]);
         for &(Span { extent, .. }, merger) in routed {
@@ -66,7 +66,7 @@ impl Neighbourhood {
             [&self.hosts, &BTreeSet::new()].into_iter().map(named).find(|it| it.len() <= MOST_NEIGHBOURS);
 
         let for_merger = MERGER_ENTRIES.min(context.settings.terms.void_entries());
-        let for_link = LINK_ENTRIES.min(for_merger);
+        let for_link = if link_is_fast { for_merger } else { LINK_ENTRIES.min(for_merger) };
         let stays_at_home = 2 * by_seat.iter().sum::<usize>() >= by_host.values().sum();
         let is_local = stays_at_home || by_host.keys().all(|host| self.hosts.contains(host));
         let own = std::mem::take(&mut by_seat[topology.seat(context.me())]);

@@ -128,6 +128,7 @@ impl Source {
         &mut self,
         context: &Context,
         (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
+        link_is_fast: bool,
     ) -> Result<bool, Trouble> {
         let mut worked = false;
         if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
@@ -155,7 +156,7 @@ impl Source {
                 // Should a plan move anything after all, the lot will need as many pages again.
                 self.is_early = self.is_early
                     && lot.routed.len() <= self.pool.free_pages()
-                    && !self.neighbourhood.needs_plan(context, &lot.routed);
+                    && !self.neighbourhood.needs_plan(context, &lot.routed, link_is_fast);
                 self.finish_reading(context, lot.staged.until)?;
                 self.count(context, outbox, tally, &mut lot);
             }

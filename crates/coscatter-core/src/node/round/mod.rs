@@ -227,8 +227,9 @@ impl Current {
         let (rank, can_report) = (self.settings.rank, parts.commit.can_report(parts.mail));
         // On an unknown link, a round that is large enough for a plan saves bytes, and a small one time.
         let is_small = self.exchange().is_some_and(|exchange| !exchange.is_planned());
-        let link_is_fast = parts.mail.channels.is_fast().unwrap_or(is_small);
-        let conditions = Conditions { link_is_fast, can_report };
+        let is_fast = parts.mail.channels.is_fast();
+        let (link_is_fast, is_known_fast) = (is_fast.unwrap_or(is_small), is_fast == Some(true));
+        let conditions = Conditions { link_is_fast, is_known_fast, can_report };
         let mut worked = false;
         if let Some(exchange) = self.exchange_mut() {
             let outcome = exchange.work(parts.workspace, conditions);
