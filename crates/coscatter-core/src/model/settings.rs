@@ -201,7 +201,21 @@ impl Terms {
 
     /// How much an aggregator may have sent to a merger and not seen merged. More would only wait outside the cache.
     pub fn credit_bytes(&self, hosts: usize) -> usize {
-        (self.share(CREDIT) / hosts).clamp(4 << 10, 2 << 20)
+        ((self.share(CREDIT) + self.ceded_bytes(hosts)) / hosts).clamp(4 << 10, 2 << 20)
+    }
+
+    /// The part of the pool that a job on so many hosts uses.
+    pub fn pool_bytes(&self, hosts: usize) -> usize {
+        self.staging_bytes() - self.ceded_bytes(hosts)
+    }
+
+    /// What the pool gives up to credit. Among many hosts a connection rests between messages, so each message and each
+    /// grant of credit costs packets of its own, unless a sender may have several full ones outstanding.
+    fn ceded_bytes(&self, hosts: usize) -> usize {
+        const FEW_HOSTS: usize = 64;
+        const AMPLE_CREDIT_BYTES: usize = 256 << 10;
+        let lacking = (hosts * AMPLE_CREDIT_BYTES).saturating_sub(self.share(CREDIT));
+        if hosts > FEW_HOSTS { lacking.min(self.staging_bytes() / 4) } else { 0 }
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.

@@ -100,7 +100,8 @@ impl Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let values = input.writes().values.shape().1;
         let is_early = may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
-        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(&region), buffers);
+        let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
+        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(pool_bytes), buffers);
         let observer = Observer {
             // A rank that may need no plan samples only once it knows that it does.
             sampler: if is_early { None } else { sampler(context, round, &*input) },
@@ -114,7 +115,11 @@ impl Source {
             is_early,
             neighbourhood: neighbourhood.next_round(context),
             passes,
-            pool: Pool::new(region, (page_entries, values), (claims.clone(), context.neighbours().len())),
+            pool: Pool::new(
+                (region, pool_bytes),
+                (page_entries, values),
+                (claims.clone(), context.neighbours().len()),
+            ),
             cutter: std::mem::take(cutter),
             lender: Lender::new(context),
             lot: None,

@@ -40,23 +40,23 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// The entries that `region` can hold.
-    pub fn capacity(region: &Region) -> usize {
-        (region.bytes() / size_of::<Entry>()).min(MOST_ENTRIES)
+    /// The entries that so many bytes can hold.
+    pub fn capacity(bytes: usize) -> usize {
+        (bytes / size_of::<Entry>()).min(MOST_ENTRIES)
     }
 
-    /// Takes over the whole region. No earlier round can commit any more, so nobody needs what it held.
+    /// Takes over the first `pool_bytes` of the region. No earlier round can commit any more, so nobody needs what it held.
     ///
     /// The `readers` are the claims of the last round, and the number of seats.
     pub fn new(
-        region: Arc<Region>,
+        (region, pool_bytes): (Arc<Region>, usize),
         (page_entries, input_entries): (usize, usize),
         readers: (Claims, usize),
     ) -> Pool {
-        debug_assert!(page_entries.is_power_of_two());
-        let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(&region) / page_entries);
+        assert!(page_entries.is_power_of_two() && pool_bytes <= region.bytes());
+        let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(pool_bytes) / page_entries);
         let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
-        let pool_bytes = region.bytes().min(bytes(MOST_ENTRIES));
+        let pool_bytes = pool_bytes.min(bytes(MOST_ENTRIES));
         let stripes = Stripes::new(readers, [pool_bytes, bytes(page_entries), bytes(input_entries)]);
         let pages = vec![Vec::new(); most_pages.div_ceil(LEAF_PAGES)];
         Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }

@@ -18,7 +18,8 @@ fn stripe_bytes(pool_bytes: usize, seats: usize) -> usize {
 /// The seat that has each stripe, from the front of the pool. It outlasts the round.
 #[derive(Clone, Default)]
 pub(in crate::exchange) struct Claims {
-    seats: usize,
+    /// The seats and the pool's bytes for which they hold.
+    shape: (usize, usize),
     holders: Vec<u32>,
 }
 
@@ -58,7 +59,8 @@ impl Stripes {
         (claims, seats): (Claims, usize),
         [pool_bytes, page_bytes, input_bytes]: [usize; 3],
     ) -> Stripes {
-        let claims = if claims.seats == seats { claims } else { Claims { seats, holders: Vec::new() } };
+        let shape = (seats, pool_bytes);
+        let claims = if claims.shape == shape { claims } else { Claims { shape, holders: Vec::new() } };
         let stripe_bytes = stripe_bytes(pool_bytes, seats);
         let (arenas, is_open) =
             (vec![Arena::default(); seats], vec![false; pool_bytes.div_ceil(stripe_bytes)]);

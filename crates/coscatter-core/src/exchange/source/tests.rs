@@ -18,7 +18,7 @@ const SWEEPS: std::ops::Range<u32> = 1..4;
 
 fn pool(entries: usize, page_entries: usize) -> Pool {
     Pool::new(
-        Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()),
+        (Arc::new(Region::anonymous(entries * size_of::<Entry>()).unwrap()), entries * size_of::<Entry>()),
         (page_entries, entries),
         (Claims::default(), 1),
     )

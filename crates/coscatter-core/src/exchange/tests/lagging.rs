@@ -63,7 +63,7 @@ fn keeps_to_the_budget(job: Job, workspaces: Vec<Workspace>) -> Result<(), Strin
     running.settle(&mut |_, _| {}).unwrap();
     let hosts = (job.host)(job.ranks - 1) as usize + 1;
     let (in_flight, credit) = (running.most_in_flight, terms.credit_bytes(hosts));
-    let queues = terms.staging_bytes() + terms.outbox_bytes() + hosts * credit + terms.spare_bytes();
+    let queues = terms.pool_bytes(hosts) + terms.outbox_bytes() + hosts * credit + terms.spare_bytes();
     let allowed = queues as u64 + terms.accumulator_bytes(job.layout().largest_block());
     let peak = running.finish().0.iter().map(|stats| stats.peak_buffer_bytes).max().unwrap();
     let is_kept = peak <= allowed && in_flight <= credit;
