@@ -6,14 +6,13 @@
 use super::Allowance;
 use super::fork::SetOnce;
 use super::memory_file::MemoryFile;
+use super::region::HUGE_PAGE_BYTES;
 use bytemuck::Pod;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::param::page_size;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 use std::sync::OnceLock;
-
-pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 static BEFORE_UNMAP: OnceLock<fn(usize)> = OnceLock::new();
 

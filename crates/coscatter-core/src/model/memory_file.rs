@@ -6,8 +6,7 @@
 //! Invariant: the array does not change while there is such a copy, or once a forked child may share the file.
 
 use super::fork::Mark;
-use super::memory::HUGE_PAGE_BYTES;
-use super::region::{MADV_COLLAPSE, Region};
+use super::region::{HUGE_PAGE_BYTES, MADV_COLLAPSE, Region};
 use rustix::fd::OwnedFd;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::pwrite;

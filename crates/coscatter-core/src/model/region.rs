@@ -1,11 +1,11 @@
 //! The memory of a page pool: a mapping that one process writes, and the other ranks of its host read in place.
 
-use super::memory::HUGE_PAGE_BYTES;
 use rustix::fd::BorrowedFd;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
 /// Linux's number on every architecture. Not every C library names it.

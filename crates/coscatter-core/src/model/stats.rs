@@ -1,6 +1,7 @@
 //! What one rank did in one round.
 
 use super::ids::Rank;
+use super::seconds;
 use super::timeline::Timeline;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -143,18 +144,4 @@ pub struct Estimates {
 impl Estimates {
     /// The most stripes that an array is cut into.
     pub const STRIPES: usize = 128;
-}
-
-/// Times are serialised as plain seconds: that form is what the other languages and recordings show.
-pub(super) mod seconds {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-    use std::time::Duration;
-
-    pub fn serialize<S: Serializer>(time: &Duration, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_f64(time.as_secs_f64())
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
-        Duration::try_from_secs_f64(f64::deserialize(from)?).map_err(D::Error::custom)
-    }
 }

@@ -1,6 +1,6 @@
 //! A histogram of a rank's traffic over time, whose bins double in width whenever a round outgrows them.
 
-use super::stats::seconds;
+use super::seconds;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

@@ -6,7 +6,7 @@
 //!
 //! Invariant: a stripe changes hands only before its first page of the round is taken.
 
-use crate::model::memory::HUGE_PAGE_BYTES;
+use crate::model::HUGE_PAGE_BYTES;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
