@@ -287,8 +287,12 @@ impl Channels {
             Kind::Control | Kind::Bulk => {
                 let lane = if header.kind == Kind::Control { Lane::Control } else { Lane::Bulk };
                 peer.came_by = header.way;
+                let bytes = payload.len();
                 message = peer.accept(lane, header.number).then_some(payload);
                 let ack_at = *peer.ack_at.get_or_insert(now + self.patience.ack);
+                if lane == Lane::Bulk && self.is_far(from) {
+                    self.pacer.received(now, bytes);
+                }
                 self.look_by(ack_at);
                 if header.eager {
                     self.owed.insert(from);

@@ -7,6 +7,9 @@
 //! A fixed amount is added. Without it, whichever rank of a host got ahead would keep its larger share of
 //! the link, and the others would be left to finish alone. With it, their shares become equal.
 //!
+//! A rank that receives faster than it sends takes that rate instead. Busy cores lengthen a host's round trips, so it would
+//! send ever less while its peers kept it busy receiving, and be left to finish alone.
+//!
 //! The rate is measured only while acknowledgements are being waited for, as in BBR, so the time that a
 //! program computes between its rounds says nothing about the link.
 
@@ -27,6 +30,10 @@ const HOST_FLOOR_BYTES: usize = 768 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
 /// A link that delivers this much of one rank's takes less time over an entry than encoding it would.
 const FAST_BYTES_PER_S: f64 = 100e6;
+/// What comes in is averaged over about so long.
+const INFLOW_TIME: Duration = Duration::from_millis(500);
+/// A link may be slower outwards, so the inflow counts for at most so many times the delivery rate.
+const MOST_INFLOW: f64 = 3.0;
 /// The speed is judged over several samples, since a burst of late acknowledgements can look fast.
 const FAST_SCORE: u8 = 3;
 
@@ -46,6 +53,8 @@ pub(super) struct Pacer {
     score: Option<u8>,
     /// The rate in the last few samples.
     bytes_per_s: f64,
+    /// The rate at which bulk data came from other hosts, as of a time.
+    inflow: (Time, f64),
 }
 
 impl Pacer {
@@ -62,6 +71,7 @@ impl Pacer {
             delivered: 0,
             score: None,
             bytes_per_s: 0.0,
+            inflow: (Time::ZERO, 0.0),
         }
     }
 
@@ -87,6 +97,15 @@ impl Pacer {
         self.in_flight += bytes;
         self.busy_since = self.busy_since.or(self.is_busy().then_some(now));
         self.is_busy()
+    }
+
+    pub fn received(&mut self, now: Time, bytes: usize) {
+        self.inflow = (now, self.inflow_at(now) + bytes as f64 / INFLOW_TIME.as_secs_f64());
+    }
+
+    fn inflow_at(&self, now: Time) -> f64 {
+        let (at, rate) = self.inflow;
+        rate / (1.0 + now.saturating_sub(at).as_secs_f64() / INFLOW_TIME.as_secs_f64())
     }
 
     pub fn abandoned(&mut self, bytes: usize) {
@@ -116,6 +135,7 @@ impl Pacer {
                 now.saturating_sub(self.round.0).as_secs_f64().max(self.round.1 as f64 / self.bytes_per_s);
             let flight = (lasts / FLIGHT_PART).clamp(FLIGHT[0].as_secs_f64(), FLIGHT[1].as_secs_f64());
             // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
+            let rate = self.inflow_at(now).clamp(rate, MOST_INFLOW * rate);
             let wanted = self.floor + (rate * flight) as usize;
             self.window = wanted.clamp(self.window / 2, self.window.saturating_mul(4));
         }
