@@ -80,6 +80,8 @@ pub(super) struct Merger {
     waiting: BTreeMap<(bool, u32), VecDeque<Delivery>>,
     oldest: u32,
     has_finished_any: bool,
+    /// Whether it has time for other hosts' entries of later sweeps than the oldest.
+    pub may_lead: bool,
     /// By position.
     open: BTreeMap<u64, Open>,
     thin: Thin,
@@ -207,7 +209,8 @@ impl Merger {
         tools: &mut Tools,
         end: u32,
     ) -> Result<Option<usize>, Trouble> {
-        let due = [(false, 0)..(false, self.oldest + 1), (true, 0)..(true, end)];
+        let remote_end = if self.may_lead { end } else { self.oldest + 1 };
+        let due = [(false, 0)..(false, self.oldest + 1), (true, 0)..(true, remote_end)];
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);
         let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };

@@ -47,6 +47,7 @@ use crate::combine::{Block, Recycler};
 use crate::model::codec::encode;
 use crate::model::{
     BadInput, EpochId, Input, Layout, Malformed, Op, Rank, Region, Roster, Round, Settings, Spec, Stats,
+    Terms,
 };
 use crate::plan::Plan;
 use accumulators::Accumulators;
@@ -261,15 +262,19 @@ impl Exchange {
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
-        let mut worked =
+        let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
-        worked |= tally.work(&self.context, outbox, conditions.can_report);
+        let mut worked = tally.work(&self.context, outbox, conditions.can_report);
         self.read_own_messages()?;
 
         let (context, Routed { inboxes, aggregator, forwarder, merger, tally, outbox, .. }) =
             (&self.context, &mut self.routed);
-        worked |= aggregator.work(context, (outbox, inboxes, accumulators))?;
-        worked |= forwarder.work(context, tally, outbox)?;
+        has_fed_link |= aggregator.work(context, (outbox, inboxes, accumulators))?;
+        worked |= forwarder.work(context, tally, outbox)? || has_fed_link;
+        // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
+        // But among few hosts, its senders would soon have nothing else to send.
+        let is_among_few = context.topology().hosts() <= Terms::FEW_HOSTS;
+        merger.may_lead = !has_fed_link || outbox.link.is_fast || is_among_few;
         let is_paused = !aggregator.has_more(context, outbox, inboxes);
         worked |= merger.work(
             context,

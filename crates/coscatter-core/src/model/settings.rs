@@ -125,6 +125,9 @@ impl Terms {
     /// The most rounds that can be kept.
     pub const MAX_KEEP: u32 = 64;
 
+    /// Beyond so many hosts, any one peer gets so little of a rank's traffic that its connection rests between messages.
+    pub(crate) const FEW_HOSTS: usize = 64;
+
     /// The first setting in which two ranks differ, as each has it.
     pub fn difference(&self, other: &Terms) -> Option<[String; 2]> {
         let settings: [fn(&Terms) -> String; 5] = [
@@ -212,10 +215,9 @@ impl Terms {
     /// What the pool gives up to credit. Among many hosts a connection rests between messages, so each message and each
     /// grant of credit costs packets of its own, unless a sender may have several full ones outstanding.
     fn ceded_bytes(&self, hosts: usize) -> usize {
-        const FEW_HOSTS: usize = 64;
         const AMPLE_CREDIT_BYTES: usize = 256 << 10;
         let lacking = (hosts * AMPLE_CREDIT_BYTES).saturating_sub(self.share(CREDIT));
-        if hosts > FEW_HOSTS { lacking.min(self.staging_bytes() / 4) } else { 0 }
+        if hosts > Terms::FEW_HOSTS { lacking.min(self.staging_bytes() / 4) } else { 0 }
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.
