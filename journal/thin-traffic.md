@@ -10,7 +10,8 @@ two hops over a square of hosts, by each host's first rank. Credit rides on entr
 | a message on each rail, relays on each rail, [full links](full-links.md) | 114 | 133 | 0.86 |
 | gateways, no relays | 100 | 168 | 0.59 |
 | **gateways and relays** (3e2632f) | 91 | 168 | 0.54 |
-ROWS250
+| and credit on the entries (2401922), two pairs of jobs | 88, 106 | 148, 178 | 0.59, 0.59 |
+| and [a shorter chain](chain-of-waits.md) | 98 | 189 | 0.52 |
 | the aim | | | 0.4 |
 
 | `storm --writes 1e5 --cells 5e6` | over the floor |
@@ -19,7 +20,7 @@ ROWS250
 | rails only | 4.01 |
 | **gateways** | 3.57, 3.35, 3.41 |
 | gateways, with more in flight from the start | 3.96, 3.45 |
-ROWS1E5
+| and credit on the entries, when 4922cfc took 4.30 and 5.25 | 3.99, 3.87 |
 | the aim | 2 |
 
 ```sh
@@ -43,7 +44,6 @@ records on as they are.
 ## Relays stay, barely
 
 We expected gateways to make the square needless. On 64 hosts it saves 9% more, in one job each, which is within the noise. But a pair's one message is still 999 for a host among 1,000, where the square sends 62.
-RELAYS256
 Relays used to run on every rail, and to merge what they passed on. They now share the gateways' forwarder, which is less code.
 
 ## Credit on the entries
@@ -59,6 +59,16 @@ They saved 0.3 ms of 5 in the simulator, and only below 25 hosts. With two ways 
 
 Of the 260 ms at 1e5 writes, 35 are the plan's way up and down the tree, 115 the mean host's exchange, and 80 the wait for the slowest host and the vote. The floor is 77, so the aim of 154 needs a shorter chain as well as
 fewer packets. Eight ranks share two cores there, and each hop waits for one.
+
+On 256 machines the gains are smaller or gone. One job each, at ca669bd and 4922cfc; the mean rank's ms:
+
+| | whole step | waiting for the plan | exchange | slowest host and vote |
+|---|--:|--:|--:|--:|
+| storm, 1,000 writes | 292, 369 | 55, 50 | 83, 135 | 125, 136 |
+| storm, 4e5 | 1,279, 1,285 | 133, 105 | 773, 930 | 372, 190 |
+| halo, 4e5 | 247, 228 | 111, 77 | 24, 30 | 113, 84 |
+
+Halo's waits grew. We suspect the [longer spinning](chain-of-waits.md), which on two cores takes turns from ranks that still have writes to read, but did not test that.
 
 Blocks' copies still go rank to partner: 4 frames a rank, whatever was written.
 
