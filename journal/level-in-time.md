@@ -15,9 +15,12 @@ Times the floor in `bench/model`, in steps after the first. Other jobs kept the 
 | the same in 30 phases | | | 1.68 | |
 | 8 phases, mixed, in four laps each | | | 1.65 | |
 | **level each phase, mixed** (a444ab2) * | 1.13 | 1.17 | 1.54 | 1.46, 1.51, 1.41 |
+| ca669bd, three runs on a slower machine, without AVX-512 | **1.49**, **1.24**; **1.25**, **1.18**; **1.23**, **1.22** | | **1.94**; **1.91**; **2.00** | **1.77**; **1.76**; **1.77** |
 | the aim | 1.12 | 1.15 | 1.3 | 1.4 |
 
-The last row's storm and wide-shore were run just before the final treatment of noise. **No aim is met yet**, and zipf is far off.
+a444ab2's storm and wide-shore were run just before the final treatment of noise. **No aim is met yet**, and zipf is far off.
+
+ca669bd's row can't be compared with the others: no older build ran beside it, and its machine's cores were three quarters busy over whole runs. Storm's first steps took 1.47, 1.44 and 1.46 floors there, against an aim of 1.25.
 
 ## The problem
 

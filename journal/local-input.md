@@ -54,6 +54,7 @@ where splitting a batch by tile is nearly free. Without, that took 1.8 ns on uns
 
 Pages now wait only if their source has sent its last list, and they belong to its last lot. An earlier lot can't wait: the next may go back to an older sweep.
 With that alone, calm took 252, 227 and 222 ms against 4922cfc's 229, 225 and 213. In the final races, some commits later, it was 8 to 28% behind, and we have not found why.
+At 37281cd it was 7 to 11% behind, and stencil 0 to 8%. On a busy machine, builds of 26f961d, b56f810 and 37281cd could not be told apart, so no commit has been blamed.
 
 ## What did not help
 
