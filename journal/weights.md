@@ -74,9 +74,13 @@ The slow host's weight was 0.05 from the third warm-up on, but was back at 1 in 
   was too short to measure, and weights that can't be checked are dropped. The simulator has no such rounds. Now a round under a quarter of the usual entries neither uses nor teaches the weights.
 - **Expecting a recovered host to end early.** Credit keeps it in step with the others, so its delay may be zero at any weight. Hence the drift.
 - **Telling a spared host from a recovered one by thresholds.** That took most of the 13 constants: for links that only waited for a slow one, links that were never full, and windows that had room.
+- **Taking the excess that a weight makes for noise.** A rank sheds only if it is 2.5 deviations over its share, and of a spared host's 16 ranks one often looked lower, and kept everything.
+  A test on 8 such hosts showed it when a weight fell by chance: a merger skew of 1.28. With weights forced to 0.75, 0.73 and 0.70, the worst step had 1.26, 1.29 and 1.34.
+  What a rank is spared now comes off that margin, and the three give 1.11, 1.11 and 1.12.
 
 ## What is left
 
+- At the least weight, 0.05, one step of three in that test had a merger skew of 1.93: a rank kept a tenth of a full share, where a twentieth was due. At 0.1 the worst was 1.14.
 - Weights fall by chance. With four ranks on a core, equal hosts end up to half a round apart, and one run of two had weights, on up to three hosts and down to 0.27. It showed no cost.
   The simulator's tests used to forbid that, and now bound it: less than one host's share in all.
 - A host whose copies go to a slow link is spared too, by up to a half.

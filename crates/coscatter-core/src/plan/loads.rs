@@ -36,6 +36,8 @@ pub(super) struct Load {
     pub entries: f64,
     /// What it would have if all were even, by their weights.
     pub share: f64,
+    /// How much less that is than a full share.
+    pub spared: f64,
     pub deviation: f64,
 }
 
@@ -46,9 +48,10 @@ impl Load {
             && excess > margin.entries.max(margin.deviations * self.deviation)
     }
 
-    /// Whether the excess is real, and large enough to move.
+    /// Whether the excess is real, and large enough to move. The part that a weight makes is known, and no noise.
     pub fn is_heavy(&self) -> bool {
-        self.exceeds(WORTH_MOVING)
+        let deviation = (self.deviation - self.spared / WORTH_MOVING.deviations).max(0.0);
+        Load { deviation, ..*self }.exceeds(WORTH_MOVING)
     }
 
     /// What it has beyond its share, if it is heavy.
@@ -85,7 +88,7 @@ impl<'a> Loads<'a> {
             let share = remote_total * (ranks.len() as f64 / size).max(1.0 / members.len() as f64);
             let ranges = ranks.chunk_by(|a, b| a.0 + 1 == b.0).count();
             let entries = ranks.iter().map(|rank| remote[rank.index()]).sum();
-            Load { entries, share, deviation: noise.variance(share, ranges).sqrt() }
+            Load { entries, share, spared: 0.0, deviation: noise.variance(share, ranges).sqrt() }
         };
         let links: Vec<Load> = members.iter().map(link).collect();
 
@@ -101,6 +104,7 @@ impl<'a> Loads<'a> {
         let rank = |rank: Rank| Load {
             entries: written[rank.index()] + surplus[rank.index()],
             share: full_share * weight(rank),
+            spared: full_share * (1.0 - weight(rank)),
             deviation: variance.sqrt(),
         };
         let ranks: Vec<Load> = topology.ranks().map(rank).collect();

@@ -124,6 +124,30 @@ fn no_rank_merges_much_more_than_its_weight_even_where_nothing_is_hot() {
 }
 
 #[test]
+fn every_rank_of_a_large_spared_host_sheds_though_its_load_may_look_low() {
+    let job = Job::new(8, 16, 100_000);
+    for seed in 1..8 {
+        let written = job.write(storm, seed);
+        for percent in (60..90).step_by(2) {
+            let weights = Weights([(SLOW, percent)].into());
+            let plan = Plan::new(
+                &terms(Policy::Adaptive),
+                (&written.summary, weights.clone()),
+                (&job.layout, job.sweep_cells()),
+                &job.topology,
+            );
+            let merged = written.counts_under(&plan).ranks;
+            let weight = |rank| weights.of(job.topology.host(rank));
+            let full_share = merged.iter().sum::<f64>() / job.topology.ranks().map(weight).sum::<f64>();
+            for &rank in job.topology.members(SLOW) {
+                let skew = merged[rank.index()] / (full_share * weight(rank));
+                assert!(skew <= 1.25, "rank {rank} merges {skew} times its share at {percent}%, seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_job_whose_rounds_have_shrunk_for_good_is_weighed_again() {
     let (mut balancer, late) = (started(), |host| finish(if host == SLOW { 2.0 } else { 1.0 }, 1.0));
     assert_eq!([0; 3].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 0.05]);
