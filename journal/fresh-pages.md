@@ -38,5 +38,5 @@ every neighbour's pool, and a skewed job reached five of seven in spite of the t
 - **High-water marks.** A merger that runs ahead of a slow host for the first time opens tables for its whole band: 7,000 pages at once, in any round.
   Rings take a fault for each page of their first lap.
 - **malloc trims** the vectors that a round makes afresh, and a buffer of one size can displace one of another. On a crowded machine that came to 5 to 190 pages a round, in bursts.
-  So the test holds the median, and the upper quartile of the pages that replace others.
+  So the test holds the median, and the upper quartile of the pages that replace others. Under load it can still fail: at ceae9f8, one stored job had 11 such pages against a limit of 8. That is **not cured**.
 - **Rounds of different layouts in turn** still drop each other's tables and spare block. `coscatter bench` makes such rounds, so its `page_faults` shows that cost.

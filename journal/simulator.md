@@ -221,3 +221,5 @@ None gave a wrong answer or lost a commit. [bugs-found](bugs-found.md) has each.
 | feud 90002387 | a panic in `raft` | cured in 1e7b3e4 |
 | storm 90094083 | a newer process was stopped | the check was wrong, and is replaced in 90e6aa7 |
 | aftershock 90083723 | promise 12: rounds did not fail in time | **not cured**; a [known violation](../docs/guarantees.md) |
+
+At ceae9f8, 15,324 new seeds from 95000000 passed, with 59,272 faults and 572,153 commits: 300 to 3,000 of each of the nine scenarios, 100 of `--many-hosts` and 24 of `--beyond-budget`; so did 19 jobs of the chaos test, with 1,122 faults.
