@@ -191,7 +191,7 @@ The window is a fixed amount and 70 ms of the delivery rate, so the rate settles
 A rank now sizes its window by the rate at which it *receives*, if that is higher: its peers have shown what the link carries. This also overturns [a guess of ours](full-links.md#wrong-guesses): a window that is full for late acknowledgements *can* be cured.
 
 **A slow host also merged whatever came, at the cost of its own sending.** Among many hosts a merger now runs ahead of its oldest sweep only when its source and aggregator have nothing to do.
-Its senders have 254 others to serve meanwhile. With six hosts in the simulator, the rule made a sound host finish late, so it holds only beyond 64.
+Its senders have 254 others to serve meanwhile. With six hosts in the simulator, a test of weights failed under the rule: a weight fell a step early. So it holds only beyond 64.
 
 ![At 5bacaa3](../docs/plots/256-after.svg)
 
@@ -203,6 +203,9 @@ Its senders have 254 others to serve meanwhile. With six hosts in the simulator,
 - A job's first step has no weights, and opens 260,000 connections in its first 5 s.
 - A step without faults still has 60 to 120 resends and as many detours, where it had thousands.
 - Short rounds [gained little](thin-traffic.md#what-is-left). The refusal after a power loss came after 2.4 s, where the aim is 2.
+- **The three changes may cost the scale model something.** With them, one run on a busy machine took (1.39) 1.25, 1.34, with 8 passes and hundreds of resends. Before them it took (1.26) 1.13 there,
+  and (1.46) 1.25, 1.22 on a quiet machine with slower cores. They were not raced on the model, nor run on 64 machines, and none has a test of its own.
+- A request for 1,000 hosts was not met. There credit will be 57 kB a host even with the pool's quarter, so packets are the first thing to count.
 - Each job ran once, so the spread between runs is unknown.
 
 ## Every step of the first five runs
