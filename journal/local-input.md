@@ -1,6 +1,6 @@
 # Input that stays at home, and adding out of turn
 
-**Decision.** Local input has no short cut: one was built, and did not win by more than the noise. A merger adds a later sweep before its
+**Decision.** Local input has no short cut: one was built, and did not win by more than the noise. It is in f696cf4, carried over from the older code on which it was timed. A merger adds a later sweep before its
 turn only if a source or a slow link is waiting for that. A pass that should be the only one takes no checksum.
 
 **All three bars are missed.** Times as fast as the best of five MPI programs (of mpi-local alone on the meshes), bare, in three runs:

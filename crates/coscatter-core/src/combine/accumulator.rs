@@ -97,11 +97,6 @@ impl Accumulator {
         with_table!(&mut self.table, table => parts.into_iter().try_for_each(|part| table.add(part)))
     }
 
-    /// Adds a word for each position, in any order. Positions are taken modulo [`slots`](Self::slots).
-    pub fn add_columns(&mut self, positions: &[u64], words: &[u64]) -> Result<(), NoMemory> {
-        with_table!(&mut self.table, table => table.add((positions, words)))
-    }
-
     /// Replaces `run` with the lowest touched slots, and clears them. Returns whether nothing is left.
     ///
     /// The entries are merged but not rounded: adding them elsewhere preserves the exact sum. There are
@@ -110,15 +105,6 @@ impl Accumulator {
     pub fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
         run.clear_words();
         with_table!(&mut self.table, table => table.drain(max_entries, run))
-    }
-
-    /// A quicker start to a [`drain`](Self::drain) of a full table, for a caller that needs no order. Says how many slots it cleared.
-    ///
-    /// It begins with the slot of position `first`, and gives each slot two places in the columns. An unused one has the position
-    /// `u64::MAX`. Call it for all slots in order, with nothing in between. Once it gives 0, the rest must be drained.
-    #[inline(always)]
-    pub fn spill(&mut self, first: u64, positions: &mut [u64], words: &mut [u64]) -> usize {
-        if let AnyTable::Exact(table) = &mut self.table { table.spill(first, positions, words) } else { 0 }
     }
 
     /// Replaces `run` with the final words of the touched slots, and clears them. The run has no extras.

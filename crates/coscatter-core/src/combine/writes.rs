@@ -10,9 +10,6 @@ pub(super) type Write = (usize, u64);
 const INPUT_AHEAD: usize = 192;
 
 pub(super) trait Writes: Copy {
-    /// Whether they come straight from the caller, to a table that has had the cache to itself.
-    const FIND_TABLE_CACHED: bool = false;
-
     fn len(self) -> usize;
     fn split_at(self, count: usize) -> (Self, Self);
     fn get(self, at: usize) -> Write;
@@ -86,10 +83,8 @@ impl Writes for &[Entry] {
     }
 }
 
-/// A column of slots and one of words. What one has beyond the other's length is ignored.
-impl<S: Copy + Into<u64>> Writes for (&[S], &[u64]) {
-    const FIND_TABLE_CACHED: bool = size_of::<S>() == 8;
-
+/// A run's slots and words. What one has beyond the other's length is ignored.
+impl Writes for (&[u32], &[u64]) {
     #[inline(always)]
     fn len(self) -> usize {
         self.0.len().min(self.1.len())
@@ -97,22 +92,21 @@ impl<S: Copy + Into<u64>> Writes for (&[S], &[u64]) {
 
     #[inline(always)]
     fn split_at(self, count: usize) -> (Self, Self) {
-        // With equal lengths, a loop keeps one count.
-        let (slots, words) = (self.0[..self.len()].split_at(count), self.1[..self.len()].split_at(count));
+        let (slots, words) = (self.0.split_at(count), self.1.split_at(count));
         ((slots.0, words.0), (slots.1, words.1))
     }
 
     #[inline(always)]
     fn get(self, at: usize) -> Write {
-        (self.0[at].into() as usize, self.1[at])
+        (self.0[at] as usize, self.1[at])
     }
 
-    /// Columns have just been decoded or converted, and are in the cache.
+    /// A run has just been decoded, and is in the cache.
     #[inline(always)]
     fn fetch(self, _: usize) {}
 
     fn append_to(self, list: &mut Vec<Entry>) {
-        list.extend(self.0.iter().zip(self.1).map(|(&slot, &word)| Entry { slot: slot.into() as u16, word }));
+        list.extend(self.0.iter().zip(self.1).map(|(&slot, &word)| Entry { slot: slot as u16, word }));
     }
 }
 

@@ -3,7 +3,7 @@
 //! Most are a plain pair, and leave in bulk. One with limbs or leftovers is first gathered in a `Wide`.
 
 use super::pair::{Pair, two_sum};
-use super::{ExactSum, SLOTS_A_LISTED_ENTRY, Stage};
+use super::{ExactSum, Stage};
 use crate::combine::element::Element;
 use crate::combine::run::Run;
 use crate::combine::touched::ones;
@@ -60,30 +60,6 @@ impl ExactSum {
             self.reset();
         }
         empty
-    }
-
-    /// See [`Accumulator::spill`](crate::combine::Accumulator::spill). At the end the leftovers are a list of writes like any.
-    #[inline(always)]
-    pub fn spill(&mut self, first: u64, positions: &mut [u64], words: &mut [u64]) -> usize {
-        let slots = self.pairs.len();
-        if self.stage != (Stage::Pairs { marked: false }) || self.list.len() > slots / SLOTS_A_LISTED_ENTRY {
-            return 0;
-        }
-        let at = first as usize % slots;
-        let count = (words.len() / 2).min(slots - at);
-        let (pairs, positions, words) =
-            (&mut self.pairs[at..at + count], positions.split_at_mut(count), words.split_at_mut(count));
-        let (highs, lows) = (positions.0.iter_mut().zip(words.0), positions.1.iter_mut().zip(words.1));
-        for (nth, ((pair, high), low)) in pairs.iter().zip(highs).zip(lows).enumerate() {
-            let position_if = |is_there: bool| if is_there { first + nth as u64 } else { u64::MAX };
-            (*high.0, *high.1) = (position_if(pair.is_touched()), pair.high.to_bits());
-            (*low.0, *low.1) = (position_if(pair.minus_low != 0.0), (-pair.minus_low).to_bits());
-        }
-        pairs.fill(Pair::default());
-        if at + count == slots {
-            self.stage = Stage::Listed;
-        }
-        count
     }
 
     /// Moves a batch of the run's next sums into it, up to the first that is not a plain pair.

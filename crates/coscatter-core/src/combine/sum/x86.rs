@@ -16,11 +16,11 @@ const TABLE_AHEAD: usize = 40;
 
 /// Adds the writes four at a time, and returns how many it added.
 #[target_feature(enable = "avx2,bmi1,bmi2")]
-pub(super) fn add_fours<W: Writes>(pairs: &mut [Pair], all: W, leftover: &mut dyn FnMut(Entry)) -> usize {
+pub(super) fn add_fours(pairs: &mut [Pair], all: impl Writes, leftover: &mut dyn FnMut(Entry)) -> usize {
     // A copy that no other function sees, so that it stays in registers.
     let (mask, mut writes) = (slot_mask(pairs), all.split_at(0).1);
     while let Some(four) = writes.take::<4>() {
-        if !W::FIND_TABLE_CACHED && writes.len() >= TABLE_AHEAD + 4 {
+        if writes.len() >= TABLE_AHEAD + 4 {
             (TABLE_AHEAD..TABLE_AHEAD + 4).for_each(|at| prefetch(pairs.as_ptr(), writes.get(at).0 & mask));
         }
         let [a, b, c, d] = four.map(|(slot, _)| slot & mask);

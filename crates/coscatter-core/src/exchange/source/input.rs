@@ -2,7 +2,7 @@
 //!
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
-use crate::combine::{Accumulator, Element, Run};
+use crate::combine::Element;
 use crate::model::cpu::{self, Simd};
 use crate::model::{BadInput, Cells, Values, Writes};
 use crate::plan::{Exponents, Sampler, Tiling};
@@ -65,63 +65,6 @@ impl Batch {
 
     pub fn is_empty(&self) -> bool {
         self.left.is_empty()
-    }
-
-    pub fn len(&self) -> usize {
-        self.left.len()
-    }
-
-    /// The position of the last entry.
-    pub fn last(&self) -> Option<u64> {
-        self.positions[self.left.clone()].last().copied()
-    }
-
-    /// How many entries lie in `window`.
-    #[inline(always)]
-    pub fn count(&self, window: &Range<u64>) -> usize {
-        self.positions[self.left.clone()].iter().filter(|&&position| holds(window, position)).count()
-    }
-
-    /// Removes the `count` entries that lie in `window`, and gives their positions and words. `part` is scratch space.
-    #[inline(always)]
-    pub fn split_off<'a>(
-        &'a mut self,
-        simd: Simd,
-        (window, count): (&Range<u64>, usize),
-        part: &'a mut Batch,
-    ) -> (&'a [u64], &'a [u64]) {
-        if count == self.len() {
-            let all = std::mem::take(&mut self.left);
-            return (&self.positions[all.clone()], &self.words[all]);
-        }
-        self.split(simd, &(window.end..window.start), Some(part));
-        (&part.positions[..count], &part.words[..count])
-    }
-
-    /// Replaces the batch with some of the sums in `table`, whose tile has been emptied up to `rest`. True if those were its last.
-    #[inline(always)]
-    pub fn drain(
-        &mut self,
-        simd: Simd,
-        table: &mut Accumulator,
-        rest: &mut Range<u64>,
-        run: &mut Run,
-    ) -> bool {
-        let spilled = table.spill(rest.start, &mut self.positions, &mut self.words[..MOST_COMPONENTS]);
-        self.left = 0..2 * spilled;
-        if spilled > 0 {
-            self.retain(simd, rest);
-            rest.start += spilled as u64;
-            return false;
-        }
-        let (start, is_empty) = (rest.end - table.slots() as u64, table.drain(MOST_COMPONENTS, run));
-        for (slots, words) in [(&run.slots, &run.words), (&run.extra_slots, &run.extra_words)] {
-            let positions = self.positions[self.left.end..].iter_mut();
-            positions.zip(slots).for_each(|(position, &slot)| *position = start + u64::from(slot));
-            self.words[self.left.end..][..words.len()].copy_from_slice(words);
-            self.left.end += words.len();
-        }
-        is_empty
     }
 
     /// Offers the positions and words to `take`, which says how many it took.
@@ -189,26 +132,16 @@ impl Batch {
     /// Keeps the entries whose positions lie in `window`.
     #[inline(always)]
     pub fn retain(&mut self, simd: Simd, window: &Range<u64>) {
-        self.split(simd, window, None);
-    }
-
-    /// Likewise, and puts the other entries at the front of `others`.
-    #[inline(always)]
-    fn split(&mut self, simd: Simd, window: &Range<u64>, others: Option<&mut Batch>) {
-        let columns = [&mut self.positions[self.left.start..], &mut self.words[self.left.start..]];
-        let others = others.map(|it| [&mut it.positions, &mut it.words]);
+        let (positions, words) = (&mut self.positions[self.left.start..], &mut self.words[self.left.start..]);
         let kept = match simd {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `with_simd` names this set only where the processor has it.
-            Simd::Avx512 => unsafe { compact_with_avx512(columns, others, self.left.len(), window) },
-            _ => compact(columns, others, self.left.len(), window),
+            Simd::Avx512 => unsafe { compact_with_avx512(positions, words, self.left.len(), window) },
+            _ => compact(positions, words, self.left.len(), window),
         };
         self.left.end = self.left.start + kept;
     }
 }
-
-/// Where the positions and the words go that lie outside a window, if anywhere.
-type Others<'a> = Option<[&'a mut [u64; ROOM]; 2]>;
 
 #[inline(always)]
 fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) -> u64) {
@@ -218,28 +151,14 @@ fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) 
     out.iter_mut().zip(&all[first..]).for_each(|(out, &item)| *out = widen(item));
 }
 
-/// Whether `position` lies in `window`. One that ends before it starts wraps around, and so holds all but what lies between.
-#[inline(always)]
-fn holds(window: &Range<u64>, position: u64) -> bool {
-    position.wrapping_sub(window.start) < window.end.wrapping_sub(window.start)
-}
-
 /// Moves those of the first `count` entries that lie in `window` to the front. Which do is a coin toss, so there is no branch.
 #[inline(always)]
-fn compact(
-    [positions, words]: [&mut [u64]; 2],
-    mut others: Others,
-    count: usize,
-    window: &Range<u64>,
-) -> usize {
+fn compact(positions: &mut [u64], words: &mut [u64], count: usize, window: &Range<u64>) -> usize {
     let (positions, words, mut kept) = (&mut positions[..count], &mut words[..count], 0);
     for at in 0..count {
         let position = positions[at];
-        if let Some([other_positions, other_words]) = &mut others {
-            (other_positions[at - kept], other_words[at - kept]) = (position, words[at]);
-        }
         (positions[kept], words[kept]) = (position, words[at]);
-        kept += usize::from(holds(window, position));
+        kept += usize::from(position.wrapping_sub(window.start) < window.end - window.start);
     }
     kept
 }
@@ -247,34 +166,22 @@ fn compact(
 /// [`compact`], eight at a time. The slices must have room for a whole vector at the end.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f,popcnt")]
-fn compact_with_avx512(
-    [positions, words]: [&mut [u64]; 2],
-    mut others: Others,
-    count: usize,
-    window: &Range<u64>,
-) -> usize {
+fn compact_with_avx512(positions: &mut [u64], words: &mut [u64], count: usize, window: &Range<u64>) -> usize {
     use bytemuck::cast;
     use std::arch::x86_64::{
         __m512i, _mm512_cmplt_epu64_mask, _mm512_maskz_compress_epi64, _mm512_sub_epi64,
     };
-    let (start, width, mut kept) =
-        (cast([window.start; 8]), cast([window.end.wrapping_sub(window.start); 8]), 0);
+    let (start, width, mut kept) = (cast([window.start; 8]), cast([window.end - window.start; 8]), 0);
     for at in (0..count).step_by(8) {
         let load =
             |all: &[u64]| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&all[at..at + 8])) };
         let (eight, their_words) = (load(positions), load(words));
         let present = (0xffu32 >> (at + 8).saturating_sub(count)) as u8;
         let keep = _mm512_cmplt_epu64_mask(_mm512_sub_epi64(eight, start), width) & present;
-        let store = |columns: [&mut [u64]; 2], at: usize, mask: u8| {
-            for (all, vector) in columns.into_iter().zip([eight, their_words]) {
-                all[at..at + 8]
-                    .copy_from_slice(&cast::<_, [u64; 8]>(_mm512_maskz_compress_epi64(mask, vector)));
-            }
-        };
-        if let Some([other_positions, other_words]) = &mut others {
-            store([*other_positions, *other_words], at - kept, !keep);
+        for (all, vector) in [(&mut *positions, eight), (&mut *words, their_words)] {
+            all[kept..kept + 8]
+                .copy_from_slice(&cast::<_, [u64; 8]>(_mm512_maskz_compress_epi64(keep, vector)));
         }
-        store([positions, words], kept, keep);
         kept += keep.count_ones() as usize;
     }
     kept

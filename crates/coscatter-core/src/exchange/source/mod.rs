@@ -6,7 +6,6 @@
 //! Invariant: every entry that is handed over for another host has been counted, under the same routes.
 
 mod buckets;
-mod combiner;
 mod early;
 mod input;
 mod lender;
@@ -31,7 +30,6 @@ use super::trouble::Trouble;
 use crate::model::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
-use combiner::Combiner;
 use early::Neighbourhood;
 use input::Observer;
 use lender::Lender;
@@ -57,7 +55,6 @@ pub(crate) struct Findings {
 #[derive(Default)]
 pub(super) struct Kept {
     buffers: Vec<Buffer>,
-    combiner: Combiner,
     claims: Claims,
     cutter: Cutter,
     neighbourhood: Neighbourhood,
@@ -98,14 +95,13 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, Kept { buffers, combiner, claims, cutter, neighbourhood }): (Arc<Region>, &mut Kept),
+        (region, Kept { buffers, claims, cutter, neighbourhood }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let values = input.writes().values.shape().1;
         let is_early = may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
-        let (passes, page_entries) =
-            Passes::new(context, values, Pool::capacity(pool_bytes), (buffers, std::mem::take(combiner)));
+        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(pool_bytes), buffers);
         let observer = Observer {
             // A rank that may need no plan samples only once it knows that it does.
             sampler: if is_early { None } else { sampler(context, round, &*input) },
@@ -342,12 +338,11 @@ impl Source {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pool.bytes() + self.passes.bytes()
+        self.pool.bytes()
     }
 
     pub fn end(self, kept: &mut Kept) {
-        (kept.buffers, kept.combiner) = self.passes.end();
-        kept.neighbourhood = self.neighbourhood;
+        (kept.buffers, kept.neighbourhood) = (self.passes.into_buffers(), self.neighbourhood);
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

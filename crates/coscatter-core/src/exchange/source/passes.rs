@@ -7,14 +7,12 @@
 //! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
 //! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
 
-use super::combiner::Combiner;
 use super::input::{Batch, Checksum, Observer};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::Refiner;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
-use crate::exchange::trouble::Trouble;
 use crate::model::cpu::{Simd, with_simd};
 use crate::model::{BadInput, Stats, Writes};
 use std::ops::Range;
@@ -49,10 +47,6 @@ struct Pass {
     /// The writes that have been read, and the entries that have been put since pages were last given up.
     read: usize,
     held: usize,
-    /// The entries that it has given up, less those that came from the combiner.
-    done: isize,
-    /// The writes that the combiner has taken since the window last changed. So the two add up to no more than the window has.
-    combined: usize,
     /// Whether its last quantum ran out of pages.
     is_stalled: bool,
     /// Whether it is giving up its pages, and whether those are its last.
@@ -63,7 +57,6 @@ struct Pass {
 }
 
 pub(super) struct Passes {
-    combiner: Combiner,
     radix: Radix,
     refiner: Refiner,
     /// The most spans in a lot of coarse partitions.
@@ -72,7 +65,7 @@ pub(super) struct Passes {
     /// The most entries that a pass should expect, and the most sweeps that it can take.
     capacity: usize,
     widest: u32,
-    /// At most so many values are left for later passes, of so many.
+    /// The entries that no pass has given up yet, of so many.
     left: usize,
     values: usize,
     pass: Option<Pass>,
@@ -88,7 +81,7 @@ impl Passes {
         context: &Context,
         values: usize,
         pool_entries: usize,
-        (buffers, mut combiner): (&mut Vec<Buffer>, Combiner),
+        buffers: &mut Vec<Buffer>,
     ) -> (Passes, usize) {
         let (tiling, table_bytes) = (&context.routes.tiling, context.settings.terms.partition_bytes());
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
@@ -108,17 +101,12 @@ impl Passes {
             (capacity, page_entries) = (capacity / 2, page_entries.min(most_spans / 2));
         }
         let sweep_partitions = sweep_partitions.min(tiling.tiles_a_sweep());
-        let buffer_bytes = buffers.len().max(widest as usize * sweep_partitions as usize) * PARTITION_BYTES;
         let radix = Radix::new(std::mem::take(buffers), tiling, sweep_partitions, values > CACHED_VALUES);
-        // The combiner has what the buffers leave of their share, if the refiner needs none. Cached pages cost less than it does.
-        let combines = values > CACHED_VALUES && !radix.is_coarse();
-        combiner.prepare(context, if combines { table_bytes.saturating_sub(buffer_bytes) } else { 0 });
         let share = (values as u64 / (u64::from(sweeps) * sweep_partitions))
             .min(pool_entries as u64 / (u64::from(widest) * sweep_partitions) * 2);
         let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
         let (batch, pass, left) = (Batch::new(), None, values);
         let passes = Passes {
-            combiner,
             radix,
             refiner: Refiner::default(),
             most_spans,
@@ -154,8 +142,6 @@ impl Passes {
             streams: is_long && self.count > 1,
             read: 0,
             held: 0,
-            done: 0,
-            combined: 0,
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
@@ -169,7 +155,7 @@ impl Passes {
         (context, link_is_fast): (&Context, bool),
         (writes, observer): (&Writes, Option<&mut Observer>),
         (pool, stats): (&mut Pool, &mut Stats),
-    ) -> Result<(bool, Option<Staged>), Trouble> {
+    ) -> Result<(bool, Option<Staged>), BadInput> {
         let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
         pool.set_awaited(overlaps);
         if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
@@ -193,7 +179,7 @@ impl Passes {
         }
         let has_read_all = has_room? && pass.read == writes.cells.count();
         if has_read_all && pass.checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
-            return Err(BadInput::Changed.into());
+            return Err(BadInput::Changed);
         }
         pass.has_ended = has_read_all && self.radix.close(pool);
         // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
@@ -223,7 +209,7 @@ impl Passes {
         (writes, mut observer): (&Writes, Option<&mut Observer>),
         pool: &mut Pool,
         pass: &mut Pass,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<bool, BadInput> {
         let tiling = &context.routes.tiling;
         let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
         let components = tiling.layout().components() as usize;
@@ -237,19 +223,8 @@ impl Passes {
                     taken
                 },
             );
-            if !self.batch.is_empty() {
-                return Ok(false);
-            } else if let Some(count) =
-                self.combiner.give(simd, &mut self.batch, pass.read == writes.cells.count())
-            {
-                pass.done -= count as isize;
-                // The window may have been narrowed since the table was opened.
-                if self.batch.last().is_some_and(|position| position >= window.end) {
-                    self.batch.retain(simd, &window);
-                }
-                continue;
-            } else if pass.read >= end {
-                return Ok(true);
+            if !self.batch.is_empty() || pass.read >= end {
+                return Ok(self.batch.is_empty());
             }
             pass.read += self.batch.read((writes, pass.read), tiling, observer.as_deref_mut())?;
             if let Some(checksum) = &mut pass.checksum {
@@ -258,7 +233,6 @@ impl Passes {
             if !takes_all {
                 self.batch.retain(simd, &window);
             }
-            pass.combined += self.combiner.take((context, simd), &mut self.batch)?;
         }
     }
 
@@ -294,7 +268,6 @@ impl Passes {
         }
         self.radix.truncate(window.end);
         self.batch.retain(Simd::Plain, &window);
-        pass.combined = 0;
     }
 
     /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
@@ -305,26 +278,19 @@ impl Passes {
             true if pool.lent_extents() > self.most_spans => return None,
             true => self.refiner.take(tiling, (&mut self.radix, pool), self.most_spans),
         };
-        pass.done += spans.iter().map(|span| span.extent.len as isize).sum::<isize>();
+        // A changed input can make a streaming pass find more than there is, before its checksum shows that.
+        self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());
         let next = self.radix.first_filled().map(|(positions, _)| tiling.sweep(positions.start));
         pass.is_emptying = next.is_some();
         if pass.has_ended {
-            if next.is_none() {
-                self.left = self.left.saturating_sub(pass.combined.saturating_add_signed(pass.done));
-            }
             self.until = next.unwrap_or(if self.left == 0 { context.sweeps() } else { pass.window.end });
             self.pass.take_if(|pass| !pass.is_emptying);
         }
         Some(Staged { spans, until: self.until })
     }
 
-    /// The memory of the combiner's tables.
-    pub fn bytes(&self) -> usize {
-        self.combiner.bytes()
-    }
-
-    /// The write-combining buffers and the combiner, for the next round.
-    pub fn end(self) -> (Vec<Buffer>, Combiner) {
-        (self.radix.buffers, self.combiner)
+    /// The write-combining buffers, for the next round.
+    pub fn into_buffers(self) -> Vec<Buffer> {
+        self.radix.buffers
     }
 }

@@ -3,7 +3,6 @@
 mod harness;
 mod hostile;
 mod lagging;
-mod local;
 mod passes;
 mod views;
 
