@@ -102,22 +102,29 @@ fn small_rounds_between_long_ones_neither_use_the_weights_nor_lose_them() {
     assert_eq!(unmeasured(&mut balancer, ENTRIES), 1.0, "weights that can't be checked are dropped");
 }
 
+/// What each rank merges under the plan for these weights, in full shares.
+fn shares_merged(job: &Job, written: &super::jobs::Written, weights: &Weights) -> Vec<f64> {
+    let plan = Plan::new(
+        &terms(Policy::Adaptive),
+        (&written.summary, weights.clone()),
+        (&job.layout, job.sweep_cells()),
+        &job.topology,
+    );
+    let merged = written.counts_under(&plan).ranks;
+    let shares: f64 = job.topology.ranks().map(|rank| weights.of(job.topology.host(rank))).sum();
+    let full_share = merged.iter().sum::<f64>() / shares;
+    merged.iter().map(|entries| entries / full_share).collect()
+}
+
 #[test]
 fn no_rank_merges_much_more_than_its_weight_even_where_nothing_is_hot() {
     let job = Job::new(HOSTS, 2, 100_000);
     for (workload, percent) in [(calm as super::jobs::Workload, 50), (calm, 5), (storm, 30)] {
         let (written, weights) = (job.write(workload, 1), Weights([(SLOW, percent)].into()));
-        let plan = Plan::new(
-            &terms(Policy::Adaptive),
-            (&written.summary, weights.clone()),
-            (&job.layout, job.sweep_cells()),
-            &job.topology,
-        );
-        let merged = written.counts_under(&plan).ranks;
+        let shares = shares_merged(&job, &written, &weights);
         let weight = |rank| weights.of(job.topology.host(rank));
-        let full_share = merged.iter().sum::<f64>() / job.topology.ranks().map(weight).sum::<f64>();
         for rank in job.topology.ranks() {
-            let part = merged[rank.index()] / full_share;
+            let part = shares[rank.index()];
             assert!(part < weight(rank) + 0.25, "rank {rank} merges {part} shares at {percent}%");
         }
     }
@@ -130,17 +137,10 @@ fn every_rank_of_a_large_spared_host_sheds_though_its_load_may_look_low() {
         let written = job.write(storm, seed);
         for percent in (60..90).step_by(2) {
             let weights = Weights([(SLOW, percent)].into());
-            let plan = Plan::new(
-                &terms(Policy::Adaptive),
-                (&written.summary, weights.clone()),
-                (&job.layout, job.sweep_cells()),
-                &job.topology,
-            );
-            let merged = written.counts_under(&plan).ranks;
+            let shares = shares_merged(&job, &written, &weights);
             let weight = |rank| weights.of(job.topology.host(rank));
-            let full_share = merged.iter().sum::<f64>() / job.topology.ranks().map(weight).sum::<f64>();
             for &rank in job.topology.members(SLOW) {
-                let skew = merged[rank.index()] / (full_share * weight(rank));
+                let skew = shares[rank.index()] / weight(rank);
                 assert!(skew <= 1.25, "rank {rank} merges {skew} times its share at {percent}%, seed {seed}");
             }
         }
