@@ -2,8 +2,7 @@
 
 use crate::agenda::{Due, Pid, ms};
 use crate::disk::Fate;
-use crate::job::{Exit, Job};
-use crate::nemesis::restart;
+use crate::job::{Exit, Job, restart};
 use crate::scenario::{Habits, Weather};
 use anyhow::{Result, bail, ensure};
 use coscatter_core::model::{Rank, Stop, Time};

@@ -2,8 +2,13 @@
 
 mod notices;
 mod pools;
+mod restart;
 mod store;
+mod traffic;
 mod turn;
+
+pub use restart::restart;
+pub use traffic::{Purpose, Traffic};
 
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::caller::{Caller, Surroundings};
@@ -11,7 +16,6 @@ use crate::disk::Disk;
 use crate::judge::Judge;
 use crate::mangle::Forger;
 use crate::net::{Cards, Life, Net, seed_address};
-use crate::scale::counts::Traffic;
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
 use coscatter_core::Node;

@@ -1,12 +1,11 @@
 //! Deaths in the middle of the founding that a restart sets off (promise 12).
 
 use super::bounds::{DEATH_BOUND, ELECTION_BOUND, SILENCE_BOUND};
-use super::faults::restart;
 use super::victims::{leader, victims};
 use super::{Kind, Nemesis, Step};
 use crate::agenda::{Draw, Due, Pid, ms};
 use crate::disk::Fate;
-use crate::job::{Cue, Job};
+use crate::job::{Cue, Job, restart};
 use anyhow::{Result, ensure};
 use coscatter_core::model::{Rank, Round};
 

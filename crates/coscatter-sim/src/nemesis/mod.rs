@@ -6,11 +6,9 @@ mod faults;
 mod partition;
 mod victims;
 
-pub use faults::restart;
-
 use crate::agenda::{Draw, Due, Pid, ms};
 use crate::disk::{Disk, Fate, Health};
-use crate::job::{Cue, Job};
+use crate::job::{Cue, Job, restart};
 use crate::mangle::Forger;
 use crate::net::Cut;
 use crate::scenario::{Inputs, Weather};

@@ -4,8 +4,7 @@ pub mod counts;
 
 use crate::agenda::{Due, ms, us};
 use crate::disk::{Disk, Fate};
-use crate::job::{Cue, Job};
-use crate::nemesis::restart;
+use crate::job::{Cue, Job, restart};
 use crate::net::Cut;
 use crate::scenario::{Habits, Hardware, Inputs, Scenario, Weather};
 use crate::workload::Shape;
