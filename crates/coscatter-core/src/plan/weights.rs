@@ -1,11 +1,12 @@
 //! Weighted load balancing by an integral controller: a host that finishes late is given less to merge in the next round.
 //!
 //! Each rank's [`Finish`] goes up the tree with the next round's report. On rank 0 the [`Balancer`] lowers the weight of a
-//! straggler in proportion to its delay, and raises it in the same way while the host is on time. So it need not tell a spared
-//! host from one that has recovered. Slowness alone is no cause: slow cores behind a slower link delay nobody, and what
-//! they shed would load other links.
+//! straggler in proportion to its delay, if that stands out from the noise. A spared host that ends among the first
+//! gets all its work back. Slowness alone is no cause: slow cores behind a slower link delay nobody, and what they shed
+//! would load other links.
 //!
-//! Invariant: a round lowers the weights of at most a quarter of the hosts, rounded up.
+//! Invariants: a weight falls only for a delay that two rounds in a row have shown, and what all hosts shed together is at
+//! most one host's share and the tolerated part of the others'.
 
 use crate::model::{Finish, Host};
 use serde::{Deserialize, Serialize};
@@ -13,18 +14,20 @@ use std::collections::BTreeMap;
 
 /// If a rank with fewer entries than this takes long, it has waited for something else than its core or its link.
 const FEWEST_ENTRIES: u64 = 16 << 10;
+/// About what a host has in flight on a slow link. Its last entries leave that much sooner or later, as its window happens to open.
+const FLIGHT_ENTRIES: f64 = 75e3;
 /// A shorter flow is a few time slices of the scheduler, and says more about luck than about a host.
 const SHORTEST_MEASURED_S: f64 = 0.05;
 /// A round with less than this part of the usual entries is another kind of round, with other stragglers.
 const SMALLEST_WEIGHED: f64 = 0.25;
 /// The set point: a delay of this part of a round is left alone, since the others pay for what a host sheds.
-/// It is also what draws a weight back to 1, for a host that keeps step with the others can't finish early.
+/// It is also what draws a weight back to 1 while its host keeps step with the others.
 const TOLERATED_DELAY: f64 = 0.05;
-/// The change of weight for a delay of a whole round. That is exact if merging is a third of a host's work,
-/// and the weight settles as long as it is under two thirds.
-const GAIN: f64 = 3.0;
+/// The change of weight for a delay of a whole round. That is exact if merging is half of a host's work. It is
+/// mostly less, so the weight settles from above: a host that is spared too much would end early and get all back.
+const GAIN: f64 = 2.0;
 /// Sampling can't see to less than this.
-const LEAST_PERCENT: u8 = 5;
+const LEAST_PERCENT: u8 = 10;
 
 /// How some hosts finished one round.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,13 +46,19 @@ impl Finishes {
         other.0.into_iter().for_each(|(host, finish)| self.0.entry(host).or_default().add(finish));
     }
 
-    /// The controller's error for each host: its delay behind the upper quartile, beyond what is tolerated.
-    /// Against the median, half of a job of unequal machines would shed work.
-    fn errors(&self) -> BTreeMap<Host, f64> {
+    /// Each host's delay behind the upper quartile. Against the median, half of a job of unequal machines would shed work.
+    fn delays(&self) -> BTreeMap<Host, f64> {
         let delays = Finish::delays(&self.0.values().copied().collect::<Vec<_>>());
-        let quartile = *delays.clone().select_nth_unstable_by(3 * (delays.len() - 1) / 4, f64::total_cmp).1;
-        self.0.keys().zip(delays).map(|(&host, delay)| (host, delay - quartile - TOLERATED_DELAY)).collect()
+        let upper = quartile(delays.iter().copied(), 3);
+        self.0.keys().zip(delays).map(|(&host, delay)| (host, delay - upper)).collect()
     }
+}
+
+/// The `nth` quartile of `values`, or 0 of none.
+fn quartile(values: impl Iterator<Item = f64>, nth: usize) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values.get(nth * values.len().saturating_sub(1) / 4).copied().unwrap_or(0.0)
 }
 
 /// How much each host's ranks should merge, beside the others'. Only those with less than a full share are listed.
@@ -68,7 +77,7 @@ impl Weights {
 pub struct Balancer {
     weights: Weights,
     /// Those of the last round that was measured.
-    errors: BTreeMap<Host, f64>,
+    delays: BTreeMap<Host, f64>,
     /// The entries of the largest round that was measured, halved with each that was measured since.
     usual_entries: f64,
     last_entries: f64,
@@ -79,7 +88,7 @@ impl Balancer {
     pub fn weigh(&mut self, finishes: &Finishes, hosts: usize, entries: f64) -> Weights {
         let is_measured = 2 * finishes.0.len() > hosts;
         match (self.weighs(self.last_entries), is_measured) {
-            (true, true) => self.learn(finishes.errors()),
+            (true, true) => self.learn(finishes.delays()),
             // Nothing would tell of a recovery.
             (true, false) => self.weights = Weights::default(),
             (false, _) => {}
@@ -95,16 +104,39 @@ impl Balancer {
         entries >= SMALLEST_WEIGHED * self.usual_entries
     }
 
-    fn learn(&mut self, errors: BTreeMap<Host, f64>) {
-        debug_assert!(errors.values().filter(|&&error| error > 0.0).count() <= errors.len().div_ceil(4));
-        let next = |(&host, &error): (&Host, &f64)| {
+    fn learn(&mut self, delays: BTreeMap<Host, f64>) {
+        let before = std::mem::replace(&mut self.delays, delays);
+        let twice = self.delays.iter().filter_map(|(&host, &delay)| Some((host, delay, *before.get(&host)?)));
+        // Three standard deviations, as the changes between the two rounds show them.
+        let changes = twice.clone().map(|(_, delay, before)| (delay - before).powi(2));
+        let noise = 3.0 * (changes.sum::<f64>() / (2 * self.delays.len()) as f64).sqrt();
+        let luck = noise.max(FLIGHT_ENTRIES * self.delays.len() as f64 / self.last_entries);
+        let early = quartile(self.delays.values().copied(), 1);
+        // Nobody need end before the host that will be last even when it has shed all that it can.
+        let sheddable = |host| self.weights.of(host) - f64::from(LEAST_PERCENT) / 100.0;
+        let set_point =
+            (twice.clone().map(|(host, delay, before)| delay.min(before) - sheddable(host) / GAIN))
+                .fold(TOLERATED_DELAY, f64::max);
+        let next = |(host, delay, before): (Host, f64, f64)| {
+            let is_slow = match self.weights.of(host) < 1.0 {
+                true => delay > early,
+                false => delay.min(before) > TOLERATED_DELAY + luck,
+            };
             // An error counts as far as the round before had it too: a hot spot moves on, and a slow host stays.
-            // Only the drift back to 1 needs no second witness.
-            let before = self.errors.get(&host).unwrap_or(&error);
+            // Only the way back to 1 needs no second witness.
+            let (error, before) = (delay - set_point, before - set_point);
             let lasting = error.min(before.max(0.0)).max(before.min(-TOLERATED_DELAY));
             let percent = (100.0 * (self.weights.of(host) - GAIN * lasting)).round() as u8;
-            (percent < 100).then_some((host, percent.max(LEAST_PERCENT)))
+            (is_slow && percent < 100).then_some((percent.max(LEAST_PERCENT), host))
         };
-        (self.weights, self.errors) = (Weights(errors.iter().filter_map(next).collect()), errors);
+        let mut spared: Vec<(u8, Host)> = twice.filter_map(next).collect();
+        spared.sort();
+        let mut allowance = 100 + (100.0 * TOLERATED_DELAY) as usize * self.delays.len();
+        let granted = spared.into_iter().filter_map(|(percent, host)| {
+            let shed = allowance.min(100 - usize::from(percent));
+            allowance -= shed;
+            (shed > 0).then_some((host, 100 - shed as u8))
+        });
+        self.weights = Weights(granted.collect());
     }
 }

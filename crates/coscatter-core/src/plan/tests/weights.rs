@@ -8,7 +8,7 @@ use std::time::Duration;
 
 const HOSTS: usize = 16;
 const SLOW: Host = Host(5);
-const ENTRIES: f64 = 1e8;
+const ENTRIES: f64 = 1e9;
 
 /// A host whose entries flowed for so many seconds of a round of four, with work for its core in that part of them.
 fn finish(seconds: f64, busy: f64) -> Finish {
@@ -42,9 +42,17 @@ fn after(balancer: &mut Balancer, seconds: f64) -> f64 {
     weights.of(SLOW)
 }
 
+/// The weights after two rounds in which each host finished so.
+fn after_two(finish: impl Fn(Host) -> Finish) -> Weights {
+    let mut balancer = started();
+    assert_eq!(weigh(&mut balancer, &finish, ENTRIES), Weights::default(), "one round proves nothing");
+    weigh(&mut balancer, finish, ENTRIES)
+}
+
 #[test]
 fn a_host_is_spared_by_as_much_as_it_is_late() {
-    assert_eq!([1.04, 1.1, 1.2, 2.0].map(|seconds| after(&mut started(), seconds)), [1.0, 0.85, 0.55, 0.05]);
+    let weight = |seconds| after_two(|host| finish(if host == SLOW { seconds } else { 1.0 }, 1.0)).of(SLOW);
+    assert_eq!([1.04, 1.1, 1.2, 2.0].map(weight), [1.0, 0.9, 0.7, 0.1]);
 }
 
 #[test]
@@ -54,41 +62,65 @@ fn a_weight_settles_where_its_host_is_just_in_time() {
         let seconds = |weight: f64| 1.25 - merging * (1.0 - weight);
         for step in 0..20 {
             weight = after(&mut balancer, seconds(weight));
-            assert!(step < 4 || (seconds(weight) - 1.05).abs() < 0.03, "{weight} in step {step}");
+            assert!(step < 5 || (seconds(weight) - 1.05).abs() < 0.03, "{weight} in step {step}");
         }
     }
 }
 
 #[test]
-fn a_host_that_has_recovered_gets_its_work_back_and_sooner_if_it_ends_early() {
-    for (seconds, weights) in [(1.0, [0.7, 0.85, 1.0]), (0.9, [0.7, 1.0, 1.0])] {
-        let mut balancer = started();
-        assert_eq!(after(&mut balancer, 1.2), 0.55);
-        assert_eq!([seconds; 3].map(|seconds| after(&mut balancer, seconds)), weights);
+fn a_host_that_has_recovered_gets_its_work_back_at_once() {
+    let mut balancer = started();
+    assert_eq!([2.0, 2.0, 0.9].map(|seconds| after(&mut balancer, seconds)), [1.0, 0.1, 1.0]);
+}
+
+#[test]
+fn delays_no_greater_than_the_noise_between_rounds_move_nothing() {
+    let mut balancer = started();
+    for round in 0..6 {
+        let seconds =
+            |host: Host| if host == SLOW { 1.5 } else { 1.0 + 0.3 * f64::from((host.0 + round) % 2) };
+        assert_eq!(weigh(&mut balancer, |host| finish(seconds(host), 1.0), ENTRIES), Weights::default());
     }
+}
+
+#[test]
+fn a_host_is_not_spared_while_another_will_be_later_whatever_it_sheds() {
+    let seconds = |host: Host| [2.0, 1.4].get(host.index()).copied().unwrap_or(1.0);
+    assert_eq!(after_two(|host| finish(seconds(host), 1.0)), Weights([(Host(0), 10)].into()));
+}
+
+#[test]
+fn the_others_take_on_at_most_one_share_and_a_twentieth_of_theirs() {
+    let weights = after_two(|host| finish(if host.0 < 4 { 2.0 } else { 1.0 }, 1.0));
+    assert_eq!(weights.0.values().map(|&percent| 100 - usize::from(percent)).sum::<usize>(), 100 + 5 * HOSTS);
 }
 
 #[test]
 fn a_delay_that_the_round_before_did_not_have_moves_nothing() {
     let mut balancer = started();
-    assert_eq!([1.0, 2.0, 1.0, 2.0, 1.2].map(|it| after(&mut balancer, it)), [1.0, 1.0, 1.0, 1.0, 0.55]);
+    assert_eq!([1.0, 2.0, 1.0, 2.0, 2.0].map(|it| after(&mut balancer, it)), [1.0, 1.0, 1.0, 1.0, 0.1]);
 }
 
 #[test]
-fn a_slow_host_stays_spared_through_one_round_in_which_others_are_later() {
+fn a_slow_host_stays_spared_through_one_round_in_which_it_is_on_time() {
     let mut balancer = started();
-    assert_eq!([2.0, 0.5, 2.0].map(|it| after(&mut balancer, it)), [0.05, 0.2, 0.2]);
+    let weights = [2.0, 2.0, 1.0, 2.0].map(|seconds| {
+        let usual = |host: Host| 0.9 + 0.01 * f64::from(host.0);
+        weigh(&mut balancer, |host| finish(if host == SLOW { seconds } else { usual(host) }, 1.0), ENTRIES)
+            .of(SLOW)
+    });
+    assert_eq!(weights, [1.0, 0.1, 0.2, 0.2]);
 }
 
 #[test]
 fn a_host_that_all_waited_for_is_spared_though_they_end_together() {
-    let weights = weigh(&mut started(), |host| finish(1.0, if host == SLOW { 1.0 } else { 0.8 }), ENTRIES);
-    assert_eq!(weights, Weights([(SLOW, 55)].into()));
+    let weights = after_two(|host| finish(1.0, if host == SLOW { 1.0 } else { 0.8 }));
+    assert_eq!(weights, Weights([(SLOW, 70)].into()));
 }
 
 #[test]
 fn of_hosts_that_all_differ_only_the_last_few_are_spared() {
-    let weights = weigh(&mut started(), |host| finish(1.0 + 0.03 * f64::from(host.0), 1.0), ENTRIES);
+    let weights = after_two(|host| finish(1.0 + 0.03 * f64::from(host.0), 1.0));
     assert_eq!(weights.0.into_keys().collect::<Vec<_>>(), [14, 15].map(Host));
 }
 
@@ -96,9 +128,10 @@ fn of_hosts_that_all_differ_only_the_last_few_are_spared() {
 fn small_rounds_between_long_ones_neither_use_the_weights_nor_lose_them() {
     let mut balancer = started();
     let late = |host| finish(if host == SLOW { 1.2 } else { 1.0 }, 1.0);
+    assert_eq!(weigh(&mut balancer, late, ENTRIES), Weights::default());
     assert_eq!(weigh(&mut balancer, late, 100.0), Weights::default());
     assert_eq!(unmeasured(&mut balancer, 100.0), 1.0);
-    assert_eq!(unmeasured(&mut balancer, ENTRIES), 0.55);
+    assert_eq!(unmeasured(&mut balancer, ENTRIES), 0.7);
     assert_eq!(unmeasured(&mut balancer, ENTRIES), 1.0, "weights that can't be checked are dropped");
 }
 
@@ -119,7 +152,7 @@ fn shares_merged(job: &Job, written: &super::jobs::Written, weights: &Weights) -
 #[test]
 fn no_rank_merges_much_more_than_its_weight_even_where_nothing_is_hot() {
     let job = Job::new(HOSTS, 2, 100_000);
-    for (workload, percent) in [(calm as super::jobs::Workload, 50), (calm, 5), (storm, 30)] {
+    for (workload, percent) in [(calm as super::jobs::Workload, 50), (calm, 10), (storm, 30)] {
         let (written, weights) = (job.write(workload, 1), Weights([(SLOW, percent)].into()));
         let shares = shares_merged(&job, &written, &weights);
         let weight = |rank| weights.of(job.topology.host(rank));
@@ -150,5 +183,5 @@ fn every_rank_of_a_large_spared_host_sheds_though_its_load_may_look_low() {
 #[test]
 fn a_job_whose_rounds_have_shrunk_for_good_is_weighed_again() {
     let (mut balancer, late) = (started(), |host| finish(if host == SLOW { 2.0 } else { 1.0 }, 1.0));
-    assert_eq!([0; 3].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 0.05]);
+    assert_eq!([0; 4].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 1.0, 0.1]);
 }
