@@ -80,8 +80,6 @@ pub(super) struct Merger {
     waiting: BTreeMap<(bool, u32), VecDeque<Delivery>>,
     oldest: u32,
     has_finished_any: bool,
-    /// Whether it has time for other hosts' entries of later sweeps than the oldest.
-    pub may_lead: bool,
     /// By position.
     open: BTreeMap<u64, Open>,
     thin: Thin,
@@ -172,22 +170,23 @@ impl Merger {
     }
 
     /// Does one quantum of work, if there is any. The `inbox` has the entries of this host.
+    /// Unless it `may_lead`, other hosts' entries wait until their sweep is the oldest.
     pub fn work(
         &mut self,
         context: &Context,
-        (tally, inbox): (&Tally, &mut Inbox),
+        (tally, inbox, may_lead): (&Tally, &mut Inbox, bool),
         tools: &mut Tools,
     ) -> Result<bool, Trouble> {
         let mut effort = 0;
         while effort < 2 * QUANTUM && !self.is_done(context) {
+            let (next, band) = (self.oldest + 1, self.oldest + context.budget.band);
+            let remote_end = if may_lead { band } else { next };
             effort += 64
-                + if let Some(effort) = self.add_first(context, inbox, tools, self.oldest + 1)? {
+                + if let Some(effort) = self.add_first(context, inbox, tools, [next; 2])? {
                     effort
                 } else if self.has_oldest_sweep(context, tally, inbox)? {
                     self.finish(context, tools)?
-                } else if let Some(effort) =
-                    self.add_first(context, inbox, tools, self.oldest + context.budget.band)?
-                {
+                } else if let Some(effort) = self.add_first(context, inbox, tools, [band, remote_end])? {
                     effort
                 } else {
                     break;
@@ -201,15 +200,14 @@ impl Merger {
         Ok(inbox.read_until() > self.oldest && (is_alone || tally.is_complete(Step::Sweep(self.oldest))?))
     }
 
-    /// Adds something of the earliest sweep that has any: the oldest, or if it is urgent, any before `end`. Gives the effort.
+    /// Adds something of the earliest sweep that has any: the oldest, or if it is urgent, any before its end. Gives the effort.
     fn add_first(
         &mut self,
         context: &Context,
         inbox: &mut Inbox,
         tools: &mut Tools,
-        end: u32,
+        [end, remote_end]: [u32; 2],
     ) -> Result<Option<usize>, Trouble> {
-        let remote_end = if self.may_lead { end } else { self.oldest + 1 };
         let due = [(false, 0)..(false, self.oldest + 1), (true, 0)..(true, remote_end)];
         let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
         let end = remote.map_or(end, |(_, sweep)| sweep + 1);

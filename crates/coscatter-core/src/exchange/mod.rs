@@ -47,7 +47,6 @@ use crate::combine::{Block, Recycler};
 use crate::model::codec::encode;
 use crate::model::{
     BadInput, EpochId, Input, Layout, Malformed, Op, Rank, Region, Roster, Round, Settings, Spec, Stats,
-    Terms,
 };
 use crate::plan::Plan;
 use accumulators::Accumulators;
@@ -272,13 +271,11 @@ impl Exchange {
         has_fed_link |= aggregator.work(context, (outbox, inboxes, accumulators))?;
         worked |= forwarder.work(context, tally, outbox)? || has_fed_link;
         // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
-        // But among few hosts, its senders would soon have nothing else to send.
-        let is_among_few = context.topology().hosts() <= Terms::FEW_HOSTS;
-        merger.may_lead = !has_fed_link || outbox.link.is_fast || is_among_few;
+        let may_lead = !has_fed_link || outbox.link.is_fast;
         let is_paused = !aggregator.has_more(context, outbox, inboxes);
         worked |= merger.work(
             context,
-            (tally, &mut inboxes[Stage::Merger]),
+            (tally, &mut inboxes[Stage::Merger], may_lead),
             &mut Tools { outbox, accumulators, owner: &mut self.owner },
         )?;
         worked |= self.owner.settle(context, tally)?;

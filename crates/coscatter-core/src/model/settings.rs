@@ -125,9 +125,6 @@ impl Terms {
     /// The most rounds that can be kept.
     pub const MAX_KEEP: u32 = 64;
 
-    /// Beyond so many hosts, any one peer gets so little of a rank's traffic that its connection rests between messages.
-    pub(crate) const FEW_HOSTS: usize = 64;
-
     /// The first setting in which two ranks differ, as each has it.
     pub fn difference(&self, other: &Terms) -> Option<[String; 2]> {
         let settings: [fn(&Terms) -> String; 5] = [
@@ -216,8 +213,8 @@ impl Terms {
     /// grant of credit costs packets of its own, unless a sender may have several full ones outstanding.
     fn ceded_bytes(&self, hosts: usize) -> usize {
         const AMPLE_CREDIT_BYTES: usize = 256 << 10;
-        let lacking = (hosts * AMPLE_CREDIT_BYTES).saturating_sub(self.share(CREDIT));
-        if hosts > Terms::FEW_HOSTS { lacking.min(self.staging_bytes() / 4) } else { 0 }
+        let ample = AMPLE_CREDIT_BYTES.min(self.share(1) / 32);
+        (hosts * ample).saturating_sub(self.share(CREDIT)).min(self.staging_bytes() / 4)
     }
 
     /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.
