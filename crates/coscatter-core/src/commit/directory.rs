@@ -57,8 +57,8 @@ pub(super) enum Voice {
 pub(super) struct Directory {
     own: Contender,
     seeds: Vec<SocketAddr>,
-    /// Who is taken to be each of the other ranks.
-    seats: BTreeMap<Rank, Seat>,
+    /// Who is taken to be each of the other ranks. Boxed, since a B-tree that is filled in order is half empty.
+    seats: BTreeMap<Rank, Box<Seat>>,
     /// Some members of the last epoch, as this rank's disk has them, until it joins another.
     pub recalled: Vec<Held>,
     /// The incarnations in the last roster, which rank 0 need not be told of.
@@ -230,7 +230,7 @@ impl Directory {
             _ if let Some(member) = member => Change::Refused(member.into()),
             Some(seat) => seat.offer(now, claim),
             None => {
-                self.seats.insert(rank, Seat::new(now, claim));
+                self.seats.insert(rank, Seat::new(now, claim).into());
                 Change::Replaced
             }
         };

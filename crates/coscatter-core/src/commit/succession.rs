@@ -147,14 +147,14 @@ pub(super) enum Change {
     Refused(Box<Claim>),
 }
 
-/// What this process knows of another rank.
+/// What this process knows of another rank. Every rank has one for every other, so what is rare is boxed.
 pub(super) struct Seat {
     holder: Held,
     /// The process of the last epoch, while one that has not joined holds the seat.
-    ousted: Option<Held>,
+    ousted: Option<Box<Held>>,
     /// A process with a greater name than the holder's, which lost the seat when a member turned out to have joined.
     /// Links may have been told of that name, and then refuse all lesser ones. So a successor must pass it too.
-    unseated: Option<Held>,
+    unseated: Option<Box<Held>>,
 }
 
 impl Seat {
@@ -172,12 +172,12 @@ impl Seat {
 
     /// The claims that a successor has to pass.
     pub fn claims(&self, now: Time) -> impl Iterator<Item = Claim> {
-        [&self.holder].into_iter().chain(&self.unseated).map(move |held| held.at(now))
+        [&self.holder].into_iter().chain(self.unseated.as_deref()).map(move |held| held.at(now))
     }
 
     /// The process that was last seen to join an epoch.
     pub fn member(&self, now: Time) -> Option<Claim> {
-        let mut known = [&self.holder].into_iter().chain(&self.ousted);
+        let mut known = [&self.holder].into_iter().chain(self.ousted.as_deref());
         known.find(|held| held.claim.is_witnessed).map(|held| held.at(now))
     }
 
@@ -195,14 +195,15 @@ impl Seat {
             return Change::Refused(self.claim(now).into());
         }
         let blocks = |held: &&Held| claim.name() < held.claim.name() || !claim.has_settled_with(&held.claim);
-        let greater = self.unseated.as_ref().filter(|held| claim.name() < held.claim.name());
-        if let Some(rival) = self.ousted.iter().chain([&self.holder]).find(blocks).or(greater) {
+        let greater = self.unseated.as_deref().filter(|held| claim.name() < held.claim.name());
+        if let Some(rival) = self.ousted.as_deref().into_iter().chain([&self.holder]).find(blocks).or(greater)
+        {
             return Change::Refused(rival.at(now).into());
         }
         self.unseated = None;
         let last = std::mem::replace(&mut self.holder, Held::new(now, claim));
         if last.claim.is_witnessed {
-            self.ousted = Some(last);
+            self.ousted = Some(last.into());
         }
         Change::Replaced
     }
@@ -211,11 +212,12 @@ impl Seat {
     pub fn join(&mut self, now: Time, member: Claim, epoch: &Epoch) {
         let member = Claim { joined: Some((epoch.history, epoch.number)), is_witnessed: true, ..member };
         let known = std::mem::replace(self, Seat::new(now, member));
-        for held in known.ousted.iter().chain([&known.holder]) {
+        for held in known.ousted.as_deref().into_iter().chain([&known.holder]) {
             self.offer(now, held.at(now));
         }
-        let greatest = known.unseated.unwrap_or(known.holder);
-        self.unseated = Some(greatest).filter(|held| held.claim.name() > self.holder.claim.name());
+        let greatest = known.unseated.map_or(known.holder, |held| *held);
+        self.unseated =
+            Some(greatest).filter(|held| held.claim.name() > self.holder.claim.name()).map(Box::new);
     }
 }
 
