@@ -127,7 +127,8 @@ impl Tally {
         }
         self.compact();
         let closed = self.counts.partition_point(|&(key, _)| key < u64::from(until) * self.ranks);
-        let counts: Vec<_> = self.counts.drain(..closed).collect();
+        let open = self.counts.split_off(closed);
+        let counts = std::mem::replace(&mut self.counts, open);
         (self.sent_until, self.sorted) = (until, self.counts.len());
         match parent {
             Some(parent) => outbox.tell(parent, &Message::Sent { until, counts: as_gaps(counts) }),
