@@ -152,10 +152,10 @@ impl Caller {
                 Some(_) => spec = Spec { tag: rng.u64(..), ..spec },
                 None => {}
             }
-            let input = Box::new(Loan::new(rng, &mut batch, spec.ty, receipt.clone()));
+            let (loan, batch) = Loan::new(rng, batch, spec.ty, receipt.clone());
             let is_bad = matches!(blunder, Some(1 | 2));
             let submission = if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) };
-            (Call::Scatter { spec, layout: shape.layout.clone(), input }, submission)
+            (Call::Scatter { spec, layout: shape.layout.clone(), input: Box::new(loan) }, submission)
         };
         around.judge.called(self.pid, self.rank, round, submission);
         let ticket = self.ticket();

@@ -2,7 +2,7 @@
 
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
-use bytemuck::cast_slice;
+use bytemuck::{Pod, cast_slice};
 use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
 use std::collections::BTreeMap;
@@ -161,53 +161,72 @@ pub struct Batch {
     pub first_index: u64,
 }
 
-/// Numbers in both widths.
-struct Column(Vec<u32>, Vec<u64>);
-
-impl Column {
-    fn of(numbers: impl Iterator<Item = u64> + Clone) -> Column {
-        Column(numbers.clone().map(|number| number as u32).collect(), numbers.collect())
-    }
-}
-
 /// A batch in the types in which a caller might hold it.
 pub struct Loan {
+    /// The judge has it too. What differs from it is copied, and the rest is lent as it is.
+    batch: Arc<Batch>,
     cells: Column,
     values: Column,
-    index_type: u32,
+    are_cells_signed: bool,
     ty: Type,
-    first_index: u64,
     /// Its count tells the lender whether the loan has been dropped.
     _receipt: Arc<()>,
 }
 
+/// A batch's cells or values, as they are lent.
+enum Column {
+    Narrow(Vec<u32>),
+    Wide(Vec<u64>),
+    Unchanged,
+}
+
+impl Column {
+    fn of(numbers: &[u64], plus: u64, is_narrow: bool) -> Column {
+        let numbers = numbers.iter().map(|number| number + plus);
+        match (is_narrow, plus) {
+            (true, _) => Column::Narrow(numbers.map(|number| number as u32).collect()),
+            (false, 0) => Column::Unchanged,
+            (false, _) => Column::Wide(numbers.collect()),
+        }
+    }
+
+    fn lend<'a, T: Pod>(&'a self, original: &'a [u64]) -> &'a [T] {
+        match self {
+            Column::Narrow(numbers) => cast_slice(numbers),
+            Column::Wide(numbers) => cast_slice(numbers),
+            Column::Unchanged => cast_slice(original),
+        }
+    }
+}
+
 impl Loan {
-    pub fn new(rng: &mut Rng, batch: &mut Batch, ty: Type, receipt: Arc<()>) -> Loan {
-        let first_index = rng.u64(..2);
-        batch.first_index = first_index;
-        let cells = Column::of(batch.cells.iter().map(|cell| cell + first_index));
-        let values = Column::of(batch.bits.iter().copied());
-        Loan { cells, values, index_type: rng.u32(..4), ty, first_index, _receipt: receipt }
+    /// Also gives the batch back, with its first index.
+    pub fn new(rng: &mut Rng, batch: Batch, ty: Type, receipt: Arc<()>) -> (Loan, Arc<Batch>) {
+        let (batch, index_type) = (Arc::new(Batch { first_index: rng.u64(..2), ..batch }), rng.u32(..4));
+        let cells = Column::of(&batch.cells, batch.first_index, index_type < 2);
+        let values = Column::of(&batch.bits, 0, ty.bytes() == 4);
+        let are_cells_signed = index_type % 2 == 1;
+        (Loan { batch: batch.clone(), cells, values, are_cells_signed, ty, _receipt: receipt }, batch)
     }
 }
 
 impl Input for Loan {
     fn writes(&self) -> Writes<'_> {
-        let cells = match self.index_type {
-            0 => Cells::U32(&self.cells.0),
-            1 => Cells::I32(cast_slice(&self.cells.0)),
-            2 => Cells::U64(&self.cells.1),
-            _ => Cells::I64(cast_slice(&self.cells.1)),
+        let Batch { cells, bits, first_index } = &*self.batch;
+        let cells = match (&self.cells, self.are_cells_signed) {
+            (Column::Narrow(_), false) => Cells::U32(self.cells.lend(cells)),
+            (Column::Narrow(_), true) => Cells::I32(self.cells.lend(cells)),
+            (_, false) => Cells::U64(self.cells.lend(cells)),
+            (_, true) => Cells::I64(self.cells.lend(cells)),
         };
-        let Column(narrow, wide) = &self.values;
         let values = match self.ty {
-            Type::F32 => Values::F32(cast_slice(narrow)),
-            Type::I32 => Values::I32(cast_slice(narrow)),
-            Type::U32 => Values::U32(narrow),
-            Type::F64 => Values::F64(cast_slice(wide)),
-            Type::I64 => Values::I64(cast_slice(wide)),
-            Type::U64 => Values::U64(wide),
+            Type::F32 => Values::F32(self.values.lend(bits)),
+            Type::I32 => Values::I32(self.values.lend(bits)),
+            Type::U32 => Values::U32(self.values.lend(bits)),
+            Type::F64 => Values::F64(self.values.lend(bits)),
+            Type::I64 => Values::I64(self.values.lend(bits)),
+            Type::U64 => Values::U64(self.values.lend(bits)),
         };
-        Writes { cells, values, first_index: self.first_index }
+        Writes { cells, values, first_index: *first_index }
     }
 }

@@ -18,6 +18,7 @@ use losses::Losses;
 use outcasts::Outcasts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 /// What easy jobs never do. Counting it shows that the seeds get there.
 pub const RARE_PATHS: [&str; 12] = [
@@ -37,7 +38,7 @@ pub const RARE_PATHS: [&str; 12] = [
 
 /// What one rank called for in one round.
 pub enum Submission {
-    Scatter(Spec, Batch),
+    Scatter(Spec, Arc<Batch>),
     BadInput,
     Close,
 }
@@ -338,12 +339,16 @@ impl Judge {
         };
         all(&|call| matches!(call, Submission::Scatter(spec, _) if *spec == record.spec))?;
         let batches = calls.values().filter_map(|(_, call)| match call {
-            Submission::Scatter(_, batch) => Some(batch),
+            Submission::Scatter(_, batch) => Some(&**batch),
             _ => None,
         });
         let first_indices = batches.clone().map(|batch| batch.first_index).collect();
         self.committed_values += batches.clone().map(|batch| batch.bits.len() as u64).sum::<u64>();
-        self.results.push((*record, reference::combine(&record.spec, batches), first_indices));
+        self.results.push((
+            *record,
+            reference::combine(&record.spec, &Vec::from_iter(batches)),
+            first_indices,
+        ));
         self.writers.insert(round, calls.values().map(|(pid, _)| *pid).collect());
         self.commits += 1;
         if calls.values().zip(&self.witnesses).all(|((pid, _), newest)| newest.is_alive && newest.pid == *pid)

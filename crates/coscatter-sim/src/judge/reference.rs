@@ -1,9 +1,14 @@
-//! The sequential combine. It shares no code or method with the library: sums are of big integers.
+//! The reference combine. It shares no code or method with the library: sums are of big integers.
 
 use crate::workload::Batch;
 use coscatter_core::model::{Op, Spec, Type};
-use num_bigint::{BigInt, Sign};
+use num_bigint::{BigInt, BigUint, Sign};
 use std::ops::Range;
+
+/// A round of more writes is sorted in parts, on a few threads. A copy of all would take gigabytes at 1,000 hosts.
+const PART_WRITES: usize = 4 << 20;
+const PART_SAMPLES: usize = 64;
+const THREADS: usize = 4;
 
 /// What a round must give.
 pub struct Expected {
@@ -26,14 +31,42 @@ impl Expected {
     }
 }
 
-pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Expected {
+pub fn combine(spec: &Spec, batches: &[&Batch]) -> Expected {
+    Expected { touched: combine_in_parts(spec, batches, PART_WRITES), fill: spec.fill }
+}
+
+/// Cuts the cells into ranges of about so many writes, by a sample, and combines a few ranges at a time.
+fn combine_in_parts(spec: &Spec, batches: &[&Batch], part_writes: usize) -> Vec<(u64, u64)> {
+    let cells = batches.iter().flat_map(|batch| &batch.cells);
+    let mut sample = Vec::from_iter(cells.step_by(part_writes / PART_SAMPLES).copied());
+    if sample.len() <= PART_SAMPLES {
+        return combine_range(spec, batches, 0..u64::MAX);
+    }
+    sample.sort_unstable();
+    let cuts = sample.into_iter().step_by(PART_SAMPLES).skip(1);
+    let bounds = Vec::from_iter([0].into_iter().chain(cuts).chain([u64::MAX]));
+    let mut touched = Vec::new();
+    for few in Vec::from_iter(bounds.windows(2)).chunks(THREADS) {
+        std::thread::scope(|scope| {
+            let parts = few.iter().map(|ends| scope.spawn(|| combine_range(spec, batches, ends[0]..ends[1])));
+            for part in Vec::from_iter(parts) {
+                touched.extend(part.join().expect("the reference does not panic"));
+            }
+        });
+    }
+    touched
+}
+
+fn combine_range(spec: &Spec, batches: &[&Batch], cells: Range<u64>) -> Vec<(u64, u64)> {
     let width = u64::from(spec.components);
     let mut writes: Vec<(u64, u64)> = Vec::new();
     for batch in batches {
-        let places = batch.cells.iter().flat_map(|cell| cell * width..(cell + 1) * width);
-        writes.extend(places.zip(batch.bits.iter().copied()));
+        let all = batch.cells.iter().zip(batch.bits.chunks_exact(width as usize));
+        for (cell, bits) in all.filter(|(cell, _)| cells.contains(cell)) {
+            writes.extend((cell * width..).zip(bits.iter().copied()));
+        }
     }
-    writes.sort_unstable();
+    writes.sort_unstable_by_key(|&(place, _)| place);
     let mut touched = Vec::new();
     for same in writes.chunk_by(|a, b| a.0 == b.0) {
         let terms = same.iter().map(|(_, bits)| *bits);
@@ -44,7 +77,7 @@ pub fn combine<'a>(spec: &Spec, batches: impl Iterator<Item = &'a Batch>) -> Exp
         };
         touched.push((same[0].0, bits));
     }
-    Expected { touched, fill: spec.fill }
+    touched
 }
 
 fn integers(op: Op, ty: Type, terms: impl Iterator<Item = u64>) -> u64 {
@@ -79,17 +112,23 @@ impl Format {
                 (true, true) => nan,
                 (true, false) => infinity,
                 (false, true) => sign | infinity,
-                (false, false) => self.nearest(&terms.map(|bits| self.units(bits)).sum()),
+                (false, false) => self.nearest(&self.sum(terms)),
             },
         }
     }
 
-    /// A finite float as a multiple of the least one.
-    fn units(&self, bits: u64) -> BigInt {
-        let (exponent, fraction) = (bits >> self.digits & self.top, bits % (1 << self.digits));
-        let units =
-            BigInt::from(fraction | u64::from(exponent > 0) << self.digits) << exponent.saturating_sub(1);
-        if bits >> self.digits > self.top { -units } else { units }
+    /// The sum of finite floats, as a multiple of the least float. The power of two that all share is put in last.
+    fn sum(&self, terms: impl Iterator<Item = u64> + Clone) -> BigInt {
+        let exponent = |bits: u64| bits >> self.digits & self.top;
+        let scale = |bits: u64| exponent(bits).saturating_sub(1);
+        let shared = terms.clone().map(scale).min().unwrap_or(0);
+        let (mut positive, mut negative) = (BigUint::ZERO, BigUint::ZERO);
+        for bits in terms {
+            let digits = (bits % (1 << self.digits)) | u64::from(exponent(bits) > 0) << self.digits;
+            let sum = if bits >> self.digits > self.top { &mut negative } else { &mut positive };
+            *sum += BigUint::from(digits) << (scale(bits) - shared);
+        }
+        (BigInt::from(positive) - BigInt::from(negative)) << shared
     }
 
     fn nearest(&self, units: &BigInt) -> u64 {
@@ -101,5 +140,24 @@ impl Format {
         // The leading bit of `kept`, and a carry out of it, add to the exponent.
         let bits = ((dropped << self.digits) + kept + u64::from(up)).min(self.top << self.digits);
         bits | (u64::from(units.sign() == Sign::Minus) * (self.top + 1)) << self.digits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::{Pattern, Shape};
+    use coscatter_core::model::Rank;
+
+    #[test]
+    fn a_round_in_parts_gives_what_it_does_whole() {
+        // With 10 cells, one of them has several parts' worth of writes.
+        for cells in [10, 5000] {
+            let (shape, mut rng) =
+                (Shape::sum(Pattern::Storm(40), 1000, cells, 3), fastrand::Rng::with_seed(1));
+            let batches = [0, 1, 2].map(|rank| shape.draw(Rank(rank), &mut rng));
+            let in_parts = |writes| combine_in_parts(&shape.spec, &batches.each_ref(), writes);
+            assert_eq!(in_parts(2 * PART_SAMPLES), in_parts(PART_WRITES));
+        }
     }
 }
