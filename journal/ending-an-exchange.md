@@ -17,8 +17,7 @@ anything that leaves a host, heartbeats and acknowledgements too. **The simulato
 time.** So its times hide what empty messages cost most, and flatter whatever sends many.
 
 ```sh
-cargo test --package coscatter-sim --test counts -- --nocapture               # 64, 256, and 1,000 hosts of one rank
-cargo test --package coscatter-sim --test counts -- --nocapture --ignored --test-threads 1     # 1,000 hosts of two
+cargo test --package coscatter-sim --test counts -- --nocapture     # 64, 256 and 1,000 hosts; minutes, and 14 GB
 ```
 
 The same counting was patched into 6707c7e. Relays and marks were switched off by editing one line each.
@@ -111,8 +110,28 @@ At 1,000 hosts and 10,000 writes the busiest is the hot owner, which gets a fram
 - **Raw entries undo a plan,** which is made for merged ones. While a link counted as fast until it was measured, 2,000 writes at 64 hosts gave up to 1.37.
 - **A short last row** borrowed the row above for all its hosts, and the busiest host took 18% more entries than the mean. Each now borrows a different row.
 - **The simulator's own time.** Over half of a large join went into comparing empty host names, on which the C library's
-  `memcmp` is slow. What remains is that each simulated rank knows of all others: 2,000 ranks take 7 GB, so the
-  tests that always run have one rank on each of 1,000 hosts.
+  `memcmp` is slow.
 
 Not tried: holding back the counts until the plan has come. That would halve the parents' share in a storm, but add a climb
 of the tree to every planned round that moves nothing.
+
+## What 1,000 simulated hosts of two cost
+
+Their two tests were ignored for their size. They now always run, one after the other, with the same inputs and the same counts.
+`heaptrack` and `perf` showed where memory and time went:
+
+| what | was | is |
+|---|---|---|
+| the library's record of each other rank (`Seat`) | 1,130 bytes: room for three claims, in a half-empty B-tree | 250 bytes. A real rank of 2,000 saves 1.7 MB too |
+| a call's input | the judge's copy, and the caller's in both widths | one copy, and a second only of what differs |
+| the reference | a sorted copy of all 1.2e8 writes, and a number of 1,000 bits for each | parts of 4e6 writes on four threads; the shared power of two is put in last |
+| peak of the test with 60,000 writes a rank | 19.7 GB | 13.1 GB |
+| of the one with 10,000 and 40,000 | 15.3 GB | 10.3 GB |
+
+**The aim of 12 GB and a minute for all the counts is missed.** On a shared machine the first went from 159 s to 130, and the second from 116 s to 101.
+All the counts together took 270 s under heavy load, and 13.5 to 14.2 GB. With the two side by side they took 140 s, but 22 GB.
+Of the 7 GB on the heap in a storm of 40,000 writes, the write-combining buffers take 1.3, the inputs 1.2, the seats 1.0, messages 1.0 and the rosters 0.6.
+That is under 3 MB of the library's for each rank. The time follows the 4e6 pairs of ranks, each with a few entries to route: a storm of 10,000 writes takes 26 s, and
+one of 40,000 takes 50. Each turn finds its rank's tables out of the cache, and no function has over 8% of the whole.
+
+We guessed that `malloc` and the TLB were to blame. Huge pages and mimalloc each left those 26 s as they were. Not tried: running the turns of different hosts on several threads.

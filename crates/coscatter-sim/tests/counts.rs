@@ -6,6 +6,7 @@ use coscatter_core::model::Policy;
 use coscatter_core::node::Cargo;
 use coscatter_sim::scale::Trial;
 use coscatter_sim::scale::counts::{Counts, Load, Pattern, Purpose};
+use std::sync::Mutex;
 
 /// A job in which every round is checked for empty messages.
 struct Job(Trial);
@@ -126,22 +127,32 @@ fn costs_follow_what_moves_at_256_hosts() {
     costs_follow_what_moves((256, 2), &[(5000, 500), (10_000, 2000), (2000, 500)]);
 }
 
-/// Every simulated rank knows of every other, so a second on each host takes four times the memory.
 #[test]
 fn costs_follow_what_moves_at_1000_hosts() {
     costs_follow_what_moves((1000, 1), &[]);
 }
 
-#[test]
-#[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
-fn costs_follow_what_moves_and_jumps_are_caught_at_1000_hosts_of_two() {
-    costs_follow_what_moves((1000, 2), &[(40_000, 5000), (60_000, 10_000)]);
+/// Every rank knows of every other, so such a job takes 10 to 13 GB. Only one runs at a time.
+fn costs_follow_what_moves_at_1000_hosts_of_two(storms: &[(usize, u64)]) {
+    static ALONE: Mutex<()> = Mutex::new(());
+    let _alone = ALONE.lock();
+    // glibc keeps what other tests have freed in the arenas of their threads, where this one can't use it.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only gives free memory back to the kernel.
+    unsafe {
+        libc::malloc_trim(0)
+    };
+    costs_follow_what_moves((1000, 2), storms);
 }
 
 #[test]
-#[ignore = "takes minutes and 13 GB; `cargo xtask scale` runs it"]
+fn costs_follow_what_moves_and_jumps_are_caught_at_1000_hosts_of_two() {
+    costs_follow_what_moves_at_1000_hosts_of_two(&[(40_000, 5000), (60_000, 10_000)]);
+}
+
+#[test]
 fn a_jump_is_caught_at_10_000_writes_on_1000_hosts_of_two() {
-    costs_follow_what_moves((1000, 2), &[(10_000, 5000), (40_000, 5000)]);
+    costs_follow_what_moves_at_1000_hosts_of_two(&[(10_000, 5000), (40_000, 5000)]);
 }
 
 /// What a rank must still send by itself is the copy of its block and that one's first index, each acknowledged.

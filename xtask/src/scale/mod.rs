@@ -20,9 +20,6 @@ pub struct Args {
     /// Writes a rank and step. There are 50 times as many cells
     #[arg(long, default_value = "2e4")]
     writes: String,
-    /// Leaves out the counts of 1,000 simulated hosts, which take minutes and 16 GiB
-    #[arg(long = "no-simulation", action = clap::ArgAction::SetFalse)]
-    simulated: bool,
 }
 
 /// The runs of one size.
@@ -58,11 +55,6 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
     print_table(&columns);
     if !skipped.is_empty() {
         println!("\nThis machine is too small for {skipped:?} ranks, so nothing is known about those.");
-    }
-    if args.simulated {
-        println!("\nWhat a round costs each of 1,000 simulated hosts.\n");
-        cmd!(sh, "cargo test --locked --package coscatter-sim --test counts -- --ignored --nocapture --test-threads 1")
-            .run()?;
     }
     ensure!(checks.failed == 0, "{} checks failed", checks.failed);
     Ok(())
