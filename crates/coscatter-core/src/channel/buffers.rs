@@ -1,106 +1,219 @@
-//! A free list of payload buffers, for messages that are built and for those that are received.
+//! An arena for payloads, both those that are built and those that are received: best fit, with coalescing.
 //!
-//! malloc hands a freed buffer of this size back to the kernel, and the next then costs a page fault for every
-//! 4 KiB. Here the buffer that was freed last is used first, while it is still in the cache.
+//! malloc hands a freed buffer of this size back to the kernel, and the next then costs a page fault for every 4 KiB.
+//! Here a payload of any length is cut from *slabs* that stay.
+//! A gap that has just been freed fits better than an idle slab, and is still in the cache.
 //!
-//! Invariant: all buffers together hold at most `slack_bytes` more than were ever in use at once. Those in use have
-//! their shares of the budget, so a free one is kept until a buffer of another size needs its room.
+//! Invariant: a slab is added only if a payload fits nowhere, or within [`Terms::stocked_payload_bytes`].
 
-use crate::model::Terms;
-use bytes::Bytes;
-use std::collections::VecDeque;
+use crate::model::{Allowance, Terms};
+use bytes::{Bytes, BytesMut};
+use std::ops::{Deref, DerefMut, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// malloc recycles smaller buffers well by itself.
-const LEAST_BYTES: usize = 16 << 10;
+/// malloc recycles smaller buffers well by itself. No message of a round is larger, and a rare frame should leave no slab behind.
+const ARENA_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
+/// Payloads are aligned as malloc's are.
+const GRAIN_BYTES: usize = 16;
 
 /// The payload buffers of one rank. Clones share them.
 #[derive(Clone)]
-pub struct Buffers(Arc<Mutex<Idle>>);
+pub struct Buffers(Arc<Mutex<Arena>>);
 
-struct Idle {
-    /// The last that was freed is at the back.
-    buffers: VecDeque<Vec<u8>>,
+struct Arena {
+    terms: Terms,
+    /// By address, each as long as its capacity. No two could be joined.
+    free: Vec<BytesMut>,
+    /// What the slabs have, and should have.
     bytes: usize,
-    slack_bytes: usize,
+    wanted_bytes: usize,
+    /// What has been taken since the last round ended.
+    taken_bytes: usize,
 }
 
-/// A buffer that returns to its list when it is dropped, on whichever thread.
-struct Frozen(Vec<u8>, Buffers);
+/// A payload in the making, which must keep to its capacity. It returns to its arena when it is dropped, on whichever thread.
+#[derive(Default)]
+pub struct Payload {
+    bytes: BytesMut,
+    arena: Option<Buffers>,
+}
 
 impl Buffers {
-    /// An empty list, with a slack of [`Terms::idle_buffer_bytes`].
+    /// An empty arena.
     pub fn new(terms: &Terms) -> Buffers {
-        let idle = Idle { buffers: VecDeque::new(), bytes: 0, slack_bytes: terms.idle_buffer_bytes() };
-        Buffers(Arc::new(Mutex::new(idle)))
+        let arena = Arena { terms: *terms, free: Vec::new(), bytes: 0, wanted_bytes: 0, taken_bytes: 0 };
+        Buffers(Arc::new(Mutex::new(arena)))
     }
 
-    /// An empty buffer with room for `capacity` bytes, and for less than a quarter more.
-    pub fn take(&self, capacity: usize) -> Vec<u8> {
-        if capacity < LEAST_BYTES {
-            return Vec::with_capacity(capacity);
+    /// An empty payload with room for `capacity` bytes.
+    pub fn take(&self, capacity: usize) -> Payload {
+        if !ARENA_BYTES.contains(&capacity) {
+            return Payload { bytes: BytesMut::with_capacity(capacity), arena: None };
         }
-        let class = size_class(capacity);
-        let recycled = self.idle().take(class);
-        recycled.unwrap_or_else(|| Vec::with_capacity(class))
+        let bytes = self.arena().take(capacity.next_multiple_of(GRAIN_BYTES));
+        Payload { bytes, arena: Some(self.clone()) }
     }
 
-    /// Makes a payload of a buffer from [`take`](Buffers::take). Dropping its last clone returns the buffer.
-    ///
-    /// Credit counts a payload's length. So one that leaves most of its buffer empty is copied to one that fits.
-    pub fn freeze(&self, mut buffer: Vec<u8>) -> Bytes {
-        if buffer.capacity() >= LEAST_BYTES && buffer.len() < buffer.capacity() / 2 {
-            let mut fitting = self.take(buffer.len());
-            fitting.extend_from_slice(&buffer);
-            self.idle().put(std::mem::replace(&mut buffer, fitting));
-        }
-        if buffer.capacity() < LEAST_BYTES {
-            buffer.into()
-        } else {
-            Bytes::from_owner(Frozen(buffer, self.clone()))
+    /// How many payloads wait at once is up to the scheduler. So from now on there should be room for all of this round's, twice.
+    pub fn end_round(&self) {
+        let mut arena = self.arena();
+        let taken_bytes = std::mem::take(&mut arena.taken_bytes);
+        if taken_bytes > arena.wanted_bytes {
+            arena.wanted_bytes = taken_bytes.saturating_mul(2).min(arena.terms.stocked_payload_bytes());
         }
     }
 
-    fn idle(&self) -> MutexGuard<'_, Idle> {
+    /// Adds a slab towards that, unless address space is scarce.
+    pub fn stock(&self) {
+        let mut arena = self.arena();
+        let bytes = arena.wanted_bytes.saturating_sub(arena.bytes).min(arena.terms.slab_bytes());
+        if bytes >= *ARENA_BYTES.start() && Allowance::is_unlimited() {
+            arena.grow(bytes);
+        }
+    }
+
+    fn arena(&self) -> MutexGuard<'_, Arena> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-/// Rounds up to one of four sizes for each power of two.
-fn size_class(bytes: usize) -> usize {
-    bytes.next_multiple_of(1 << (bytes.ilog2() - 2))
-}
-
-impl Idle {
-    /// A buffer of this size, or else room for a new one.
-    fn take(&mut self, class: usize) -> Option<Vec<u8>> {
-        if let Some(at) = self.buffers.iter().rposition(|buffer| buffer.capacity() == class) {
-            self.bytes -= class;
-            return self.buffers.remove(at);
+impl Arena {
+    fn take(&mut self, capacity: usize) -> BytesMut {
+        self.taken_bytes = self.taken_bytes.saturating_add(capacity);
+        let fitting = self.free.iter().enumerate().filter(|(_, range)| range.len() >= capacity);
+        let at = fitting.min_by_key(|(_, range)| range.len()).map(|(at, _)| at);
+        // The first slabs are short, since a small job may never have a second long message.
+        let slab_bytes = (self.bytes + 4 * capacity).min(self.terms.slab_bytes()).max(capacity);
+        let at = at.unwrap_or_else(|| self.grow(slab_bytes));
+        let mut taken = self.free[at].split_to(capacity);
+        if self.free[at].is_empty() {
+            self.free.remove(at);
         }
-        let kept_bytes = self.bytes.saturating_sub(class).max(self.slack_bytes);
-        while let Some(oldest) = self.buffers.pop_front_if(|_| self.bytes > kept_bytes) {
-            self.bytes -= oldest.capacity();
-        }
-        None
+        taken.clear();
+        taken
     }
 
-    fn put(&mut self, mut buffer: Vec<u8>) {
-        buffer.clear();
-        self.bytes += buffer.capacity();
-        self.buffers.push_back(buffer);
+    /// Adds a slab, and gives its place in the list. It is written all over, so that its pages are faulted in now or never.
+    fn grow(&mut self, bytes: usize) -> usize {
+        let mut slab = BytesMut::with_capacity(bytes);
+        slab.resize(bytes, u8::MAX);
+        self.bytes += bytes;
+        self.put(slab)
+    }
+
+    /// Frees a range of a slab, and gives its place in the list.
+    fn put(&mut self, mut range: BytesMut) -> usize {
+        // SAFETY: `grow` has written every byte of a slab, and `Payload` lets no range leave its slab.
+        unsafe { range.set_len(range.capacity()) };
+        let at = self.free.partition_point(|other| other.as_ptr() < range.as_ptr());
+        self.free.insert(at, range);
+        self.join(at + 1);
+        at - usize::from(self.join(at))
+    }
+
+    /// Joins a free range to the one before it, if they adjoin.
+    fn join(&mut self, at: usize) -> bool {
+        let Some([before, range]) = at.checked_sub(1).and_then(|first| self.free.get_mut(first..=at)) else {
+            return false;
+        };
+        let is_joined = before.try_unsplit(std::mem::take(range)).map_err(|apart| *range = apart).is_ok();
+        if is_joined {
+            self.free.remove(at);
+        }
+        is_joined
     }
 }
 
-impl AsRef<[u8]> for Frozen {
+impl Payload {
+    /// Dropping the last clone of what this gives returns the memory.
+    ///
+    /// Credit counts a payload's length. So what it leaves empty returns at once, and a short one moves out of the arena.
+    pub fn freeze(mut self) -> Bytes {
+        let used = self.len().next_multiple_of(GRAIN_BYTES);
+        match &self.arena {
+            None => return std::mem::take(&mut self.bytes).freeze(),
+            Some(_) if used < *ARENA_BYTES.start() => return Bytes::copy_from_slice(&self),
+            Some(buffers) if used < self.capacity() => _ = buffers.arena().put(self.bytes.split_off(used)),
+            Some(_) => {}
+        }
+        Bytes::from_owner(self)
+    }
+
+    /// The most that it can hold.
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Appends bytes.
+    ///
+    /// # Panics
+    /// If there is no room for them.
+    pub fn extend_from_slice(&mut self, bytes: &[u8]) {
+        assert!(bytes.len() <= self.capacity() - self.len(), "a payload keeps to its capacity");
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Forgets its bytes, and keeps its capacity.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+    }
+
+    /// As for a vector.
+    pub fn spare_capacity_mut(&mut self) -> &mut [std::mem::MaybeUninit<u8>] {
+        self.bytes.spare_capacity_mut()
+    }
+
+    /// # Safety
+    /// As for a vector: so many bytes must have been written.
+    pub unsafe fn set_len(&mut self, len: usize) {
+        // SAFETY: the caller has seen to it.
+        unsafe { self.bytes.set_len(len) };
+    }
+}
+
+/// One that is not in any arena.
+impl From<Vec<u8>> for Payload {
+    fn from(bytes: Vec<u8>) -> Payload {
+        Payload { bytes: Bytes::from(bytes).into(), arena: None }
+    }
+}
+
+impl std::io::Write for Payload {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Deref for Payload {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Payload {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+impl AsRef<[u8]> for Payload {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        self
     }
 }
 
-impl Drop for Frozen {
+impl Drop for Payload {
     fn drop(&mut self) {
-        self.1.idle().put(std::mem::take(&mut self.0));
+        if let Some(buffers) = &self.arena {
+            buffers.arena().put(std::mem::take(&mut self.bytes));
+        }
     }
 }
 
@@ -108,6 +221,7 @@ impl Drop for Frozen {
 mod tests {
     use super::*;
     use crate::model::{Durability, Policy, mix};
+    use std::collections::VecDeque;
 
     const TERMS: Terms = Terms {
         size: 2,
@@ -118,10 +232,15 @@ mod tests {
     };
 
     fn payload(buffers: &Buffers, capacity: usize, length: usize) -> Bytes {
-        let mut buffer = buffers.take(capacity);
-        assert!(buffer.is_empty() && (capacity..=capacity + capacity / 4).contains(&buffer.capacity()));
-        buffer.resize(length, length as u8);
-        buffers.freeze(buffer)
+        let mut payload = buffers.take(capacity);
+        assert!(payload.is_empty() && (capacity..capacity + GRAIN_BYTES).contains(&payload.capacity()));
+        payload.extend_from_slice(&vec![length as u8; length]);
+        payload.freeze()
+    }
+
+    fn used_bytes(buffers: &Buffers) -> usize {
+        let arena = buffers.arena();
+        arena.bytes - arena.free.iter().map(BytesMut::len).sum::<usize>()
     }
 
     #[test]
@@ -132,27 +251,56 @@ mod tests {
         drop(first);
         assert_ne!(payload(&buffers, 100_000, 100_000).as_ptr(), place);
         drop(slice);
-        assert_eq!(payload(&buffers, 100_001, 100_001).as_ptr(), place);
+        assert_eq!(payload(&buffers, 200_000, 200_000).as_ptr(), place);
     }
 
     #[test]
     fn a_short_payload_holds_no_long_buffer() {
         let buffers = Buffers::new(&TERMS);
         let short = payload(&buffers, 256 << 10, 3);
-        assert_eq!((&short[..], buffers.idle().bytes), (&[3; 3][..], 256 << 10));
+        assert_eq!((&short[..], used_bytes(&buffers)), (&[3; 3][..], 0));
+        let _longer = payload(&buffers, 256 << 10, 20 << 10);
+        assert_eq!(used_bytes(&buffers), 20 << 10);
     }
 
     #[test]
     fn buffers_hold_only_their_slack_more_than_was_ever_in_use_whatever_the_sizes() {
         let (buffers, mut most_used) = (Buffers::new(&TERMS), 0);
         for seed in 0..100 {
-            let sizes =
-                Vec::from_iter((0..20).map(|at| LEAST_BYTES + mix(seed << 8 | at) as usize % (4 << at)));
-            most_used = most_used.max(sizes.iter().map(|&size| size_class(size)).sum());
-            drop(Vec::from_iter(sizes.iter().map(|&size| payload(&buffers, size, size))));
-            let idle = buffers.idle();
-            assert_eq!(idle.buffers.iter().map(Vec::capacity).sum::<usize>(), idle.bytes);
-            assert!((1..=most_used + TERMS.idle_buffer_bytes()).contains(&idle.bytes));
+            let size = |at: u64| ARENA_BYTES.start() + mix(seed << 8 | at) as usize % (4 << at);
+            let held = Vec::from_iter((0..20).map(size).map(|size| payload(&buffers, size, size)));
+            most_used = most_used.max(used_bytes(&buffers));
+            drop(held);
+            assert_eq!(used_bytes(&buffers), 0);
+            assert!((1..=most_used + TERMS.slab_bytes()).contains(&buffers.arena().bytes));
+        }
+    }
+
+    #[test]
+    fn payloads_that_return_in_any_order_keep_their_bytes_and_leave_few_gaps() {
+        let (buffers, mut held, mut most_used) = (Buffers::new(&TERMS), VecDeque::new(), 0);
+        for seed in 0..5000 {
+            let capacity = ARENA_BYTES.start() + mix(seed) as usize % (240 << 10);
+            held.push_back(payload(&buffers, capacity, capacity >> (seed % 2)));
+            most_used = most_used.max(used_bytes(&buffers));
+            if let Some(back) = held.remove(mix(!seed) as usize % 100) {
+                assert!(back.iter().all(|&byte| byte == back.len() as u8));
+            }
+        }
+        held.clear();
+        let arena = buffers.arena();
+        assert!(arena.bytes <= most_used / 3 * 4 + TERMS.slab_bytes(), "{} for {most_used}", arena.bytes);
+        assert!(arena.free.len() <= arena.bytes / TERMS.slab_bytes() + 3, "all slabs are whole again");
+    }
+
+    #[test]
+    fn a_round_leaves_room_for_all_its_payloads_at_once_up_to_their_shares() {
+        for (count, room) in [(0, 0), (24, 6 << 20), (1000, TERMS.stocked_payload_bytes())] {
+            let buffers = Buffers::new(&TERMS);
+            (0..count).for_each(|_| drop(payload(&buffers, 128 << 10, 128 << 10)));
+            buffers.end_round();
+            (0..100).for_each(|_| buffers.stock());
+            assert_eq!(buffers.arena().bytes, room);
         }
     }
 }

@@ -17,7 +17,7 @@ mod tests;
 mod trickle;
 mod ways;
 
-pub use buffers::Buffers;
+pub use buffers::{Buffers, Payload};
 pub use frame::{Frame, HEADER_BYTES, Urgency};
 pub(crate) use mail::{Mail, Topic};
 pub(crate) use peer::{Health, Lane};

@@ -126,7 +126,7 @@ impl Message {
 }
 
 /// Begins a record, whose `bytes` of data must follow.
-pub(super) fn begin_record(out: &mut Vec<u8>, header: &impl Serialize, bytes: usize) {
+pub(super) fn begin_record(out: &mut impl std::io::Write, header: &impl Serialize, bytes: usize) {
     append(&(header, bytes as u32), out);
 }
 

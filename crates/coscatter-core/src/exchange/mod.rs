@@ -259,6 +259,7 @@ impl Exchange {
 
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
+        workspace.messages.stock();
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
         let mut has_fed_link =
@@ -351,6 +352,7 @@ impl Exchange {
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.source.end(&mut workspace.source);
+        workspace.messages.end_round();
         self.routed.outbox.stats
     }
 }

@@ -9,7 +9,7 @@ use super::context::Context;
 use super::credit::{Credit, WAITING_RECORD_BYTES};
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
-use crate::channel::{Buffers, Lane};
+use crate::channel::{Buffers, Lane, Payload};
 use crate::model::codec::append;
 use crate::model::{Bug, Rank, Stats};
 use bytes::Bytes;
@@ -31,7 +31,7 @@ pub(super) enum Kind {
 #[derive(Default)]
 struct Stream {
     /// Only the last is still added to. Each comes with the credit that it costs.
-    messages: VecDeque<(Vec<u8>, usize)>,
+    messages: VecDeque<(Payload, usize)>,
     is_ready: bool,
     is_waiting_for_more: bool,
 }
@@ -111,12 +111,12 @@ impl Outbox {
         &mut self,
         key: (Rank, Kind),
         most_bytes: usize,
-        write: impl FnOnce(&mut Vec<u8>) -> T,
+        write: impl FnOnce(&mut Payload) -> T,
     ) -> T {
         let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
         let surcharge = if key.1 == Kind::Data { WAITING_RECORD_BYTES } else { 0 };
-        let is_full = |(open, cost): &(Vec<u8>, usize)| {
+        let is_full = |(open, cost): &(Payload, usize)| {
             open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.credit.most_cost
         };
         let fresh = open.is_none_or(is_full).then(|| {
@@ -125,13 +125,13 @@ impl Outbox {
             )
         });
         let stream = self.streams.entry(key).or_default();
-        stream.messages.extend(fresh.map(|message| (message, 0)));
+        stream.messages.extend(fresh.map(|message| (message.into(), 0)));
         let (message, cost) = stream.messages.back_mut().expect("one is open or has just been begun");
         let before = message.len();
         if before + most_bytes > message.capacity() {
             let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
             larger.extend_from_slice(message);
-            drop(self.buffers.freeze(std::mem::replace(message, larger)));
+            *message = larger;
         }
         let written = write(message);
         debug_assert!(message.len() - before <= most_bytes);
@@ -248,6 +248,6 @@ impl Outbox {
         }
         self.data_bytes -= if kind == Kind::Results { 0 } else { message.len() - start };
         self.offer_if_long(key);
-        Some((to, Lane::Bulk, self.buffers.freeze(message)))
+        Some((to, Lane::Bulk, message.freeze()))
     }
 }

@@ -234,7 +234,7 @@ impl Owner {
             if keeper == context.me() {
                 let mut copy = outbox.buffers.take(self.encoded.len());
                 copy.extend_from_slice(&self.encoded);
-                self.keep(context, receipt, piece, outbox.buffers.freeze(copy))?;
+                self.keep(context, receipt, piece, copy.freeze())?;
                 continue;
             }
             outbox.balance.count_sent(keeper, PIECES, piece.width);

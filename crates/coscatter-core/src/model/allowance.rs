@@ -21,6 +21,11 @@ impl Allowance {
         Allowance(PhantomData)
     }
 
+    /// Whether this thread has none, and may take memory that it can do without.
+    pub(crate) fn is_unlimited() -> bool {
+        LEFT_BYTES.get().is_none()
+    }
+
     /// Charges `bytes`, unless they are too many.
     pub(crate) fn take(bytes: usize) -> Option<()> {
         if let Some(left) = LEFT_BYTES.get() {

@@ -14,7 +14,7 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 /// Appends the bytes of a value.
-pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+pub fn append<T: Serialize>(value: &T, out: &mut impl std::io::Write) {
     postcard::to_io(value, out).expect("our types serialise into a vector without failing");
 }
 

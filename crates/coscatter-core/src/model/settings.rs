@@ -222,9 +222,15 @@ impl Terms {
         1 << (self.share(RINGS) / (2 * ranks_on_host.max(1))).clamp(4 << 10, 1 << 20).ilog2()
     }
 
-    /// Room for payload buffers of sizes that are not in demand. It comes out of the slack.
-    pub fn idle_buffer_bytes(&self) -> usize {
-        self.share(1) / 2
+    /// The largest step in which the memory for payloads grows: several of the longest messages, unless the budget is small.
+    pub fn slab_bytes(&self) -> usize {
+        self.share(1).min(1 << 20)
+    }
+
+    /// The memory for payloads that may be touched before it is needed: the shares that hold nothing else.
+    /// That for credit is not among them, since socket buffers may fill it.
+    pub fn stocked_payload_bytes(&self) -> usize {
+        self.outbox_bytes() + self.flight_bytes() + self.relay_bytes() + self.thin_bytes()
     }
 
     /// Room for frames that a rank may drop: those relayed for others, and probes.

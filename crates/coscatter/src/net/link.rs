@@ -11,6 +11,7 @@ use super::queue::Queue;
 use super::reader::Reader;
 use super::socket::Socket;
 use super::transport::{Rings, Stream, Transport};
+use coscatter_core::channel::Payload;
 use coscatter_core::model::{Card, Incarnation, Rank, Region};
 use coscatter_core::node::Event;
 use std::io::{self, ErrorKind};
@@ -300,7 +301,7 @@ impl Link {
     }
 
     /// Reads up to the link's share, and gives the number of bytes. A loss is told in its place among the frames.
-    pub fn read(&mut self, node: &dyn Directory, scratch: &mut Vec<u8>, deliver: &mut Vec<Event>) -> usize {
+    pub fn read(&mut self, node: &dyn Directory, scratch: &mut Payload, deliver: &mut Vec<Event>) -> usize {
         let peer = self.peer;
         if let Some(loss) = self.loss.take() {
             // The core lays a refusal on the newest card, which may have come while we dialled the old one.

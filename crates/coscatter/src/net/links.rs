@@ -4,7 +4,7 @@ use super::context::{Context, Directory, Source};
 use super::door::Neighbour;
 use super::link::Link;
 use super::reader::SCRATCH_BYTES;
-use coscatter_core::channel::{Frame, Urgency};
+use coscatter_core::channel::{Frame, Payload, Urgency};
 use coscatter_core::model::{Rank, Terms};
 use coscatter_core::node::Event;
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ pub(super) struct Links {
     rests: Vec<bool>,
     read_cursor: usize,
     write_cursor: usize,
-    scratch: Vec<u8>,
+    scratch: Payload,
     relay_bytes: usize,
     /// At least the expendable bytes that wait. It is counted afresh only when it reaches `relay_bytes`.
     expendable_bound: usize,
@@ -43,7 +43,7 @@ impl Links {
             rests: Vec::new(),
             read_cursor: 0,
             write_cursor: 0,
-            scratch: Vec::with_capacity(SCRATCH_BYTES),
+            scratch: Vec::with_capacity(SCRATCH_BYTES).into(),
             relay_bytes: terms.relay_bytes(),
             expendable_bound: 0,
             next_audit: Instant::now(),

@@ -4,7 +4,7 @@
 //! buffer of about its size, because the core may hold one for long.
 
 use super::transport::Transport;
-use coscatter_core::channel::{Buffers, Frame, HEADER_BYTES};
+use coscatter_core::channel::{Buffers, Frame, HEADER_BYTES, Payload};
 use std::io;
 
 /// The size of the one buffer that all links share for small frames.
@@ -17,21 +17,21 @@ const GLANCE_BYTES: usize = 2 << 10;
 pub(super) struct Reader {
     header: [u8; HEADER_BYTES],
     header_bytes: usize,
-    payload: Vec<u8>,
+    payload: Payload,
     /// The length of the payload being read, or between frames, of the last one.
     length: usize,
 }
 
 impl Reader {
     pub fn new() -> Reader {
-        Reader { header: [0; HEADER_BYTES], header_bytes: 0, payload: Vec::new(), length: 0 }
+        Reader { header: [0; HEADER_BYTES], header_bytes: 0, payload: Payload::default(), length: 0 }
     }
 
     /// Makes one read, and passes on the frames that it completes. Gives the number of bytes read.
     pub fn read(
         &mut self,
         transport: &mut dyn Transport,
-        scratch: &mut Vec<u8>,
+        scratch: &mut Payload,
         buffers: &Buffers,
         emit: &mut impl FnMut(Frame),
     ) -> io::Result<usize> {
@@ -39,7 +39,7 @@ impl Reader {
         let missing = if self.header_bytes == HEADER_BYTES { self.length - self.payload.len() } else { 0 };
         if missing > 0 && (!dear || (self.length >= LARGE_BYTES && missing > GLANCE_BYTES)) {
             let count = transport.read(&mut self.payload, missing)?;
-            self.emit_if_whole(buffers, emit);
+            self.emit_if_whole(emit);
             return Ok(count);
         }
         let limit = match dear {
@@ -69,15 +69,15 @@ impl Reader {
                 (piece, bytes) = bytes.split_at(bytes.len().min(self.length - self.payload.len()));
                 self.payload.extend_from_slice(piece);
             }
-            self.emit_if_whole(buffers, emit);
+            self.emit_if_whole(emit);
         }
         Ok(())
     }
 
-    fn emit_if_whole(&mut self, buffers: &Buffers, emit: &mut impl FnMut(Frame)) {
+    fn emit_if_whole(&mut self, emit: &mut impl FnMut(Frame)) {
         if self.payload.len() == self.length {
             self.header_bytes = 0;
-            emit(Frame { header: self.header, payload: buffers.freeze(std::mem::take(&mut self.payload)) });
+            emit(Frame { header: self.header, payload: std::mem::take(&mut self.payload).freeze() });
         }
     }
 }
@@ -122,7 +122,7 @@ mod tests {
         ) {
             let stream: Vec<u8> = lengths.iter().copied().flat_map(frame).collect();
             let ([mut sender, mut receiver], mut reader) = (ends(is_local), Reader::new());
-            let (mut scratch, mut frames) = (Vec::with_capacity(SCRATCH_BYTES), Vec::new());
+            let (mut scratch, mut frames) = (Vec::with_capacity(SCRATCH_BYTES).into(), Vec::new());
             let (mut sent, mut read, buffers) = (0, 0, Buffers::new(&TERMS));
             while read < stream.len() {
                 let offered = &stream[sent..stream.len().min(sent + piece)];

@@ -140,11 +140,16 @@ impl Socket {
 
     /// Appends from 1 to `limit` bytes, for which `into` must have room. The end of the stream is an error.
     pub fn append(&self, into: &mut Vec<u8>, limit: usize) -> io::Result<usize> {
-        let ((filled, _), _) = net::recv(self, &mut into.spare_capacity_mut()[..limit], RecvFlags::empty())?;
-        let count = filled.len();
+        let count = self.fill(&mut into.spare_capacity_mut()[..limit])?;
         // SAFETY: the kernel has just written the first `count` bytes of the spare capacity.
         unsafe { into.set_len(into.len() + count) };
-        not_the_end(count)
+        Ok(count)
+    }
+
+    /// Writes at least one byte at the start of `room`, and says how many. The end of the stream is an error.
+    pub fn fill(&self, room: &mut [MaybeUninit<u8>]) -> io::Result<usize> {
+        let ((filled, _), _) = net::recv(self, room, RecvFlags::empty())?;
+        not_the_end(filled.len())
     }
 
     /// Receives at least one byte. The kernel discards any file that was passed along.

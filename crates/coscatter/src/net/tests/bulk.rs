@@ -25,7 +25,7 @@ fn take_part(mut peer: Peer, window: usize, running: &AtomicUsize) -> [f64; 2] {
                 ((me + 1 + sent % (RANKS - 1)) % RANKS, 100_000 + mix(sent as u64) as usize % 156_000);
             let mut buffer = peer.cards.1.take(length);
             buffer.extend_from_slice(&pool[bytes % (POOL_BYTES - length)..][..length]);
-            let payload = peer.cards.1.freeze(buffer);
+            let payload = buffer.freeze();
             black_box(checksum(&payload));
             unanswered[to].push_back(payload.clone());
             peer.send(to as u32, Frame { header: header(0, length), payload }, ORDINARY);
@@ -56,8 +56,8 @@ fn take_part(mut peer: Peer, window: usize, running: &AtomicUsize) -> [f64; 2] {
 #[test]
 #[ignore = "a measurement"]
 fn ten_bytes_from_a_pool_to_an_accumulator_over_tcp() {
-    // Without a budget, no buffer is kept.
-    for (budget_bytes, window) in [(0, 7), (0, 40), (256 << 20, 7), (256 << 20, 40)] {
+    let budget_bytes = 256 << 20;
+    for window in [7, 40] {
         let nanos = measure::spread(|| {
             let (mut peers, running) =
                 (job(&["a", "b", "c", "d", "e", "f", "g", "h"]), &AtomicUsize::new(RANKS));
@@ -72,6 +72,6 @@ fn ten_bytes_from_a_pool_to_an_accumulator_over_tcp() {
             let [bytes, nanos] = [0, 1].map(|at| totals.iter().map(|total| total[at]).sum::<f64>());
             10.0 * nanos / bytes
         });
-        println!("a budget of {budget_bytes}, {window} messages in flight: {nanos} ns");
+        println!("{window} messages in flight: {nanos} ns");
     }
 }

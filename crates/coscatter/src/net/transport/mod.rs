@@ -6,6 +6,7 @@ mod stream;
 pub(super) use rings::Rings;
 pub(super) use stream::Stream;
 
+use coscatter_core::channel::Payload;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::BorrowedFd;
@@ -26,7 +27,7 @@ pub(super) trait Transport: Send {
     fn writable(&self) -> bool;
 
     /// Appends up to `limit` bytes, for which `into` has room. The end of the stream is an error.
-    fn read(&mut self, into: &mut Vec<u8>, limit: usize) -> io::Result<usize>;
+    fn read(&mut self, into: &mut Payload, limit: usize) -> io::Result<usize>;
 
     /// Takes as much of `parts` as fits.
     fn write(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize>;

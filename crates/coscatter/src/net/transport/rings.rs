@@ -10,6 +10,7 @@ use super::Transport;
 use crate::close_on_fork::CloseOnFork;
 use crate::net::pool::{sealed_bytes, sealed_file};
 use crate::net::socket::{Socket, if_ready};
+use coscatter_core::channel::Payload;
 use memmap2::{MmapOptions, MmapRaw};
 use mio::Interest;
 use std::io::{self, IoSlice};
@@ -63,6 +64,8 @@ impl Rings {
         let map = MmapOptions::new().len(COUNTERS_BYTES + 2 * size).map_raw(file)?;
         // A forked child has no engine, and would only keep the memory from being freed.
         let _ = map.advise(memmap2::Advice::DontFork);
+        // The first lap would take a page fault now and then, for hundreds of small rounds.
+        let _ = map.advise(memmap2::Advice::PopulateWrite);
         Ok(Rings { bell, map, size, side: usize::from(dialled), written: 0, read: 0, peer_gone: false })
     }
 
@@ -132,7 +135,7 @@ impl Transport for Rings {
         self.unread_by_peer() != self.size as u64
     }
 
-    fn read(&mut self, into: &mut Vec<u8>, limit: usize) -> io::Result<usize> {
+    fn read(&mut self, into: &mut Payload, limit: usize) -> io::Result<usize> {
         let unread = self.checked(self.unread_by_me())?;
         if unread == 0 && self.peer_gone {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -224,7 +227,7 @@ mod tests {
         (writer.written, reader.read) = (start, start);
         reader.mine(Counter::Read).store(start, SeqCst);
         let sent: Vec<u8> = (0..20_000).map(|at| mix(at) as u8).collect();
-        let (mut taken, mut got) = (0, Vec::with_capacity(sent.len() + 100));
+        let (mut taken, mut got) = (0, Payload::from(Vec::with_capacity(sent.len() + 100)));
         for step in 0..5000 {
             let offered = &sent[taken..sent.len().min(taken + mix(step) as usize % 100)];
             let (front, back) = offered.split_at(offered.len() / 3);
@@ -232,7 +235,7 @@ mod tests {
             assert!(taken - got.len() <= SIZE);
             reader.read(&mut got, mix(!step) as usize % 100).unwrap();
         }
-        assert_eq!(got, sent);
+        assert_eq!(got[..], sent);
     }
 
     #[test]
@@ -246,7 +249,7 @@ mod tests {
             hostile.theirs(Counter::Written).store(mix(lie), SeqCst);
             hostile.theirs(Counter::Read).store(mix(lie), SeqCst);
             let possible = Some(lie as usize).filter(|_| lie <= SIZE as u64);
-            assert_eq!(victim.read(&mut Vec::with_capacity(999), 999).ok(), possible);
+            assert_eq!(victim.read(&mut Vec::with_capacity(999).into(), 999).ok(), possible);
             assert_eq!(victim.write(&[IoSlice::new(&[1; 999])]).ok(), possible.map(|unread| SIZE - unread));
         }
     }
@@ -272,9 +275,9 @@ mod tests {
         assert_eq!((write(&mut writer), write(&mut writer), chimes(&reader)), (30, 4, 1));
 
         writer.prepare_to_sleep(true);
-        reader.read(&mut Vec::with_capacity(8), 8).unwrap();
+        reader.read(&mut Vec::with_capacity(8).into(), 8).unwrap();
         assert_eq!(chimes(&writer), 0);
-        reader.read(&mut Vec::with_capacity(24), 24).unwrap();
+        reader.read(&mut Vec::with_capacity(24).into(), 24).unwrap();
         assert_eq!(chimes(&writer), 1);
     }
 }

@@ -2,6 +2,7 @@
 
 use super::Transport;
 use crate::net::socket::{Socket, UNACKNOWLEDGED, if_ready};
+use coscatter_core::channel::Payload;
 use mio::Interest;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -56,8 +57,10 @@ impl Transport for Stream {
         self.writable
     }
 
-    fn read(&mut self, into: &mut Vec<u8>, limit: usize) -> io::Result<usize> {
-        let count = if_ready(self.socket.append(into, limit))?.unwrap_or(0);
+    fn read(&mut self, into: &mut Payload, limit: usize) -> io::Result<usize> {
+        let count = if_ready(self.socket.fill(&mut into.spare_capacity_mut()[..limit]))?.unwrap_or(0);
+        // SAFETY: the kernel has just written the first `count` bytes of the spare capacity.
+        unsafe { into.set_len(into.len() + count) };
         // A short read has emptied the socket. Asking again would double the calls for a small frame.
         self.readable = count == limit || (self.ending && count > 0);
         self.reminders = 2;
