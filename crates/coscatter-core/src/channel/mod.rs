@@ -9,6 +9,7 @@ mod buffers;
 mod frame;
 mod mail;
 mod pacer;
+mod patience;
 mod peer;
 mod pools;
 mod silence;
@@ -28,7 +29,8 @@ use crate::model::{Incarnation, Rank, Region, Roster, Settings, Time};
 use bytes::Bytes;
 use frame::{Header, Kind, Way};
 use pacer::Pacer;
-use peer::{Marks, Patience, Peer, Unacked};
+use patience::Patience;
+use peer::{Marks, Peer, Unacked};
 use pools::Pools;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -266,7 +268,7 @@ impl Channels {
             self.strangers.remove(&from);
         }
         let silent_at = peer.silent_at(&self.patience);
-        let freed = peer.acknowledge(now, header.acks);
+        let freed = peer.acknowledge(now, header.way, header.acks, &mut self.patience);
         if freed > 0 {
             self.pacer.delivered(now, freed);
             self.trickle.acknowledged(now, from, peer.streams[Lane::Bulk as usize].acked);
@@ -278,7 +280,11 @@ impl Channels {
             // It was sought under an older roster. Within a host only the direct link brings the pools.
             Kind::Echo if header.way.is_detour() && !is_far => {}
             Kind::Echo => {
+                let (way, quiet) = (peer.way, peer.quiet_for(now));
                 let rewind = peer.echoed(now, header.way, &marks?, &self.patience);
+                if peer.way != way {
+                    tracing::info!(to = %from, way = ?peer.way, ?quiet, "a channel changes its way");
+                }
                 Lane::BOTH
                     .into_iter()
                     .filter(|&lane| rewind[lane as usize])

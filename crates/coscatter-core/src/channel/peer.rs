@@ -4,17 +4,12 @@
 //! probe instead. It travels behind all earlier frames, so what its echo does not acknowledge is lost.
 
 use super::frame::{Kind, Way};
+use super::patience::Patience;
 use crate::model::{Incarnation, Rank, Time};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
-
-/// With up to so many hosts, a stalled stream is probed as soon as it is late.
-const PROMPT_HOSTS: f64 = 48.0;
-
-/// A full queue drops a packet several times in a row, and TCP doubles its pause each time: five losses take so many round trips.
-const BACKOFF_TRIPS: u32 = 32;
 
 /// The two orders in which messages travel. Control overtakes bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,41 +39,6 @@ pub enum Health {
     Silent,
     /// Nobody listens at its address, and no detour finds it.
     Gone,
-}
-
-/// How long a channel waits for each thing. A short timeout shortens the others with it.
-#[derive(Clone, Copy)]
-pub(super) struct Patience {
-    pub ack: Duration,
-    pub probe: Duration,
-    /// Before the first probe of a stream that has only stalled.
-    stall: Duration,
-    pub detour: Duration,
-    pub refusal: Duration,
-    pub silence: Duration,
-    pub reprieve: Duration,
-}
-
-impl Patience {
-    pub fn new(timeout: Duration) -> Patience {
-        let probe = Duration::from_millis(300).min(timeout / 8);
-        Patience {
-            ack: Duration::from_millis(50).min(timeout / 40),
-            probe,
-            stall: probe,
-            detour: Duration::from_millis(1500).min(timeout / 4),
-            refusal: Duration::from_millis(500),
-            // Long enough for TCP to try a lost connection again.
-            reprieve: Duration::from_millis(2500).min(timeout),
-            // A rank that wakes just inside the timeout needs a moment to answer.
-            silence: timeout.saturating_add(Duration::from_millis(500)),
-        }
-    }
-
-    /// Every host probes a rank that is slow, and on a large job that would be much of what its link takes.
-    pub fn fit(&mut self, hosts: usize) {
-        self.stall = self.probe.mul_f64(hosts as f64 / PROMPT_HOSTS).clamp(self.probe, self.detour);
-    }
 }
 
 /// A probe's payload, which its echo brings back.
@@ -179,8 +139,8 @@ impl Peer {
         number
     }
 
-    /// Takes in the acknowledgements of any frame, and gives the paced bytes that they free.
-    pub fn acknowledge(&mut self, now: Time, acks: [u32; 2]) -> usize {
+    /// Takes in the acknowledgements of a frame that came by `way`, and gives the paced bytes that they free.
+    pub fn acknowledge(&mut self, now: Time, way: Way, acks: [u32; 2], patience: &mut Patience) -> usize {
         let (mut freed, mut moved) = (0, false);
         self.refused_since = None;
         for (stream, ack) in self.streams.iter_mut().zip(acks) {
@@ -191,6 +151,10 @@ impl Peer {
             }
         }
         if moved {
+            // As in Karn's rule, a wait that took a repair to end is no measure of the load.
+            if way == self.way && !self.shaken {
+                patience.note_wait(now, self.quiet_for(now));
+            }
             self.quiet_since = self.is_waiting().then_some(now);
         }
         freed
@@ -250,6 +214,11 @@ impl Peer {
         }
     }
 
+    /// How long the present way has owed a sign that our frames arrive.
+    pub fn quiet_for(&self, now: Time) -> Duration {
+        self.quiet_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
     /// Whether the present way is known to be closed.
     fn is_barred(&self) -> bool {
         self.relay_lost || (self.refused_since.is_some() && !self.way.is_detour())
@@ -263,14 +232,8 @@ impl Peer {
     /// Whether to leave the present way for the one by which these `marks` have come back.
     ///
     /// The first such echo shows only that the peer is running: it may have just woken, with our frames still unread.
-    /// And a slow echo means that a link at one of the two ends is full. A detour passes the same links, and sending
-    /// everything again would only fill them further. So the present way gets the time that TCP needs there.
     fn should_leave(&mut self, now: Time, marks: &Marks, patience: &Patience) -> bool {
-        let round_trip = now.saturating_sub(marks.sent_at);
-        let grace = round_trip
-            .saturating_mul(BACKOFF_TRIPS)
-            .min(2 * patience.detour)
-            .max(round_trip.saturating_mul(2));
+        let grace = patience.grace(now, self.way, now.saturating_sub(marks.sent_at));
         self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
         self.is_barred()
             || (self.wants_detour(now, patience) && self.bypassed_at.is_some_and(|at| now > at + grace))

@@ -119,6 +119,40 @@ fn a_peer_that_wakes_and_reads_a_detour_first_is_sent_nothing_again() {
 }
 
 #[test]
+fn a_cut_is_gone_round_later_while_other_peers_are_slow_but_long_before_the_timeout() {
+    let ms = Duration::from_millis;
+    // How late another peer's answer was and how long ago, and between which times the detour is taken.
+    let cases = [(0, 0, [1500, 2300]), (200, 0, [4500, 5500]), (200, 21_000, [1500, 2300])];
+    for (hosts, (late, ago, [least, most])) in
+        [3, 256].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let mut ranks = Ranks::on(&(0..hosts).collect::<Vec<_>>());
+        ranks.send(0, 2, 0..1);
+        ranks.now += ms(late);
+        ranks.run(ms(100 + ago), |_, _| 1);
+        ranks.send(0, 1, 0..1);
+        let arrived = [least, most - least].map(|time| {
+            ranks.run(ms(time), |link, _| usize::from(link != (0, 1)));
+            ranks.got[1].len()
+        });
+        assert_eq!(arrived, [0, 1], "on {hosts} hosts, {ago} ms after an answer that was {late} ms late");
+    }
+}
+
+#[test]
+fn a_detour_that_fails_is_left_promptly_however_slow_other_peers_are() {
+    let mut ranks = Ranks::on(&[0, 1, 2, 3]);
+    ranks.send(0, 2, 0..1);
+    ranks.now += Duration::from_millis(200);
+    ranks.send(0, 1, 0..1);
+    ranks.run(TIMEOUT * 6 / 10, |link, _| usize::from(link != (0, 1)));
+    let Way::Detour(pivot) = ranks.channels[0].peers[&Rank(1)].way else { panic!("no detour") };
+    ranks.send(0, 1, 1..2);
+    ranks.run(TIMEOUT / 4, |link, _| usize::from(link != (0, 1) && link.1 != pivot.0));
+    assert_eq!(ranks.got[1], [0, 1]);
+}
+
+#[test]
 fn a_cut_is_gone_round_whichever_other_rank_is_down() {
     for hosts in [&[0, 0, 1, 1, 2, 2][..], &[0, 0, 0, 1, 1, 2, 2, 2], &[0, 0, 1, 1, 2, 2, 3, 3, 4, 4]] {
         let on_host = |host| (0..hosts.len() as u32).filter(move |&rank| hosts[rank as usize] == host);

@@ -63,6 +63,8 @@ pub struct Process {
     pub merged: (u64, f64),
     /// How its entries ended there.
     pub finish: Finish,
+    /// Its resends and its detours, in all its commits.
+    pub repairs: [u64; 2],
     born: Time,
     wall_clock: Time,
     inbox: Vec<Event>,
@@ -195,6 +197,7 @@ impl Job {
             control_messages: 0,
             merged: (0, 1.0),
             finish: Finish::default(),
+            repairs: [0; 2],
             born,
             wall_clock,
             inbox: Vec::new(),

@@ -33,6 +33,8 @@ impl Job {
                     self.judge.stats(stats)?;
                     process.merged = (stats.entries_merged, stats.weight);
                     process.finish = Finish::of(stats);
+                    process.repairs =
+                        [process.repairs[0] + stats.resends, process.repairs[1] + stats.detours];
                 }
                 process.caller.answered(&mut self.judge, ticket, answer)?
             }

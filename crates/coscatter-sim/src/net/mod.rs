@@ -86,6 +86,8 @@ pub struct Net {
     posts: Vec<(Pid, SocketAddr, Bytes)>,
     /// Whether posts are now and then lost or late.
     pub fickle: bool,
+    /// A packet between two machines is lost once in so many times, and so is each repeat of it.
+    pub loss: Option<u32>,
     /// What has come for the processes.
     pub arrived: Vec<(Pid, Event)>,
 }
@@ -116,6 +118,7 @@ impl Net {
             pipes: Vec::new(),
             posts: Vec::new(),
             fickle: false,
+            loss: None,
             arrived: Vec::new(),
         }
     }

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const FIRST_REPEAT: Duration = ms(200);
+/// The most times in a row that a packet is lost by chance. That stalls its pipe for 3 s.
+const MOST_LOSSES: u32 = 4;
 /// The runtime's `TCP_USER_TIMEOUT`.
 pub(super) const UNACKNOWLEDGED: Duration = ms(5000);
 
@@ -68,6 +70,8 @@ impl Net {
             }
             self.machines[from].sent_bytes += bytes as u64;
             self.machines[to].received_bytes += bytes as u64;
+            let losses = (0..MOST_LOSSES).take_while(|_| self.loss.is_some_and(|it| agenda.rng.one_in(it)));
+            arrival += FIRST_REPEAT * ((1 << losses.count()) - 1);
         }
         arrival += self.delay(agenda, from, to);
         let pipe = &mut self.pipes[number];

@@ -278,6 +278,8 @@ mod scenes;
 #[cfg(test)]
 mod slow_disks;
 #[cfg(test)]
+mod stalls;
+#[cfg(test)]
 mod stragglers;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,55 @@
+//! Under load, connections and processes stall for seconds with no fault. Nothing is lost, so nothing may be sent again.
+
+use super::*;
+
+const HOSTS: usize = 8;
+
+/// A job whose steps keep its links full for seconds. One host has slow cores. Hosts are unequal, so some ranks relay.
+fn loaded(seed: u64, link_bytes_per_s: u64) -> Trial {
+    let size = Size { hosts: HOSTS, writes: 20_000, policy: Policy::Adaptive, planted: None };
+    let mut scenario = size.scenario((0..HOSTS).flat_map(|host| vec![host; 2 + host % 2]).collect());
+    (scenario.seed, scenario.hardware.link_bytes_per_s) = (seed, link_bytes_per_s);
+    let mut trial = Trial::start(scenario).unwrap();
+    trial.job.net.machines[5].turn = Some(ms(20));
+    trial
+}
+
+/// Runs a step, and calls `meanwhile` once its links are full. Gives the resends and the detours of all ranks.
+fn repairs(mut trial: Trial, meanwhile: impl FnOnce(&mut Trial)) -> [u64; 2] {
+    let round = trial.call();
+    trial.pass_time(ms(600)).unwrap();
+    meanwhile(&mut trial);
+    trial.commit(round).unwrap();
+    [0, 1].map(|kind| trial.job.processes.iter().map(|process| process.repairs[kind]).sum())
+}
+
+fn lossy(seed: u64) -> Trial {
+    let mut trial = loaded(seed, 100_000);
+    trial.job.net.loss = Some(6);
+    trial
+}
+
+#[test]
+fn a_step_whose_connections_back_off_for_seconds_has_no_resends_or_detours() {
+    let counts: [_; 8] = std::array::from_fn(|seed| repairs(lossy(seed as u64), |_| {}));
+    assert_eq!(counts, [[0; 2]; 8]);
+}
+
+#[test]
+fn a_step_in_which_a_rank_is_starved_for_3_s_has_no_resends_or_detours() {
+    // Every rank of a host of two, and of a host of three.
+    let counts: [_; 5] = std::array::from_fn(|pid| {
+        repairs(loaded(pid as u64, 500_000), |trial| {
+            trial.job.set_paused(pid, true);
+            trial.pass_time(ms(3000)).unwrap();
+            trial.job.set_paused(pid, false);
+        })
+    });
+    assert_eq!(counts, [[0; 2]; 5]);
+}
+
+#[test]
+fn a_cut_among_such_stalls_is_still_gone_round() {
+    let [resends, detours] = repairs(lossy(1), |trial| trial.cut([1, 2]));
+    assert!(resends > 0 && detours > 0);
+}
