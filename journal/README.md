@@ -70,6 +70,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [transport](transport.md) | Rings or sockets within a host? |
 | [shared-pages](shared-pages.md) | How do the ranks of a host read each other's memory, when any of them may die? |
 | [channels](channels.md) | How does each message arrive once, over broken links? |
+| [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |

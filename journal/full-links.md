@@ -71,6 +71,7 @@ A long round also began with 10 ms in flight, and took 2 s to reach 70. The wind
 Steps without a fault had thousands. Most went with the uneven plan: a full queue drops a connection's packets twice or three times in a row, it is quiet for 1.5 s, and a probe through
 a third host gets there first. The rest came from ranks that woke from a stall, and read the detour's probe before the older frames.
 A way is now left only on a second echo, 32 of its round trips after the first (at most 3 s). A real cut is gone round one probe later than before, which is 0.3 to 0.6 s.
+The hundred that were left on 256 hosts have [their own page](stalls.md).
 
 ## Wrong guesses
 
