@@ -4,14 +4,25 @@ use crate::{bindings, chaos, sim};
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
+/// These keep a few cores busy for minutes, so they run beside the last checks where there are cores to spare.
+const LONG_TESTS: &str = "1000_hosts_of_two";
+
 pub fn run(sh: &Shell) -> Result<()> {
     cmd!(sh, "cargo fmt --all --check").run()?;
     cmd!(sh, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
     cmd!(sh, "cargo doc --locked --workspace --no-deps").env("RUSTDOCFLAGS", "-D warnings").run()?;
     // Some tests start the programs of other packages, which `cargo test` does not promise to build.
     cmd!(sh, "cargo build --locked --workspace").run()?;
-    cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
+    cmd!(sh, "cargo test --locked --workspace --no-fail-fast -- --skip {LONG_TESTS}").run()?;
     sim::share(sh)?;
-    chaos::short(sh)?;
-    bindings::run(sh, bindings::Args::default())
+    let beside = sh.clone();
+    let long_tests = move || {
+        anyhow::Ok(cmd!(beside, "cargo test --locked --workspace --test counts -- {LONG_TESTS}").run()?)
+    };
+    let rest = || chaos::short(sh).and_then(|()| bindings::run(sh, bindings::Args::default()));
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() < 16) {
+        return long_tests().and_then(|()| rest());
+    }
+    let (long_tests, rest) = (std::thread::spawn(long_tests), rest());
+    long_tests.join().expect("a command gives an error, and does not panic").and(rest)
 }
