@@ -176,7 +176,7 @@ Storm's steps over the floor, the job's first in brackets. Each job ran once, in
 
 **Four packets in five carried no data.** The median host's cores were 95% busy. On one, coscatter had 37% of them and the machines' tunnel as much. In 3 s it sent 3,400 packets of data, 2,600 of credit,
 3,100 of our acknowledgements and 6,500 of TCP's. Credit is shared among all hosts, which left 96 kB for each. So a tile's 53 kB went in two messages and earned a packet of credit, which was itself acknowledged twice.
-Beyond 64 hosts the pool now cedes up to a quarter of its room to credit. That costs two more passes. With a quarter of the writes and cells, three steps took:
+The pool now cedes up to a quarter of its room, so that each host has a thousandth of the budget as credit, or 256 kB. That costs two more passes. With a quarter of the writes and cells, three steps took:
 
 | credit, and its part for one message | steps | packets of host 0 |
 |---|---|--:|
@@ -190,8 +190,8 @@ We had calculated half the packets. Those counts include the job's start and its
 The window is a fixed amount and 70 ms of the delivery rate, so the rate settles at that amount over (the round trip − 70 ms). The usual round trip is 80 ms, and 20 more for busy cores cut the rate to a third.
 A rank now sizes its window by the rate at which it *receives*, if that is higher: its peers have shown what the link carries. This also overturns [a guess of ours](full-links.md#wrong-guesses): a window that is full for late acknowledgements *can* be cured.
 
-**A slow host also merged whatever came, at the cost of its own sending.** Among many hosts a merger now runs ahead of its oldest sweep only when its source and aggregator have nothing to do.
-Its senders have 254 others to serve meanwhile. With six hosts in the simulator, a test of weights failed under the rule: a weight fell a step early. So it holds only beyond 64.
+**A slow host also merged whatever came, at the cost of its own sending.** On a slow link a merger now runs ahead of its oldest sweep only when its source and aggregator have nothing to do.
+Its senders have 254 others to serve meanwhile. At first this held only beyond 64 hosts, since a test of weights failed under it. That was [the weights' fault](weights.md#telling-a-slow-host-from-an-unlucky-one).
 
 ![At 5bacaa3](../docs/plots/256-after.svg)
 

@@ -1,10 +1,10 @@
 # A slow host merges less
 
 **Decision.** An integral controller on rank 0 sets each host's *weight*, and the planner gives its ranks a share in proportion (`plan/weights.rs`).
-Its input is the host's delay in the last round, by [the measures that name the last host](the-last-host.md): how late its last entries left and arrived, and
-how much busier it was than the median host. The weight moves by three times the delay behind the upper quartile, less 5% of the round. So only the last
-few hosts are spared, and one that is on time drifts back to 1. A delay counts as far as the round before had it too, but the first round counts alone.
-There are six constants and no switch. **The aim of 1.25x for slow cores is not shown: it gains about 1.15x.**
+Its input is the host's delay behind the upper quartile, by [the measures that name the last host](the-last-host.md). A host is first spared when two rounds in a row
+show a delay [beyond luck](#telling-a-slow-host-from-an-unlucky-one). Its weight then moves by twice the delay, less 5% of the round, and is 1 again as soon as it ends in the first quarter.
+All hosts together shed at most one share and 5% of the rest. There are seven constants and no switch.
+**The aim of 1.25x for slow cores is met with one rank on a core (1.41x), and missed with four (1.14x).**
 
 | rule | what it gave |
 |---|---|
@@ -12,7 +12,8 @@ There are six constants and no switch. **The aim of 1.25x for slow cores is not 
 | Lower every host above the median by its core time | On 64 machines, 1.5 to 1.7 times the floor, which was worse than no rule: the others' links pay. |
 | Integrate the delay; only a fall needs two rounds (fda066c) | One round in which others ended later sent the slow host back to 1, for two rounds. |
 | The same, but every change needs two rounds | In the simulator a weight that fell by chance in the first step was still down in the fifth. |
-| **The same, but a rise of 0.15 needs one round** (a40da6f) | The table below. |
+| The same, but a rise of 0.15 needs one round (a40da6f) | Equal hosts fell to 0.05 by chance, which raised other links by a tenth and failed a test of skew. Recovery took seven steps. We had loosened the simulator's tests to let it pass. |
+| **The same, but only for a delay beyond luck, and with a bound on what is shed** (2e04289) | The simulator's tests of 17790b5 pass again, word for word: no equal host is spared, and recovery takes one step. |
 
 ## The problem
 
@@ -20,7 +21,40 @@ On real machines the slowest host's cores set the pace, and machines differ by a
 and send its own writes. What it can shed is the merging of its block, the rounding, and the encoding and sending of the block's copy.
 In exchange it decodes one value for each touched cell. So the gain grows with the entries that meet in a cell: 29 at Tidewater's full size.
 
+## Telling a slow host from an unlucky one
+
+In the simulator's six equal hosts, delays reach 0.66 of a round. A half link gives 1.1 to 1.3, and quarter-speed cores 1.4.
+
+| a delay counts if, in two rounds, it exceeds 5% and | equal hosts that were spared, in five tests |
+|---|---|
+| the median change between the two rounds | in three |
+| the distance between the quartiles | in two |
+| the root mean square of the changes | in one |
+| three deviations of the changes | in two, after a small change to the merger |
+| **that, and the part of the round that a host has in flight** | in none |
+
+The wrong guess was that luck changes from round to round. The same equal host was 0.5 late twice, with the same bytes as the others. Its round was one and a half windows long, so its last entries
+left a whole round trip sooner or later, as the window happened to open. No statistic of the hosts sees that, but the round's size does. At Tidewater's size it is a thousandth.
+
+Two more rules follow from asking what sparing can gain. Nobody need end before a host that will be last whatever it sheds. And the others pay for what is shed, so that is bounded,
+which also bounds the link skew that weights can cause, whatever the clocks say.
+
+With a gain of 3, a host whose merging is half of its work overshot, ended first, got all back, and began again. With 2 it settles from above.
+
 ## What it gains
+
+Three runs of each build in turn at 2e04289, of the commands below, on a machine whose other tenants disturbed the first two. Median seconds from the third step on:
+
+| | without | with | gain | median |
+|---|---|---|---|--:|
+| slow cores, `16x1` | 0.99, 0.53, 0.48 | 0.46, 0.46, 0.34 | 2.16, 1.14, 1.41 | 1.41 |
+| slow cores, `16x4` | 0.84, 1.13, 0.80 | 1.21, 0.85, 0.71 | **0.70**, 1.32, 1.14 | **1.14** |
+| equal hosts, `16x4` | 0.54, 0.57, 0.53 | 0.56, 0.56, 0.52 | 0.96, 1.01, 1.02 | 1.01 |
+| half a link | 1.25, 1.22, 1.21 | 0.83, 0.78, 0.77 | 1.50, 1.57, 1.57 | 1.57 |
+
+In all twelve runs the slow host alone was spared, from the third step on, and no equal host ever was. The slow link's 0.77 s is what it was under the thresholds.
+
+### The earlier rules
 
 `bench/throttled` with `CORES=1` on 16 hosts, on a machine of 32 cores that ran nothing else; storm, stored in memory. `SLOW_CORES=5` or `SLOW_LINK=5` makes the slow host.
 Each figure is one run's median step in seconds, from its third step on. "Without" is the same build with the weights ignored. Every answer was checked.
@@ -80,9 +114,6 @@ The slow host's weight was 0.05 from the third warm-up on, but was back at 1 in 
 
 ## What is left
 
-- At the least weight, 0.05, one step of three in that test had a merger skew of 1.93: a rank kept a tenth of a full share, where a twentieth was due. At 0.1 the worst was 1.14.
-- Weights fall by chance. With four ranks on a core, equal hosts end up to half a round apart, and one run of two had weights, on up to three hosts and down to 0.27. It showed no cost.
-  The simulator's tests used to forbid that, and now bound it: less than one host's share in all.
-- A host whose copies go to a slow link is spared too, by up to a half.
-- The slow host's weight wanders, mostly from 0.05 to 0.45, and was back at 1 for two steps in two runs of eight.
+- The least weight was 0.05, at which a rank once kept twice its due. It is now 0.1.
+- A host that is slow from the start is spared from the third step, where a40da6f took the first round's word.
 - The upper quartile is the yardstick, so nothing moves if over a quarter of the hosts are equally slow, and a fast one gets no more than a usual one.
