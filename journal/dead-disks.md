@@ -59,20 +59,25 @@ older process reached the new seed before its successor did. The guarantees had 
 ## Unsaved vetoes, or old disks?
 
 **Decision.** Each outcome is announced with the last round that most voters are known to have saved. A founding excuses a log for lacking
-vetoes after that round, and for no others.
+vetoes after that round, and for no others. No rank votes yes until it has heard that all is saved, and has that on its disk. So no commit follows a veto that can be excused.
 
 Two histories left the same evidence: logs that end some vetoes before what a survivor has heard, and a survivor that has voted yes in the next round.
 In *blight 3096* four of five disks failed, and the fifth was lost: nothing can have committed. In *old disks after vetoes* sound disks saved the vetoes and a commit,
 and were then rolled back. [A review](changed-tests.md#where-the-system-does-worse-than-at-6707c7e) found that curing the first had made the second silent.
 
-| a log may lack | blight 3096 | old disks after vetoes | cost |
-|---|---|---|---|
-| one veto (6707c7e) | stops, needlessly | stops, unless there was only one | |
-| any run of vetoes (d33e8b4) | goes on | **loses the commit** | |
-| those that the next entry calls unsaved (not built) | goes on | stops, unless there was only one | The word comes a round late. |
-| those that any voter acknowledged unsaved (not built) | goes on | stops, unless some disk was failing | One failing disk of five blinds it. |
-| **those that most voters are not known to have saved** | goes on | stops, also after one | Three numbers in a log message, one in a ledger, and a new version of the store. |
-| the same, and no rank votes yes until it hears that all is saved (not built) | goes on | stops, also in the case that is left below, while a non-voter survives | A second announcement of each such round, and a new way to wait. |
+A third history, *old disks after mending*, was silent for longer: most disks fail, vetoes go unsaved, the disks are mended, a round commits that no survivor
+hears of, and most disks are rolled back to before their mending.
+
+| a log may lack | blight 3096 | old disks after vetoes | after mending | cost |
+|---|---|---|---|---|
+| one veto (6707c7e) | stops, needlessly | stops, unless there was only one | the same | |
+| any run of vetoes (d33e8b4) | goes on | **loses the commit** | **loses it** | |
+| those that the next entry calls unsaved (not built) | goes on | stops, unless there was only one | **loses it** | The word comes a round late. |
+| those that any voter acknowledged unsaved (not built) | goes on | stops, unless some disk was failing | **loses it** | One failing disk of five blinds it. |
+| those that most voters are not known to have saved | goes on | stops, also after one | **loses it** | Three numbers in a log message, one in a ledger, and a new version of the store. |
+| the same, and the first round after mending fails (not built) | goes on | stops | stops | A retry on sound disks must commit. |
+| the same, and no rank votes yes until it hears that all is saved | goes on | stops | stops if a rank survives, and **loses it** if all restart | A second announcement after unsaved vetoes. |
+| **the same, and it saves what it has heard first** | goes on | stops | stops, also after one veto | One more save on each rank, in that round alone. |
 
 Each log message says where its sender's disk stands, and the leader takes the majority's round within its own term (`commit/saves.rs`). An acknowledgement
 follows its save, so with sound disks the count is there when the round is decided, and no message is added. The number is part of what a rank has heard, so it is on
@@ -82,8 +87,22 @@ the labels of blocks too, and still tells when the survivor has restarted as wel
 sealed voters that meet every majority include one of them, so only an old disk can lack it. The model gives ranks the greatest count that is true, and must find no *Stop* in
 *failing* and *mended*. With the flaw `SaidSaved` it finds one. It does not run the leader's counting: unit tests and the simulator do.
 
-**Left.** Most disks fail, vetoes go unsaved, the disks are mended, a round commits that no survivor hears of, and most disks are then rolled back to before their mending. Staged, that
-still loses the commit unnoticed, where 6707c7e's rule stops if there were several vetoes. The evidence is exactly that of blight 3096: the old disks hold all that anybody knew to be saved, as with no veto at all.
-It is beyond the tolerance. Only the last row of the table could tell them apart.
+**The yes waits, since nothing at the founding can tell.** After mending, the evidence was exactly that of blight 3096: the old disks held all that anybody
+knew to be saved. To hold back only the leader's commit would need a second wave of answers up the tree, and the votes are that wave already. A rank still runs
+the round and stores its blocks, because that is how a failing disk is found and vetoes it. Only its yes is withheld (`may_vote_yes`). When the count
+rises, the voters announce the same ledger again along the tree. Blight 3096's survivor has then cast no yes, so it can vouch that nothing committed.
 
-The three scenes in `scale/scenes/vetoes.rs` failed first, each with a commit that became *restarted*. Blight 3096's scene is unchanged.
+**The labels were the trap.** A block is labelled before the second announcement comes, so a rank that restarted told of unsaved vetoes again, and the commit was lost as before.
+Hence the save before the yes. The excuse itself must stay, for a job whose ranks all restart before any commit: without it, one lost disk stops that job.
+
+**It is no new way to hang.** The count rises once most voters have saved the leader's log, which the commit would need anyway. Failed saves are tried again every 0.2 s,
+and reported with the next heartbeat, 0.2 s later at most. The announcement needs the same tree as the votes. If a rank's own save fails, it vetoes the round as *disk*.
+With sound disks nothing is added: in 36,000 commits of the scenarios mild, feud, partition and aftershock, no rank heard of an unsaved round. In 100 seeds of blight ranks did 1,116 times.
+
+**Left.** If no rank survives and *every* disk is old or lost, what remains is a state that the job really was in, and it goes on from there.
+And a `close` takes no votes, so old disks can still undo one that followed unsaved vetoes. That loses no commit.
+
+The scenes of old disks in `scale/scenes/vetoes.rs` failed first, each with a commit that became *restarted*. The one after mending fails again without the save before the yes,
+and the one of labels with 6707c7e's rule. Blight 3096's scene is unchanged. The model runs `may_vote_yes`, and must find nothing new. It cannot show the gain, since
+old disks beyond the tolerance can lose a commit there in any case.
+All of its 80 cases pass. So do new seeds, each range from 160,000,000: 6,000 of blight, 3,000 each of disaster and feud, and 2,000 of aftershock.

@@ -20,23 +20,16 @@ pub(crate) struct Link {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
-    /// A rank stores its block, and votes for the round after the last that it has heard.
-    Vote {
-        rank: usize,
-    },
-    Hear {
-        rank: usize,
-        round: u8,
-    },
+    /// A rank stores its block, and votes for the round after the last that it has heard, if that is saved.
+    ///
+    /// A real rank stores its block once, and then saves what it has heard since. Here a second label stands for that.
+    Vote { rank: usize },
+    /// A rank hears of a new round, or that more of the same are saved.
+    Hear { rank: usize, round: u8 },
     /// A save that was under way, or had failed, succeeds.
-    Save {
-        rank: usize,
-    },
+    Save { rank: usize },
     /// The voters with a bit in `quorum` elect the one with the newest log.
-    Elect {
-        epoch: usize,
-        quorum: u8,
-    },
+    Elect { epoch: usize, quorum: u8 },
     /// A voter takes in the first so many entries of a leader's log.
     Accept(Link, u8),
     /// A leader adds an outcome, and the first voter takes it in. Before that it has no effect.
@@ -59,6 +52,10 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
         let (next, decided) = (process.memory.heard.len() + 1, state.epochs[epoch].decided);
         if member.seats[epoch].yes & bit(next) == 0 {
             offer(Step::Vote { rank });
+        }
+        let Memory { heard, heard_unsaved, .. } = process.memory;
+        if heard_unsaved > 0 && unsaved(state, bounds, epoch, heard) < heard_unsaved {
+            offer(Step::Hear { rank, round: heard.len() });
         }
         // To hear of an heir that it has promised is to inherit.
         let inherits = decided.successor().is_some_and(|heir| process.heirs >> heir & 1 == 1);
@@ -176,8 +173,10 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
         Step::Vote { rank } => {
             let Member { process, seats, disk, .. } = &mut state.members[rank];
             let (epoch, round) = (process.served().unwrap_or(0), process.memory.heard.len() + 1);
-            seats[epoch].yes |= bit(round);
-            process.last_yes = Some(round);
+            if real::may_vote_yes(process.memory) {
+                seats[epoch].yes |= bit(round);
+                process.last_yes = Some(round);
+            }
             let first = state.epochs[epoch].first_ledger();
             let tail = if bounds.has(Flaw::ThinLabel) { Digits::default() } else { first };
             let label = Memory { position: (0, 0), tail, ..process.memory };

@@ -70,12 +70,16 @@ fn epoch(state: &State, bounds: &Bounds, at: u8) -> Epoch {
     }
 }
 
+fn heard(it: Memory) -> Ledger {
+    unpack(it.heard).saved_until(Round((it.heard.len() - it.heard_unsaved).into()))
+}
+
 fn memory(state: &State, bounds: &Bounds, it: Memory) -> evidence::Memory {
     evidence::Memory {
         promised: it.promised.into(),
         epoch: it.epoch.map(|at| epoch(state, bounds, at)),
         tail: Tail { position: (it.position.0.into(), it.position.1.into()), ledger: unpack(it.tail) },
-        heard: unpack(it.heard).saved_until(Round((it.heard.len() - it.heard_unsaved).into())),
+        heard: heard(it),
     }
 }
 
@@ -107,6 +111,10 @@ pub(crate) fn extended(state: &State, bounds: &Bounds, ledger: Digits, verdict: 
 
 pub(crate) fn is_forgettable(decided: Digits, tail: Digits) -> bool {
     evidence::is_forgettable(&unpack(decided), &unpack(tail))
+}
+
+pub(crate) fn may_vote_yes(it: Memory) -> bool {
+    evidence::may_vote_yes(&heard(it))
 }
 
 pub(crate) fn needs_saved_tail(tail: Digits, verdict: Verdict) -> bool {

@@ -67,7 +67,7 @@ impl Memory {
                 if other.tail.position > self.tail.position {
                     self.tail = other.tail;
                 }
-                if (other.heard.decided(), other.heard.saved()) > (self.heard.decided(), self.heard.saved()) {
+                if other.heard.progress() > self.heard.progress() {
                     self.heard = other.heard;
                 }
             }
@@ -226,7 +226,8 @@ impl Evidence {
         let meets_every_majority = lost.len() <= old.voters.len() / 2;
         // A log that lacks what somebody heard has come from an old disk.
         let is_current = tail.extends(heard);
-        // But the last that were heard may be vetoes that failing disks acknowledged unsaved.
+        // But the last that were heard may be vetoes that failing disks acknowledged unsaved. Whoever has voted for a
+        // commit after them has heard otherwise: see `may_vote_yes`.
         let lacks_only_the_unsaved = heard.is_vetoed(heard.decided())
             && tail.outcome(heard.decided()) != heard.outcome(heard.decided())
             && (heard.saved()..=heard.decided().next()).contains(&tail.decided())
@@ -270,6 +271,14 @@ pub fn is_forgettable(decided: &Ledger, tail: &Ledger) -> bool {
         Some(1) => tail.is_vetoed(tail.decided()),
         _ => false,
     }
+}
+
+/// Whether a rank that has `heard` this may vote yes in the next round.
+///
+/// A founding excuses logs for lacking unsaved vetoes. If a commit could follow those, old disks would lose it unnoticed.
+/// The wait ends whenever the commit could be decided, since that too must be saved by most voters.
+pub fn may_vote_yes(heard: &Ledger) -> bool {
+    heard.saved() == heard.decided()
 }
 
 /// Whether some voter must have saved `tail` before `outcome` may follow it.

@@ -220,6 +220,11 @@ impl Log {
         }
     }
 
+    /// The last decided round that most voters are known to have saved.
+    pub fn saved_by_most(&self) -> Round {
+        self.saves.report.by_most
+    }
+
     /// The next thing to do after a tick. Saves are filled in last, so that no decision travels ahead of its count.
     pub fn poll(&mut self) -> Option<Output> {
         let (report, is_stored) = (self.saves.report, self.terms.durability == Durability::Stored);

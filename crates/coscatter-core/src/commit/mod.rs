@@ -27,7 +27,7 @@ use crate::model::{
     Time, Uptime,
 };
 use bytes::Bytes;
-use council::Council;
+use council::{Council, Yes};
 use directory::{Directory, Voice};
 use evidence::Memory;
 use founding::{Attempt, Ballot, Heir, Step};
@@ -68,6 +68,8 @@ enum Saver {
     /// An epoch that was handed over, and has begun already.
     Charter,
     Log(EpochId),
+    /// A yes in the round after unsaved vetoes. The disk must first say that they are saved, in case this process dies.
+    Vote(EpochId, Round, Yes),
 }
 
 pub(crate) struct Commit {
@@ -192,8 +194,14 @@ impl Commit {
 
     /// This rank's block of the first undecided round is whole and stored, and so are its copies of others'.
     pub fn vote_yes(&mut self, spec: Spec, balance: u64) {
+        if let Some(yes) = self.serving().and_then(|council| council.admit(Yes { spec, balance })) {
+            self.cast(yes);
+        }
+    }
+
+    fn cast(&mut self, yes: Yes) {
         let Some(council) = self.serving() else { return };
-        council.vote_yes(spec, balance);
+        council.vote_yes(yes);
         self.last_yes = Some(council.round());
     }
 
@@ -252,10 +260,22 @@ impl Commit {
     }
 
     pub fn saved(&mut self, mail: &mut Mail, result: Result<(), String>) {
-        if let (false, Err(error)) = (std::mem::replace(&mut self.cannot_save, result.is_err()), &result) {
+        let saver = self.savers.pop_front();
+        // The save for a vote is not tried again: its failure is the round's.
+        if !matches!(saver, Some(Saver::Vote(..)))
+            && let (false, Err(error)) = (std::mem::replace(&mut self.cannot_save, result.is_err()), &result)
+        {
             tracing::warn!("cannot save the log: {error}; free or mend the disk");
         }
-        match self.savers.pop_front() {
+        match saver {
+            Some(Saver::Vote(epoch, round, yes)) => {
+                let is_open = self.serving().is_some_and(|it| (it.epoch(), it.round()) == (epoch, round));
+                match result {
+                    _ if !is_open => {}
+                    Ok(()) => self.cast(yes),
+                    Err(error) => self.vote_no(Fault::Disk { rank: mail.me, error: Fault::brief(&error) }),
+                }
+            }
             Some(Saver::Log(epoch)) => {
                 let council = self.serving().filter(|council| council.epoch() == epoch);
                 council.into_iter().for_each(|council| council.saved(mail.now, result.is_ok()));
@@ -275,6 +295,10 @@ impl Commit {
                     self.memory.heard = Ledger::clone(&ledger);
                     Output::Decided(ledger)
                 }
+                council::Output::Saved(ledger) => {
+                    self.memory.heard = Ledger::clone(&ledger);
+                    continue;
+                }
                 council::Output::Save(tail) => {
                     self.memory.tail = tail;
                     self.savers.push_back(Saver::Log(epoch));
@@ -283,6 +307,9 @@ impl Commit {
                 council::Output::Left => Output::Left,
             };
             self.out.push_back(output);
+        }
+        if let Some((round, yes)) = self.serving().and_then(|it| Some((it.round(), it.release()?))) {
+            self.save(mail, Saver::Vote(epoch, round, yes));
         }
         if let Some(council) = self.serving().filter(|council| council.ledger.successor().is_some()) {
             let last = Ledger::clone(&council.ledger);

@@ -59,6 +59,11 @@ impl Ledger {
         Round(self.decided.0.saturating_sub(self.unsaved))
     }
 
+    /// Orders the announcements of one epoch. An outcome is announced again when more is known to be saved.
+    pub fn progress(&self) -> (Round, Round) {
+        (self.decided, self.saved())
+    }
+
     /// This ledger as it is announced when most voters are known to have saved `round`.
     pub fn saved_until(self, round: Round) -> Ledger {
         Ledger { unsaved: self.decided.0.saturating_sub(round.0), ..self }

@@ -5,7 +5,7 @@
 
 mod suspects;
 
-use super::evidence::{Charter, Handover, Tail};
+use super::evidence::{Charter, Handover, Tail, may_vote_yes};
 use super::log::{self, Log};
 use super::suspicion::{Inquiry, Report, Reported};
 use super::watch::{Pulse, Watch};
@@ -29,8 +29,8 @@ enum Message {
     /// A whole subtree votes yes, with the sum of its terms of the conservation check.
     Yes(Round, u64),
     No(Round, Fault),
-    /// To a voter: "tell me what is decided after this round", and perhaps why the next should fail.
-    Plea(Round, Option<Fault>),
+    /// To a voter: "tell me what is decided after this [`Ledger::progress`]", and perhaps why the next round should fail.
+    Plea((Round, Round), Option<Fault>),
     /// Up the tree.
     Suspect(Round, Report),
     /// The same, from the root or an orphan to each voter.
@@ -52,8 +52,17 @@ enum Message {
 
 pub(super) enum Output {
     Decided(Arc<Ledger>),
+    /// The same outcomes as before, of which more are known to be saved.
+    Saved(Arc<Ledger>),
     Save(Tail),
     Left,
+}
+
+/// One rank's yes: what the round computes, and the rank's term of the conservation check.
+#[derive(Clone, Copy)]
+pub(super) struct Yes {
+    pub spec: Spec,
+    pub balance: u64,
 }
 
 /// The votes on the first undecided round.
@@ -61,6 +70,10 @@ pub(super) enum Output {
 struct Tally {
     called_at: Option<Time>,
     own: Option<Spec>,
+    /// The last outcome was first heard as unsaved, and the labels of this round's blocks may say so.
+    follows_unsaved: bool,
+    /// This rank's yes, while it waits to hear that all is saved.
+    withheld: Option<Yes>,
     children: BTreeSet<Rank>,
     balance: u64,
     fault: Option<Fault>,
@@ -82,8 +95,8 @@ pub(super) struct Council {
     pub sealed: bool,
     tally: Tally,
     watch: Watch,
-    /// For each neighbour and each rank that has pleaded: the last round that it knows to be decided.
-    told: BTreeMap<Rank, Round>,
+    /// For each neighbour and each rank that has pleaded: the [`Ledger::progress`] that it knows of.
+    told: BTreeMap<Rank, (Round, Round)>,
     /// Ranks that have restarted since the epoch began, and when the first was noticed.
     replaced: BTreeMap<Rank, Time>,
     inquiry: Inquiry,
@@ -103,7 +116,7 @@ impl Council {
             ledger: Arc::new(charter.ledger.clone()),
             log: Log::new(mail.me, &voters, settings.terms, charter.ledger.clone(), mail.now),
             watch: Watch::new(neighbours(), settings.timeout, mail.now),
-            told: neighbours().map(|rank| (rank, charter.ledger.decided())).collect(),
+            told: neighbours().map(|rank| (rank, charter.ledger.progress())).collect(),
             roster,
             parent,
             children,
@@ -155,7 +168,19 @@ impl Council {
         self.tally.called_at.get_or_insert(now);
     }
 
-    pub fn vote_yes(&mut self, spec: Spec, balance: u64) {
+    /// Gives `yes` back if it can be cast at once. Otherwise it comes from [`Council::release`].
+    pub fn admit(&mut self, yes: Yes) -> Option<Yes> {
+        self.tally.withheld = Some(yes);
+        self.tally.withheld.take_if(|_| !self.tally.follows_unsaved)
+    }
+
+    /// A yes that was withheld, and can be cast once this rank has saved what it has heard.
+    pub fn release(&mut self) -> Option<Yes> {
+        self.tally.withheld.take_if(|_| may_vote_yes(&self.ledger))
+    }
+
+    pub fn vote_yes(&mut self, Yes { spec, balance }: Yes) {
+        debug_assert!(may_vote_yes(&self.ledger));
         self.tally.own = Some(spec);
         self.tally.balance = self.tally.balance.wrapping_add(balance);
     }
@@ -201,7 +226,7 @@ impl Council {
             }
             (Message::No(round, fault), _) if round == self.ledger.decided().next() => self.vote_no(fault),
             (Message::Plea(heard, fault), Some(log)) => {
-                fault.into_iter().for_each(|fault| log.propose(heard.next(), Outcome::Failed(fault)));
+                fault.into_iter().for_each(|fault| log.propose(heard.0.next(), Outcome::Failed(fault)));
                 self.told.entry(from).and_modify(|told| *told = heard.max(*told)).or_insert(heard);
             }
             (Message::Suspect(round, report), _) if round == self.ledger.decided().next() => {
@@ -212,7 +237,7 @@ impl Council {
             (Message::Propose(round, outcome), Some(log)) => log.propose(round, outcome),
             (Message::Raft(message), Some(log)) => log.handle(from, message)?,
             (Message::Decided(ledger), _) => {
-                self.told.entry(from).and_modify(|told| *told = ledger.decided().max(*told));
+                self.told.entry(from).and_modify(|told| *told = ledger.progress().max(*told));
                 self.learn(mail, ledger);
             }
             (Message::Bye, _) => _ = self.byes.insert(from),
@@ -230,20 +255,26 @@ impl Council {
                 mail.channels.reprieve(mail.now, called_at);
             }
             self.inquiry.turn_to(ledger.decided().next());
-            (self.ledger, self.tally) = (ledger.clone(), Tally::default());
-            self.out.push_back(Output::Decided(ledger));
-            self.spread(mail);
+            self.tally = Tally { follows_unsaved: !may_vote_yes(&ledger), ..Tally::default() };
+            self.out.push_back(Output::Decided(ledger.clone()));
+        } else if ledger.progress() > self.ledger.progress() {
+            self.out.push_back(Output::Saved(ledger.clone()));
+        } else {
+            return;
         }
+        self.ledger = ledger;
+        self.spread(mail);
     }
 
     /// Tells the ledger to those who lack it. It always goes before anything about the next round.
     fn spread(&mut self, mail: &mut Mail) {
-        let (topic, decided) = (self.topic(), self.ledger.decided());
+        let (topic, progress) = (self.topic(), self.ledger.progress());
         self.told.retain(|&rank, told| {
             let is_neighbour = self.parent == Some(rank) || self.children.contains(&rank);
-            let lags = *told < decided;
+            // A plea is answered once, so only with an outcome. A rank without its parent casts no yes.
+            let lags = if is_neighbour { *told < progress } else { told.0 < progress.0 };
             if lags && mail.offer(rank, topic, &Message::Decided(self.ledger.clone())) {
-                *told = decided;
+                *told = progress;
             }
             is_neighbour || !lags
         });
@@ -252,7 +283,7 @@ impl Council {
     /// Whether messages about this round can go to the parent.
     pub fn can_report(&self, mail: &Mail) -> bool {
         self.parent
-            .is_none_or(|parent| self.told[&parent] == self.ledger.decided() && !self.is_away(mail, parent))
+            .is_none_or(|parent| self.told[&parent].0 == self.ledger.decided() && !self.is_away(mail, parent))
     }
 
     fn is_away(&self, mail: &Mail, rank: Rank) -> bool {
@@ -345,7 +376,7 @@ impl Council {
     }
 
     fn plead(&self, mail: &mut Mail, fault: Option<Fault>, except: Option<Rank>) {
-        let plea = Message::Plea(self.ledger.decided(), fault);
+        let plea = Message::Plea(self.ledger.progress(), fault);
         for &(voter, _) in self.charter.epoch.voters.iter().filter(|(voter, _)| Some(*voter) != except) {
             mail.offer(voter, self.topic(), &plea);
         }
@@ -404,6 +435,10 @@ impl Council {
                 log::Output::Save(tail) => self.out.push_back(Output::Save(tail)),
                 log::Output::Decided(ledger) => self.learn(mail, Arc::new(ledger)),
             }
+        }
+        let saved = self.log.as_ref().map_or(Round(0), Log::saved_by_most).min(self.ledger.decided());
+        if saved > self.ledger.saved() {
+            self.learn(mail, Arc::new(Ledger::clone(&self.ledger).saved_until(saved)));
         }
     }
 

@@ -29,12 +29,17 @@ fn veto(trial: &mut Trial, rounds: u32) {
 /// Backs up the voters and runs `between`. Then a round commits, and before the bystander has heard of that,
 /// the voters restart on their backups. All must stop.
 fn roll_back_a_commit(bystander_restarts: bool, between: impl Fn(&mut Trial)) {
+    roll_back_a_commit_after(ms(500), bystander_restarts, between);
+}
+
+/// The same, if the round is called `pause` after the disks are mended.
+fn roll_back_a_commit_after(pause: Duration, bystander_restarts: bool, between: impl Fn(&mut Trial)) {
     let mut trial = job(&[0, 1, 2, 3, 4, 4], 0);
     trial.pass(ms(500));
     let backups: Vec<_> = VOTERS.map(|pid| trial.job.processes[pid].disk.image.clone()).collect();
     between(&mut trial);
     set_health(&mut trial, VOTERS, Health::Sound);
-    trial.pass(ms(500));
+    trial.pass(pause);
     let round = trial.call();
     while trial.job.judge.witnesses.iter().all(|it| it.decided < round) {
         trial.advance().unwrap();
@@ -84,4 +89,64 @@ fn unsaved_vetoes_do_not_excuse_the_lack_of_a_saved_one_before_them() {
         set_health(trial, 0..4, Health::Failing);
         veto(trial, 3);
     });
+}
+
+#[test]
+fn disks_that_are_rolled_back_to_before_their_mending_stop_the_job() {
+    // Without a pause, the bystander labels its blocks before it hears that the vetoes are saved.
+    for pause in [ms(500), ms(0)] {
+        for (vetoes, bystander_restarts) in [(3, false), (3, true), (1, false), (1, true)] {
+            roll_back_a_commit_after(pause, bystander_restarts, |trial| {
+                set_health(trial, 0..4, Health::Failing);
+                veto(trial, vetoes);
+            });
+        }
+    }
+}
+
+/// Runs until the bystander has stored its block of `round`, and its copy of another's.
+fn await_blocks(trial: &mut Trial, round: Round) {
+    let has_stored = |disk: &Disk| disk.image.sealed.keys().filter(|id| id.round == round).count() == 2;
+    while !has_stored(&trial.job.processes[BYSTANDER].disk) {
+        trial.advance().unwrap();
+    }
+}
+
+#[test]
+fn a_rank_that_cannot_record_that_the_vetoes_are_saved_vetoes_the_round() {
+    let mut trial = job(&[0, 1, 2, 3, 4, 4], 0);
+    set_health(&mut trial, 0..4, Health::Failing);
+    veto(&mut trial, 3);
+    set_health(&mut trial, VOTERS, Health::Sound);
+    let round = trial.call();
+    await_blocks(&mut trial, round);
+    set_health(&mut trial, BYSTANDER..BYSTANDER + 1, Health::Failing);
+    trial.until("a veto", |job| job.processes[BYSTANDER].caller.ledger.is_vetoed(round)).unwrap();
+    set_health(&mut trial, BYSTANDER..BYSTANDER + 1, Health::Sound);
+    trial.pass(ms(500));
+    let retry = trial.call();
+    trial.commit(retry).unwrap();
+}
+
+#[test]
+fn labels_that_tell_of_unsaved_vetoes_do_not_stop_a_job_that_has_lost_one_disk() {
+    let mut trial = job(&[0, 1, 2, 3, 4, 4], 0);
+    trial.pass(ms(500));
+    let states: Vec<_> = (0..4).map(|pid| trial.job.processes[pid].disk.image.saved.clone()).collect();
+    set_health(&mut trial, 0..4, Health::Failing);
+    veto(&mut trial, 3);
+    // The next round's blocks are stored before the voters try their logs again.
+    set_health(&mut trial, 0..4, Health::Sound);
+    let round = trial.call();
+    await_blocks(&mut trial, round);
+    (0..=BYSTANDER).for_each(|pid| trial.job.kill(pid));
+    // A failed save may have reached the disk all the same. Here none did.
+    for (pid, state) in states.into_iter().enumerate() {
+        trial.job.processes[pid].disk.image.saved = state;
+    }
+    for pid in 0..=BYSTANDER {
+        restart(&mut trial.job, pid, if pid == 4 { Fate::Empty } else { Fate::Intact }, false);
+    }
+    let founder = trial.job.newest(Rank(0));
+    trial.await_join(founder);
 }
