@@ -7,8 +7,8 @@
 //! A fixed amount is added. Without it, whichever rank of a host got ahead would keep its larger share of
 //! the link, and the others would be left to finish alone. With it, their shares become equal.
 //!
-//! A rank that receives faster than it sends takes that rate instead. Busy cores lengthen a host's round trips, so it would
-//! send ever less while its peers kept it busy receiving, and be left to finish alone.
+//! A rank that receives faster than it sends widens its window until it does not. Acknowledgements come late through a full
+//! inbound queue or to busy cores, so it would send ever less while its peers kept it busy receiving, and finish alone.
 //!
 //! The rate is measured only while acknowledgements are being waited for, as in BBR, so the time that a
 //! program computes between its rounds says nothing about the link.
@@ -30,12 +30,26 @@ const HOST_FLOOR_BYTES: usize = 768 << 10;
 const RANK_FLOOR_BYTES: usize = 32 << 10;
 /// A link that delivers this much of one rank's takes less time over an entry than encoding it would.
 const FAST_BYTES_PER_S: f64 = 100e6;
-/// What comes in is averaged over about so long.
-const INFLOW_TIME: Duration = Duration::from_millis(500);
-/// A link may be slower outwards, so the inflow counts for at most so many times the delivery rate.
-const MOST_INFLOW: f64 = 3.0;
+/// What comes in and what is delivered are averaged over about so long.
+const FLOW_TIME: Duration = Duration::from_millis(500);
+/// The part of its inflow that a rank aims to send. Short of the whole, so that a window that was widened narrows again.
+const KEPT_PACE: f64 = 0.95;
+/// A link may be slower outwards, so a window is widened at most so many times.
+const MOST_WIDENING: f64 = 3.0;
 /// The speed is judged over several samples, since a burst of late acknowledgements can look fast.
 const FAST_SCORE: u8 = 3;
+
+/// A sum of bytes that fades over [`FLOW_TIME`], as of a time.
+#[derive(Default)]
+struct Flow(Time, f64);
+
+impl Flow {
+    fn add(&mut self, now: Time, bytes: usize) -> f64 {
+        *self =
+            Flow(now, self.1 / (1.0 + now.saturating_sub(self.0).div_duration_f64(FLOW_TIME)) + bytes as f64);
+        self.1
+    }
+}
 
 pub(super) struct Pacer {
     in_flight: usize,
@@ -53,8 +67,10 @@ pub(super) struct Pacer {
     score: Option<u8>,
     /// The rate in the last few samples.
     bytes_per_s: f64,
-    /// The rate at which bulk data came from other hosts, as of a time.
-    inflow: (Time, f64),
+    /// The bulk data that came from other hosts and that was delivered to them, and the window's factor for the difference.
+    inflow: Flow,
+    outflow: Flow,
+    widening: f64,
 }
 
 impl Pacer {
@@ -71,7 +87,9 @@ impl Pacer {
             delivered: 0,
             score: None,
             bytes_per_s: 0.0,
-            inflow: (Time::ZERO, 0.0),
+            inflow: Flow::default(),
+            outflow: Flow::default(),
+            widening: 1.0,
         }
     }
 
@@ -100,12 +118,7 @@ impl Pacer {
     }
 
     pub fn received(&mut self, now: Time, bytes: usize) {
-        self.inflow = (now, self.inflow_at(now) + bytes as f64 / INFLOW_TIME.as_secs_f64());
-    }
-
-    fn inflow_at(&self, now: Time) -> f64 {
-        let (at, rate) = self.inflow;
-        rate / (1.0 + now.saturating_sub(at).as_secs_f64() / INFLOW_TIME.as_secs_f64())
+        self.inflow.add(now, bytes);
     }
 
     pub fn abandoned(&mut self, bytes: usize) {
@@ -115,6 +128,7 @@ impl Pacer {
 
     pub fn delivered(&mut self, now: Time, bytes: usize) {
         self.in_flight -= bytes;
+        let outflow = self.outflow.add(now, bytes);
         let Some(since) = self.busy_since else { return };
         self.busy_since = self.is_busy().then_some(now);
         (self.busy, self.delivered) = (self.busy + now.saturating_sub(since), self.delivered + bytes);
@@ -123,8 +137,8 @@ impl Pacer {
             let early = if self.busy < FLIGHT[0] { self.delivered } else { 0 };
             self.window = self.window.max(self.floor + early);
         } else {
-            let rate = std::mem::take(&mut self.delivered) as f64
-                / std::mem::take(&mut self.busy).as_secs_f64().max(1e-6);
+            let sampled = std::mem::take(&mut self.busy);
+            let rate = std::mem::take(&mut self.delivered) as f64 / sampled.as_secs_f64().max(1e-6);
             self.bytes_per_s = self.score.map_or(rate, |_| (self.bytes_per_s + rate) / 2.0);
             let score = self.score.unwrap_or(FAST_SCORE - 1);
             self.score = Some(match rate >= FAST_BYTES_PER_S {
@@ -134,9 +148,11 @@ impl Pacer {
             let lasts =
                 now.saturating_sub(self.round.0).as_secs_f64().max(self.round.1 as f64 / self.bytes_per_s);
             let flight = (lasts / FLIGHT_PART).clamp(FLIGHT[0].as_secs_f64(), FLIGHT[1].as_secs_f64());
+            let lag = KEPT_PACE * self.inflow.add(now, 0) / outflow.max(1.0);
+            let step = 1.0 + (lag - 1.0) * sampled.div_duration_f64(FLOW_TIME).min(1.0);
+            self.widening = (self.widening * step).clamp(1.0, MOST_WIDENING);
             // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
-            let rate = self.inflow_at(now).clamp(rate, MOST_INFLOW * rate);
-            let wanted = self.floor + (rate * flight) as usize;
+            let wanted = (self.widening * (self.floor as f64 + rate * flight)) as usize;
             self.window = wanted.clamp(self.window / 2, self.window.saturating_mul(4));
         }
         self.window = self.window.min(self.ceiling);
