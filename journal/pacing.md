@@ -5,6 +5,7 @@
 On a slow link, four rules keep every link busy in both directions, and no queue overflowing.
 
 1. A rank keeps only a *window* of bytes in flight: a fixed amount, and what is delivered in a certain time.
+   While it receives faster than it sends, [the window widens](#late-acknowledgements).
 2. Within a sweep, host h visits the hosts from h + 1 on, and encodes only 8 messages ahead of its link.
 3. Messages leave in the order in which they were begun, once those that wait have 4 KB *on average*.
 4. The plan evens out each *phase*, and not only the whole round. A phase is one sweep, or several: there are at most 8, and a taker's part
@@ -187,3 +188,23 @@ that the design notes measured on real machines, and that figure is still our on
 
 Replies to reads have a small window of their own, so that data for a dead rank can't hold them up. The outside
 check found that need: see [bugs-found.md](bugs-found.md).
+
+## Late acknowledgements
+
+In `bench/model storm` the median host ended at the floor, and two or three others then sent alone for up to 5 s. Each had taken in 3 to 10% more than the mean, so its inbound queue
+was full for most of the step. Its acknowledgements waited or were dropped there, its window was full 99% of the time, and it sent at 60% of its link. That is the old trouble of two-way TCP traffic.
+
+![Before](../docs/plots/model-storm-late-acks.svg)
+![After](../docs/plots/model-storm-widened.svg)
+
+| the window | each step over the floor, in one run on a busy machine |
+|---|---|
+| takes the rate of the inflow for its second part, if that is higher (9f449b6) | 1.42, 1.16, 1.30 |
+| **is multiplied, up to three times, until the rank sends 95% of what it receives** (bc5f4fa) | 1.22, 1.12, 1.08 |
+| and TCP's timeouts grow linearly (`TCP_THIN_LINEAR_TIMEOUTS`) | 1.21, 1.15, 1.08 |
+
+The first rule was right about the evidence, but too weak: the fixed amount is three quarters of the model's window, and it left that alone. We had blamed the smaller pool and its eight passes.
+Only each laggard's own counters showed that its link was half idle while it had plenty to send; the plot's median hid that.
+
+**The model still has 80 to 200 resends a step**, nearly all to those same hosts. With 249 senders and a queue of 49 packets, some connection loses its one packet for 5 s on end. Linear timeouts
+changed nothing. Only receivers that grant each packet would, since even one message of credit for each sender is many times that queue.
