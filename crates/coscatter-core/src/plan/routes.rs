@@ -78,9 +78,12 @@ impl Routes {
                     continue;
                 }
                 *taken += slots;
+                // Only the parts of one range are joined. Two within a tile could need a larger table than their sum.
                 match moves.last_mut() {
                     Some(last)
-                        if (last.owner, last.offsets.end, last.merger) == (owner, offsets.start, merger) =>
+                        if offsets.start > offset(start)
+                            && (last.owner, last.offsets.end) == (owner, offsets.start)
+                            && last.merger == merger =>
                     {
                         last.offsets.end = offsets.end
                     }

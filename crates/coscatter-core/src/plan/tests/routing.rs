@@ -278,6 +278,12 @@ fn a_plan_that_does_not_fit_the_layout_is_refused() {
     assert_eq!(refusal(&[(0, 100, 3), (100, 101, 3)]), Some("a merger is given more than a block"));
 }
 
+#[test]
+fn ranges_that_meet_at_one_merger_take_no_more_slots_than_were_counted() {
+    let ranges = [(0, 100), (100, 140)].map(|(start, end)| HotRange { start, end, merger: Rank(1) });
+    check(&Plan::listing(&ranges), &Layout::blocks(2000, 2), (12, u64::MAX), &mut Rng(1));
+}
+
 /// The value after some of its bytes are overwritten, if they still make one.
 fn damaged<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T, rng: &mut Rng) -> Option<T> {
     let mut bytes = codec::encode(value);
