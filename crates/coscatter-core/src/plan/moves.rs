@@ -29,12 +29,13 @@ enum Form {
     },
 }
 
-/// A moved range. It starts `gap` cells after the one before, so ranges can't overlap.
+/// A moved range. It starts `gap` cells after the one before, so ranges can't overlap. Its merger is `step`
+/// ranks after that one's: ranges are dealt in turn, so that mostly takes one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Move {
     gap: u64,
     cells: u64,
-    merger: Rank,
+    step: i32,
 }
 
 impl Plan {
@@ -65,11 +66,11 @@ impl Plan {
 
     /// The plan that moves `ranges`, which are in order and disjoint.
     pub(super) fn listing(ranges: &[HotRange]) -> Plan {
-        let mut last_end = 0;
+        let (mut last_end, mut last) = (0, 0);
         let moves = ranges.iter().map(|range| Move {
             gap: range.start - std::mem::replace(&mut last_end, range.end),
             cells: range.end - range.start,
-            merger: range.merger,
+            step: range.merger.0.wrapping_sub(std::mem::replace(&mut last, range.merger.0)) as i32,
         });
         let form = if ranges.is_empty() { Form::Direct } else { Form::Listed(moves.collect()) };
         Plan { form, ..Plan::default() }
@@ -87,8 +88,9 @@ impl Plan {
 
 fn checked(moves: &[Move], layout: &Layout) -> Result<Vec<HotRange>, Malformed> {
     let mut room = vec![layout.largest_block(); layout.ranks()];
-    let (mut ranges, mut end) = (Vec::with_capacity(moves.len()), 0u64);
-    for &Move { gap, cells, merger } in moves {
+    let (mut ranges, mut end, mut merger) = (Vec::with_capacity(moves.len()), 0u64, Rank(0));
+    for &Move { gap, cells, step } in moves {
+        merger.0 = merger.0.wrapping_add_signed(step);
         let start = end.saturating_add(gap);
         let owner = layout.owner(start).ok_or(Malformed("a moved range is outside the layout"))?;
         if cells == 0 || cells > layout.block(owner).end - start {
