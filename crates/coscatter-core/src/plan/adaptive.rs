@@ -6,17 +6,18 @@
 //! Entries travel a sweep at a time, so a link that is even only over the whole round is flooded in one sweep and idle in
 //! another. The phases of a round are therefore levelled in turn, each on top of the loads that those before it left: what
 //! one gets wrong, the next puts right, as in error diffusion. Within a phase, an owner keeps the same part of each sweep.
+//!
+//! A sum of many writes costs a merger more than a link, so the cores of a hot owner would have their share long before its
+//! link. It first takes some colder cells from *donors*, and then sheds that much more of its own.
 
 use super::deal::{Dealer, Handover, Piece, Portion, joined};
 use super::loads::{Load, Loads, denoised, doubt_light_ones};
 use super::phase::{LEAST_LAG, Phase};
-use super::stretch::Stretches;
+use super::stretch::{Stretch, Stretches};
 use super::summary::Summary;
 use super::weights::Weights;
 use crate::model::{Durability, HotRange, Layout, Rank, Topology};
 
-/// Density is judged over at least this part of a fair share.
-const SHORTEST_STRETCH: f64 = 0.25;
 /// Takers may be this much further above their share than links. Links are slower, and better estimated.
 const RANK_SLACK: f64 = 0.04;
 /// A heavy rank aims this far below the level. What it keeps is what looked least dense, so it errs one way.
@@ -30,6 +31,10 @@ const HIGHEST_LEVEL: f64 = 3.0;
 const BISECTIONS: usize = 10;
 /// So many phases are each too short to be estimated alone, and light loads borrow from their neighbours.
 const MANY_PHASES: usize = 4;
+/// An owner takes colder cells for a stretch that has so many times its share.
+const HOT: f64 = 1.5;
+/// A donor's cells must save its link this part of their entries. The rest comes back as results.
+const DONOR_RELIEF: f64 = 0.8;
 const GOLDEN_RATIO: f64 = 1.618;
 
 /// The ranges to move, in order.
@@ -72,13 +77,18 @@ pub(super) fn moves(
         for (accounts, moved) in [(&mut phase.links, &to_links), (&mut phase.ranks, &to_ranks)] {
             accounts.iter_mut().zip(moved).for_each(|(account, moved)| account.so_far.entries += moved);
         }
+        // The same ranks should not get the hottest cells of every phase, nor give up their own.
+        let turn = (nth as f64 * GOLDEN_RATIO).fract();
+        let donors = spread_out(phase.donors.clone(), |&at| phase.cut.stretches[at].owner, topology, turn);
+        let mut pieces = dealer.trade(&phase.cut, phase.wants(), donors, 2.0 * smallest);
+        // The donors are made good only in the next phase: here, a piece in return would come in another sweep.
+        for Piece { stretch, cells, merger } in &pieces {
+            phase.ranks[merger.index()].traded += cells.entries;
+            let link = &mut phase.links[phase.link_of[merger.index()]];
+            link.so_far.entries += cells.entries / phase.cut.stretches[*stretch].rate;
+        }
         let Draft { within_hosts, mut across_hosts } = phase.lowest_draft();
-        // A host's takers are dealt cells far apart. Those of a thin stretch would all have much to forward.
-        across_hosts.takers.sort_by_key(|&(rank, _)| topology.seat(rank));
-        // Nor should the same takers get the hottest cells of every phase.
-        let first = (nth as f64 * GOLDEN_RATIO).fract() * across_hosts.takers.len() as f64;
-        across_hosts.takers.rotate_left(first as usize);
-        let mut pieces = Vec::new();
+        across_hosts.takers = spread_out(across_hosts.takers, |taker| taker.0, topology, turn);
         for handover in within_hosts.into_iter().chain([across_hosts]) {
             dealer.deal(&phase.cut, handover, &mut pieces);
         }
@@ -97,11 +107,24 @@ pub(super) fn moves(
     joined(moves)
 }
 
+/// Puts a host's ranks far apart, and begins `turn` of the way round. Otherwise one link would get all of a thin
+/// stretch, which has much to forward.
+fn spread_out<T>(mut all: Vec<T>, rank: impl Fn(&T) -> Rank, topology: &Topology, turn: f64) -> Vec<T> {
+    all.sort_by_key(|one| topology.seat(rank(one)));
+    let first = turn * all.len() as f64;
+    all.rotate_left(first as usize);
+    all
+}
+
 /// A link or a rank at the end of a phase.
 #[derive(Clone, Copy, Default)]
 struct Account {
     /// Its load in this phase and those before.
     so_far: Load,
+    /// Its share of this phase alone.
+    share: f64,
+    /// What a rank takes from donors in this phase.
+    traded: f64,
     /// Whether it may shed in this phase.
     is_heavy: bool,
     /// Whether this phase alone gives it too much.
@@ -181,35 +204,73 @@ struct Planner<'a> {
     cut: Stretches,
     /// By link: the stretches behind it, densest first.
     candidates: Vec<Vec<usize>>,
+    /// The stretches of ranks that shed nothing, if they have little to forward.
+    donors: Vec<usize>,
+    mean_rate: f64,
 }
 
 impl<'a> Planner<'a> {
     fn new(loads: Loads<'a>, whole: &Loads, summary: &Summary, phase: &Phase) -> Planner<'a> {
         let account = |(&so_far, whole): (&Load, &Load)| {
             let runs_ahead = so_far.excess() > LEAST_LAG * whole.share;
-            Account { so_far, is_heavy: runs_ahead || whole.is_heavy(), runs_ahead, ..Account::default() }
+            Account {
+                so_far,
+                share: so_far.share,
+                is_heavy: runs_ahead || whole.is_heavy(),
+                runs_ahead,
+                ..Account::default()
+            }
         };
         let mut links: Vec<Account> = loads.links.iter().zip(&whole.links).map(account).collect();
         let mut ranks: Vec<Account> = loads.ranks.iter().zip(&whole.ranks).map(account).collect();
-        let (mut wanted, mut link_of) = (vec![false; ranks.len()], vec![0; ranks.len()]);
+        let (cut, mut link_of) = (Stretches::new(summary, phase, &loads), vec![0; ranks.len()]);
         for (link, members) in loads.members.iter().enumerate() {
             for rank in members.iter().map(|rank| rank.index()) {
-                wanted[rank] = links[link].is_heavy || ranks[rank].is_heavy;
                 link_of[rank] = link;
+                ranks[rank].so_far.entries += cut.added[rank];
+                links[link].so_far.entries += cut.added[rank];
             }
         }
-        let cut = Stretches::new(summary, phase, &wanted, loads.least_share() * SHORTEST_STRETCH);
-        let mut candidates = vec![Vec::new(); links.len()];
+        let (mut candidates, mut donors) = (vec![Vec::new(); links.len()], Vec::new());
         for (at, stretch) in cut.stretches.iter().enumerate() {
             let owner = stretch.owner.index();
-            candidates[link_of[owner]].push(at);
-            links[link_of[owner]].movable += stretch.relief;
-            ranks[owner].movable += stretch.entries;
+            if links[link_of[owner]].is_heavy || ranks[owner].is_heavy {
+                candidates[link_of[owner]].push(at);
+                links[link_of[owner]].movable += stretch.relief;
+                ranks[owner].movable += stretch.entries;
+            } else if stretch.relief > DONOR_RELIEF * stretch.entries / stretch.rate {
+                donors.push(at);
+            }
         }
         for list in &mut candidates {
             list.sort_by(|&a, &b| cut.stretches[b].density.total_cmp(&cut.stretches[a].density));
         }
-        Planner { members: loads.members, link_of, links, ranks, cut, candidates }
+        Planner {
+            members: loads.members,
+            link_of,
+            links,
+            ranks,
+            cut,
+            candidates,
+            donors,
+            mean_rate: loads.mean_rate,
+        }
+    }
+
+    /// For each hot stretch: how many entries of the donors' its owner must merge in place of its own, to fill its link.
+    fn wants(&self) -> impl Iterator<Item = (usize, f64)> {
+        let sum =
+            |of: fn(&Stretch) -> f64| self.donors.iter().map(|&at| of(&self.cut.stretches[at])).sum::<f64>();
+        // What a link carries for each entry that is merged. An owner keeps less than it may, so it aims high.
+        let (cold, aim) =
+            (sum(|it| it.entries / it.rate) / sum(|it| it.entries), (1.0 + RANK_SLACK) / self.mean_rate);
+        self.candidates.iter().flatten().filter_map(move |&at| {
+            let stretch = &self.cut.stretches[at];
+            let (share, hot) =
+                (self.ranks[stretch.owner.index()].share * stretch.width, stretch.relief / stretch.entries);
+            let entries = (share * (aim - hot) - stretch.forwarded) / (cold - hot);
+            (stretch.entries > HOT * share && cold > hot && entries > 0.0).then_some((at, entries.min(share)))
+        })
     }
 
     fn lowest_draft(&self) -> Draft {
@@ -223,10 +284,14 @@ impl<'a> Planner<'a> {
 
     fn draft(&self, level: f64) -> Draft {
         // What a heavy rank keeps is the small difference of two large estimates. So it gets no slack,
-        // and sheds a little more than it seems to need.
-        let rank_room = |rank: &Account| match rank.is_heavy {
-            true => rank.room(level) - OWNER_DEVIATIONS * rank.so_far.deviation,
-            false => rank.room(level) + RANK_SLACK * (rank.so_far.share + rank.later.share),
+        // and sheds a little more than it seems to need, unless the cells of donors have taken the place of its own.
+        let rank_room = |rank: &Account| {
+            let kept = (1.0 - rank.traded / rank.share.max(1.0)).max(0.0);
+            let slack = match rank.is_heavy {
+                true => -OWNER_DEVIATIONS * rank.so_far.deviation * kept,
+                false => RANK_SLACK * (rank.so_far.share + rank.later.share),
+            };
+            rank.room(level) - rank.traded + slack
         };
         let mut rank_room: Vec<f64> = self.ranks.iter().map(rank_room).collect();
         let mut draft = Draft::default();

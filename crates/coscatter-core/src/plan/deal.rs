@@ -51,8 +51,7 @@ pub(super) struct Piece {
 
 /// Deals the handovers of all phases.
 pub(super) struct Dealer<'a> {
-    layout: &'a Layout,
-    sweep_cells: u64,
+    sweeps: Sweeps<'a>,
     /// The fewest entries that a taker is given at once.
     smallest: f64,
     /// By rank: how many more cells it may be given.
@@ -61,7 +60,8 @@ pub(super) struct Dealer<'a> {
 
 impl<'a> Dealer<'a> {
     pub fn new(layout: &'a Layout, sweep_cells: u64, smallest: f64) -> Dealer<'a> {
-        Dealer { layout, sweep_cells, smallest, cell_room: vec![layout.largest_block(); layout.ranks()] }
+        let cell_room = vec![layout.largest_block(); layout.ranks()];
+        Dealer { sweeps: Sweeps(layout, sweep_cells), smallest, cell_room }
     }
 
     /// Gives the portions to the takers in proportion to their room. Each gets the same mixture of kinds.
@@ -75,26 +75,57 @@ impl<'a> Dealer<'a> {
         }
     }
 
+    /// Gives the owners of hot stretches the entries that they want of the `donors`, in those stretches' own sweeps.
+    /// A piece has at most `most` entries. A donor gives only one, and an owner gets only one for a sweep.
+    pub fn trade(
+        &mut self,
+        cut: &Stretches,
+        wants: impl Iterator<Item = (usize, f64)>,
+        donors: Vec<usize>,
+        most: f64,
+    ) -> Vec<Piece> {
+        let sweeps = self.sweeps;
+        let by_sweep =
+            |at: usize, entries| sweeps.cut(cut.evenly(&cut.stretches[at], entries), cut.stretches[at].owner);
+        let (mut pieces, mut donors, mut owed) = (Vec::new(), donors.into_iter(), 0.0);
+        for (hot, entries) in wants {
+            let merger = cut.stretches[hot].owner;
+            let cell_room = &mut self.cell_room[merger.index()];
+            for (sweep, wanted) in by_sweep(hot, entries) {
+                owed += wanted.entries;
+                let offer =
+                    |at| Some((at, by_sweep(at, cut.stretches[at].entries).find(|it| it.0 == sweep)?.1));
+                if owed > 0.0
+                    && *cell_room > 0
+                    && let Some((stretch, mut cold)) = donors.find_map(offer)
+                {
+                    let cells = split_off(&mut cold, most, (wanted.end - wanted.start).min(*cell_room));
+                    (owed, *cell_room) = (owed - cells.entries, *cell_room - (cells.end - cells.start));
+                    pieces.push(Piece { stretch, cells, merger });
+                }
+                owed = owed.min(0.0);
+            }
+        }
+        pieces
+    }
+
     /// The cells of `portions`, by sweep and in order, with their stretches. A portion is the same part of each sweep of its
     /// stretch, so what the owner keeps is spread over the round as well.
     fn slivers(&self, cut: &Stretches, portions: &[Portion]) -> Queue {
-        let Dealer { layout, sweep_cells, .. } = *self;
         let mut sweeps = BTreeMap::<u64, Queue>::new();
         for &Portion { stretch: at, from, to } in portions {
             let stretch = &cut.stretches[at];
-            let first = layout.block(stretch.owner.index()).start;
-            let sweep = |sliver: &Sliver| (sliver.start - first) / sweep_cells;
             let slivers: Vec<_> =
-                cut.slivers(stretch).flat_map(|it| cut_at_sweeps(it, first, sweep_cells)).collect();
-            for slivers in slivers.chunk_by(|a, b| sweep(a) == sweep(b)) {
-                let share = slivers.iter().map(|sliver| sliver.entries).sum::<f64>() / stretch.entries;
+                cut.slivers(stretch).flat_map(|it| self.sweeps.cut(it, stretch.owner)).collect();
+            for slivers in slivers.chunk_by(|a, b| a.0 == b.0) {
+                let share = slivers.iter().map(|it| it.1.entries).sum::<f64>() / stretch.entries;
                 let mut before = 0.0;
-                for sliver in slivers {
+                for (sweep, sliver) in slivers {
                     // Two portions that meet get the same cell from this, so they can't overlap.
                     let cell_at = |entries: f64| sliver.start + cells_for(sliver, entries * share - before);
                     let (start, end) = (cell_at(from), cell_at(to));
                     if start < end {
-                        sweeps.entry(sweep(sliver)).or_default().push_back((at, sliver.part(start..end)));
+                        sweeps.entry(*sweep).or_default().push_back((at, sliver.part(start..end)));
                     }
                     before += sliver.entries;
                 }
@@ -132,13 +163,20 @@ impl<'a> Dealer<'a> {
 /// Slivers in the order of their sweeps, with their stretches.
 type Queue = VecDeque<(usize, Sliver)>;
 
-/// Cuts a sliver of the block that begins at `first` wherever a sweep ends.
-fn cut_at_sweeps(sliver: Sliver, first: u64, sweep_cells: u64) -> impl Iterator<Item = Sliver> {
-    let end =
-        move |start: u64| sliver.end.min(start.saturating_add(sweep_cells - (start - first) % sweep_cells));
-    std::iter::successors(Some(sliver.start), move |&start| Some(end(start)))
-        .take_while(move |&start| start < sliver.end)
-        .map(move |start| sliver.part(start..end(start)))
+/// The blocks, and how many cells of each a sweep has.
+#[derive(Clone, Copy)]
+struct Sweeps<'a>(&'a Layout, u64);
+
+impl Sweeps<'_> {
+    /// Cuts a sliver of `owner`'s wherever a sweep ends. Gives each part with its sweep.
+    fn cut(self, sliver: Sliver, owner: Rank) -> impl Iterator<Item = (u64, Sliver)> {
+        let (first, cells) = (self.0.block(owner.index()).start, self.1);
+        let edge = move |sweep: u64| {
+            first.saturating_add(sweep.saturating_mul(cells)).clamp(sliver.start, sliver.end)
+        };
+        let sweeps = (sliver.start - first) / cells..(sliver.end - first).div_ceil(cells);
+        sweeps.map(move |sweep| (sweep, sliver.part(edge(sweep)..edge(sweep + 1))))
+    }
 }
 
 /// How many of the sliver's cells hold `entries`.

@@ -54,6 +54,11 @@ impl Load {
         Load { deviation, ..*self }.exceeds(WORTH_MOVING)
     }
 
+    /// Its share, as a part of a full one.
+    pub fn weight(&self) -> f64 {
+        1.0 - self.spared / (self.share + self.spared).max(1.0)
+    }
+
     /// What it has beyond its share, if it is heavy.
     pub fn excess(&self) -> f64 {
         if self.is_heavy() { self.entries - self.share } else { 0.0 }
@@ -68,6 +73,8 @@ pub(super) struct Loads<'a> {
     pub links: Vec<Load>,
     /// Entries merged, by rank.
     pub ranks: Vec<Load>,
+    /// How many entries are merged for each that comes over a link.
+    pub mean_rate: f64,
     /// The share of a rank whose weight is 1.
     full_share: f64,
     /// By rank: the entries for its block, without the surplus.
@@ -108,7 +115,8 @@ impl<'a> Loads<'a> {
             deviation: variance.sqrt(),
         };
         let ranks: Vec<Load> = topology.ranks().map(rank).collect();
-        Loads { members, links, ranks, full_share, written }
+        let mean_rate = ranks.iter().map(|rank| rank.entries).sum::<f64>() / (remote_total + home_total);
+        Loads { members, links, ranks, mean_rate, full_share, written }
     }
 
     /// Whether any load is so high that something should move.

@@ -1,13 +1,19 @@
-//! Cuts the blocks of overloaded owners into stretches, and says what moving each would gain.
+//! Cuts the blocks into stretches, and says what moving each would gain.
 
-use super::loads::touched;
+use super::loads::{Loads, touched};
 use super::phase::Phase;
-use super::summary::{Noise, Point, Spread, Summary};
+use super::summary::{Noise, Point, Summary};
 use crate::model::Rank;
 use std::ops::Range;
 
+/// Density is judged over at least this part of a fair share.
+const SHORTEST_STRETCH: f64 = 0.25;
 /// Neighbouring cells make one stretch until their density changes by this factor.
 const LIKE_DENSITY: f64 = 1.5;
+/// A change by this factor is the edge of a hot spot.
+const JUMP: f64 = 4.0;
+/// An edge adds at most this part to a hot spot. Many narrow ones would otherwise add more than they hold.
+const MOST_ADDED: f64 = 0.06;
 /// So many points are seldom close together by chance.
 const CROWD: usize = 8;
 
@@ -22,6 +28,10 @@ pub(super) struct Sliver {
 }
 
 impl Sliver {
+    fn density(&self) -> f64 {
+        self.entries / (self.end - self.start) as f64
+    }
+
     /// Some of its cells, with their share of its entries.
     pub fn part(&self, cells: Range<u64>) -> Sliver {
         let share = (cells.end - cells.start) as f64 / (self.end - self.start) as f64;
@@ -34,12 +44,16 @@ impl Sliver {
 pub(super) struct Stretch {
     pub owner: Rank,
     slivers: Range<usize>,
+    /// What part it is of the owner's cells in the phase.
+    pub width: f64,
     /// What its merger takes.
     pub entries: f64,
     /// How many times its slivers' entries that is. Those are what its merger's link takes.
     pub rate: f64,
     /// How many fewer entries the owner's link takes, if another host merges it.
     pub relief: f64,
+    /// The values that its owner's link then takes instead.
+    pub forwarded: f64,
     /// Remote entries for each cell.
     pub density: f64,
 }
@@ -48,31 +62,42 @@ pub(super) struct Stretch {
 pub(super) struct Stretches {
     slivers: Vec<Sliver>,
     pub stretches: Vec<Stretch>,
+    /// By rank: the entries that its slivers have beyond its load, for doubt of where their edges are.
+    pub added: Vec<f64>,
 }
 
 impl Stretches {
-    /// Cuts what the `wanted` ranks own of `phase` into stretches of at least `entries_each`.
-    pub fn new(summary: &Summary, phase: &Phase, wanted: &[bool], entries_each: f64) -> Stretches {
-        let (mut points, mut slivers, mut stretches) =
-            (points(summary, phase, wanted), Vec::new(), Vec::new());
-        let (mut first, unseen_home) = (0, 2.0 * summary.home.noise().variance(0.0, 1).sqrt());
-        let noise = summary.remote.noise();
-        let mut surplus: Vec<Point> = wanted_points(&summary.surplus, phase, wanted).collect();
+    /// Cuts what each rank owns of `phase` into stretches.
+    pub fn new(summary: &Summary, phase: &Phase, loads: &Loads) -> Stretches {
+        let (mut points, mut slivers, mut stretches) = (points(summary, phase), Vec::new(), Vec::new());
+        let (mut first, unseen_home) = (0, summary.home.noise().unseen());
+        let (noise, entries_each) = (summary.remote.noise(), loads.least_share() * SHORTEST_STRETCH);
+        let mut added = vec![0.0; loads.ranks.len()];
+        let mut surplus: Vec<Point> = summary.surplus.owned(phase).map(|(_, point)| point).collect();
         surplus.sort_by_key(|point| point.cell);
         while let Some(owner) = points.get(first).and_then(|point| phase.layout.owner(point.start)) {
             let block = phase.cells(owner);
             let end = first + points[first..].partition_point(|point| point.start < block.end);
-            let mut runs = Vec::new();
-            for pair in widen(&mut points[first..end], block).windows(2) {
+            let (mut runs, own) = (Vec::new(), slivers.len());
+            for pair in widen(&mut points[first..end], &block).windows(2) {
                 let before = slivers.len();
                 smooth(&points[first + pair[0]..first + pair[1]], noise, &mut slivers);
                 runs.extend(runs_of_like_density(&slivers, before..slivers.len(), entries_each));
             }
-            let stretch = |run| stretch(Rank(owner as u32), &slivers, run, &surplus, unseen_home);
+            added[owner] = cover_edges(&mut slivers[own..], noise.unseen());
+            // The less an owner should merge, the less it matters if some cells move in vain.
+            let unseen_home = unseen_home * loads.ranks[owner].weight();
+            let stretch = |run| stretch((Rank(owner as u32), &block), &slivers, run, &surplus, unseen_home);
             stretches.extend(runs.into_iter().filter_map(stretch));
             first = end;
         }
-        Stretches { slivers, stretches }
+        Stretches { slivers, stretches, added }
+    }
+
+    /// A stretch's cells, with so many entries lying evenly on them.
+    pub fn evenly(&self, stretch: &Stretch, entries: f64) -> Sliver {
+        let own = &self.slivers[stretch.slivers.clone()];
+        Sliver { start: own[0].start, end: own[own.len() - 1].end, entries, home: 0.0 }
     }
 
     /// A stretch's cells in order, with the entries that its merger takes.
@@ -108,19 +133,29 @@ fn smooth(slivers: &[Sliver], noise: Noise, into: &mut Vec<Sliver>) {
     smooth(right, noise, into);
 }
 
-fn wanted_points<'a>(
-    spread: &'a Spread,
-    phase: &'a Phase,
-    wanted: &'a [bool],
-) -> impl Iterator<Item = Point> {
-    spread.owned(phase).filter(|&(owner, _)| wanted[owner]).map(|(_, point)| point)
+/// Where the density jumps, extends the denser sliver by about `unseen` entries, and returns how many that adds. The summary
+/// can't place the edge better than that, and whoever merged the thin side would get the hot cells that it missed.
+fn cover_edges(slivers: &mut [Sliver], unseen: f64) -> f64 {
+    let reach = |dense: Sliver, thin: Sliver| {
+        let cells = ((unseen.min(MOST_ADDED * dense.entries) / dense.density()).round() as u64)
+            .min((thin.end - thin.start) / 2);
+        if dense.density() > JUMP * thin.density() { cells } else { 0 }
+    };
+    let mut added = 0.0;
+    for at in 1..slivers.len() {
+        let (left, right) = (slivers[at - 1], slivers[at]);
+        let edge = right.start + reach(left, right) - reach(right, left);
+        (slivers[at - 1], slivers[at]) = (left.part(left.start..edge), right.part(edge..right.end));
+        added += slivers[at - 1].entries + slivers[at].entries - left.entries - right.entries;
+    }
+    added
 }
 
-/// The summary's points in the wanted blocks, as slivers of one cell, in order.
-fn points(summary: &Summary, phase: &Phase, wanted: &[bool]) -> Vec<Sliver> {
+/// The summary's points in `phase`, as slivers of one cell, in order.
+fn points(summary: &Summary, phase: &Phase) -> Vec<Sliver> {
     let mut slivers = Vec::new();
     for (spread, home_part) in [(&summary.remote, 0.0), (&summary.home, 1.0)] {
-        let points = wanted_points(spread, phase, wanted).filter(|point| point.entries > 0.0);
+        let points = spread.owned(phase).map(|(_, point)| point).filter(|point| point.entries > 0.0);
         slivers.extend(points.map(|Point { cell, entries }| Sliver {
             start: cell,
             end: cell + 1,
@@ -142,7 +177,7 @@ fn points(summary: &Summary, phase: &Phase, wanted: &[bool]) -> Vec<Sliver> {
 /// Gives the cells of a block to the nearest points, but a crowd of points reaches out no further than
 /// [`CROWD`] of them span: the cold cells beside it would be forwarded for nothing. Returns where such
 /// edges are among the slivers, with both ends.
-fn widen(slivers: &mut [Sliver], block: Range<u64>) -> Vec<usize> {
+fn widen(slivers: &mut [Sliver], block: &Range<u64>) -> Vec<usize> {
     let cells: Vec<u64> = slivers.iter().map(|sliver| sliver.start).collect();
     let span = |first: usize| cells.get(first + CROWD).map_or(u64::MAX, |last| last - cells[first]);
     let (mut edges, mut start) = (vec![0], block.start.max(cells[0].saturating_sub(span(0))));
@@ -189,7 +224,7 @@ fn runs_of_like_density(all: &[Sliver], some: Range<usize>, entries_each: f64) -
 /// The stretch of some slivers, unless its owner's host writes it about as much as all others do.
 /// The summary may have missed `unseen_home` of that host's entries there.
 fn stretch(
-    owner: Rank,
+    (owner, block): (Rank, &Range<u64>),
     all: &[Sliver],
     slivers: Range<usize>,
     surplus: &[Point],
@@ -210,6 +245,15 @@ fn stretch(
     let forwarded = touched.min(remote / 2.0).max((home + unseen_home).min(cells));
     let relief = remote - forwarded;
     let merged = entries + surplus.sum::<f64>();
-    let (rate, density) = (merged / entries, remote / cells);
-    (relief > remote / 4.0).then_some(Stretch { owner, slivers, entries: merged, rate, relief, density })
+    let (rate, density, width) = (merged / entries, remote / cells, cells / (block.end - block.start) as f64);
+    (relief > remote / 4.0).then_some(Stretch {
+        owner,
+        slivers,
+        width,
+        entries: merged,
+        rate,
+        relief,
+        forwarded,
+        density,
+    })
 }

@@ -152,6 +152,11 @@ pub(super) struct Noise {
 }
 
 impl Noise {
+    /// The entries that resampling may have hidden in any range, however narrow: two deviations.
+    pub fn unseen(self) -> f64 {
+        2.0 * self.for_each_range.sqrt()
+    }
+
     /// The variance of the estimate for `ranges` separate ranges that have `entries` between them.
     pub fn variance(self, entries: f64, ranges: usize) -> f64 {
         entries * self.for_each_entry + ranges as f64 * self.for_each_range

@@ -5,10 +5,9 @@
 use super::Rng;
 use super::jobs::{Counts, Job, terms};
 use super::tidewater::{Tidewater, poisson};
-use crate::model::{HotRange, Policy, Rank, Topology, codec};
+use crate::model::{Durability, Policy, Terms, Topology, codec};
 use crate::plan::sample::Tally;
 use crate::plan::{Plan, Routes, Sample, Summary, Tiling, Weights};
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Tidewater's hosts, with the ranks of each.
@@ -114,66 +113,80 @@ impl Step {
     }
 }
 
-fn real_plan(job: &Job, summary: &Summary) -> Plan {
-    let sweep_cells = Tiling::new(&job.layout, SHIFT).unwrap().sweep_values();
-    Plan::new(
-        &terms(Policy::Adaptive),
-        (summary, Weights::default()),
-        (&job.layout, sweep_cells),
-        &job.topology,
-    )
-}
-
-/// The offsets of the quarters of the sweeps.
-fn quarters(job: &Job) -> impl Iterator<Item = Range<u64>> {
-    let tiling = Tiling::new(&job.layout, SHIFT).unwrap();
-    let start = move |nth: u64| nth * u64::from(tiling.sweeps()) / 4 * tiling.sweep_values();
-    (0..4).map(move |nth| start(nth)..start(nth + 1))
+/// Adds what the copies of some offsets of every block cost their partners' links: 0.8 entries for each written cell.
+fn add_copies(
+    counts: &mut Counts,
+    Job { topology, layout, .. }: &Job,
+    writes: impl Fn(u64) -> f64,
+    within: Range<u64>,
+) {
+    for owner in topology.ranks() {
+        let (block, partner) = (layout.block(owner.index()), topology.partner(owner).unwrap());
+        let cell = |offset: u64| block.end.min(block.start + offset);
+        for (cell, cells) in probes(cell(within.start)..cell(within.end), PROBES, &mut Rng(1)) {
+            counts.links[topology.host(partner).index()] -=
+                0.8 * cells * (-writes(cell) * topology.size() as f64).exp_m1();
+        }
+    }
 }
 
 fn topology((hosts, ranks_each): (usize, usize)) -> Topology {
     Topology::new((0..hosts * ranks_each).map(|rank| rank / ranks_each))
 }
 
-fn tidewater_with(size: (usize, usize), density: Density) -> (Plan, Vec<Counts>, Job) {
-    let step = Step::new(Job::on(topology(size), 40_000_000), density, 1);
-    let plan = real_plan(&step.job, &step.summary);
-    let quarters = quarters(&step.job).map(|quarter| step.counts_within(&plan, quarter)).collect();
-    (plan, quarters, step.job)
+/// In every quarter of the sweeps, every link takes in within 15% of the mean: entries, forwarded results and copies.
+/// No merger pays for that with more than 1.25 shares of the round.
+fn assert_level(
+    (job, density, summary): (&Job, Density, &Summary),
+    counts_within: impl Fn(&Plan, Range<u64>) -> Counts,
+    most_bytes: usize,
+) {
+    let (tiling, hosts) = (Tiling::new(&job.layout, SHIFT).unwrap(), job.topology.hosts());
+    let terms = Terms { durability: Durability::Stored, ..terms(Policy::Adaptive) };
+    let plan =
+        Plan::new(&terms, (summary, Weights::default()), (&job.layout, tiling.sweep_values()), &job.topology);
+    let start = |quarter: u64| quarter * u64::from(tiling.sweeps()) / 4 * tiling.sweep_values();
+    let (mut least, mut most) = (1.0f64, 1.0f64);
+    for quarter in (0..4).map(|nth| start(nth)..start(nth + 1)) {
+        let mut counts = counts_within(&plan, quarter.clone());
+        add_copies(&mut counts, job, |cell| density(job, cell), quarter);
+        let mean = counts.traffic() / hosts as f64;
+        least = counts.links.iter().map(|link| link / mean).fold(least, f64::min);
+        most = most.max(counts.link_skew());
+    }
+    let (merger, bytes) = (counts_within(&plan, 0..start(4)).rank_skew(), codec::encode(&plan).len());
+    println!("{hosts} hosts: links {least:.3} to {most:.3}, mergers to {merger:.3}; {bytes} bytes");
+    assert!(least >= 0.85 && most <= 1.15 && merger <= 1.25 && bytes < most_bytes);
 }
 
-/// In every quarter, no link takes over 15% more than the mean, nor 15% less unless its host sheds cells. A sum of many
-/// writes costs a merger more than a link, so a hot owner's cores have their share before its link has.
-fn assert_level((plan, quarters, job): (Plan, Vec<Counts>, Job), most_bytes: usize) {
-    let owner =
-        |range: &HotRange| job.topology.host(Rank(job.layout.owner(range.start).unwrap() as u32)).index();
-    let owners: BTreeSet<usize> = plan.ranges(&job.layout).unwrap().iter().map(owner).collect();
-    let (hosts, bytes) = (job.topology.hosts(), codec::encode(&plan).len());
-    let (mut most, mut least, mut least_of_owners) = (1.0f64, 1.0f64, 1.0f64);
-    for quarter in &quarters {
-        let mean = quarter.traffic() / hosts as f64;
-        for (host, share) in quarter.links.iter().map(|link| link / mean).enumerate() {
-            let least = if owners.contains(&host) { &mut least_of_owners } else { &mut least };
-            (*least, most) = (least.min(share), most.max(share));
-        }
+fn assert_level_at_all_sizes(density: Density, most_bytes: usize) {
+    for size in SIZES {
+        let step = Step::new(Job::on(topology(size), 40_000_000), density, 1);
+        assert_level(
+            (&step.job, density, &step.summary),
+            |plan, within| step.counts_within(plan, within),
+            most_bytes,
+        );
     }
-    println!("{hosts} hosts: {least:.3} to {most:.3}, owners from {least_of_owners:.2}; {bytes} bytes");
-    assert!(least >= 0.85 && most <= 1.15 && bytes < most_bytes);
 }
 
 #[test]
 fn tidewater_is_level_in_every_quarter() {
+    // The shore's cells are all written even without the storm, so it adds nothing to the copies.
+    let calm: Density = |job, _| 0.7 * job.writes as f64 / job.layout.cells() as f64;
     for size in SIZES {
         let step = Tidewater::on(topology(size), 1);
-        let plan = real_plan(&step.job, &step.summary);
-        let quarters = quarters(&step.job).map(|quarter| step.counts_within(&plan, quarter)).collect();
-        assert_level((plan, quarters, step.job), 20_000);
+        assert_level(
+            (&step.job, calm, &step.summary),
+            |plan, within| step.counts_within(plan, within),
+            20_000,
+        );
     }
 }
 
 #[test]
 fn a_spot_in_one_sweep_is_level_in_every_quarter() {
-    SIZES.into_iter().for_each(|size| assert_level(tidewater_with(size, spot_in_one_sweep), 20_000));
+    assert_level_at_all_sizes(spot_in_one_sweep, 20_000);
 }
 
 /// Half of all entries move, in eight phases. The plan is then about a thousandth of what a link carries.
@@ -181,10 +194,10 @@ const DETAILED_PLAN_BYTES: usize = 200_000;
 
 #[test]
 fn a_wide_spot_is_level_in_every_quarter() {
-    SIZES.into_iter().for_each(|size| assert_level(tidewater_with(size, wide_spot), DETAILED_PLAN_BYTES));
+    assert_level_at_all_sizes(wide_spot, DETAILED_PLAN_BYTES);
 }
 
 #[test]
 fn a_power_law_is_level_in_every_quarter() {
-    SIZES.into_iter().for_each(|size| assert_level(tidewater_with(size, power_law), DETAILED_PLAN_BYTES));
+    assert_level_at_all_sizes(power_law, DETAILED_PLAN_BYTES);
 }

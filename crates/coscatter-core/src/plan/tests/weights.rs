@@ -181,6 +181,17 @@ fn every_rank_of_a_large_spared_host_sheds_though_its_load_may_look_low() {
 }
 
 #[test]
+fn a_host_of_the_least_weight_keeps_little_more_than_a_twentieth_though_it_writes_an_eighth_itself() {
+    let job = Job::new(8, 16, 100_000);
+    for written in [1, 2].map(|seed| job.write(storm, seed)) {
+        for host in (0..8).map(Host) {
+            let shares = shares_merged(&job, &written, &Weights([(host, 5)].into()));
+            assert!(job.topology.members(host).iter().all(|rank| shares[rank.index()] < 0.075), "{host}");
+        }
+    }
+}
+
+#[test]
 fn a_job_whose_rounds_have_shrunk_for_good_is_weighed_again() {
     let (mut balancer, late) = (started(), |host| finish(if host == SLOW { 2.0 } else { 1.0 }, 1.0));
     assert_eq!([0; 4].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 1.0, 0.1]);
