@@ -295,7 +295,7 @@ mod tests {
 
     #[test]
     fn a_round_leaves_room_for_all_its_payloads_at_once_up_to_their_shares() {
-        for (count, room) in [(0, 0), (24, 6 << 20), (1000, TERMS.stocked_payload_bytes())] {
+        for (count, room) in [(0, 0), (16, 4 << 20), (1000, TERMS.stocked_payload_bytes())] {
             let buffers = Buffers::new(&TERMS);
             (0..count).for_each(|_| drop(payload(&buffers, 128 << 10, 128 << 10)));
             buffers.end_round();

@@ -17,6 +17,7 @@ mod touched;
 mod writes;
 
 pub use accumulator::{Accumulator, slot_bytes};
+pub(crate) use block::REMEMBERED_ROUNDS;
 pub use block::{Block, BlockError, LocalCopy, OpenRound, Recycler};
 pub use element::{Element, identity};
 pub use piece::Piece;

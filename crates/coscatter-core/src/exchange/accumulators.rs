@@ -1,10 +1,12 @@
 //! Empty tables of accumulators, kept from bucket to bucket and from round to round, so that a steady job maps no memory.
+//!
+//! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to.
 
-use super::budget::COMBINING_SLOT_BYTES;
+use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES};
 use super::context::Context;
 use super::trouble::Trouble;
-use crate::combine::Accumulator;
-use crate::model::{Bug, Op, Type};
+use crate::combine::{Accumulator, REMEMBERED_ROUNDS};
+use crate::model::{Allowance, Bug, Op, Type};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,92 +17,96 @@ pub(super) enum Use {
     Merging,
 }
 
+/// The spare tables of one kind and size.
+#[derive(Default)]
+struct Spares {
+    tables: Vec<Accumulator>,
+    last_round: usize,
+    /// The buckets that have needed one before their end: in this round, and in the round with the most.
+    filled: usize,
+    most_filled: usize,
+    /// So many more are made though there are spares: behind a slow host, all those buckets would be open at once.
+    lacking: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Accumulators {
-    /// What they are for: an operation, a type, and the slots of a tile and a sweep.
-    purpose: Option<(Op, Type, usize, u64)>,
-    spare: BTreeMap<(Use, usize), Vec<Accumulator>>,
+    spare: BTreeMap<(usize, Use, Op, Type), Spares>,
     spare_bytes: usize,
-    /// The slots of all tables for merging, spare or in use.
-    merging_slots: usize,
-    /// Whether they fill the source's room too.
-    have_source_room: bool,
-    /// What a slot could take in the round that last merged.
-    slot_bytes: u64,
+    /// By [`Use`].
+    used_slots: [usize; 2],
+    /// The most that a slot has had when it was taken in this round. Before the plan, that can be more than the plan allows.
+    taken_slot_bytes: u64,
+    round: usize,
+    /// The room that each of the last rounds had. The memory bound is that of the largest blocks.
+    rooms: [u64; REMEMBERED_ROUNDS],
 }
 
 impl Accumulators {
-    /// Drops those that a round with this context has no use for.
-    pub fn prepare(&mut self, context: &Context) {
-        let (spec, tiling) = (&context.spec, &context.routes.tiling);
-        let purpose = Some((spec.op, spec.ty, tiling.slots(), tiling.layout().largest_block()));
-        if purpose != self.purpose {
-            *self = Accumulators { purpose, ..Accumulators::default() };
-        }
+    pub fn begin_round(&mut self, context: &Context) {
+        let (terms, layout) = (&context.settings.terms, context.routes.tiling.layout());
+        let room = terms.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
-        self.merging_slots = self.spare_merging_slots();
+        (self.round, self.used_slots, self.taken_slot_bytes) = (self.round + 1, [0; 2], 0);
+        self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(terms.spare_bytes() as u64);
+        for spares in self.spare.values_mut().filter(|spares| spares.filled > 0) {
+            if spares.filled > spares.most_filled {
+                spares.lacking = spares.filled.saturating_sub(spares.tables.len());
+            }
+            spares.most_filled = spares.most_filled.max(std::mem::take(&mut spares.filled));
+        }
     }
 
     pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
-        // Those of a round that shared the room out otherwise would add to this one's.
-        if self.have_source_room != context.budget.source_has_no_table {
-            self.merging_slots -= self.spare_merging_slots();
-            self.spare.clear();
-            (self.spare_bytes, self.have_source_room) = (0, context.budget.source_has_no_table);
-        }
-        if usage == Use::Merging && self.slot_bytes != context.budget.slot_bytes {
-            self.refit(context);
-        }
-        if let Some(table) = self.spare.get_mut(&(usage, slots)).and_then(Vec::pop) {
-            self.spare_bytes -= table.bytes();
+        self.used_slots[usage as usize] += slots;
+        let (has_room, round, used) = (self.has_room(context), self.round, self.used_slots[usage as usize]);
+        let spares = self.spares(context, slots, usage);
+        let fits_band = spares.tables.len() * slots + used <= context.band_slots() as usize;
+        let stocks = spares.lacking > 0 && has_room && fits_band && Allowance::is_unlimited();
+        (spares.lacking, spares.last_round) = (spares.lacking.saturating_sub(1), round);
+        let spare = spares.tables.pop_if(|_| !stocks).inspect(|table| self.spare_bytes -= table.bytes());
+        self.shed(context);
+        // An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
+        let most_bytes =
+            if usage == Use::Merging { slots as u64 * context.budget.slot_bytes } else { u64::MAX };
+        if let Some(table) = spare.filter(|table| table.bytes() as u64 <= most_bytes) {
+            self.taken_slot_bytes = self.taken_slot_bytes.max((table.bytes() / slots) as u64);
             return Ok(table);
-        }
-        if usage == Use::Merging {
-            self.merging_slots += slots;
-            self.shed(context, context.settings.terms.spare_bytes());
         }
         let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
         let is_inexact = context.settings.has(Bug::InexactSum);
         Ok(Accumulator::new(context.spec.op, context.spec.ty, slots, most_slot_bytes, is_inexact)?)
     }
 
-    /// An empty table keeps the digits that it has grown. So a round keeps only the tables that it could have made itself:
-    /// none wider than its values need, and no more than it has room for.
-    fn refit(&mut self, context: &Context) {
-        for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
-            let too_wide = tables
-                .extract_if(.., |table| table.bytes() as u64 > slots as u64 * context.budget.slot_bytes);
-            for table in too_wide {
-                (self.spare_bytes, self.merging_slots) =
-                    (self.spare_bytes - table.bytes(), self.merging_slots - slots);
-            }
-        }
-        self.shed(context, 0);
-        self.slot_bytes = context.budget.slot_bytes;
-    }
-
-    /// Frees spare tables, the smallest first, until all fit the room of a band and an aggregator or the spares fit `slack_bytes`.
-    fn shed(&mut self, context: &Context, slack_bytes: usize) {
-        let room = context.budget.band as usize * context.routes.sweep_slots() as usize
-            + context.routes.tiling.slots();
-        for (&(_, slots), tables) in self.spare.range_mut((Use::Merging, 0)..) {
-            while let Some(table) =
-                tables.pop_if(|_| self.merging_slots > room && self.spare_bytes > slack_bytes)
-            {
-                (self.spare_bytes, self.merging_slots) =
-                    (self.spare_bytes - table.bytes(), self.merging_slots - slots);
-            }
-        }
-    }
-
-    fn spare_merging_slots(&self) -> usize {
-        self.spare.range((Use::Merging, 0)..).map(|((_, slots), tables)| slots * tables.len()).sum()
-    }
-
-    /// Takes back an empty table.
-    pub fn put(&mut self, table: Accumulator, usage: Use) {
+    /// Takes back an empty table. It `was_filled` if its bucket had it while more entries could come.
+    pub fn put(&mut self, context: &Context, table: Accumulator, usage: Use, was_filled: bool) {
+        self.used_slots[usage as usize] -= table.slots();
         self.spare_bytes += table.bytes();
-        self.spare.entry((usage, table.slots())).or_default().push(table);
+        let spares = self.spares(context, table.slots(), usage);
+        spares.filled += usize::from(was_filled);
+        spares.tables.push(table);
+    }
+
+    fn spares(&mut self, context: &Context, slots: usize, usage: Use) -> &mut Spares {
+        self.spare.entry((slots, usage, context.spec.op, context.spec.ty)).or_default()
+    }
+
+    fn has_room(&self, context: &Context) -> bool {
+        let ([combining, merging], listed) = (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
+        let slot_bytes = self.taken_slot_bytes.max(context.budget.slot_bytes - listed);
+        let tables = combining * COMBINING_SLOT_BYTES as u64 + merging * slot_bytes;
+        let bytes = (tables + self.spare_bytes as u64).saturating_add(context.band_slots() * listed);
+        self.rooms.iter().any(|&room| bytes <= room)
+    }
+
+    /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.
+    pub fn shed(&mut self, context: &Context) {
+        while self.spare_bytes > 0 && !self.has_room(context) {
+            let oldest =
+                self.spare.values_mut().filter(|it| !it.tables.is_empty()).min_by_key(|it| it.last_round);
+            self.spare_bytes -=
+                oldest.and_then(|it| it.tables.pop()).expect("spares have those bytes").bytes();
+        }
     }
 
     /// Whether a table for combining must be drained before more is added.

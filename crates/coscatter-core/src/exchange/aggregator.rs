@@ -70,7 +70,7 @@ impl Aggregator {
             if job.added > 0 || inbox.count(turn, 1) > 0 {
                 self.job = Some(job);
             } else if let Some(table) = job.table {
-                accumulators.put(table, job.usage);
+                accumulators.put(context, table, job.usage, false);
             }
         }
         Ok(effort > 0)

@@ -71,6 +71,11 @@ impl Context {
         ((sweep / self.budget.band + 1) * self.budget.band).min(self.sweeps())
     }
 
+    /// The slots that a merger can have open.
+    pub fn band_slots(&self) -> u64 {
+        u64::from(self.budget.band) * self.routes.sweep_slots()
+    }
+
     /// The bucket that begins at a position which a peer has named.
     pub fn bucket(&self, position: u64) -> Result<Bucket, Malformed> {
         let bucket = self.routes.bucket(position).filter(|bucket| bucket.position == position);

@@ -339,7 +339,7 @@ impl Merger {
         let mut table = tools.accumulators.take(context, tiling.slots(), Use::Merging)?;
         table.add(&self.entries)?;
         table.finish(&mut self.run);
-        tools.accumulators.put(table, Use::Merging);
+        tools.accumulators.put(context, table, Use::Merging, false);
         std::mem::swap(&mut self.run.slots, &mut self.slots);
         let width =
             self.run.slots.last().map_or(0, |&last| (last as usize + 1).next_multiple_of(tiling.slots()));
@@ -373,14 +373,16 @@ impl Merger {
             return Ok(0);
         };
         self.held_bytes -= open.bytes();
-        let (bucket, entries, counted) = (open.bucket, open.entries, open.counted);
+        let (&Open { bucket, entries, counted, .. }, was_filled) = (&open, open.table.is_some());
         tools.owner.deliver(
             context,
             tools.outbox,
             (&bucket, entries, counted),
             open.table(context, tools.accumulators)?,
         )?;
-        open.table.into_iter().for_each(|table| tools.accumulators.put(table, Use::Merging));
+        open.table
+            .into_iter()
+            .for_each(|table| tools.accumulators.put(context, table, Use::Merging, was_filled));
         Ok(2 * entries.min(bucket.width))
     }
 

@@ -169,7 +169,7 @@ impl Exchange {
     ) -> Result<Exchange, Trouble> {
         deposit.check(settings.terms.size)?;
         let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
-        workspace.accumulators.prepare(&context);
+        workspace.accumulators.begin_round(&context);
         let memory = (workspace.pool.clone(), &mut workspace.source);
         Ok(Exchange {
             source: Source::new(&context, (name.1, deposit.input, may_start_early), memory),
@@ -260,6 +260,7 @@ impl Exchange {
     /// Gives each stage one quantum. True if any had work.
     pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
         workspace.messages.stock();
+        workspace.accumulators.shed(&self.context);
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
         let mut has_fed_link =
@@ -274,11 +275,11 @@ impl Exchange {
         // A host with slow cores would else keep up with what comes in, fall behind with what goes out, and finish alone.
         let may_lead = !has_fed_link || outbox.link.is_fast;
         let is_paused = !aggregator.has_more(context, outbox, inboxes);
-        worked |= merger.work(
-            context,
-            (tally, &mut inboxes[Stage::Merger], may_lead),
-            &mut Tools { outbox, accumulators, owner: &mut self.owner },
-        )?;
+        // A table that is opened before the plan needs room for any values, for which spare ones would be freed.
+        if context.is_planned || self.source.is_early {
+            let tools = &mut Tools { outbox, accumulators, owner: &mut self.owner };
+            worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
+        }
         worked |= self.owner.settle(context, tally)?;
         if is_paused {
             outbox.flush();

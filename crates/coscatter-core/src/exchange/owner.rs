@@ -58,7 +58,7 @@ impl Owner {
         let is_stored = context.settings.terms.durability == Durability::Stored;
         let wards = if is_stored { context.topology().wards(me) } else { Vec::new() };
         let mut owner = Owner {
-            _round: recycler.open_round(),
+            _round: recycler.open_round(context.settings.terms.keep),
             block: Some(Block::new(context.spec.ty, layout.values_of(me), context.spec.fill, recycler)),
             lacking: wards.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
             undelivered: Vec::new(),

@@ -87,6 +87,14 @@ impl Region {
         self.start
     }
 
+    /// Faults in a range for writing, if the system can (Linux 5.14). Its contents stay.
+    pub fn populate(&self, range: std::ops::Range<usize>) {
+        assert!(range.end <= self.bytes);
+        let start = range.start - range.start % rustix::param::page_size();
+        // SAFETY: the pages are ours, and this advice leaves their contents as they are.
+        _ = unsafe { madvise(self.start.add(start).cast(), range.end - start, Advice::LinuxPopulateWrite) };
+    }
+
     /// Asks that the first `bytes`, and a few more, lie in huge pages. Their contents stay, and they become resident.
     ///
     /// A partitioner writes to thousands of places in turn, and in small pages each write would miss the TLB.

@@ -121,6 +121,9 @@ const _: () = assert!(
     STAGING + PARTITIONS + ACCUMULATORS + OUTBOX + 2 * FLIGHT + CREDIT + RINGS + RELAYS + SLACK == 32
 );
 
+/// What the slack of a small budget can't hold: the library's code, its threads' stacks and malloc's spares.
+const FIXED_BYTES: usize = 2 << 20;
+
 impl Terms {
     /// The most rounds that can be kept.
     pub const MAX_KEEP: u32 = 64;
@@ -148,8 +151,6 @@ impl Terms {
 
     /// The size of the pool, where a rank's writes are partitioned.
     pub fn staging_bytes(&self) -> usize {
-        // What the slack of a small budget can't hold: the library's code, its threads' stacks and malloc's spares.
-        const FIXED_BYTES: usize = 2 << 20;
         let share = self.share(STAGING);
         share.saturating_sub(FIXED_BYTES).max(share.min(FIXED_BYTES))
     }
@@ -228,9 +229,10 @@ impl Terms {
     }
 
     /// The memory for payloads that may be touched before it is needed: the shares that hold nothing else.
-    /// That for credit is not among them, since socket buffers may fill it.
+    /// That for credit is not among them, since socket buffers may fill it. A small budget has nothing to spare.
     pub fn stocked_payload_bytes(&self) -> usize {
-        self.outbox_bytes() + self.flight_bytes() + self.relay_bytes() + self.thin_bytes()
+        let shares = self.outbox_bytes() + self.flight_bytes() + self.relay_bytes() + self.thin_bytes();
+        shares.saturating_sub(FIXED_BYTES)
     }
 
     /// Room for frames that a rank may drop: those relayed for others, and probes.

@@ -6,7 +6,7 @@ use super::layout::Layout;
 use serde::{Deserialize, Serialize};
 
 /// How values aimed at one cell are merged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// For floats the exact sum, rounded once to nearest even; a zero sum is +0. Integers wrap.
     Sum,
@@ -19,7 +19,7 @@ pub enum Op {
 }
 
 /// The type of a round's values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Type {
     F32,

@@ -196,7 +196,8 @@ fn marks_beyond_a_dense_range_are_dropped() {
 }
 
 #[test]
-fn the_next_block_of_the_same_size_gets_a_dropped_one_s_array_and_another_size_frees_it() {
+fn the_next_block_of_the_same_size_gets_a_dropped_one_s_array_and_another_size_that_needs_the_room_frees_it()
+{
     let recycler = Recycler::default();
     let finds_old_values = |len| {
         let (mut block, mut found) = (Block::new(Type::U64, len, 0, &recycler), false);

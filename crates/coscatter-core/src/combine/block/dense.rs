@@ -265,6 +265,7 @@ impl Block {
 
 impl Drop for Block {
     fn drop(&mut self) {
+        self.leave_recycler();
         if let Some(Dense { words, pages: Pages::Huge, .. }) = self.dense.take() {
             self.give_up_array(words);
         }

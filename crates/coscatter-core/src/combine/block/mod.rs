@@ -17,6 +17,7 @@ mod read;
 mod recycler;
 
 pub use copy::LocalCopy;
+pub(crate) use recycler::REMEMBERED_ROUNDS;
 pub use recycler::{OpenRound, Recycler};
 
 use super::element::Element;
@@ -125,7 +126,7 @@ impl Block {
             densifying: ProcessLock::default(),
             recycler: recycler.downgrade(),
         };
-        block.adopt_spares();
+        block.adopt_spares(recycler);
         block
     }
 

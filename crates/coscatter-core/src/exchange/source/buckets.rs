@@ -105,7 +105,7 @@ impl Cutter {
             table.clear();
             out.extend(spans);
         }
-        accumulators.put(table, Use::Combining);
+        accumulators.put(context, table, Use::Combining, false);
         Ok(())
     }
 

@@ -79,7 +79,7 @@ pub(super) struct Source {
     observer: Observer,
     findings: Option<Findings>,
     /// Whether it may hand over before there is a plan.
-    is_early: bool,
+    pub is_early: bool,
     neighbourhood: Neighbourhood,
     passes: Passes,
     pool: Pool,
@@ -135,6 +135,7 @@ impl Source {
         (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
         link_is_fast: bool,
     ) -> Result<bool, Trouble> {
+        self.pool.stock();
         let mut worked = false;
         if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
             let (writes, observer) = (input.writes(), Some(&mut self.observer).filter(|_| !self.has_found));

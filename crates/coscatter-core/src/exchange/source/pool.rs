@@ -67,6 +67,11 @@ impl Pool {
         self.stripes.claims
     }
 
+    /// Touches one stripe's worth of the pages that a later round like this one may need.
+    pub fn stock(&mut self) {
+        self.stripes.stock().into_iter().for_each(|range| self.region.populate(range));
+    }
+
     /// Says whether a slow link will run dry unless the pass ends in time.
     pub fn set_awaited(&mut self, is_awaited: bool) {
         self.stripes.is_awaited = is_awaited;

@@ -21,6 +21,9 @@ pub(in crate::exchange) struct Claims {
     /// The seats and the pool's bytes for which they hold.
     shape: (usize, usize),
     holders: Vec<u32>,
+    /// The largest input so far, and how much has been touched ahead of need at the front of each stripe.
+    most_input_bytes: usize,
+    stocked_bytes: Vec<usize>,
 }
 
 /// The pages of one reader's stripes, as far as this round has opened them.
@@ -50,6 +53,8 @@ pub(super) struct Stripes {
     page_bytes: usize,
     /// So many stripes hold the round's input, with a last one for each seat that is not full.
     enough: usize,
+    /// As much of that input as an earlier round had too.
+    steady_bytes: usize,
     /// Where the last open stripe ends.
     reach_bytes: usize,
 }
@@ -60,7 +65,9 @@ impl Stripes {
         [pool_bytes, page_bytes, input_bytes]: [usize; 3],
     ) -> Stripes {
         let shape = (seats, pool_bytes);
-        let claims = if claims.shape == shape { claims } else { Claims { shape, holders: Vec::new() } };
+        let mut claims = if claims.shape == shape { claims } else { Claims { shape, ..Claims::default() } };
+        let steady_bytes = input_bytes.min(claims.most_input_bytes);
+        claims.most_input_bytes = input_bytes.max(claims.most_input_bytes);
         let stripe_bytes = stripe_bytes(pool_bytes, seats);
         let (arenas, is_open) =
             (vec![Arena::default(); seats], vec![false; pool_bytes.div_ceil(stripe_bytes)]);
@@ -69,6 +76,7 @@ impl Stripes {
             claims,
             is_awaited: false,
             enough,
+            steady_bytes,
             arenas,
             is_open,
             pool_bytes,
@@ -120,6 +128,18 @@ impl Stripes {
         self.arenas[seat].pages += pages.len();
         self.arenas[seat].fresh = pages.start as u32..pages.end as u32;
         self.reach_bytes = self.reach_bytes.max(end);
+    }
+
+    /// The next range to touch ahead of need, so that a steady job has pages for any reader to get several times its share.
+    pub fn stock(&mut self) -> Option<Range<usize>> {
+        const SHARES: usize = 4;
+        let (seats, stocked) = (self.arenas.len(), &mut self.claims.stocked_bytes);
+        let wanted = (self.steady_bytes * SHARES / seats.max(SHARES)).min(self.stripe_bytes);
+        let stripes = (self.steady_bytes.div_ceil(self.stripe_bytes) + seats).min(self.is_open.len());
+        stocked.resize(stocked.len().max(stripes), 0);
+        let stripe = stocked[..stripes].iter().position(|&bytes| bytes < wanted)?;
+        let (start, done) = (stripe * self.stripe_bytes, std::mem::replace(&mut stocked[stripe], wanted));
+        Some(self.pool_bytes.min(start + done)..self.pool_bytes.min(start + wanted))
     }
 
     pub fn count(&self) -> usize {

@@ -109,6 +109,29 @@ fn the_accumulators_that_a_round_leaves_do_not_add_to_those_of_one_with_other_va
 }
 
 #[test]
+fn after_two_rounds_no_table_is_made_or_freed_whoever_lags_and_whatever_small_rounds_come_between() {
+    let job =
+        Job { writes: |_| 200_000, cells: 2_400_000, budget_bytes: 16 << 20, link: Link::Fast, ..USUAL };
+    let small = Job { writes: |_| 3000, cells: 6000, ..job };
+    let run =
+        |workspaces, job: Job| Running::new(job, workspaces, |rank| Box::new(job.input(rank))).finish().1;
+    let bytes =
+        |workspaces: &[Workspace]| Vec::from_iter(workspaces.iter().map(|it| it.accumulators.bytes()));
+    let mut workspaces = [job, small, job, small].into_iter().fold(job.workspaces(), run);
+    let stocked = bytes(&workspaces);
+    for (seed, job) in (1..).zip([job, small, job, job]) {
+        workspaces = run(workspaces, Job { link: Link::Slow, seed, ..job });
+        // But for the aggregator's, which a fast link had no use for.
+        let grown =
+            Vec::from_iter(bytes(&workspaces).iter().zip(&stocked).map(|(now, then)| now.checked_sub(*then)));
+        assert!(
+            grown.iter().all(|bytes| bytes.is_some_and(|bytes| bytes < 1 << 20)),
+            "{grown:?} on {stocked:?}"
+        );
+    }
+}
+
+#[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_sender_that_waits_for_no_credit_is_caught() {
     assert!((0..12).any(|seed| {

@@ -58,6 +58,29 @@ fn a_ranks_views_of_seven_pools_take_about_one() {
     }
 }
 
+/// What docs/running.md tells users to ask of a scheduler that sums resident sizes.
+#[test]
+fn however_the_skew_moves_views_take_at_most_half_a_budget_for_each_neighbour() {
+    fn towards<const RANK: u64>(_: u64, random: u64) -> u64 {
+        RANK << 21 | random >> 43
+    }
+    let job = Job { writes: |_| 700_000, budget_bytes: 16 << 20, ..HOST };
+    let (pool, views) = weigh(&[towards::<0>, towards::<1>].map(|aim| Job { aim, ..job }));
+    let allowed = (RANKS - 1) * job.budget_bytes as usize / 2;
+    assert!(
+        views[1] > 2 * pool && views.iter().all(|&bytes| bytes <= allowed),
+        "{views:?} of {allowed} bytes"
+    );
+}
+
+#[test]
+fn after_two_rounds_a_pool_takes_no_fresh_page_for_a_reader_with_thrice_its_share() {
+    let even = Job { writes: |_| 100_000, budget_bytes: 256 << 20, ..HOST };
+    let skewed = Job { aim: |at, random| if at % 4 == 0 { random >> 43 } else { random }, seed: 1, ..even };
+    let [once, twice, thrice] = [1, 2, 3].map(|rounds| weigh(&[even, even, skewed][..rounds]).0);
+    assert!(twice == thrice && twice <= 5 * once, "{once}, {twice} and {thrice} bytes");
+}
+
 #[test]
 fn a_small_round_touches_little_of_a_large_pool() {
     let (pool, views) = weigh(&[Job { writes: |_| 100, budget_bytes: 256 << 20, ..HOST }]);

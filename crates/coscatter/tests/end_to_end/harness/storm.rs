@@ -9,7 +9,8 @@ pub struct Storm {
     pub rounds: u64,
     /// Those of each rank, like the cells.
     pub writes: usize,
-    pub block_cells: u64,
+    /// In even rounds, and in odd ones.
+    pub block_cells: [u64; 2],
 }
 
 /// What one round took on one rank.
@@ -36,10 +37,11 @@ impl Storm {
     pub fn run(self, world: &World) -> Result<Vec<Touched>, Error> {
         // One fault could otherwise stand for 512 fresh pages.
         rustix::thread::disable_transparent_huge_pages(true).unwrap();
-        let layout = Layout::blocks(self.block_cells * world.size() as u64, world.size());
+        let layouts = self.block_cells.map(|cells| Layout::blocks(cells * world.size() as u64, world.size()));
         let (mut cells, mut masses) = (vec![0; self.writes], vec![0.0; self.writes]);
         let mut touched = Vec::with_capacity(self.rounds as usize);
         for round in 0..self.rounds {
+            let layout = &layouts[round as usize % 2];
             let hot = layout.cells() / 100;
             let shore = noise(round) % (layout.cells() - hot);
             for (at, (cell, mass)) in cells.iter_mut().zip(&mut masses).enumerate() {
@@ -48,7 +50,7 @@ impl Storm {
                 *mass = (bits >> 11) as f64 / 1e13;
             }
             let before = page_faults();
-            let result = world.scatter(&layout, Sum, &cells, &masses)?;
+            let result = world.scatter(layout, Sum, &cells, &masses)?;
             assert!(result.local().iter().sum::<f64>() > 0.0);
             let pages = page_faults() - before;
             let sizes = std::fs::read_to_string("/proc/self/statm").unwrap();
