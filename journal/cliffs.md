@@ -43,9 +43,9 @@ One host of Tidewater took 26.9, 32.6 and 30.0 ns of user time a write, beside 2
 ## What is left
 
 - **The dense result.** The default budget's cliff, at 2^26 and 2^27 cells, is not the partitioner's. A block with over one touched value in 16 is a dense array, whose cost
-  doubles with the cells until it is packed again at 2^28. The benchmark's checking rounds have other layouts, which [drop the spare array](fresh-pages.md), so each step takes
+  doubles with the cells until it is packed again at 2^28. The benchmark's checking rounds have other layouts, which dropped the spare array, so each step took
   128 or 256 MiB of fresh pages a rank: clearing them was the top line of the profile. So it was at 16 budgets of input, and at 4 the kernel took most of the time.
-  A job of one layout should not pay that, but was not measured.
+  [The array is now kept](fresh-pages.md), but the sweeps above are from before that.
 - **The switch to coarse partitions** costs 1.4 to 1.8 times at 9 MiB (2^29). Refining adds about 10 ns just as the spans begin to count.
 - **A span costs some 400 ns**, spread over dozens of functions, none above 7%. So each doubling from 2^30 to 2^36 costs about 1.3 times, and noise takes some past 1.5.
 - From 2^32 cells on, owners are looked up in a table, and a pass takes 4 ns a write in place of 2.
