@@ -158,3 +158,24 @@ impl Pacer {
         self.window = self.window.min(self.ceiling);
     }
 }
+
+#[test]
+fn a_window_widens_while_more_comes_in_than_leaves_but_only_so_far_and_narrows_again() {
+    let (mut pacer, mut now) = (Pacer::new(usize::MAX), Time::ZERO);
+    pacer.sent(now, RANK_FLOOR_BYTES);
+    // The window after ten seconds, in each millisecond of which 10 KB leave.
+    let mut window = |incoming_bytes: usize| {
+        for _ in 0..10_000 {
+            now += Duration::from_millis(1);
+            pacer.sent(now, 10_000);
+            pacer.received(now, incoming_bytes);
+            pacer.delivered(now, 10_000);
+        }
+        pacer.window as f64
+    };
+    let usual = window(0);
+    for (incoming_bytes, factor) in [(10_000, 1.0), (20_000, MOST_WIDENING), (5_000, 1.0)] {
+        let ratio = window(incoming_bytes) / usual;
+        assert!((ratio - factor).abs() < 0.01, "{ratio} times the window for {incoming_bytes} bytes");
+    }
+}

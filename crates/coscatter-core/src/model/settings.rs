@@ -276,3 +276,19 @@ impl Terms {
         self.budget_bytes.saturating_add(block_bytes.saturating_mul(u64::from(self.keep) + 6 + copies))
     }
 }
+
+#[test]
+fn among_many_hosts_the_pool_cedes_room_to_credit_and_together_they_keep_to_their_shares() {
+    let (durability, policy) = Default::default();
+    let terms = Terms { size: 8000, budget_bytes: 256 << 20, durability, keep: 2, policy };
+    let (pool, credit) = (terms.staging_bytes(), terms.share(CREDIT));
+    assert_eq!(terms.pool_bytes(64), pool, "few hosts have ample credit without it");
+    assert!(terms.credit_bytes(256) >= 2 * credit / 256, "{} bytes", terms.credit_bytes(256));
+    for hosts in 1..=1000 {
+        assert!(terms.pool_bytes(hosts) >= pool - pool / 4, "{hosts} hosts");
+        assert!(
+            terms.pool_bytes(hosts) + hosts * terms.credit_bytes(hosts) <= pool + credit,
+            "{hosts} hosts"
+        );
+    }
+}

@@ -1,10 +1,12 @@
 //! Credit and the return of pages hold every stage back. That must bound memory, and never jam.
 
 use super::USUAL;
-use super::harness::{Job, Link, Running};
-use crate::exchange::Workspace;
+use super::harness::{Held, Job, Link, Member, Running};
+use crate::channel::Topic;
 use crate::exchange::credit::WAITING_RECORD_BYTES;
-use crate::model::{Bug, Durability, Terms, mix};
+use crate::exchange::{Conditions, Workspace, has_entries};
+use crate::model::{Bug, Durability, Rank, Terms, mix};
+use crate::plan::Plan;
 
 const AIMS: [fn(u64, u64) -> u64; 6] = [
     USUAL.aim,
@@ -184,6 +186,41 @@ fn a_merger_opens_one_sweep_at_a_time_while_nobody_waits_for_it() {
         running.settle(&mut look).unwrap();
         assert!(running.finish().0[0].sweeps > 2 && most <= 1, "{most} buckets");
     }
+}
+
+/// Rank 0 is sent a record for its second sweep, and no counts, so its first stays open. Gives the entries that it
+/// merged in the turn in which it fed its link, and in the next, when it had nothing left to send.
+fn merged_ahead(link_is_fast: bool) -> [u64; 2] {
+    let job = Job { ranks: 2, host: |rank| rank, cells: 900_000, budget_bytes: 64 << 20, ..USUAL };
+    let input = |first: u64| Held(Vec::from_iter(first..first + 1000), vec![1.0; 1000]);
+    let firsts = [450_000, 1 << 15];
+    let mut running = Running::new(job, job.workspaces(), |rank| Box::new(input(firsts[rank as usize])));
+    let turn = |Member { exchange, workspace, .. }: &mut Member, link_is_fast| {
+        exchange
+            .work(workspace, Conditions { link_is_fast, is_known_fast: false, can_report: true })
+            .unwrap();
+        exchange.routed.outbox.stats.clone()
+    };
+    for member in &mut running.members {
+        turn(member, false);
+        member.exchange.follow(&Plan::default()).unwrap();
+    }
+    let [merger, sender] = &mut running.members[..] else { unreachable!() };
+    turn(sender, false);
+    while let Some((_, _, message)) = sender.exchange.poll(usize::MAX) {
+        if let Some(body) = Some(Topic::read(&message).unwrap().1).filter(has_entries) {
+            merger.exchange.handle((Rank(1), None), &body).unwrap();
+        }
+    }
+    let turns = [turn(merger, link_is_fast), turn(merger, link_is_fast)];
+    assert!(turns.iter().all(|stats| stats.entries_sent == 1000), "{turns:?}");
+    turns.map(|stats| stats.entries_merged)
+}
+
+#[test]
+fn a_merger_does_not_run_ahead_while_its_rank_has_a_slow_link_to_feed() {
+    assert_eq!(merged_ahead(false), [0, 1000]);
+    assert_eq!(merged_ahead(true), [1000, 1000], "a fast link is soon fed");
 }
 
 /// The most bytes of lists that ever wait at one rank, when a host of many ranks has everything for one block.
