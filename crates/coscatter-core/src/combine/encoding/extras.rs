@@ -27,9 +27,9 @@ pub(super) fn write(out: &mut Writer, run: &Run) {
         steps.push(step as u64);
         depths.push(exponent(run.words[index]) - exponent(word));
     }
-    column::write(out, count, |range| steps[range].iter().copied());
-    column::write_signed(out, &depths, |&depth| depth);
-    column::write(out, count, |range| run.extra_words[range].iter().map(|&word| digits(word).into()));
+    column::write(out, steps.into_iter());
+    column::write_signed(out, depths.into_iter());
+    column::write(out, run.extra_words.iter().map(|&word| digits(word).into()));
     out.burst(
         52 * run.extra_words.len() as u64,
         #[inline(always)]
@@ -57,26 +57,19 @@ fn count_below(slots: &[u32], slot: u32) -> usize {
 /// Fills the run's extras, which have their length already, from its main entries and `input`.
 #[inline(always)]
 pub(super) fn read(input: &mut Reader, run: &mut Run) -> Result<(), Malformed> {
-    let mut index = 0u64;
-    column::read(input, &mut run.extra_words, move |place, step| {
-        index = index.saturating_add(step);
-        *place = index;
-    })?;
-    if run.extra_words.last().is_some_and(|&last| last >= run.slots.len() as u64) {
-        return Err(Malformed("a remainder belongs to no slot"));
+    let (mut depths, mut index) = (vec![0; run.extra_words.len()], 0usize);
+    column::read(input, &mut run.extra_words)?;
+    column::read_signed(input, &mut depths)?;
+    for ((slot, word), &depth) in run.extra_slots.iter_mut().zip(&mut run.extra_words).zip(&depths) {
+        index = index.saturating_add(*word as usize);
+        *slot = *run.slots.get(index).ok_or(Malformed("a remainder belongs to no slot"))?;
+        *word = ((exponent(run.words[index]) as u64).wrapping_sub(depth) & 0x7ff) << 52;
     }
-    for (slot, word) in run.extra_slots.iter_mut().zip(&mut run.extra_words) {
-        (*slot, *word) = (run.slots[*word as usize], run.words[*word as usize]);
-    }
-    column::read_signed(input, &mut run.extra_words, |word, depth| {
-        *word = (exponent(*word).wrapping_sub(depth) as u64 & 0x7ff) << 52;
-    })?;
-    // Until its digits arrive, a fraction holds their number.
-    column::read(input, &mut run.extra_words, |word, digits| *word |= digits.min(52))?;
-    for word in &mut run.extra_words {
-        let digits = (*word & FRACTION) as u32;
-        let fraction = (input.get(digits.saturating_sub(1)) << 1 | 1) << (52 - digits);
-        *word = *word & !FRACTION | fraction & FRACTION;
+    let mut digits = depths;
+    column::read(input, &mut digits)?;
+    for (word, digits) in run.extra_words.iter_mut().zip(digits) {
+        let digits = digits.min(52) as u32;
+        *word |= (input.get(digits.saturating_sub(1)) << 1 | 1) << (52 - digits) & FRACTION;
     }
     floats::read_signs(input, &mut run.extra_words);
     Ok(())

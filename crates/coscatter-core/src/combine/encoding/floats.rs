@@ -9,7 +9,6 @@ use super::{column, positions};
 use crate::combine::element::SIGN;
 use crate::combine::touched::ones;
 use crate::model::Malformed;
-use std::ops::Range;
 
 /// A pivot is sent to this many bits of the magnitudes' spread. More would not shorten the column.
 const PIVOT_DIGITS: u32 = 8;
@@ -51,7 +50,7 @@ pub(super) fn write(out: &mut Writer, words: &[u64]) {
 #[inline(always)]
 pub(super) fn read(input: &mut Reader, words: &mut [u64]) -> Result<(), Malformed> {
     let mut zeros = vec![0; input.number(words.len() as u64)? as usize];
-    positions::read(input, &mut zeros)?;
+    positions::read(input, &mut zeros, words)?;
     if zeros.last().is_some_and(|&last| last as usize >= words.len()) {
         return Err(Malformed("a zero lies outside its run"));
     }
@@ -117,14 +116,8 @@ fn write_magnitudes(out: &mut Writer, survey: &Survey, words: &[u64]) {
     let pivot = pivot >> shift | mask(coarse);
     out.put(u64::from(median.is_some()) << 12 | u64::from(coarse << 6 | shift), 13);
     out.put(pivot >> coarse, 63 - shift - coarse);
-    let distances = |range: Range<usize>| {
-        words[range].iter().map(move |word| pivot.wrapping_sub((word & !SIGN) >> shift))
-    };
-    if median.is_some() {
-        column::write(out, words.len(), |range| distances(range).map(|distance| zigzag(distance as i64)));
-    } else {
-        column::write(out, words.len(), distances);
-    }
+    let distances = words.iter().map(|word| pivot.wrapping_sub((word & !SIGN) >> shift));
+    column::write(out, distances.map(|it| if median.is_some() { zigzag(it as i64) } else { it }));
 }
 
 #[inline(always)]
@@ -132,10 +125,11 @@ fn read_magnitudes(input: &mut Reader, words: &mut [u64]) -> Result<(), Malforme
     let (shift, coarse, either_way) = (input.get(6) as u32, input.get(6) as u32, input.get(1) == 1);
     let digits = 63u32.checked_sub(shift + coarse).ok_or(Malformed("a magnitude is wider than a word"))?;
     let pivot = input.get(digits) << coarse | mask(coarse);
-    column::read(input, words, move |word, number| {
-        let distance = if either_way { unzigzag(number) as u64 } else { number };
-        *word = pivot.wrapping_sub(distance) << shift;
-    })
+    column::read(input, words)?;
+    for word in words {
+        *word = pivot.wrapping_sub(if either_way { unzigzag(*word) as u64 } else { *word }) << shift;
+    }
+    Ok(())
 }
 
 #[inline(always)]

@@ -23,10 +23,10 @@ pub(super) fn write(out: &mut Writer, words: &[u64]) {
     let is_shorter_than = |number| listed + count * COUNT_BITS < count * u64::from(width(number));
     let as_flags = is_shorter_than(differing) && is_shorter_than(mean(words));
     if !as_flags {
-        return column::write_signed(out, words, |&word| word as i64);
+        return column::write_signed(out, words.iter().map(|&word| word as i64));
     }
     out.put(mask(MARK_BITS), MARK_BITS);
-    column::write_signed(out, words, |word| word.count_ones().into());
+    column::write_signed(out, words.iter().map(|word| word.count_ones().into()));
     out.burst(listed, |burst| {
         for mut word in words.iter().copied() {
             while word != 0 {
@@ -44,10 +44,10 @@ fn mean(words: &[u64]) -> u64 {
 #[inline(always)]
 pub(super) fn read(input: &mut Reader, words: &mut [u64]) -> Result<(), Malformed> {
     if words.is_empty() || input.peek().trailing_ones() < MARK_BITS {
-        return column::read_signed(input, words, |word, number| *word = number as u64);
+        return column::read_signed(input, words);
     }
     input.skip(MARK_BITS.into());
-    column::read_signed(input, words, |word, ones| *word = ones as u64)?;
+    column::read_signed(input, words)?;
     for word in words {
         if *word > u64::BITS.into() {
             return Err(Malformed("a word has more ones than bits"));

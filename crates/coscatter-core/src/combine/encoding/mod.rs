@@ -69,7 +69,7 @@ fn read(bytes: &[u8], run: &mut Run, ty: Type) -> Result<(), Malformed> {
     resize(&mut run.words, mains)?;
     resize(&mut run.extra_slots, extras)?;
     resize(&mut run.extra_words, extras)?;
-    positions::read(input, &mut run.slots)?;
+    positions::read(input, &mut run.slots, &mut run.words)?;
     if ty.is_float() && mains != 0 {
         floats::read(input, &mut run.words)?;
     } else {
