@@ -41,26 +41,24 @@ impl Touched {
 
     /// Unmarks the lowest marked slots, at most `limit`, and replaces `slots` with them.
     pub fn take(&mut self, limit: usize, slots: &mut Vec<u32>) {
-        let mut count = 0;
+        slots.clear();
         with_simd(
             #[inline(always)]
             |simd| {
                 for words in self.words[self.first_word..].chunks_mut(STRETCH) {
-                    if count >= limit {
+                    if slots.len() >= limit {
                         break;
                     }
                     if words.iter().fold(0, |any, word| any | word) != 0 {
-                        let ones = words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
-                        slots.resize(slots.len().max(count + ones + 16), 0);
-                        list_ones(simd, words, ones, 64 * self.first_word as u32, &mut slots[count..]);
-                        count += ones;
+                        list_ones(simd, words, 64 * self.first_word as u32, slots);
+                        words.fill(0);
                     }
                     self.first_word += words.len();
                 }
             },
         );
-        self.put_back(&slots[count.min(limit)..count]);
-        slots.truncate(count.min(limit));
+        self.put_back(&slots[limit.min(slots.len())..]);
+        slots.truncate(limit);
     }
 }
 
@@ -79,32 +77,53 @@ pub(super) fn ones(mut word: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Clears `words`, and lists their `ones` in `slots`, which has room for 16 more.
-#[inline(always)]
-fn list_ones(simd: Simd, words: &mut [u64], ones: usize, first_slot: u32, slots: &mut [u32]) {
-    match simd {
-        _ if ones < words.len() * 3 / 2 => list_in_strides::<3>(words, first_slot, slots),
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: `with_simd` names only a set that the processor has, and it has just been asked for the rest.
-        Simd::Avx512 if is_x86_feature_detected!("avx512vbmi2") => unsafe {
-            list_by_compress(words, first_slot, slots)
-        },
-        _ if ones < words.len() * 5 => list_in_strides::<7>(words, first_slot, slots),
-        _ => list_in_strides::<12>(words, first_slot, slots),
+/// For each byte, the places of its ones. The rest of its row means nothing.
+pub(super) static ONES: [[u32; 8]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0);
+    while at < 256 * 8 {
+        let (byte, bit) = (at / 8, at % 8);
+        table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u32;
+        at += 1;
     }
+    table
+};
+
+#[inline(always)]
+pub(super) fn count_ones(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
 }
 
-/// Writes `STRIDE` slots at a time, whether or not a word has so many, and lets the next word overwrite
-/// the surplus. A loop that stopped at the last one would be mispredicted once a word.
+/// Appends the places of the ones in `words`, counted from `first`.
+///
+/// Each step writes several places, whether or not there are so many, and the next overwrites the surplus. A loop that
+/// stopped at the last one would be mispredicted once a word.
 #[inline(always)]
-fn list_in_strides<const STRIDE: usize>(words: &mut [u64], first_slot: u32, slots: &mut [u32]) {
+pub(super) fn list_ones(simd: Simd, words: &[u64], first: u32, out: &mut Vec<u32>) {
+    let (start, ones) = (out.len(), count_ones(words));
+    out.resize(start + ones + 16, 0);
+    let placed = words.iter().enumerate().map(|(at, &word)| (first.wrapping_add(64 * at as u32), word));
+    match &mut out[start..] {
+        places if ones < words.len() * 3 / 2 => list_in_strides::<3>(placed, places),
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `with_simd` names only a set that the processor has, and it has just been asked for the rest.
+        places if simd == Simd::Avx512 && is_x86_feature_detected!("avx512vbmi2") => unsafe {
+            list_by_compress(placed, places)
+        },
+        places if ones < words.len() * 5 => list_in_strides::<7>(placed, places),
+        places => list_by_table(placed, places),
+    }
+    out.truncate(start + ones);
+}
+
+#[inline(always)]
+fn list_in_strides<const STRIDE: usize>(words: impl Iterator<Item = (u32, u64)>, places: &mut [u32]) {
     let mut count = 0;
-    for (at, word) in (0..).zip(words) {
-        let (mut word, mut next) = (std::mem::take(word), count);
+    for (first, mut word) in words {
+        let mut next = count;
         count += word.count_ones() as usize;
         loop {
-            for slot in &mut slots[next..next + STRIDE] {
-                *slot = (first_slot + 64 * at) | word.trailing_zeros();
+            for place in &mut places[next..next + STRIDE] {
+                *place = first.wrapping_add(word.trailing_zeros());
                 word &= word.wrapping_sub(1);
             }
             next += STRIDE;
@@ -115,17 +134,29 @@ fn list_in_strides<const STRIDE: usize>(words: &mut [u64], first_slot: u32, slot
     }
 }
 
+#[inline(always)]
+fn list_by_table(words: impl Iterator<Item = (u32, u64)>, places: &mut [u32]) {
+    let mut count = 0;
+    for (first, word) in words {
+        for (nth, byte) in word.to_le_bytes().into_iter().enumerate() {
+            let eight = ONES[usize::from(byte)].map(|place| first.wrapping_add(8 * nth as u32 + place));
+            places[count..count + 8].copy_from_slice(&eight);
+            count += byte.count_ones() as usize;
+        }
+    }
+}
+
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
-fn list_by_compress(words: &mut [u64], first_slot: u32, slots: &mut [u32]) {
+fn list_by_compress(words: impl Iterator<Item = (u32, u64)>, slots: &mut [u32]) {
     use std::arch::x86_64::*;
     let (places, mut count) = (bytemuck::cast(std::array::from_fn::<u8, 64, _>(|place| place as u8)), 0);
-    for (at, word) in (0..).zip(words) {
-        let (word, first_slot) = (std::mem::take(word), _mm512_set1_epi32(first_slot as i32 + 64 * at));
+    for (first, word) in words {
+        let first = _mm512_set1_epi32(first as i32);
         let (mut listed, mut next) = (_mm512_maskz_compress_epi8(word, places), count);
         count += word.count_ones() as usize;
         loop {
-            let sixteen = _mm512_add_epi32(_mm512_cvtepu8_epi32(_mm512_castsi512_si128(listed)), first_slot);
+            let sixteen = _mm512_add_epi32(_mm512_cvtepu8_epi32(_mm512_castsi512_si128(listed)), first);
             slots[next..next + 16].copy_from_slice(&bytemuck::cast::<_, [u32; 16]>(sixteen));
             next += 16;
             if next >= count {

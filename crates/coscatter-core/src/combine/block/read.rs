@@ -4,7 +4,8 @@ use super::dense::{Dense, View};
 use super::{Block, SPAN_VALUES, Span, with_element};
 use crate::combine::element::Element;
 use crate::combine::run::Run;
-use crate::model::cpu::at_full_speed;
+use crate::combine::touched::{count_ones, list_ones};
+use crate::model::cpu::{at_full_speed, with_simd};
 use std::ops::Range;
 
 /// A walk copies so many values of a thick span at a time, so that a short walk is cheap and a long one in cache.
@@ -91,53 +92,20 @@ fn copy<T: Element, Out: bytemuck::Pod>(
             out_slots.extend(slots[taken.clone()].iter().map(|&slot| shift.wrapping_add(slot.into())));
             out_values.extend(taken.map(|nth| convert(values.get(nth))));
         }
-        View::Thick(bits, values) => at_full_speed(
+        View::Thick(bits, values) => with_simd(
             #[inline(always)]
-            move || {
-                let first = out_slots.len();
-                list_ones(bits, part, shift, out_slots);
+            move |simd| {
+                let (first, words) = (out_slots.len(), part.start / 64..part.end.div_ceil(64));
+                list_ones(simd, &bits[words.clone()], shift.wrapping_add(64 * words.start as u32), out_slots);
+                // The words at either end may reach beyond the part.
+                let [start, end] = [part.start, part.end].map(|bound| {
+                    first + out_slots[first..].partition_point(|slot| slot.wrapping_sub(shift) < bound as u32)
+                });
+                out_slots.truncate(end);
+                out_slots.drain(first..start);
                 let value = |&slot: &u32| convert(values[slot.wrapping_sub(shift) as usize]);
                 out_values.extend(out_slots[first..].iter().map(value));
             },
         ),
     }
-}
-
-/// For each byte, the places of its ones, and then zeros.
-static ONES: [[u8; 8]; 256] = {
-    let (mut table, mut at) = ([[0; 8]; 256], 0);
-    while at < 256 * 8 {
-        let (byte, bit) = (at / 8, at % 8);
-        if byte >> bit & 1 == 1 {
-            table[byte][((byte & ((1 << bit) - 1)) as u8).count_ones() as usize] = bit as u8;
-        }
-        at += 1;
-    }
-    table
-};
-
-/// Appends the places of the ones in `part` of a bitmap, plus `shift`.
-///
-/// Each byte writes eight places from a table, and the next overwrites the surplus, so no branch is mispredicted.
-#[inline(always)]
-fn list_ones(bits: &[u64], part: Range<usize>, shift: u32, out: &mut Vec<u32>) {
-    let (words, mut len) = (part.start / 64..part.end.div_ceil(64), out.len());
-    out.resize(len + count_ones(&bits[words.clone()]) + 8, 0);
-    let places = &mut out[..];
-    for at in words {
-        let (before, after) = (part.start.saturating_sub(at * 64), (at * 64 + 64).saturating_sub(part.end));
-        let word = bits[at] & u64::MAX << before & u64::MAX >> after;
-        for (nth, byte) in word.to_le_bytes().into_iter().enumerate() {
-            let base = shift.wrapping_add((at * 64 + nth * 8) as u32);
-            let eight = ONES[usize::from(byte)].map(|place| base.wrapping_add(place.into()));
-            places[len..len + 8].copy_from_slice(&eight);
-            len += byte.count_ones() as usize;
-        }
-    }
-    out.truncate(len);
-}
-
-#[inline(always)]
-fn count_ones(bits: &[u64]) -> usize {
-    bits.iter().map(|word| word.count_ones() as usize).sum()
 }

@@ -1,22 +1,12 @@
 //! The two parts of a Rice-coded column, written and read a batch at a time, in loops that vectorise.
 
 use super::bits::{Burst, CUT_SHORT, Reader, STEP, mask};
+use crate::combine::touched::ONES;
 use crate::model::Malformed;
 use crate::model::cpu::Simd;
 
 /// Numbers at a time: few enough for the stack and the first-level cache.
 pub(super) const BATCH: usize = 256;
-
-/// For each byte, how far each of its ones reaches: one more than its position.
-static REACHES: [[u32; 8]; 256] = {
-    let (mut table, mut i) = ([[0; 8]; 256], 0);
-    while i < 256 * 8 {
-        let (byte, bit) = (i / 8, i % 8);
-        table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u32 + 1;
-        i += 1;
-    }
-    table
-};
 
 /// Codes and their lengths in bits.
 struct Codes<const N: usize> {
@@ -200,7 +190,7 @@ impl<'a> UnaryReader<'a> {
             let byte =
                 usize::from(self.bytes.get(at).ok_or(CUT_SHORT)? & std::mem::replace(&mut unread, u8::MAX));
             self.ends[found + 1..found + 9]
-                .copy_from_slice(&REACHES[byte].map(|reach| 8 * at as u32 + reach));
+                .copy_from_slice(&ONES[byte].map(|place| 8 * at as u32 + 1 + place));
             (found, at) = (found + byte.count_ones() as usize, at + 1);
         }
         for ((number, start), end) in numbers.iter_mut().zip(&self.ends).zip(&self.ends[1..]) {
