@@ -18,6 +18,10 @@ pub(super) trait Fold: Copy + Send + 'static {
     fn add(self, state: u64, word: u64) -> u64;
     /// The one write that equals all those in `state`.
     fn word(self, state: u64) -> u64;
+    /// The one write that equals these two.
+    fn pair(self, a: u64, b: u64) -> u64 {
+        self.word(self.add(self.add(0, a), b))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +37,7 @@ impl Fold for Or {
     }
 }
 
-/// The machine's own addition: right for integers, and the planted bug for floats.
+/// The machine's own addition: right for integers and for two floats. For more floats it is the planted bug.
 #[derive(Clone, Copy)]
 pub(super) struct Add<const FLOAT: bool>(pub Type);
 
@@ -54,6 +58,11 @@ impl<const FLOAT: bool> Fold for Add<FLOAT> {
             Type::U32 => u32::from_word(state).to_word(),
             _ => state,
         }
+    }
+
+    /// Starting from +0 would lose the sign of two negative zeros.
+    fn pair(self, a: u64, b: u64) -> u64 {
+        self.add(a, b)
     }
 }
 
