@@ -33,13 +33,7 @@ pub(super) struct Neighbourhood {
 }
 
 impl Neighbourhood {
-    /// Until a plan has counted, it guesses the next host on either side, which suits an array that is cut into slabs.
-    pub fn next_round(&self, context: &Context) -> Neighbourhood {
-        if self.hosts.is_empty() {
-            let count = context.topology().hosts() as u32;
-            let hosts = [count - 1, 0, 1].map(|ahead| Host((context.host.0 + ahead) % count)).into();
-            return Neighbourhood { hosts, fan_in: 3 * context.neighbours().len(), named: None };
-        }
+    pub fn next_round(&self) -> Neighbourhood {
         Neighbourhood { hosts: self.hosts.clone(), fan_in: self.fan_in, named: None }
     }
 

@@ -113,7 +113,7 @@ impl Source {
             observer,
             findings: None,
             is_early,
-            neighbourhood: neighbourhood.next_round(context),
+            neighbourhood: neighbourhood.next_round(),
             passes,
             pool: Pool::new(
                 (region, pool_bytes),
