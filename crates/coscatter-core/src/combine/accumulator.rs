@@ -91,25 +91,19 @@ impl Accumulator {
         entries.fetch_start();
     }
 
-    /// Adds a run, extras included. Slots are taken modulo [`slots`](Self::slots).
-    pub fn add_run(&mut self, run: &Run) -> Result<(), NoMemory> {
-        let parts = [(&run.slots[..], &run.words[..]), (&run.extra_slots[..], &run.extra_words[..])];
-        with_table!(&mut self.table, table => parts.into_iter().try_for_each(|part| table.add(part)))
-    }
-
     /// Replaces `run` with the lowest touched slots, and clears them. Returns whether nothing is left.
     ///
     /// The entries are merged but not rounded: adding them elsewhere preserves the exact sum. There are
     /// at most `max_entries`, which must be 64 or more so that any one slot fits. A slot that was
     /// written once gives one entry.
     pub fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
-        run.clear_words();
+        run.clear();
         with_table!(&mut self.table, table => table.drain(max_entries, run))
     }
 
     /// Replaces `run` with the final words of the touched slots, and clears them. The run has no extras.
     pub fn finish(&mut self, run: &mut Run) {
-        run.clear_words();
+        run.clear();
         with_table!(&mut self.table, table => table.finish(run));
     }
 

@@ -29,11 +29,6 @@ impl Run {
     /// Empties the run, and keeps its buffers.
     pub fn clear(&mut self) {
         self.slots.clear();
-        self.clear_words();
-    }
-
-    /// Leaves only the main slots, for a caller that overwrites them and would otherwise zero them first.
-    pub(super) fn clear_words(&mut self) {
         self.words.clear();
         self.extra_slots.clear();
         self.extra_words.clear();

@@ -1,7 +1,8 @@
-//! The two forms in which writes reach an accumulator, behind one trait, so that each loop is written once.
+//! How an accumulator's loops read their entries: several at a time, while later ones are fetched.
 
 use super::run::Entry;
 use crate::model::cpu::prefetch;
+use std::ops::Deref;
 
 /// A slot, which may be any number until it is masked, and a word.
 pub(super) type Write = (usize, u64);
@@ -9,12 +10,19 @@ pub(super) type Write = (usize, u64);
 /// How many writes ahead the input is fetched. It usually comes from DRAM.
 const INPUT_AHEAD: usize = 192;
 
-pub(super) trait Writes: Copy {
-    fn len(self) -> usize;
+pub(super) trait Writes: Copy + Deref<Target = [Entry]> {
     fn split_at(self, count: usize) -> (Self, Self);
-    fn get(self, at: usize) -> Write;
+
+    #[inline(always)]
+    fn get(self, at: usize) -> Write {
+        (self[at].slot.into(), self[at].word)
+    }
+
     /// Starts to fetch the write at `at`, which may lie beyond the end: the next page often follows.
-    fn fetch(self, at: usize);
+    #[inline(always)]
+    fn fetch(self, at: usize) {
+        prefetch(self.as_ptr(), at);
+    }
 
     /// Starts to fetch the first writes, which no earlier step of a loop can.
     #[inline(always)]
@@ -52,61 +60,17 @@ pub(super) trait Writes: Copy {
     }
 
     /// Appends them to a list, which has the room.
-    fn append_to(self, list: &mut Vec<Entry>);
+    #[inline(always)]
+    fn append_to(self, list: &mut Vec<Entry>) {
+        self.fetch_start();
+        list.extend_from_slice(&self);
+    }
 }
 
 impl Writes for &[Entry] {
     #[inline(always)]
-    fn len(self) -> usize {
-        <[Entry]>::len(self)
-    }
-
-    #[inline(always)]
     fn split_at(self, count: usize) -> (Self, Self) {
         <[Entry]>::split_at(self, count)
-    }
-
-    #[inline(always)]
-    fn get(self, at: usize) -> Write {
-        (self[at].slot.into(), self[at].word)
-    }
-
-    #[inline(always)]
-    fn fetch(self, at: usize) {
-        prefetch(self.as_ptr(), at);
-    }
-
-    #[inline(always)]
-    fn append_to(self, list: &mut Vec<Entry>) {
-        self.fetch_start();
-        list.extend_from_slice(self);
-    }
-}
-
-/// A run's slots and words. What one has beyond the other's length is ignored.
-impl Writes for (&[u32], &[u64]) {
-    #[inline(always)]
-    fn len(self) -> usize {
-        self.0.len().min(self.1.len())
-    }
-
-    #[inline(always)]
-    fn split_at(self, count: usize) -> (Self, Self) {
-        let (slots, words) = (self.0.split_at(count), self.1.split_at(count));
-        ((slots.0, words.0), (slots.1, words.1))
-    }
-
-    #[inline(always)]
-    fn get(self, at: usize) -> Write {
-        (self.0[at] as usize, self.1[at])
-    }
-
-    /// A run has just been decoded, and is in the cache.
-    #[inline(always)]
-    fn fetch(self, _: usize) {}
-
-    fn append_to(self, list: &mut Vec<Entry>) {
-        list.extend(self.0.iter().zip(self.1).map(|(&slot, &word)| Entry { slot: slot as u16, word }));
     }
 }
 

@@ -11,13 +11,13 @@ use super::budget::LISTED_SLOT_BYTES;
 use super::context::{Context, QUANTUM};
 use super::credit::WAITING_RECORD_BYTES;
 use super::inbox::{Inbox, Turn};
-use super::message::{Form, Header, entries, take_record};
+use super::message::{Form, Header, Receipt, entries, take_record};
 use super::outbox::Outbox;
 use super::owner::Owner;
 use super::tally::{Step, Tally};
 use super::thin::{self, Thin, Write};
 use super::trouble::Trouble;
-use crate::combine::{Accumulator, Entry, Run};
+use crate::combine::{Accumulator, Entry, Piece, Run};
 use crate::model::{Bug, Malformed, Rank};
 use crate::plan::Bucket;
 use bytes::Bytes;
@@ -42,21 +42,6 @@ struct Delivery {
 }
 
 const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
-
-#[derive(Clone, Copy)]
-enum Payload<'a> {
-    Raw(&'a [Entry]),
-    Run(&'a Run),
-}
-
-impl Payload<'_> {
-    fn entries(self) -> usize {
-        match self {
-            Payload::Raw(entries) => entries.len(),
-            Payload::Run(run) => run.entries(),
-        }
-    }
-}
 
 /// A bucket that has had entries, and is not finished.
 struct Open {
@@ -218,7 +203,7 @@ impl Merger {
                 && let Some(entries) = inbox.take(context, turn, QUANTUM)?
             {
                 let header = Header { position, counted: entries.len() as u64, form: Form::Raw, is_streamed };
-                effort += 64 + self.add(context, tools, (bucket, header), Payload::Raw(entries))?;
+                effort += 64 + self.add(context, tools, (bucket, header), entries)?;
             }
             return Ok(Some(effort));
         }
@@ -230,16 +215,21 @@ impl Merger {
         if first.get().is_empty() {
             first.remove();
         }
-        let mut run = std::mem::take(&mut self.run);
-        let payload = match header.form {
-            Form::Raw => Payload::Raw(entries(&data)?),
-            Form::Run => run.decode(context.spec.ty, &data).map(|()| Payload::Run(&run))?,
+        let mut decoded = std::mem::take(&mut self.entries);
+        decoded.clear();
+        let entries = match header.form {
+            Form::Raw => entries(&data)?,
+            Form::Run => {
+                self.run.decode(context.spec.ty, &data)?;
+                self.run.append_to(&mut decoded);
+                &decoded
+            }
         };
         if context.settings.has(Bug::DoubledFrame) && header.counted % 3 == 0 {
-            self.add(context, tools, (bucket, Header { counted: 0, ..header }), payload)?;
+            self.add(context, tools, (bucket, Header { counted: 0, ..header }), entries)?;
         }
-        let effort = self.add(context, tools, (bucket, header), payload)?;
-        self.run = run;
+        let effort = self.add(context, tools, (bucket, header), entries)? + 2 * decoded.len();
+        self.entries = decoded;
         self.held_bytes -= bytes;
         creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));
         Ok(Some(effort))
@@ -250,28 +240,23 @@ impl Merger {
         context: &Context,
         tools: &mut Tools,
         (bucket, Header { counted, is_streamed, .. }): (Bucket, Header),
-        payload: Payload,
+        entries: &[Entry],
     ) -> Result<usize, Trouble> {
-        let (tiling, entries) = (&context.routes.tiling, payload.entries());
+        let tiling = &context.routes.tiling;
         let sweep = tiling.sweep(bucket.position);
-        tools.outbox.stats.entries_merged += entries as u64;
+        tools.outbox.stats.entries_merged += entries.len() as u64;
         tools.outbox.balance.count_merged(sweep.into(), counted);
         let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
         // Several sources write to a tile, so a part of a crowd promises a whole one.
-        if !is_own_tile || 4 * entries >= thin::crowd(tiling) || self.open.contains_key(&bucket.position) {
-            return self.add_to_open(context, tools, (bucket, counted, is_streamed), payload);
+        if !is_own_tile
+            || 4 * entries.len() >= thin::crowd(tiling)
+            || self.open.contains_key(&bucket.position)
+        {
+            return self.add_to_open(context, tools, (bucket, counted, is_streamed), entries);
         }
-        let entries = match payload {
-            Payload::Raw(entries) => entries,
-            Payload::Run(run) => {
-                self.entries.clear();
-                run.append_to(&mut self.entries);
-                &self.entries
-            }
-        };
-        let (effort, crowded) = (entries.len(), self.thin.add(tiling, (bucket.position, sweep), entries));
+        let crowded = self.thin.add(tiling, (bucket.position, sweep), entries);
         self.open_tiles(context, tools, &crowded)?;
-        Ok(effort)
+        Ok(entries.len())
     }
 
     /// Moves writes of thin tiles, which are in order, to those tiles' buckets.
@@ -280,12 +265,7 @@ impl Merger {
         for tile in writes.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
             let entries =
                 Vec::from_iter(tile.iter().map(|&(at, word)| Entry { slot: (at & mask) as u16, word }));
-            self.add_to_open(
-                context,
-                tools,
-                (context.bucket(tile[0].0 & !mask)?, 0, false),
-                Payload::Raw(&entries),
-            )?;
+            self.add_to_open(context, tools, (context.bucket(tile[0].0 & !mask)?, 0, false), &entries)?;
         }
         Ok(())
     }
@@ -295,7 +275,7 @@ impl Merger {
         context: &Context,
         tools: &mut Tools,
         (bucket, counted, is_streamed): (Bucket, u64, bool),
-        payload: Payload,
+        entries: &[Entry],
     ) -> Result<usize, Trouble> {
         let open = self.open.entry(bucket.position).or_insert(Open {
             bucket,
@@ -306,16 +286,12 @@ impl Merger {
         });
         open.counted = open.counted.saturating_add(counted);
         let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
-        let entries = payload.entries();
-        let effort = if matches!(payload, Payload::Run(_)) { 3 * entries } else { entries };
-        match (payload, open.lists(entries, is_streamed)) {
-            (Payload::Raw(entries), true) => open.listed.extend_from_slice(entries),
-            (Payload::Raw(entries), false) => open.table(context, tools.accumulators)?.add(entries)?,
-            (Payload::Run(run), true) => run.append_to(&mut open.listed),
-            (Payload::Run(run), false) => open.table(context, tools.accumulators)?.add_run(run)?,
+        match open.lists(entries.len(), is_streamed) {
+            true => open.listed.extend_from_slice(entries),
+            false => open.table(context, tools.accumulators)?.add(entries)?,
         }
         self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
-        Ok(effort + listed_before.saturating_sub(open.listed.len()))
+        Ok(entries.len() + listed_before.saturating_sub(open.listed.len()))
     }
 
     /// Finishes the thin tiles that follow `position` closely, up to position `end`, in one table with a slot for each cell written.
@@ -328,7 +304,8 @@ impl Merger {
     ) -> Result<usize, Trouble> {
         let tiling = &context.routes.tiling;
         let first = context.bucket(position & !(tiling.slots() as u64 - 1))?;
-        let end_offset = tools.owner.end_of_range(first.offset).min(first.offset + WIDEST_THIN_RANGE);
+        let end_offset =
+            tools.owner.end_of_range(first.owner, first.offset).min(first.offset + WIDEST_THIN_RANGE);
         let writes = self.thin.take(end.min(tiling.position(first.owner, end_offset)));
         self.entries.clear();
         self.slots.clear();
@@ -341,9 +318,10 @@ impl Merger {
         table.finish(&mut self.run);
         tools.accumulators.put(context, table, Use::Merging, false);
         std::mem::swap(&mut self.run.slots, &mut self.slots);
-        let width =
-            self.run.slots.last().map_or(0, |&last| (last as usize + 1).next_multiple_of(tiling.slots()));
-        tools.owner.deliver_run(context, tools.outbox, &Bucket { width, ..first }, &mut self.run)?;
+        let width = self.run.slots.last().map_or(0, |&last| (last + 1).next_multiple_of(1 << tiling.shift()));
+        let piece =
+            (Receipt { owner: first.owner, counted: 0 }, Piece { offset: first.offset, width: width.into() });
+        tools.owner.deliver_run(context, tools.outbox, piece, &self.run)?;
         Ok(16 * self.entries.len())
     }
 
@@ -378,7 +356,7 @@ impl Merger {
             context,
             tools.outbox,
             (&bucket, entries, counted),
-            open.table(context, tools.accumulators)?,
+            (open.table(context, tools.accumulators)?, &mut self.run),
         )?;
         open.table
             .into_iter()

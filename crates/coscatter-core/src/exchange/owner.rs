@@ -1,8 +1,8 @@
 //! The last stage: finished buckets reach their owner's block, its disk, and its partner's.
 //!
-//! Invariant: the pieces of a block cover it exactly once. A stretch that nobody wrote is one empty piece, however long.
-//! The merger of a moved range sends no such piece. Owner and partner fill those in, once the tally shows that they
-//! have the results of all the entries for moved ranges.
+//! Invariant: the pieces of a block cover it exactly once. Those of a range with one merger come in order, so owner and
+//! partner fill in what a piece has skipped: nobody wrote that. The owner's merger ends each of its ranges with a piece.
+//! That of a moved range does not, since the tally shows when the results of all the entries for moved ranges have come.
 
 use super::context::Context;
 use super::message::{Receipt, begin_record, take_record};
@@ -32,21 +32,27 @@ pub(crate) enum ToStore {
     Whole(Rank),
 }
 
+/// What has not come of a range that one rank merges.
+struct Awaited {
+    owner: Rank,
+    rest: Range<u64>,
+    merger: Rank,
+}
+
 pub(super) struct Owner {
     /// It is dropped first, so that the block of a failed round is recycled.
     _round: OpenRound,
     block: Option<Block>,
     /// For this rank and each ward: how many values of its block have not come yet.
     lacking: BTreeMap<Rank, u64>,
-    /// What this rank's merger has yet to deliver of its own block, in order.
-    undelivered: Vec<Range<u64>>,
-    /// What has not come of the moved ranges of those blocks, in order, and the entries whose results have just come.
-    moved: Vec<(Rank, Range<u64>)>,
+    /// The ranges of those blocks, in order.
+    ranges: Vec<Awaited>,
+    /// Whether results of moved ranges may still come, and the entries whose results have just come.
+    awaits_moved: bool,
     counted: u64,
     /// The sweep of the latest bucket of its own block.
     sweep: u32,
     is_stored: bool,
-    run: Run,
     part: Run,
     encoded: Vec<u8>,
     pub to_store: VecDeque<ToStore>,
@@ -61,12 +67,11 @@ impl Owner {
             _round: recycler.open_round(context.settings.terms.keep),
             block: Some(Block::new(context.spec.ty, layout.values_of(me), context.spec.fill, recycler)),
             lacking: wards.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
-            undelivered: Vec::new(),
-            moved: Vec::new(),
+            ranges: Vec::new(),
+            awaits_moved: false,
             counted: 0,
             sweep: 0,
             is_stored,
-            run: Run::default(),
             part: Run::default(),
             encoded: Vec::new(),
             to_store: VecDeque::new(),
@@ -77,171 +82,137 @@ impl Owner {
 
     /// Takes the routes. If they are a plan's that moves something, nothing can have been finished without it.
     pub fn reroute(&mut self, context: &Context) {
-        (self.undelivered, self.moved) = (Vec::new(), Vec::new());
+        self.ranges.clear();
         for &owner in self.lacking.keys() {
-            for (offsets, merger) in context.routes.ranges_of(owner) {
-                if merger != owner {
-                    self.moved.push((owner, offsets));
-                } else if owner == context.me() {
-                    self.undelivered.push(offsets);
-                }
-            }
+            let ranges = context.routes.ranges_of(owner).into_iter();
+            self.ranges.extend(ranges.map(|(rest, merger)| Awaited { owner, rest, merger }));
         }
+        self.awaits_moved = self.ranges.iter().any(|range| range.merger != range.owner);
     }
 
-    fn block(&mut self) -> Result<(&mut Block, &mut Run), Malformed> {
-        Ok((self.block.as_mut().ok_or(Malformed("a piece of a block that is whole"))?, &mut self.run))
+    fn block(&mut self) -> Result<&mut Block, Malformed> {
+        self.block.as_mut().ok_or(Malformed("a piece of a block that is whole"))
     }
 
-    /// Rounds and empties the table of a bucket, which has had so many entries. A range's buckets come in order.
+    /// The number of the first range that ends after `offset` of `owner`'s block.
+    fn range_at(&self, owner: Rank, offset: u64) -> usize {
+        self.ranges.partition_point(|range| (range.owner, range.rest.end) <= (owner, offset))
+    }
+
+    /// Where the range ends that holds `offset` of `owner`'s block.
+    pub fn end_of_range(&self, owner: Rank, offset: u64) -> u64 {
+        self.ranges[self.range_at(owner, offset)].rest.end
+    }
+
+    /// Rounds and empties the table of a bucket, which has had so many entries. `run` is scratch.
     pub fn deliver(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         (bucket, entries, counted): (&Bucket, usize, u64),
-        table: &mut Accumulator,
+        (table, run): (&mut Accumulator, &mut Run),
     ) -> Result<(), Trouble> {
-        let (&Bucket { owner, offset, width, .. }, is_stored) = (bucket, self.is_stored);
-        if owner == context.me() {
-            self.reach(context, outbox, bucket)?;
-        }
-        let (block, run) = self.block()?;
-        if owner == context.me() && entries >= width / SLOTS_A_DENSE_ENTRY {
-            block.insert_dense(offset, width, |values, touched| {
-                table.finish_dense(values, context.spec.fill, touched)
-            })?;
-            if is_stored { block.extract(offset, width, run) } else { run.clear() }
-        } else {
+        let &Bucket { owner, offset, width, .. } = bucket;
+        let (receipt, piece) = (Receipt { owner, counted }, Piece { offset, width: width as u64 });
+        if owner != context.me() || entries < width / SLOTS_A_DENSE_ENTRY {
             table.finish(run);
-            match owner == context.me() {
-                true => block.insert(offset, width as u64, run)?,
-                false => outbox.stats.entries_forwarded += run.entries() as u64,
-            }
+            return self.deliver_run(context, outbox, (receipt, piece), run);
         }
-        self.send_run(context, outbox, bucket, counted)
+        self.foretell(context, offset)?;
+        self.block()?.insert_dense(offset, width, |values, touched| {
+            table.finish_dense(values, context.spec.fill, touched)
+        })?;
+        if self.is_stored {
+            self.block()?.extract(offset, width, run);
+        }
+        self.send(context, outbox, (receipt, piece), run)
     }
 
-    /// Takes the finished values of a range of this rank's own block, which may be wider than a tile.
+    /// Takes finished values, which may lie further apart than a tile is wide. Those of a range come in order.
     pub fn deliver_run(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        range: &Bucket,
-        run: &mut Run,
+        (receipt, piece): (Receipt, Piece),
+        run: &Run,
     ) -> Result<(), Trouble> {
-        self.reach(context, outbox, range)?;
-        std::mem::swap(&mut self.run, run);
-        let (block, run) = self.block()?;
-        block.insert(range.offset, range.width as u64, run)?;
-        self.send_run(context, outbox, range, 0)
-    }
-
-    /// Where the values that this rank merges of its own block end, from `offset` on.
-    pub fn end_of_range(&self, offset: u64) -> u64 {
-        self.undelivered[self.undelivered.partition_point(|offsets| offsets.end <= offset)].end
-    }
-
-    /// The merger has come to a bucket of this rank's own block, so nobody wrote what it has skipped.
-    fn reach(&mut self, context: &Context, outbox: &mut Outbox, bucket: &Bucket) -> Result<(), Trouble> {
-        let &Bucket { offset, width, .. } = bucket;
-        let at = self.undelivered.partition_point(|offsets| offsets.end <= offset);
-        let untouched = std::mem::replace(&mut self.undelivered[at].start, offset + width as u64)..offset;
-        self.send_untouched(context, outbox, untouched)?;
-        Ok(self.foretell(context, context.routes.tiling.sweep(bucket.position))?)
-    }
-
-    /// Sends the values of `run`, which are those of `bucket`, to whoever keeps them.
-    fn send_run(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        bucket: &Bucket,
-        counted: u64,
-    ) -> Result<(), Trouble> {
-        let &Bucket { owner, offset, width, .. } = bucket;
-        if owner == context.me() && !self.is_stored {
-            return Ok(self.arrived(owner, width as u64, Bytes::new())?);
+        if receipt.owner == context.me() {
+            self.foretell(context, piece.offset)?;
+            self.block()?.insert(piece.offset, piece.width, run)?;
+        } else {
+            outbox.stats.entries_forwarded += run.entries() as u64;
         }
-        let (mut done, mut start) = (0, 0);
-        loop {
-            let (run, part) = (&self.run, &mut self.part);
-            let until = run.slots.len().min(done + PIECE_ENTRIES);
-            let end = run.slots.get(until).map_or(width as u32, |&next| next.min(width as u32));
-            part.clear();
-            part.slots.extend(run.slots[done..until].iter().map(|slot| slot - start));
-            part.words.extend_from_slice(&run.words[done..until]);
-            let counted = if end == width as u32 && owner != context.me() { counted } else { 0 };
-            self.send(
-                context,
-                outbox,
-                Receipt { owner, counted },
-                Piece { offset: offset + u64::from(start), width: (end - start).into() },
-            )?;
-            (done, start) = (until, end);
-            if end == width as u32 {
-                return Ok(());
-            }
-        }
+        self.send(context, outbox, (receipt, piece), run)
     }
 
     /// Tells the block, as a sweep begins, what the earlier ones promise. So it becomes dense while that is a short move.
-    fn foretell(&mut self, context: &Context, sweep: u32) -> Result<(), Malformed> {
-        let (tiling, is_new) = (&context.routes.tiling, sweep > self.sweep);
+    fn foretell(&mut self, context: &Context, offset: u64) -> Result<(), Malformed> {
+        let tiling = &context.routes.tiling;
+        let sweep = (offset / tiling.sweep_values()) as u32;
+        let is_new = sweep > self.sweep;
         let (done, values) =
             (u64::from(sweep) * tiling.sweep_values(), tiling.layout().values_of(context.me()));
         self.sweep = self.sweep.max(sweep);
         if is_new && done <= values / FORETELLING_RATIO {
-            self.block()?.0.expect_growth(values / done);
+            self.block()?.expect_growth(values / done);
         }
         Ok(())
     }
 
     /// The merger has finished. So every rank has made this call, and even an empty block can be stored.
     pub fn deliver_the_rest(&mut self, context: &Context, outbox: &mut Outbox) -> Result<(), Trouble> {
-        for offsets in std::mem::take(&mut self.undelivered) {
-            self.send_untouched(context, outbox, offsets)?;
+        for at in 0..self.ranges.len() {
+            let Awaited { owner, rest: Range { start, end }, merger } = self.ranges[at];
+            if [owner, merger] == [context.me(); 2] && start < end {
+                let last = (Receipt { owner, counted: 0 }, Piece { offset: start, width: end - start });
+                self.deliver_run(context, outbox, last, &Run::default())?;
+            }
         }
         let is_empty = |rank: &&Rank| self.is_stored && context.routes.tiling.layout().values_of(**rank) == 0;
         self.to_store.extend(self.lacking.keys().filter(is_empty).map(|&rank| ToStore::Whole(rank)));
         Ok(())
     }
 
-    fn send_untouched(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        offsets: Range<u64>,
-    ) -> Result<(), Trouble> {
-        self.part.clear();
-        let piece = Piece { offset: offsets.start, width: offsets.end - offsets.start };
-        self.block()?.0.insert(piece.offset, piece.width, &Run::default())?;
-        let receipt = Receipt { owner: context.me(), counted: 0 };
-        if offsets.is_empty() { Ok(()) } else { self.send(context, outbox, receipt, piece) }
-    }
-
-    /// Sends a piece with the values of `part`. It needs no credit: it is used at once, and the bound has room for a block of them.
+    /// Sends the values of `run`, in pieces, to whoever keeps them.
+    ///
+    /// They need no credit: they are used at once, and the bound has room for a block of them.
     fn send(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        receipt: Receipt,
-        piece: Piece,
+        (Receipt { owner, counted }, whole): (Receipt, Piece),
+        run: &Run,
     ) -> Result<(), Trouble> {
-        self.encoded.clear();
-        piece.encode(context.spec.ty, &self.part, &mut self.encoded);
-        // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
-        for keeper in context.keepers(receipt.owner) {
-            if keeper == context.me() {
-                let mut copy = outbox.buffers.take(self.encoded.len());
-                copy.extend_from_slice(&self.encoded);
-                self.keep(context, receipt, piece, copy.freeze())?;
-                continue;
+        if owner == context.me() && !self.is_stored {
+            return self.keep(context, Receipt { owner, counted: 0 }, whole, Bytes::new());
+        }
+        let (mut done, mut start) = (0, 0);
+        while start < whole.width {
+            let until = run.slots.len().min(done + PIECE_ENTRIES);
+            let end = run.slots.get(until).map_or(whole.width, |&next| whole.width.min(next.into()));
+            self.part.clear();
+            self.part.slots.extend(run.slots[done..until].iter().map(|slot| slot - start as u32));
+            self.part.words.extend_from_slice(&run.words[done..until]);
+            let counted = if end == whole.width && owner != context.me() { counted } else { 0 };
+            let receipt = Receipt { owner, counted };
+            let piece = Piece { offset: whole.offset + start, width: end - start };
+            self.encoded.clear();
+            piece.encode(context.spec.ty, &self.part, &mut self.encoded);
+            // Were the owner to pass the copy on, a hot one's link would carry every piece twice, in turn.
+            for keeper in context.keepers(owner) {
+                if keeper == context.me() {
+                    let mut copy = outbox.buffers.take(self.encoded.len());
+                    copy.extend_from_slice(&self.encoded);
+                    self.keep(context, receipt, piece, copy.freeze())?;
+                } else {
+                    outbox.balance.count_sent(keeper, PIECES, piece.width);
+                    outbox.add((keeper, Kind::Results), 24 + self.encoded.len(), |out| {
+                        begin_record(out, &receipt, self.encoded.len());
+                        out.extend_from_slice(&self.encoded);
+                    });
+                }
             }
-            outbox.balance.count_sent(keeper, PIECES, piece.width);
-            outbox.add((keeper, Kind::Results), 24 + self.encoded.len(), |out| {
-                begin_record(out, &receipt, self.encoded.len());
-                out.extend_from_slice(&self.encoded);
-            });
+            (done, start) = (until, end);
         }
         Ok(())
     }
@@ -256,10 +227,9 @@ impl Owner {
         while !records.is_empty() {
             let (receipt, bytes, _) = take_record::<Receipt>(&mut records)?;
             let piece = Piece::peek(&bytes)?;
-            if receipt.owner == context.me() {
-                let (block, run) = self.block()?;
-                Piece::decode(context.spec.ty, &bytes, run)?;
-                block.insert(piece.offset, piece.width, run)?;
+            if let Some(block) = self.block.as_mut().filter(|_| receipt.owner == context.me()) {
+                Piece::decode(context.spec.ty, &bytes, &mut self.part)?;
+                block.insert(piece.offset, piece.width, &self.part)?;
             }
             outbox.balance.count_merged(PIECES, piece.width);
             self.keep(context, receipt, piece, bytes)?;
@@ -267,63 +237,66 @@ impl Owner {
         Ok(())
     }
 
-    /// A moved range's pieces come in order, so nobody wrote what one has skipped.
+    /// Counts a piece in, with what it has skipped.
     fn keep(
         &mut self,
         context: &Context,
-        receipt: Receipt,
-        piece: Piece,
+        Receipt { owner, counted }: Receipt,
+        Piece { offset, width }: Piece,
         bytes: Bytes,
     ) -> Result<(), Trouble> {
-        let (Receipt { owner, counted }, Piece { offset, width }) = (receipt, piece);
-        let at = self.moved.partition_point(|(rank, offsets)| (*rank, offsets.end) <= (owner, offset));
-        if let Some((_, rest)) =
-            self.moved.get_mut(at).filter(|(rank, rest)| *rank == owner && rest.start <= offset)
-        {
-            if width > rest.end - offset {
-                return Err(Malformed("a piece ends beyond its range").into());
-            }
-            let skipped = std::mem::replace(&mut rest.start, offset + width)..offset;
-            self.counted = self.counted.saturating_add(counted);
-            self.fill_in(context, owner, skipped)?;
+        let at = self.range_at(owner, offset);
+        let is_awaited =
+            |it: &Awaited| it.owner == owner && it.rest.start <= offset && width <= it.rest.end - offset;
+        if !self.ranges.get(at).is_some_and(is_awaited) {
+            return Err(Malformed("a piece that is not awaited").into());
         }
-        Ok(self.arrived(owner, width, bytes)?)
+        self.counted = self.counted.saturating_add(counted);
+        self.fill_in(context, at, offset)?;
+        self.arrived(at, width, bytes);
+        Ok(())
     }
 
     /// If all the results of moved ranges have come, the rest of those is untouched. True if there was any.
     pub fn settle(&mut self, context: &Context, tally: &mut Tally) -> Result<bool, Trouble> {
         tally.receive(Step::Moved, std::mem::take(&mut self.counted));
-        if self.moved.is_empty() || !tally.is_complete(Step::Moved)? {
+        if !self.awaits_moved || !tally.is_complete(Step::Moved)? {
             return Ok(false);
         }
-        for (owner, offsets) in std::mem::take(&mut self.moved) {
-            self.fill_in(context, owner, offsets)?;
+        self.awaits_moved = false;
+        for at in 0..self.ranges.len() {
+            if self.ranges[at].merger != self.ranges[at].owner {
+                self.fill_in(context, at, self.ranges[at].rest.end)?;
+            }
         }
         Ok(true)
     }
 
-    fn fill_in(&mut self, context: &Context, owner: Rank, offsets: Range<u64>) -> Result<(), Trouble> {
-        let (piece, mut bytes) =
-            (Piece { offset: offsets.start, width: offsets.end - offsets.start }, Vec::new());
-        if offsets.is_empty() {
-            return Ok(());
-        }
-        if owner == context.me() {
-            self.block()?.0.insert(piece.offset, piece.width, &Run::default())?;
-        }
-        piece.encode(context.spec.ty, &Run::default(), &mut bytes);
-        Ok(self.arrived(owner, piece.width, bytes.into())?)
-    }
-
-    fn arrived(&mut self, owner: Rank, width: u64, bytes: Bytes) -> Result<(), Malformed> {
-        let lacking = self.lacking.get_mut(&owner).filter(|lacking| **lacking > 0);
-        let lacking = lacking.ok_or(Malformed("a piece of a block that is not awaited"))?;
-        *lacking = lacking.checked_sub(width).ok_or(Malformed("more pieces than a block holds"))?;
-        if self.is_stored {
-            self.to_store.push_back(ToStore::Piece(owner, bytes));
-            self.to_store.extend((*lacking == 0).then_some(ToStore::Whole(owner)));
+    /// Nobody wrote what range `at` lacks before offset `end`. That is one empty piece, however long.
+    fn fill_in(&mut self, context: &Context, at: usize, end: u64) -> Result<(), Trouble> {
+        let Awaited { owner, rest: Range { start, .. }, .. } = self.ranges[at];
+        if start < end {
+            let (piece, mut bytes) = (Piece { offset: start, width: end - start }, Vec::new());
+            if owner == context.me() {
+                self.block()?.insert(piece.offset, piece.width, &Run::default())?;
+            }
+            if self.is_stored {
+                piece.encode(context.spec.ty, &Run::default(), &mut bytes);
+            }
+            self.arrived(at, piece.width, bytes.into());
         }
         Ok(())
+    }
+
+    /// The next `width` values of range `at` have come.
+    fn arrived(&mut self, at: usize, width: u64, bytes: Bytes) {
+        let Awaited { owner, rest, .. } = &mut self.ranges[at];
+        let lacking = self.lacking.get_mut(owner).expect("each range is of a block that is kept here");
+        (rest.start, *lacking) = (rest.start + width, *lacking - width);
+        if self.is_stored {
+            self.to_store.push_back(ToStore::Piece(*owner, bytes));
+            self.to_store.extend((*lacking == 0).then_some(ToStore::Whole(*owner)));
+        }
     }
 
     pub fn is_done(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use super::message::{Form, Header, take_record};
 use super::*;
-use crate::combine::{Accumulator, Element, Run};
+use crate::combine::{Accumulator, Element, Entry, Run};
 use crate::model::{
     Card, Cells, Durability, HostName, Incarnation, Policy, Terms, Topology, Type, Writes, mix,
 };
@@ -79,6 +79,7 @@ fn silence_the_others(exchange: &mut Exchange, topology: &Topology) {
 struct StandIn {
     table: Accumulator,
     run: Run,
+    decoded: Vec<Entry>,
     /// It rounds as many buckets as the next host has.
     finished: BTreeSet<u64>,
     entries: u64,
@@ -91,11 +92,13 @@ impl StandIn {
             match form {
                 Form::Raw => {
                     self.table.add(bytemuck::cast_slice(&data)).unwrap();
-                    self.entries += (data.len() / size_of::<crate::combine::Entry>()) as u64;
+                    self.entries += (data.len() / size_of::<Entry>()) as u64;
                 }
                 Form::Run => {
                     self.run.decode(Type::F64, &data).unwrap();
-                    self.table.add_run(&self.run).unwrap();
+                    self.decoded.clear();
+                    self.run.append_to(&mut self.decoded);
+                    self.table.add(&self.decoded).unwrap();
                     self.entries += self.run.entries() as u64;
                 }
             }
@@ -148,8 +151,13 @@ fn report_cost_of_a_write() {
     let (context, address_bytes) = (&all[0].0.context, encode(&all[0].0.topic()).len());
     let table =
         Accumulators::default().take(context, context.routes.tiling.slots(), accumulators::Use::Merging);
-    let mut stand_in =
-        StandIn { table: table.unwrap(), run: Run::default(), finished: BTreeSet::new(), entries: 0 };
+    let mut stand_in = StandIn {
+        table: table.unwrap(),
+        run: Run::default(),
+        decoded: Vec::new(),
+        finished: BTreeSet::new(),
+        entries: 0,
+    };
 
     let (mut bytes_sent, mut messages_sent, mut is_busy) = (0, 0, true);
     while std::mem::take(&mut is_busy) {

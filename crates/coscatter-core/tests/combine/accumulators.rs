@@ -1,7 +1,7 @@
 //! The hard cases by name, and what accumulators promise about entries, memory and bad input.
 
 use crate::any_route::scatter;
-use crate::values::{OPS, TYPES, config, drained, entries, loaded, terms, with_each_simd};
+use crate::values::{OPS, TYPES, config, drained, entries, entries_of, loaded, terms, with_each_simd};
 use coscatter_core::combine::{Accumulator, Element, Run, slot_bytes};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
@@ -63,9 +63,9 @@ fn a_partial_sum_of_2_to_the_60_largest_values_still_cancels() {
         let mut part = loaded(Op::Sum, Type::F64, 1, &[(0, term.to_word())]);
         for _ in 0..60 {
             let run = drained(&mut part, 64).remove(0);
-            (0..2).for_each(|_| part.add_run(&run).unwrap());
+            (0..2).for_each(|_| part.add(&entries_of(&run)).unwrap());
         }
-        total.add_run(&drained(&mut part, 64)[0]).unwrap();
+        total.add(&entries_of(&drained(&mut part, 64)[0])).unwrap();
     }
     assert_eq!(
         drained(&mut total, 64),
@@ -143,7 +143,7 @@ fn words_of_a_huge_sum() -> Vec<u64> {
     let mut sum = loaded(Op::Sum, Type::F64, 1, &[(0, f64::MAX.to_word())]);
     for _ in 0..60 {
         let run = drained(&mut sum, 64).remove(0);
-        (0..2).for_each(|_| sum.add_run(&run).unwrap());
+        (0..2).for_each(|_| sum.add(&entries_of(&run)).unwrap());
     }
     let run = drained(&mut sum, 64).remove(0);
     [run.words, run.extra_words].concat()
@@ -236,7 +236,7 @@ fn slots_beyond_the_tile_wrap_around() {
         let (mut from_run, (slots, mut words)) =
             (loaded(Op::Sum, ty, 64, &[]), writes.iter().copied().unzip());
         Vec::push(&mut words, 1);
-        from_run.add_run(&Run { slots, words, ..Run::default() }).unwrap();
+        from_run.add(&entries_of(&Run { slots, words, ..Run::default() })).unwrap();
         let expected = drained(&mut loaded(Op::Sum, ty, 64, &within), 64);
         assert_eq!(drained(&mut loaded(Op::Sum, ty, 64, &writes), 64), expected);
         assert_eq!(drained(&mut from_run, 64), expected);

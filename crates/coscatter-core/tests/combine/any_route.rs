@@ -1,7 +1,7 @@
 //! One answer, whatever the route: writes are merged through random trees of accumulators.
 
 use crate::reference;
-use crate::values::{OPS, TYPES, config, drained, entries, terms, with_each_simd};
+use crate::values::{OPS, TYPES, config, drained, entries, entries_of, terms, with_each_simd};
 use coscatter_core::combine::{Accumulator, Element, Run};
 use coscatter_core::model::{Op, Type, mix};
 use proptest::prelude::*;
@@ -20,7 +20,7 @@ fn forward(ty: Type, run: &Run, to: &mut Accumulator, dice: u64) {
         run.encode(ty, &mut bytes);
         received.decode(ty, &bytes).unwrap();
         assert_eq!(received, *run);
-        to.add_run(&received).unwrap();
+        to.add(&entries_of(&received)).unwrap();
     }
 }
 

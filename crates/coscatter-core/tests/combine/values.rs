@@ -24,6 +24,12 @@ pub fn entries(writes: &[(u32, u64)]) -> Vec<Entry> {
     writes.iter().map(|&(slot, word)| Entry { slot: slot as u16, word }).collect()
 }
 
+pub fn entries_of(run: &Run) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    run.append_to(&mut entries);
+    entries
+}
+
 /// An accumulator of at least so many slots that has been given `writes`.
 pub fn loaded(op: Op, ty: Type, slots: usize, writes: &[(u32, u64)]) -> Accumulator {
     let mut accumulator =
