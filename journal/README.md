@@ -52,6 +52,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [weights](weights.md) | When does a slow host get less to merge, and what can that gain? |
 | [surplus](surplus.md) | Why did a hot owner merge more than the plan gave it? |
 | [data-path](data-path.md) | How does a write get from its caller to its block, within a fixed budget? |
+| [smaller-data-path](smaller-data-path.md) | Which of its mechanisms earn their lines? |
 | [ending-an-exchange](ending-an-exchange.md) | How does a merger know that it has everything, if nobody says that it has nothing? |
 | [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |

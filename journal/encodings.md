@@ -68,6 +68,7 @@ The same command, on main:
   by vectors and stored without waiting for each other. The bytes are the same, which a test pins. On a busy Zen 5, sparse masses went from
   3.8 to 3.1 ns to encode and from 3.0 to 1.7 to decode (3.8 and 2.4 with AVX2 alone); a dense run without remainders from 2.9 to 1.8 and from 2.0 to 0.8.
   We aimed at 2 ns each way. What is left of encoding is spread over many passes. Remainders, zeros and holes still take a list from the heap for each run.
+- The numbers of a column are now listed once, on the heap. Making them again for each of three passes, as f0a14ea does, [saved nothing](smaller-data-path.md).
 
 ## Why or, max and min were slower than sum
 

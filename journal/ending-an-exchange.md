@@ -103,6 +103,7 @@ At 1,000 hosts and 10,000 writes the busiest is the hot owner, which gets a fram
 - **Moved ranges still sent empty pieces.** A block is complete when its pieces cover it, so a merger reported what nobody
   wrote. The adaptive plan seldom moves such a range, but the dealt one sent 252 empty messages a host at 64 hosts. Now sources count the
   entries of moved ranges for owner and partner too, each result says how many it stands for, and the keepers fill in the rest.
+  They now fill in what any piece has skipped. f0a14ea still has the empty pieces between an owner's own buckets.
 - **The planner did not know of the counts.** Charging the parents for them took 5,000 writes at 256 hosts from 1.22 to 1.13.
 - **Nor of headers.** A hot owner's results come in a frame from each taker: 2,000 frames of a few values at 1,000 hosts. Charging
   for those took 40,000 writes from 1.24 to 1.14.

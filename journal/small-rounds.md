@@ -47,7 +47,7 @@ and the plan brings back the most. Local input then shares a neighbour's link wi
 
 | option | verdict |
 |---|---|
-| The next host on either side | Until 8429b0b, and still the guess before any count. A 3-D grid had a plan in every round that exceeded one share in all the ranks. |
+| The next host on either side | Until 8429b0b, and the guess before any count up to f0a14ea. A 3-D grid had a plan in every round that exceeded one share in all the ranks. |
 | Any few hosts, judged by each rank alone | Unsound. It also describes everybody writing to one hot host. |
 | What a rank sent when the plan last moved nothing | Weighed. A hot spot that grows slowly is sampled a few ranks at a time, and each few look harmless. |
 | **Count the ranks that name each host** | Built. The shares add up by construction. It costs a report two or three bytes a host. |
