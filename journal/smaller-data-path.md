@@ -1,7 +1,7 @@
 # A smaller data path: what went, and what earned its place
 
 **Decision.** Where two pieces of code did one thing, one stays. A mechanism that a promise, a statistic or a measured gain of 2% rests on stays too.
-**The aim of ending below 4922cfc's 10,329 lines is missed.** `exchange`, `combine` and `plan` had 11,539 at f0a14ea, and this took out 208. That commit has all that is gone.
+**The aim of ending below 4922cfc's 10,329 lines is missed.** `exchange`, `combine` and `plan` had 11,539 at f0a14ea, which has all that is gone. This took out 208 while other work added 275, which leaves 11,606 at 7bb1bb0.
 
 | mechanism | its gain | verdict |
 |---|---|---|
@@ -9,7 +9,7 @@
 | Runs as a second form of input to every table, and to the merger's lists | 0.1 to 0.3 ns an entry on slow links, about what decoding has gained | gone |
 | Empty pieces between an owner's buckets, beside the keepers' filling in of moved ranges | none | one rule for all ranges |
 | A block's own listing of a bitmap, and the decoder's own table for it | none | the tables' listing serves all |
-| `merge_into`'s own sum, max, min and or | up to 0.1 ns a double, in the cache | the accumulators' serve both |
+| `merge_into`'s own sum, max, min and or | up to 0.1 ns a double, in the cache; 32-bit types now use wider lanes, and were not timed | the accumulators' serve both |
 | The guess that a rank's neighbours are the next host on either side | one plan, in the first round of a job that is cut into slabs | gone |
 | Joining short codes in a tree of vector steps, with `put_all` | 0.4 to 1.4 ns an entry | stays |
 | `put_all` alone, and reading low bits with AVX-512 | 0.3 and 0.4 ns an entry, together 2% of a write | stay |
