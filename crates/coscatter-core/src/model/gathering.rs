@@ -1,0 +1,52 @@
+//! A caller's part in a gather, as the caller holds it.
+
+use super::spec::Type;
+use super::writes::{Cells, Values};
+
+/// Room for values, in any of their types.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum ValuesMut<'a> {
+    F32(&'a mut [f32]),
+    F64(&'a mut [f64]),
+    I32(&'a mut [i32]),
+    I64(&'a mut [i64]),
+    U32(&'a mut [u32]),
+    U64(&'a mut [u64]),
+}
+
+/// Whatever holds the arrays of an open gather. It is dropped before the caller is answered.
+///
+/// Each method gives the same array each time. The block and the output have the type of the round's spec.
+pub trait Gathering: Send {
+    /// The cells that this rank asks for.
+    fn cells(&self) -> Cells<'_>;
+
+    /// The index that means cell 0: 1 for Fortran.
+    fn first_index(&self) -> u64;
+
+    /// This rank's block, from which it answers: a cell's components next to each other.
+    fn block(&self) -> Values<'_>;
+
+    /// The cells and the block again, and with them the output: the values of each cell, in the order asked.
+    fn parts(&mut self) -> (Cells<'_>, Values<'_>, ValuesMut<'_>);
+
+    /// The output alone.
+    fn output(&mut self) -> ValuesMut<'_> {
+        self.parts().2
+    }
+}
+
+impl ValuesMut<'_> {
+    /// The type and number of the values.
+    pub fn shape(&self) -> (Type, usize) {
+        match self {
+            ValuesMut::F32(values) => (Type::F32, values.len()),
+            ValuesMut::F64(values) => (Type::F64, values.len()),
+            ValuesMut::I32(values) => (Type::I32, values.len()),
+            ValuesMut::I64(values) => (Type::I64, values.len()),
+            ValuesMut::U32(values) => (Type::U32, values.len()),
+            ValuesMut::U64(values) => (Type::U64, values.len()),
+        }
+    }
+}
