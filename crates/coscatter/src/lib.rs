@@ -55,8 +55,8 @@ pub use coscatter_core::combine::{Element, LocalCopy};
 pub use coscatter_core::model::Op::{Max, Min, Or, Sum};
 pub use coscatter_core::model::cpu::Simd;
 pub use coscatter_core::model::{
-    BadInput, Durability, Estimates, Fault, Field, HotRange, Layout, LayoutError, Op, Policy, Rank, Round,
-    Stats, Timeline, Type,
+    BadInput, Durability, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order,
+    Policy, Rank, Round, Stats, Timeline, Type,
 };
 pub use coscatter_core::node::{Status, Stop};
 pub use error::{Error, Result};

@@ -95,7 +95,8 @@ impl Deposit {
     /// All that can be wrong with it, but for its indices.
     fn check(&self, ranks: u32) -> Result<(), BadInput> {
         let (writes, components) = (self.input.writes(), self.layout.components());
-        let (indices, values) = (writes.cells.count() as u64, writes.values.shape().1 as u64);
+        let (indices, values) =
+            (self.layout.checked_count(writes.cells)? as u64, writes.values.shape().1 as u64);
         if self.spec.op == Op::Or && self.spec.ty.is_float() {
             Err(BadInput::OrOnFloats)
         } else if self.layout.ranks() != ranks as usize {

@@ -104,3 +104,19 @@ pub fn prefetch<T>(start: *const T, at: usize) {
     }
     let _ = address;
 }
+
+/// Fetches the part of an input that will be read a little after `now`. The processor's own guesses stop at each page.
+#[inline(always)]
+pub(crate) fn prefetch_ahead<T>(all: &[T], now: std::ops::Range<usize>) {
+    const AHEAD: usize = 512;
+    for at in now.step_by(64 / size_of::<T>()) {
+        prefetch(all.as_ptr(), at + AHEAD);
+    }
+}
+
+/// Fills `out` with the items of an input from `first` on, widened, and fetches later ones.
+#[inline(always)]
+pub(crate) fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) -> u64) {
+    prefetch_ahead(all, first..first + out.len());
+    out.iter_mut().zip(&all[first..]).for_each(|(out, &item)| *out = widen(item));
+}

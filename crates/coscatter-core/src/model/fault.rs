@@ -72,6 +72,12 @@ pub enum BadInput {
     /// An input that is read in several passes was not the same in each.
     #[error("the indices or values changed while the round was reading them")]
     Changed,
+    /// An index lies beyond an axis of a grid that is not periodic. Positions count cells, and they and axes count from 0.
+    #[error("index {index} on axis {axis} at position {position} is outside the {extent} cells from {first}")]
+    OutsideGrid { position: u64, axis: u8, index: i128, first: i64, extent: u64 },
+    /// There is not one index for each dimension of each cell.
+    #[error("a cell of this grid takes {dimensions} indices, but there are {indices} in all")]
+    PartOfACell { indices: u64, dimensions: u8 },
 }
 
 /// The part of a call in which two ranks differ.

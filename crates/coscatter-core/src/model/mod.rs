@@ -29,7 +29,7 @@ pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use gathering::{Gathering, ValuesMut};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
-pub use layout::{Layout, LayoutError};
+pub use layout::{GridError, Layout, LayoutError, Order};
 pub use ledger::{Ledger, Outcome, Record};
 pub use memory::before_unmap;
 pub(crate) use region::HUGE_PAGE_BYTES;

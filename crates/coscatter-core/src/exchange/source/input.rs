@@ -3,16 +3,14 @@
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
 use crate::combine::Element;
-use crate::model::cpu::{self, Simd};
-use crate::model::{BadInput, Cells, Values, Writes};
+use crate::model::cpu::{self, Simd, convert};
+use crate::model::{BadInput, Values, Writes};
 use crate::plan::{Exponents, Sampler, Tiling};
 use std::ops::Range;
 
 pub(in crate::exchange) const MOST_COMPONENTS: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
 const BATCH: usize = 128;
-/// How far ahead the input is fetched, in elements. The processor's own guesses stop at each page.
-const AHEAD: usize = 512;
 /// A vector may be stored whole at the end of a batch.
 const ROOM: usize = MOST_COMPONENTS + 8;
 
@@ -81,26 +79,11 @@ impl Batch {
         tiling: &Tiling,
         observer: Option<&mut Observer>,
     ) -> Result<usize, BadInput> {
-        let (limit, components) = (tiling.layout().cells(), tiling.layout().components() as usize);
+        let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
         // A power of two leaves the vector loops no remainders.
-        let count = (BATCH >> components.ilog2()).max(1).min(writes.cells.count() - first);
+        let count = (BATCH >> components.ilog2()).max(1).min(layout.count(writes.cells) - first);
         let (cells, words) = (&mut self.cells[..count], &mut self.words[..count * components]);
-        let base = writes.first_index;
-        match writes.cells {
-            Cells::U32(all) => convert(all, first, cells, |index| u64::from(index).wrapping_sub(base)),
-            Cells::U64(all) => convert(all, first, cells, |index| index.wrapping_sub(base)),
-            Cells::I32(all) => convert(all, first, cells, |index| (index as u64).wrapping_sub(base)),
-            Cells::I64(all) => convert(all, first, cells, |index| (index as u64).wrapping_sub(base)),
-        }
-        // Without a branch for each cell, so that it vectorises. A negative index is beyond any layout.
-        if cells.iter().fold(false, |any, &cell| any | (cell >= limit)) {
-            let at = first + cells.iter().take_while(|&&cell| cell < limit).count();
-            return Err(BadInput::IndexOutOfRange {
-                position: at as u64,
-                index: writes.cells.index(at),
-                cells: limit,
-            });
-        }
+        layout.number(writes.cells, writes.first_index, first, cells)?;
         let first = first * components;
         match writes.values {
             Values::F32(all) => convert(all, first, words, Element::to_word),
@@ -141,14 +124,6 @@ impl Batch {
         };
         self.left.end = self.left.start + kept;
     }
-}
-
-#[inline(always)]
-fn convert<T: Copy>(all: &[T], first: usize, out: &mut [u64], widen: impl Fn(T) -> u64) {
-    for at in (first..first + out.len()).step_by(64 / size_of::<T>()) {
-        cpu::prefetch(all.as_ptr(), at + AHEAD);
-    }
-    out.iter_mut().zip(&all[first..]).for_each(|(out, &item)| *out = widen(item));
 }
 
 /// Moves those of the first `count` entries that lie in `window` to the front. Which do is a coin toss, so there is no branch.
@@ -198,7 +173,7 @@ pub(super) fn sample(
     cpu::at_full_speed(
         #[inline(always)]
         move || {
-            while read < writes.cells.count() {
+            while read < tiling.layout().count(writes.cells) {
                 read += batch.read((writes, read), tiling, Some(&mut observer))?;
             }
             Ok(observer.sampler)

@@ -352,5 +352,7 @@ impl Source {
 fn sampler(context: &Context, round: Round, input: &dyn Input) -> Option<Sampler> {
     let terms = &context.settings.terms;
     let is_used = terms.policy == Policy::Adaptive && terms.size > 1;
-    is_used.then(|| Sampler::new(context.host, round, input.writes().cells.count()))
+    is_used.then(|| {
+        Sampler::new(context.host, round, context.routes.tiling.layout().count(input.writes().cells))
+    })
 }

@@ -177,7 +177,7 @@ impl Passes {
         if self.radix.is_coarse() {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
-        let has_read_all = has_room? && pass.read == writes.cells.count();
+        let has_read_all = has_room? && pass.read == context.routes.tiling.layout().count(writes.cells);
         if has_read_all && pass.checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
             return Err(BadInput::Changed);
         }
@@ -213,7 +213,12 @@ impl Passes {
         let tiling = &context.routes.tiling;
         let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
         let components = tiling.layout().components() as usize;
-        let end = writes.cells.count().min(pass.read + (2 * QUANTUM).div_ceil(components));
+        let end = context
+            .routes
+            .tiling
+            .layout()
+            .count(writes.cells)
+            .min(pass.read + (2 * QUANTUM).div_ceil(components));
         loop {
             self.batch.offer(
                 #[inline(always)]
@@ -244,7 +249,8 @@ impl Passes {
             counts[(tiling.sweep(position) - start) as usize] += entries;
         }
         let held = counts.iter().sum::<usize>() as f64;
-        let mut room = held * 0.8 * pass.read as f64 / writes.cells.count() as f64;
+        let mut room =
+            held * 0.8 * pass.read as f64 / context.routes.tiling.layout().count(writes.cells) as f64;
         let fit = counts[..counts.len() - 1].iter().take_while(|&&entries| {
             room -= entries as f64;
             room >= 0.0

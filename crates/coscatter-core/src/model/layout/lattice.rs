@@ -1,0 +1,119 @@
+//! Finds the box that holds a point, as a grid file does: a table for each axis gives a *patch*, and the patch its box.
+//!
+//! The patches lie between the planes in which boxes end, so in a product decomposition they are the boxes. Where that
+//! would make the tables too large, planes are rounded or left out, and a patch lists all the boxes that meet it.
+//!
+//! Invariant: a patch names every box that has a cell in it.
+
+use super::boxes::{AXES, Cuboid};
+use std::array::from_fn;
+
+/// An axis's table may always have so many entries, which fit the first-level cache.
+const TABLE_ENTRIES: u64 = 4096;
+/// With many planes it has so many for each, so that few points fall in an entry that a plane crosses.
+const ENTRIES_A_PLANE: u64 = 32;
+/// Rounding doubles the planes of an axis, so a product decomposition has at most so many patches for each box.
+const PATCHES_A_BOX: usize = 1 << AXES;
+/// So many more patches cost little, and give an irregular tiling of a few boxes one box in each.
+const SPARE_PATCHES: usize = 1 << 14;
+
+struct Axis {
+    shift: u32,
+    /// By coordinate, shifted: its share of the patch's number.
+    table: Box<[u32]>,
+}
+
+impl Axis {
+    /// The shift, and the entries of the table at which a new patch begins.
+    fn planes(extent: u64, ends: impl Iterator<Item = u64>) -> (u32, Vec<u64>) {
+        let distinct = |mut all: Vec<u64>| {
+            all.sort_unstable();
+            all.dedup();
+            all
+        };
+        let ends = distinct(ends.filter(|end| (1..extent).contains(end)).collect());
+        let entries = TABLE_ENTRIES.max(ENTRIES_A_PLANE * ends.len() as u64);
+        let shift = extent.div_ceil(entries).next_power_of_two().ilog2();
+        (shift, distinct(ends.iter().flat_map(|end| [end >> shift, end.div_ceil(1 << shift)]).collect()))
+    }
+
+    #[inline(always)]
+    fn share(&self, coordinate: u64) -> usize {
+        self.table[(coordinate >> self.shift) as usize] as usize
+    }
+}
+
+pub(super) struct Lattice {
+    axes: [Axis; AXES],
+    /// By patch: the rank of its only box, or the number of ranks plus its place in `shared`.
+    patches: Box<[u32]>,
+    shared: Vec<Vec<u32>>,
+}
+
+impl Lattice {
+    /// The lattice of boxes that lie within `shape`, or two ranks whose boxes overlap.
+    pub fn new(shape: [u64; AXES], boxes: &[Cuboid]) -> Result<Lattice, [usize; 2]> {
+        let filled = || boxes.iter().enumerate().filter(|(_, it)| it.volume() > 0);
+        let mut planes: [_; AXES] = from_fn(|axis| {
+            Axis::planes(shape[axis], filled().flat_map(|(_, it)| [it.start[axis], it.end[axis]]))
+        });
+        let count = |planes: &[(u32, Vec<u64>)]| {
+            planes.iter().fold(1_usize, |count, (_, planes)| count.saturating_mul(planes.len() + 1))
+        };
+        while count(&planes) > SPARE_PATCHES + PATCHES_A_BOX * boxes.len() {
+            let most = planes.iter_mut().map(|(_, planes)| planes).max_by_key(|planes| planes.len());
+            most.into_iter().for_each(|most| *most = most.iter().copied().skip(1).step_by(2).collect());
+        }
+        let strides: [_; AXES] = from_fn(|axis| count(&planes[..axis]));
+        let axes = from_fn(|axis| {
+            let (shift, planes) = &planes[axis];
+            let share = |entry| (planes.partition_point(|&plane| plane <= entry) * strides[axis]) as u32;
+            Axis { shift: *shift, table: (0..shape[axis].div_ceil(1 << shift)).map(share).collect() }
+        });
+
+        let mut lists = vec![Vec::<u32>::new(); count(&planes)];
+        for (rank, its) in filled() {
+            let shares = |axis: usize| {
+                let [first, last] = [its.start[axis], its.end[axis] - 1].map(|at| axes[axis].share(at));
+                (first..=last).step_by(strides[axis])
+            };
+            for patch in
+                shares(0).flat_map(|i| shares(1).flat_map(move |j| shares(2).map(move |k| i + j + k)))
+            {
+                let mut others = lists[patch].iter().map(|&other| other as usize);
+                if let Some(other) = others.find(|&other| boxes[other].intersection(its).volume() > 0) {
+                    return Err([other, rank]);
+                }
+                lists[patch].push(rank as u32);
+            }
+        }
+        let mut shared = Vec::new();
+        let patches = lists.into_iter().map(|list| match list[..] {
+            [only] => only,
+            _ => {
+                shared.push(list);
+                (boxes.len() + shared.len() - 1) as u32
+            }
+        });
+        Ok(Lattice { axes, patches: patches.collect(), shared })
+    }
+
+    /// The rank whose box holds `point`, which lies within a grid of `D` dimensions that `boxes` tile.
+    #[inline(always)]
+    pub fn owner<const D: usize>(&self, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
+        let patch: usize = (0..D).map(|axis| self.axes[axis].share(point[axis])).sum();
+        let named = self.patches[patch] as usize;
+        if named < boxes.len() { named } else { self.search(named - boxes.len(), point, boxes) }
+    }
+
+    #[cold]
+    fn search(&self, list: usize, point: [u64; AXES], boxes: &[Cuboid]) -> usize {
+        let mut ranks = self.shared[list].iter().map(|&rank| rank as usize);
+        ranks.find(|&rank| boxes[rank].contains(point)).expect("the boxes leave no gap")
+    }
+
+    #[cfg(test)]
+    pub fn shared_patches(&self) -> usize {
+        self.shared.len()
+    }
+}
