@@ -71,6 +71,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [transport](transport.md) | Rings or sockets within a host? |
 | [shared-pages](shared-pages.md) | How do the ranks of a host read each other's memory, when any of them may die? |
 | [channels](channels.md) | How does each message arrive once, over broken links? |
+| [hedging](hedging.md) | How is a death heard within 1 s, when a cut takes longer than that to go round? |
 | [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |

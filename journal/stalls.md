@@ -61,11 +61,11 @@ The last two rows ran the same protocol, so they show the noise. **This buys no 
 ## What it costs, and what is left
 
 - **A real cut under load is gone round later**: after 4.5 to 5.5 s at the default timeout, where it was 1.8 to 2.3. That is the old bound for a slow echo, but now the usual case.
-  A death in those seconds can be heard late, as it could in the shorter span. A job without delays is as prompt as before.
+  News of a death [does not wait for it](hedging.md). A job without delays is as prompt as before.
   With a cut every few seconds (`cargo xtask chaos --seed 6000003 --seconds 170 --job-seconds 170`, twice each, on a machine with 40 to 130 runnable threads for 32 cores)
   a job committed 350 and 384 rounds, and 543 and 546 before. Kills were named as soon: 0.51 s in the median, 0.9 s at the 90th percentile.
 - **One of those two runs failed, before the change and after it**, at the same kill: of rank 3, during a cut from host 1 to host 0. Rank 2 heard of it after 1.00 and 1.02 s, where 1 s is promised.
-  The cause is not known. Our guess is that the leader's detour to rank 2 passed the victim, which only a stalled probe shows.
+  [Hedging](hedging.md) has the cause and the cure.
 - A stall beyond 4.5 s still causes a detour, and after 5 s the connection is given up. So is a dial after 2 s, with the frames that wait for it; those are resends without detours.
 - A relay whose queue is full drops frames, and those must be resent.
 - With `COSCATTER_LOG=info` a rank logs each change of way, and how long the old one had been quiet.

@@ -36,7 +36,7 @@ The first 1,000 seeds now pass. So did `cargo xtask chaos --seconds 60 --testbed
 ## What it costs, and what it assumes
 
 - A silence is heard up to 0.6 s later: that is how long a suspect has to answer a voter. It takes the place of the old 0.6 s in the budget of
-  the timeout plus 2 s. A dead process refuses the dials of the voters next to it, which confirm at once. A voter that reaches it through a relay waits 0.2 s.
+  the timeout plus 2 s. A dead process refuses the dials of the voters next to it, which confirm at once. A voter that reaches it through a relay waits 0.2 s, [unless its own host has seen it end](hedging.md).
   That was 0.35 s at first, and 1 of 10,000 `single` seeds (40002682) then missed the 1 s: the dead rank was the leader's parent, so the outcome waited for the log's next heartbeat too.
   The shorter wait left only 79 ms in a sweep of that scene. Now the leader tells all voters of a failure at once, and the sweep holds it to 0.75 s.
 - Reports go up the tree, and each rank passes on a suspect at most twice a second. So the voters do not hear from every rank.

@@ -7,6 +7,7 @@
 
 mod buffers;
 mod frame;
+mod hedge;
 mod mail;
 mod pacer;
 mod patience;
@@ -327,11 +328,11 @@ impl Channels {
             peer.ack_at = None;
         }
         let acks = [0, 1].map(|lane| peer.streams[lane].expected);
-        let to = (to, peer.incarnation);
+        let (to, is_copy) = ((to, peer.incarnation), way != peer.way);
         let header = Header { kind, hops: 0, eager, from: self.me, to, way, number, acks, payload_sum };
         let numbered = matches!(kind, Kind::Control | Kind::Bulk);
         self.traffic.detours += u64::from(numbered && way.is_detour());
-        self.route(&header, payload, !numbered);
+        self.route(&header, payload, !numbered || is_copy);
     }
 
     fn look_by(&mut self, at: Time) {

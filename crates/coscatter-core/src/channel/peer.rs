@@ -64,6 +64,8 @@ pub(super) struct Stream {
     pub unacked: VecDeque<Unacked>,
     /// When `unacked` last began or moved.
     moved_at: Time,
+    /// How many of the first frames in `unacked` have also been sent by other ways.
+    pub hedged: usize,
     /// The number of the next frame to accept.
     pub expected: u32,
 }
@@ -86,7 +88,9 @@ pub(super) struct Peer {
     /// Since when we have been waiting for a sign that our frames arrive.
     quiet_since: Option<Time>,
     refused_since: Option<Time>,
-    /// When the peer was last known to be there, however slow its way: by an echo on another, or by its vote.
+    /// It was a process of our own host, and has ended.
+    pub is_dead: bool,
+    /// When the peer was last known to be there, however slow its way: by an answer on another, or by its vote.
     seen_at: Option<Time>,
     /// When an echo last came by another way for the first time since `quiet_since`.
     bypassed_at: Option<Time>,
@@ -112,6 +116,7 @@ impl Peer {
             ack_at: None,
             quiet_since: None,
             refused_since: None,
+            is_dead: false,
             seen_at: None,
             bypassed_at: None,
             shaken: false,
@@ -147,7 +152,13 @@ impl Peer {
             let count = ack.wrapping_sub(stream.acked) as usize;
             if (1..=stream.unacked.len()).contains(&count) {
                 freed += stream.unacked.drain(..count).map(|frame| frame.paced).sum::<usize>();
-                (stream.acked, stream.moved_at, moved) = (ack, now, true);
+                // A hedged frame may have arrived by any way, so it says nothing for the present one.
+                if count <= stream.hedged {
+                    self.seen_at = Some(now);
+                }
+                moved |= count > stream.hedged;
+                (stream.acked, stream.moved_at) = (ack, now);
+                stream.hedged = stream.hedged.saturating_sub(count);
             }
         }
         if moved {
@@ -155,8 +166,9 @@ impl Peer {
             if way == self.way && !self.shaken {
                 patience.note_wait(now, self.quiet_for(now));
             }
-            self.quiet_since = self.is_waiting().then_some(now);
+            self.quiet_since = Some(now);
         }
+        self.quiet_since = self.quiet_since.filter(|_| self.is_waiting());
         freed
     }
 

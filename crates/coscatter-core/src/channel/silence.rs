@@ -2,7 +2,7 @@
 
 use super::Channels;
 use super::peer::{Health, Peer};
-use crate::model::{Rank, Time};
+use crate::model::{Incarnation, Rank, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -24,6 +24,18 @@ impl Channels {
     /// Whether `rank` refuses to be dialled, or has owed an answer for `wait`.
     pub fn fails_to_answer(&self, now: Time, rank: Rank, wait: Duration) -> bool {
         self.peers.get(&rank).is_some_and(|peer| peer.fails_to_answer(now, wait))
+    }
+
+    /// This process of our own host has ended.
+    pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
+        if let Some(peer) = self.peers.get_mut(&rank) {
+            peer.is_dead |= peer.incarnation == incarnation;
+        }
+    }
+
+    /// Whether this rank has seen `rank` end. Only one of the same host can.
+    pub fn is_dead(&self, rank: Rank) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.is_dead)
     }
 
     /// The peers that are silent or gone.

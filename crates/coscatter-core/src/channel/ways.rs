@@ -136,7 +136,7 @@ impl Channels {
 ///
 /// The first search keeps to the receiver's rail, which needs the fewest relays. Each later one moves on to other
 /// hosts and to the next rail, since a relay on the host of either end may be what is down.
-fn pivots(topology: &Topology, [from, to]: [Rank; 2], number: u32) -> impl Iterator<Item = Rank> {
+pub(super) fn pivots(topology: &Topology, [from, to]: [Rank; 2], number: u32) -> impl Iterator<Item = Rank> {
     let mut ends = [from, to].map(|end| topology.host(end).index());
     ends.sort();
     let thirds = if ends[0] == ends[1] { 0 } else { topology.hosts() - 2 };

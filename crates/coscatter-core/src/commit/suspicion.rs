@@ -28,24 +28,45 @@ const MAX_SUSPECTS: usize = 16;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Report {
     pub rank: Rank,
-    /// Nobody listens at its address.
-    pub is_gone: bool,
+    pub symptom: Symptom,
+}
+
+/// What the reporter has seen of a suspect, from the least certain to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Symptom {
+    Silent,
+    /// Nobody listens at its address, though a firewall may be why.
+    Gone,
+    /// Its own host has seen it end.
+    Dead,
+}
+
+impl Symptom {
+    /// How long a voter gives the suspect to answer.
+    fn ping_wait(self) -> Duration {
+        match self {
+            Symptom::Silent => PING_WAIT,
+            Symptom::Gone => PING_WAIT_IF_GONE,
+            Symptom::Dead => Duration::ZERO,
+        }
+    }
 }
 
 /// The reports that a rank has sent on in one round, so that each goes only once in a while.
 #[derive(Default)]
 pub(super) struct Reported {
-    /// When, and whether straight to the voters.
-    sent: BTreeMap<Rank, (Time, bool)>,
+    /// When, whether straight to the voters, and with what.
+    sent: BTreeMap<Rank, (Time, bool, Symptom)>,
 }
 
 impl Reported {
-    /// Whether a report of `rank` is to be sent now. One that went to a parent who has since been lost goes again.
-    pub fn admit(&mut self, now: Time, rank: Rank, to_voters: bool) -> bool {
-        self.sent.retain(|_, (at, direct)| now < *at + REPORT_GAP && *direct == to_voters);
-        let is_due = !self.sent.contains_key(&rank) && self.sent.len() < MAX_SUSPECTS;
+    /// Whether a report is to be sent now. One that went to a parent who has since been lost goes again, as does a more certain one.
+    pub fn admit(&mut self, now: Time, Report { rank, symptom }: Report, to_voters: bool) -> bool {
+        self.sent.retain(|_, (at, direct, _)| now < *at + REPORT_GAP && *direct == to_voters);
+        let is_due =
+            self.sent.get(&rank).map_or(self.sent.len() < MAX_SUSPECTS, |&(.., sent)| sent < symptom);
         if is_due {
-            self.sent.insert(rank, (now, to_voters));
+            self.sent.insert(rank, (now, to_voters, symptom));
         }
         is_due
     }
@@ -77,7 +98,7 @@ impl Inquiry {
     }
 
     /// Takes in a report, and says whether to ping the suspect.
-    pub fn report(&mut self, now: Time, round: Round, Report { rank, is_gone }: Report) -> bool {
+    pub fn report(&mut self, now: Time, round: Round, Report { rank, symptom }: Report) -> bool {
         if !self.turn_to(round) || (self.suspects.len() >= MAX_SUSPECTS && !self.suspects.contains_key(&rank))
         {
             return false;
@@ -88,9 +109,7 @@ impl Inquiry {
         if is_due {
             suspect.last_report = now;
         }
-        if is_gone {
-            suspect.wait = PING_WAIT_IF_GONE;
-        }
+        suspect.wait = suspect.wait.min(symptom.ping_wait());
         is_due
     }
 

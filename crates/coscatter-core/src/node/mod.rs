@@ -121,7 +121,10 @@ impl Node {
             }
             Event::Pool(neighbour, pool) => self.mail.channels.link_opened(neighbour, pool),
             Event::LinkLost { peer, refused } => self.mail.channels.link_lost(now, peer, refused),
-            Event::Died(rank, incarnation) => self.results.died(rank, incarnation),
+            Event::Died(rank, incarnation) => {
+                self.mail.channels.died(rank, incarnation);
+                self.results.died(rank, incarnation);
+            }
             Event::Post(post) => self.commit.post(&self.mail, &post),
             Event::Disk(DiskReply::Saved(result)) => self.commit.saved(&mut self.mail, result),
             Event::Disk(DiskReply::Loaded(id, records)) => self.results.loaded(&mut self.mail, id, records),

@@ -270,6 +270,8 @@ impl fmt::Display for Costs {
 #[cfg(test)]
 mod catching_up;
 #[cfg(test)]
+mod cuts;
+#[cfg(test)]
 mod overlaps;
 #[cfg(test)]
 mod pauses;

@@ -27,7 +27,7 @@ pub(super) const MESSAGE_BYTES: usize = BODY_BYTES + blake3::OUT_LEN + 4;
 const BODY_BYTES: usize = 60;
 const NONCE_BYTES: usize = 16;
 /// The last byte is the version of everything on the wire.
-const MAGIC: &[u8; 10] = b"coscatter\x09";
+const MAGIC: &[u8; 10] = b"coscatter\x0a";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Word {

@@ -3,6 +3,7 @@
 //! A timeout only raises a `suspicion`, which most voters must confirm. A rank whose parent is unreachable pleads with the voters
 //! directly, so a hole in the tree delays nobody's outcome while a majority of them can be reached.
 
+mod alarm;
 mod suspects;
 
 use super::evidence::{Charter, Handover, Tail, may_vote_yes};
@@ -100,6 +101,7 @@ pub(super) struct Council {
     /// Ranks that have restarted since the epoch began, and when the first was noticed.
     replaced: BTreeMap<Rank, Time>,
     inquiry: Inquiry,
+    alarmed_until: Time,
     byes: BTreeSet<Rank>,
     bye_sent: bool,
     wake_at: Time,
@@ -124,6 +126,7 @@ impl Council {
             tally: Tally::default(),
             replaced: BTreeMap::new(),
             inquiry: Inquiry::default(),
+            alarmed_until: Time::ZERO,
             byes: BTreeSet::new(),
             bye_sent: false,
             wake_at: mail.now,
@@ -210,7 +213,11 @@ impl Council {
 
     pub fn handle(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
         let is_child = self.children.contains(&from);
-        match (decode(bytes)?, &mut self.log) {
+        let message: Message = decode(bytes)?;
+        if message.tells_of_absence() {
+            self.raise_alarm(mail.now);
+        }
+        match (message, &mut self.log) {
             (Message::Pulse(pulse), _) => self.watch.handle(mail.now, from, pulse),
             // Whoever heard the job close before its seal came ignores the founding, which can then never end.
             (Message::Decided(ledger), _)
@@ -256,6 +263,7 @@ impl Council {
             }
             self.inquiry.turn_to(ledger.decided().next());
             self.tally = Tally { follows_unsaved: !may_vote_yes(&ledger), ..Tally::default() };
+            self.note_outcome(mail.now, &ledger);
             self.out.push_back(Output::Decided(ledger.clone()));
         } else if ledger.progress() > self.ledger.progress() {
             self.out.push_back(Output::Saved(ledger.clone()));
@@ -268,16 +276,17 @@ impl Council {
 
     /// Tells the ledger to those who lack it. It always goes before anything about the next round.
     fn spread(&mut self, mail: &mut Mail) {
-        let (topic, progress) = (self.topic(), self.ledger.progress());
-        self.told.retain(|&rank, told| {
+        let (mut all, progress) = (std::mem::take(&mut self.told), self.ledger.progress());
+        all.retain(|&rank, told| {
             let is_neighbour = self.parent == Some(rank) || self.children.contains(&rank);
             // A plea is answered once, so only with an outcome. A rank without its parent casts no yes.
             let lags = if is_neighbour { *told < progress } else { told.0 < progress.0 };
-            if lags && mail.offer(rank, topic, &Message::Decided(self.ledger.clone())) {
+            if lags && self.offer(mail, rank, &Message::Decided(self.ledger.clone())) {
                 *told = progress;
             }
             is_neighbour || !lags
         });
+        self.told = all;
     }
 
     /// Whether messages about this round can go to the parent.
@@ -337,9 +346,12 @@ impl Council {
 
     pub fn tick(&mut self, mail: &mut Mail, own: impl FnOnce() -> Pulse) {
         let away = self.away(mail);
+        if !away.is_empty() {
+            self.raise_alarm(mail.now);
+        }
         if self.watch.is_due(mail.now, &away) {
             for (to, pulse) in self.watch.beat(mail.now, &self.complete(mail, own())) {
-                mail.offer(to, self.topic(), &Message::Pulse(pulse));
+                self.offer(mail, to, &Message::Pulse(pulse));
             }
             mail.channels.retry_direct(mail.now);
         }
@@ -378,7 +390,7 @@ impl Council {
     fn plead(&self, mail: &mut Mail, fault: Option<Fault>, except: Option<Rank>) {
         let plea = Message::Plea(self.ledger.progress(), fault);
         for &(voter, _) in self.charter.epoch.voters.iter().filter(|(voter, _)| Some(*voter) != except) {
-            mail.offer(voter, self.topic(), &plea);
+            self.offer(mail, voter, &plea);
         }
     }
 
@@ -419,7 +431,10 @@ impl Council {
             _ => return,
         };
         match self.parent {
-            Some(parent) => _ = mail.send(parent, topic, &vote),
+            Some(parent) => {
+                mail.send(parent, topic, &vote);
+                self.hedge(mail, parent);
+            }
             None => self.propose(outcome),
         }
     }
@@ -428,9 +443,9 @@ impl Council {
         self.log.iter_mut().for_each(|log| log.tick(mail.now));
         while let Some(output) = self.log.as_mut().and_then(Log::poll) {
             match output {
-                log::Output::Send(to, message) => _ = mail.offer(to, self.topic(), &Message::Raft(message)),
+                log::Output::Send(to, message) => _ = self.offer(mail, to, &Message::Raft(message)),
                 log::Output::Forward(to, round, outcome) => {
-                    _ = mail.offer(to, self.topic(), &Message::Propose(round, outcome))
+                    _ = self.offer(mail, to, &Message::Propose(round, outcome))
                 }
                 log::Output::Save(tail) => self.out.push_back(Output::Save(tail)),
                 log::Output::Decided(ledger) => self.learn(mail, Arc::new(ledger)),

@@ -2,7 +2,7 @@
 
 use super::{Council, Message};
 use crate::channel::{Health, Mail};
-use crate::commit::suspicion::Report;
+use crate::commit::suspicion::{Report, Symptom};
 use crate::model::{Fault, Outcome, Rank, Round};
 use std::time::Duration;
 
@@ -30,7 +30,12 @@ impl Council {
             // This is knowledge, not suspicion. The successor would answer the voters' pings.
             self.vote_no(Fault::Unreachable { rank });
         } else {
-            self.report(mail, Report { rank, is_gone: mail.channels.health(mail.now, rank) == Health::Gone });
+            let symptom = match mail.channels.health(mail.now, rank) {
+                Health::Gone if mail.channels.is_dead(rank) => Symptom::Dead,
+                Health::Gone => Symptom::Gone,
+                _ => Symptom::Silent,
+            };
+            self.report(mail, Report { rank, symptom });
         }
     }
 
@@ -44,11 +49,11 @@ impl Council {
     /// Sends a report on its way to the voters, be it this rank's own or a child's.
     pub(super) fn report(&mut self, mail: &mut Mail, report: Report) {
         let (round, parent) = (self.round(), self.parent.filter(|_| self.can_report(mail)));
-        if !self.tally.reported.admit(mail.now, report.rank, parent.is_none()) {
+        if !self.tally.reported.admit(mail.now, report, parent.is_none()) {
             return;
         }
         match parent {
-            Some(parent) => _ = mail.offer(parent, self.topic(), &Message::Suspect(round, report)),
+            Some(parent) => _ = self.offer(mail, parent, &Message::Suspect(round, report)),
             None => self.tell_voters(mail, &Message::Inquire(round, report)),
         }
     }
@@ -82,6 +87,6 @@ impl Council {
     }
 
     fn tell_voters(&self, mail: &mut Mail, message: &Message) {
-        self.charter.epoch.voters.iter().for_each(|&(voter, _)| _ = mail.offer(voter, self.topic(), message));
+        self.charter.epoch.voters.iter().for_each(|&(voter, _)| _ = self.offer(mail, voter, message));
     }
 }

@@ -1,5 +1,7 @@
 //! Channels over links that a test can break. The simulator tries the same with a whole node on top.
 
+mod hedges;
+
 use super::*;
 use crate::model::{Card, Durability, HostName, Policy, Terms};
 use proptest::prelude::*;

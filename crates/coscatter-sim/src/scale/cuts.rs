@@ -1,0 +1,118 @@
+//! A rank is killed some time after a cut: before any detour is taken, or while one leads through it.
+
+use super::*;
+use crate::job::Process;
+use coscatter_core::model::{Fault, Outcome};
+
+/// What the death of the log's leader may add, of the promised 2 s. An election can take two tries.
+const ELECTION: Duration = ms(1500);
+
+/// A job that has committed a round and has just been let begin another, on hosts with so many `ranks`.
+fn job(ranks: &[usize], timeout: Duration, writes: usize) -> Trial {
+    let size = Size { hosts: ranks.len(), writes, policy: Policy::Adaptive, planted: None };
+    let places = ranks.iter().enumerate().flat_map(|(host, &ranks)| vec![host; ranks]).collect();
+    let mut scenario = size.scenario(places);
+    (scenario.timeout, scenario.hardware.link_bytes_per_s) = (timeout, 1_000_000);
+    let mut trial = Trial::start(scenario).unwrap();
+    let round = trial.call();
+    trial.commit(round).unwrap();
+    trial.call();
+    trial
+}
+
+/// Cuts two hosts apart, and kills `victim` after `age`. Gives the time until all have heard, less any election.
+fn time_to_hear(mut trial: Trial, hosts: [usize; 2], age: Duration, victim: u32) -> Duration {
+    trial.cut(hosts);
+    trial.pass_time(age).unwrap();
+    let follows = |it: &Process| it.node.as_ref().unwrap().status().leader == Some(Rank(victim));
+    let election = ELECTION * u32::from(trial.job.processes.iter().any(follows));
+    trial.job.kill(victim as usize);
+    trial.call();
+    let have_heard = |job: &Job| {
+        let mut survivors = job.judge.witnesses.iter().filter(|it| it.is_alive);
+        survivors.all(|it| it.blame.is_some_and(|(_, named)| named == Rank(victim)))
+    };
+    trial.until("a failure", have_heard).unwrap().saturating_sub(election)
+}
+
+/// Tries every combination in a job of its own, and holds it to `limit`, of the promised 1 s.
+fn sweep(job: impl Fn() -> Trial, cuts: &[[usize; 2]], ages_ms: &[u64], victims: &[u32], limit: Duration) {
+    let mut late = Vec::new();
+    for (&hosts, &age) in cuts.iter().flat_map(|cut| ages_ms.iter().map(move |age| (cut, age))) {
+        for &victim in victims {
+            let took = time_to_hear(job(), hosts, ms(age), victim);
+            if took >= limit {
+                late.push(format!("rank {victim}, {age} ms after a cut of {hosts:?}, took {took:.2?}"));
+            }
+        }
+    }
+    assert!(late.is_empty(), "{late:#?}");
+}
+
+#[test]
+fn a_death_is_heard_with_time_to_spare_also_if_a_detour_led_through_the_victim() {
+    let job = || job(&[2; 4], ms(2000), 1000);
+    sweep(job, &[[0, 1], [0, 3], [1, 2]], &[1700, 2400], &[0, 1, 2, 3, 4, 5, 6, 7], ms(600));
+}
+
+#[test]
+fn a_death_is_heard_with_time_to_spare_also_if_the_leader_needs_the_voters_behind_a_fresh_cut() {
+    let job = || job(&[2; 3], ms(10_000), 100);
+    sweep(job, &[[0, 1], [0, 2], [1, 2]], &[0, 100, 700, 1500, 2600], &[0, 1, 2, 3, 4, 5], ms(600));
+}
+
+#[test]
+fn a_death_is_heard_with_time_to_spare_also_by_the_victims_child_behind_a_fresh_cut() {
+    // Rank 18, of host 9, is no voter. Its parent is rank 2, of host 1.
+    sweep(|| job(&[2; 11], ms(10_000), 100), &[[1, 9], [0, 1]], &[100, 1000], &[2, 3, 18, 19], ms(600));
+}
+
+#[test]
+fn a_death_is_heard_with_time_to_spare_also_if_its_only_witness_missed_the_last_outcome() {
+    let job = || {
+        // Rank 14 is no voter, and its host is cut from the root's while the outcome is on its way.
+        let mut trial = job(&[2; 8], ms(10_000), 0);
+        trial.step_until(|job| job.judge.witnesses[0].decided == Round(2));
+        assert_eq!(trial.job.judge.witnesses[14].decided, Round(1));
+        trial
+    };
+    sweep(job, &[[0, 7]], &[100], &[15], ms(600));
+}
+
+#[test]
+fn a_death_is_heard_with_time_to_spare_while_load_puts_off_the_detour() {
+    // The cut comes before the plan, or when the links are full. The news then waits in their queues too.
+    for begun in [ms(0), ms(150)] {
+        let job = || {
+            let mut trial = job(&[2, 3, 2, 3, 2, 3], ms(10_000), 10_000);
+            trial.pass_time(begun).unwrap();
+            trial
+        };
+        sweep(job, &[[0, 1], [0, 5]], &[100, 1000, 2000, 3500, 5000], &[3, 5], ms(750));
+    }
+}
+
+#[test]
+fn a_rank_that_is_back_at_once_behind_a_fresh_cut_is_named_with_time_to_spare() {
+    for (hosts, victim) in
+        [[0, 1], [0, 3], [1, 2]].into_iter().flat_map(|cut| (1..8).map(move |it| (cut, it)))
+    {
+        let mut trial = job(&[2; 4], ms(10_000), 100);
+        trial.cut(hosts);
+        trial.pass_time(ms(100)).unwrap();
+        trial.job.kill(victim);
+        restart(&mut trial.job, victim, Fate::Intact, false);
+        trial.call();
+        let has_heard = |it: &Process| {
+            let ledger = &it.caller.ledger;
+            (1..=ledger.decided().0).any(|round| match ledger.outcome(Round(round)) {
+                Some(Outcome::Failed(Fault::Unreachable { rank })) => rank.index() == victim,
+                Some(Outcome::Failed(Fault::Restarted { ranks })) => ranks == [Rank(victim as u32)],
+                _ => false,
+            })
+        };
+        let have_heard = |job: &Job| (0..8).all(|pid| pid == victim || has_heard(&job.processes[pid]));
+        let took = trial.until("a failure", have_heard).unwrap();
+        assert!(took < ms(600), "rank {victim}, with a cut of {hosts:?}, took {took:?}");
+    }
+}
