@@ -1,10 +1,10 @@
-//! Hands a caller's writes to the engine's thread without copying them.
+//! Hands a caller's arrays to the engine's thread without copying them.
 //!
 //! The engine sees only plain slices. The caller's `AsRef` and `Drop` never run on it, where they could hang or end the rank.
 
 use crate::threads;
 use coscatter_core::combine::Element;
-use coscatter_core::model::{Cells, Input, Writes};
+use coscatter_core::model::{Cells, Gathering, Input, Values, ValuesMut, Writes};
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
@@ -74,10 +74,10 @@ unsafe fn borrow<I: Index, T: Element>(
     cells: &[I],
     values: &[T],
     first_index: u64,
-) -> (Lender, Box<dyn Input>) {
+) -> (Lender, Borrowed<I, T>) {
     let (in_use, returned) = sync_channel(0);
     let input = Borrowed { cells: cells.into(), values: values.into(), first_index, _in_use: in_use };
-    (Lender(returned), Box::new(input))
+    (Lender(returned), input)
 }
 
 /// Gives `borrower` an input that borrows its writes. Neither returns nor unwinds until it is dropped.
@@ -89,7 +89,49 @@ pub(crate) fn lend<I: Index, T: Element, R>(
 ) -> R {
     // SAFETY: the slices outlive this call, and so `_lender`.
     let (_lender, input) = unsafe { borrow(cells, values, first_index) };
-    borrower(input)
+    borrower(Box::new(input))
+}
+
+/// The slices of a gather, as the engine holds them.
+struct BorrowedToGather<I, T> {
+    /// Its values are the block.
+    read: Borrowed<I, T>,
+    output: NonNull<[T]>,
+}
+
+// SAFETY: it stands for two shared slices and an exclusive one.
+unsafe impl<I: Sync, T: Send + Sync> Send for BorrowedToGather<I, T> {}
+
+impl<I: Index, T: Element> Gathering for BorrowedToGather<I, T> {
+    fn cells(&self) -> Cells<'_> {
+        self.read.writes().cells
+    }
+
+    fn first_index(&self) -> u64 {
+        self.read.first_index
+    }
+
+    fn block(&self) -> Values<'_> {
+        self.read.writes().values
+    }
+
+    fn parts(&mut self) -> (Cells<'_>, Values<'_>, ValuesMut<'_>) {
+        let Writes { cells, values, .. } = self.read.writes();
+        // SAFETY: `lend_to_gather` holds the only reference, and leaves it unused until `self` has been dropped.
+        (cells, values, T::values_mut(unsafe { self.output.as_mut() }))
+    }
+}
+
+/// Like [`lend`], for the arrays of a gather.
+pub(crate) fn lend_to_gather<I: Index, T: Element, R>(
+    (cells, first_index): (&[I], u64),
+    block: &[T],
+    output: &mut [T],
+    borrower: impl FnOnce(Box<dyn Gathering>) -> R,
+) -> R {
+    // SAFETY: the slices outlive this call, and so `_lender`.
+    let (_lender, read) = unsafe { borrow(cells, block, first_index) };
+    borrower(Box::new(BorrowedToGather { read, output: output.into() }))
 }
 
 /// The arguments of `begin`, which stay on the caller's side while the engine reads their slices.
@@ -128,7 +170,7 @@ impl Owner {
             let (cells, values) = both.as_ref();
             borrow(cells.as_ref(), values.as_ref(), first_index)
         };
-        (Owner { lender, _arguments: arguments }, input)
+        (Owner { lender, _arguments: arguments }, Box::new(input))
     }
 
     /// Drops it without waiting for the round: here if the engine is done with it, or else on a thread of its own.

@@ -37,6 +37,7 @@ mod element;
 mod engine;
 mod error;
 mod floats;
+mod gather;
 mod input;
 mod introduction;
 mod key;

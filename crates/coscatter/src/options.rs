@@ -4,7 +4,7 @@ use coscatter_core::combine::{Element, identity};
 use coscatter_core::model::{Layout, Op, Spec};
 use std::time::Duration;
 
-/// The less common arguments of a scatter of `T`s. All ranks must give the same tag and fill.
+/// The less common arguments of a scatter or a gather of `T`s. All ranks must give the same tag and fill.
 ///
 /// ```
 /// # use std::time::Duration;
@@ -55,6 +55,10 @@ impl<T: Element> Options<T> {
     /// always counts from 0. Ranks may differ.
     pub fn first_index(self, first: u64) -> Self {
         Options { first_index: first, ..self }
+    }
+
+    pub(crate) fn gather_spec(&self, layout: &Layout) -> Spec {
+        Spec::of_gather(layout, T::TYPE, self.tag)
     }
 
     pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {

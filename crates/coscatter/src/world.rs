@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 /// A job ends with [`close`](World::close). Dropping a world without it stops this rank at once,
 /// which to the others is a crash. In a forked child, calls give [`Error::Usage`].
 pub struct World {
-    engine: Running,
+    pub(crate) engine: Running,
     rank: Rank,
     terms: Terms,
     restarted: bool,
@@ -243,14 +243,14 @@ impl World {
         }
     }
 
-    fn expect_scatter(&self, layout: &Layout, values: usize) {
+    pub(crate) fn expect_scatter(&self, layout: &Layout, values: usize) {
         let block_values = layout.largest_block().saturating_mul(layout.components().into());
         self.engine
             .desk
             .expect_scatter(block_values.saturating_add(values as u64) > self.terms.light_values());
     }
 
-    fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {
+    pub(crate) fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {
         self.engine.desk.ask(deadline, |ticket| Request::Begin(ticket, call))
     }
 }
@@ -261,7 +261,7 @@ impl World {
     ///
     /// With no deadline here, the world's applies. If a call was in doubt and this gives its failure,
     /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
-    /// A `close` that went through is given as `None`: it commits no array.
+    /// A gather or a `close` that went through is given as `None`: it commits no array.
     ///
     /// # Errors
     /// [`Error::Failed`], [`Error::Cancelled`], [`Error::InDoubt`] or [`Error::Expired`].
@@ -269,13 +269,14 @@ impl World {
         let desk = &self.engine.desk;
         match desk.ask(deadline, |ticket| Request::Outcome(ticket, round)) {
             Ok(Answer::Committed { record, .. }) => Ok(Some(Commit::of(&record))),
+            Ok(Answer::Gathered(..)) => Ok(None),
             Ok(other) => Err(desk.hand_over_outcome(other)),
             Err(_) if desk.is_closed() && desk.ledger()?.decided() == round => Ok(None),
             Err(error) => Err(error),
         }
     }
 
-    /// The last round that this rank knows to have committed.
+    /// The last scatter that this rank knows to have committed.
     pub fn last_committed(&self) -> Option<Commit> {
         self.engine.desk.ledger().ok()?.kept().last().map(Commit::of)
     }
@@ -321,6 +322,7 @@ impl World {
                 refuse(&format!("it has another layout, of {cells} cells with {components} component(s)"))
             }
             Answer::Committed { .. } => Scattered::new(desk, self.rank, layout, answer),
+            Answer::Gathered(..) => refuse("it was a gather, which keeps no result"),
             _ => Err(desk.error_of(answer)),
         }
     }

@@ -105,8 +105,9 @@ impl Finding {
 }
 
 impl From<Ended> for Outcome {
-    fn from(Ended { first, last, tag, fault }: Ended) -> Outcome {
+    fn from(Ended { first, last, tag, fault, gathered }: Ended) -> Outcome {
         let outcome = match (&tag, &fault) {
+            _ if gathered => "gathered",
             (Some(_), _) => "committed",
             (_, Some(_)) => "failed",
             _ => "closed the job",

@@ -2,7 +2,7 @@
 //!
 //! A float's word is its `f64`, with one NaN. A signed integer's is its `i64`, an unsigned one's its `u64`.
 
-use crate::model::{Op, Type, Values};
+use crate::model::{Op, Type, Values, ValuesMut};
 
 /// The word of the one NaN. Other NaNs never come from a caller, and are free for other meanings.
 pub(super) const NAN_WORD: u64 = 0x7ff8_0000_0000_0000;
@@ -26,6 +26,8 @@ pub trait Element: bytemuck::Pod + PartialEq + std::fmt::Debug + Send + Sync + s
     fn from_raw(bits: u64) -> Self;
     #[doc(hidden)]
     fn values(values: &[Self]) -> Values<'_>;
+    #[doc(hidden)]
+    fn values_mut(values: &mut [Self]) -> ValuesMut<'_>;
 }
 
 mod sealed {
@@ -53,6 +55,9 @@ macro_rules! element {
             }
             fn values(values: &[Self]) -> Values<'_> {
                 Values::$name(values)
+            }
+            fn values_mut(values: &mut [Self]) -> ValuesMut<'_> {
+                ValuesMut::$name(values)
             }
         }
     };

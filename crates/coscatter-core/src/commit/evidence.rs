@@ -151,7 +151,7 @@ impl Evidence {
     /// Whether anybody would miss this history. A founding that never finished leaves one that nobody would.
     fn matters(&self) -> bool {
         self.witness.is_some_and(|yes| yes > Round(0))
-            || !(self.memory.heard.kept().is_empty() && self.memory.tail.ledger.kept().is_empty())
+            || self.memory.heard.last_commit().max(self.memory.tail.ledger.last_commit()) > Round(0)
     }
 
     /// Adds the evidence of other ranks.
@@ -232,7 +232,7 @@ impl Evidence {
             && tail.outcome(heard.decided()) != heard.outcome(heard.decided())
             && (heard.saved()..=heard.decided().next()).contains(&tail.decided())
             && heard.has_only_vetoes_after(tail.decided())
-            && tail.kept() == heard.kept();
+            && tail.has_commits_of(heard);
         // Nothing commits without every rank's yes, so nothing has committed after a witness's last.
         let is_witnessed = self.witness.is_some_and(|last_yes| last_yes <= heard.decided());
 

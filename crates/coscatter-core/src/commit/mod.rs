@@ -193,8 +193,9 @@ impl Commit {
     }
 
     /// This rank's block of the first undecided round is whole and stored, and so are its copies of others'.
-    pub fn vote_yes(&mut self, spec: Spec, balance: u64) {
-        if let Some(yes) = self.serving().and_then(|council| council.admit(Yes { spec, balance })) {
+    /// Or the round is a gather, which `stores` nothing, and this rank has all its values.
+    pub fn vote_yes(&mut self, stores: Option<Spec>, balance: u64) {
+        if let Some(yes) = self.serving().and_then(|council| council.admit(Yes { stores, balance })) {
             self.cast(yes);
         }
     }

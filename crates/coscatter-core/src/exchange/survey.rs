@@ -14,6 +14,18 @@ const MAX_CAMPS: usize = 4;
 pub(crate) enum Intent {
     Scatter(Spec),
     Close,
+    Gather(Spec),
+}
+
+impl Intent {
+    fn name(self) -> String {
+        let name = match self {
+            Intent::Scatter(_) => "scatter",
+            Intent::Gather(_) => "gather",
+            Intent::Close => "close",
+        };
+        name.to_owned()
+    }
 }
 
 /// The ranks that share an intent.
@@ -116,13 +128,13 @@ impl Report {
             [all] => return Ok(all.intent),
             [most, .., odd] => (most, odd),
         };
-        let name = |intent| if intent == Intent::Close { "close" } else { "scatter" }.to_owned();
         let difference = match (odd.intent, most.intent) {
-            (Intent::Scatter(its), Intent::Scatter(others)) => its.difference(&others),
+            (Intent::Scatter(its), Intent::Scatter(others))
+            | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
             _ => None,
         };
         let (field, [its, others]) =
-            difference.unwrap_or((Field::Call, [name(odd.intent), name(most.intent)]));
+            difference.unwrap_or((Field::Call, [odd.intent.name(), most.intent.name()]));
         Err(Fault::Mismatch { rank: odd.lowest, field, its, other: most.lowest, others })
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[non_exhaustive]
 #[allow(missing_docs)] // The fields are explained by the messages.
 pub enum Fault {
-    /// A rank's input can't be scattered.
+    /// A rank's input can't be scattered or gathered.
     #[error("rank {rank} gave bad input: {what}; correct it and call again")]
     BadInput { rank: Rank, what: BadInput },
     /// A rank's call differs from the others'.
@@ -78,13 +78,19 @@ pub enum BadInput {
     /// There is not one index for each dimension of each cell.
     #[error("a cell of this grid takes {dimensions} indices, but there are {indices} in all")]
     PartOfACell { indices: u64, dimensions: u8 },
+    /// The block given to a gather is not this rank's block of the layout.
+    #[error("the block has {values} values, but the layout gives this rank {expected}")]
+    BlockLength { values: u64, expected: u64 },
+    /// The output of a gather has not `components` values for each index.
+    #[error("{indices} indices need {components} value(s) each, but the output has room for {values}")]
+    OutputLength { indices: u64, values: u64, components: u32 },
 }
 
 /// The part of a call in which two ranks differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Field {
-    /// One scatters and the other closes.
+    /// They differ in whether they scatter, gather or close.
     Call,
     Operation,
     Type,

@@ -1,5 +1,8 @@
 //! A caller's part in a gather, as the caller holds it.
 
+use super::fault::BadInput;
+use super::ids::Rank;
+use super::layout::Layout;
 use super::spec::Type;
 use super::writes::{Cells, Values};
 
@@ -34,6 +37,28 @@ pub trait Gathering: Send {
     /// The output alone.
     fn output(&mut self) -> ValuesMut<'_> {
         self.parts().2
+    }
+}
+
+impl dyn Gathering {
+    /// Whether the block and the output have the lengths that `layout` and the indices ask of `rank`.
+    pub(crate) fn check_lengths(
+        &mut self,
+        layout: &Layout,
+        (rank, ranks): (Rank, u32),
+    ) -> Result<(), BadInput> {
+        let (cells, block, output) = self.parts();
+        let (indices, components) = (layout.checked_count(cells)? as u64, layout.components());
+        let (values, room) = (block.shape().1 as u64, output.shape().1 as u64);
+        if layout.ranks() != ranks as usize {
+            Err(BadInput::LayoutRanks { blocks: layout.ranks() as u64, ranks })
+        } else if values != layout.values_of(rank) {
+            Err(BadInput::BlockLength { values, expected: layout.values_of(rank) })
+        } else if indices.checked_mul(components.into()) != Some(room) {
+            Err(BadInput::OutputLength { indices, values: room, components })
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -45,7 +45,7 @@ impl Type {
     }
 }
 
-/// Everything about a scatter on which all ranks must agree.
+/// Everything about a scatter or a gather on which all ranks must agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Spec {
     /// The operation.
@@ -69,6 +69,11 @@ impl Spec {
     pub fn new(layout: &Layout, op: Op, ty: Type, tag: u64, fill: u64) -> Spec {
         let (cells, components) = (layout.cells(), layout.components());
         Spec { op, ty, tag, fill, cells, components, layout: layout.digest() }
+    }
+
+    /// The spec of a gather from `layout`. It has no operation and no fill, so those are the same on all ranks.
+    pub fn of_gather(layout: &Layout, ty: Type, tag: u64) -> Spec {
+        Spec::new(layout, Op::Sum, ty, tag, 0)
     }
 
     /// A number that differs between unequal specs.

@@ -5,7 +5,7 @@
 //! begins behind a failed round is cancelled until then, and its next call is the round after that one.
 
 use super::io::{Answer, Call, Ticket};
-use crate::model::{Fault, Ledger, Outcome, Rank, Round, Stats, Stop, Time};
+use crate::model::{EpochId, Fault, Ledger, Outcome, Rank, Round, Stats, Stop, Time};
 use crate::results::Shelf;
 use std::collections::VecDeque;
 
@@ -19,6 +19,8 @@ pub(super) struct Open {
     pub is_close: bool,
     pub began: Time,
     pub stats: Stats,
+    /// The epoch in which this process voted for the round, if it did.
+    pub voted_in: Option<EpochId>,
 }
 
 /// The last failure that the caller's calls have met.
@@ -68,6 +70,7 @@ impl Calls {
             is_close,
             began: now,
             stats,
+            voted_in: None,
         });
         self.next = round.next();
     }
@@ -96,7 +99,7 @@ impl Calls {
         }
         let open = self.open.iter_mut().find(|open| open.ticket == Some(ticket))?;
         open.ticket = None;
-        open.call.take_if(|call| matches!(call, Call::Scatter { .. }));
+        open.call.take_if(|call| matches!(call, Call::Scatter { .. } | Call::Gather { .. }));
         self.answers.push_back((ticket, Answer::InDoubt(open.round, waiting_for)));
         Some(open.round)
     }
@@ -109,6 +112,12 @@ impl Calls {
             let answer = match self.answer(ledger, shelf, open.round) {
                 Answer::Committed { record, block: Some(block), .. } if open.call.is_none() => {
                     Answer::Committed { record, block: Some(block), stats: Box::new(open.stats) }
+                }
+                // No block shows whose gather it was, but the epoch does: it has one process for each rank.
+                Answer::Gathered(round, _)
+                    if ledger.outcome(round) == open.voted_in.map(Outcome::Gathered) =>
+                {
+                    Answer::Gathered(round, Box::new(open.stats))
                 }
                 Answer::Failed(round, fault) => Answer::Failed(round, fault),
                 // The job has committed without us, so another process has been this rank.
@@ -148,6 +157,7 @@ impl Calls {
                 let block = shelf.block(record.block(self.me)).cloned();
                 Answer::Committed { record, block, stats: Box::default() }
             }
+            Some(Outcome::Gathered(_)) => Answer::Gathered(round, Box::default()),
             Some(Outcome::Failed(fault)) => Answer::Failed(round, fault),
             // Only a rank that restarted during the close can be here to ask, and the job goes on for it.
             Some(Outcome::Closed) => Answer::Failed(round, Fault::Restarted { ranks: Vec::new() }),

@@ -3,8 +3,8 @@
 use crate::channel::{Frame, Urgency};
 use crate::combine::Block;
 use crate::model::{
-    BadInput, BlockId, Card, DiskReply, DiskRequest, Fault, Incarnation, Input, Layout, Ledger, Rank, Record,
-    Region, Roster, Round, Spec, Stats, Stop, Uptime, name_ranks,
+    BadInput, BlockId, Card, DiskReply, DiskRequest, Fault, Gathering, Incarnation, Input, Layout, Ledger,
+    Rank, Record, Region, Roster, Round, Spec, Stats, Stop, Uptime, name_ranks,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ pub enum Event {
     Post(Bytes),
     /// The store answered.
     Disk(DiskReply),
-    /// This process cannot have so many more bytes. If the next [`work`](super::Node::work) is on a scatter, that round fails.
+    /// This process cannot have so many more bytes. If the next [`work`](super::Node::work) is on a scatter or gather, that round fails.
     OutOfMemory(usize),
     /// This rank, which has begun no epoch, lacks something that it needs. It tells the others who are joining, and stops.
     CannotJoin(String),
@@ -91,6 +91,15 @@ pub enum Call {
         /// From which writes.
         input: Box<dyn Input>,
     },
+    /// A gather.
+    Gather {
+        /// What all ranks must agree on: see [`Spec::of_gather`].
+        spec: Spec,
+        /// From which cells.
+        layout: Layout,
+        /// This rank's block, its indices and its output.
+        input: Box<dyn Gathering>,
+    },
     /// A call whose arguments were no good: it fails the round everywhere.
     Refuse(BadInput),
     /// The end of the job.
@@ -124,6 +133,8 @@ pub enum Answer {
         /// What this rank did for it. Empty, except in the answer to `Begin`.
         stats: Box<Stats>,
     },
+    /// The round was a gather, and committed. In the answer to `Begin` the output is whole, and only there are statistics.
+    Gathered(Round, Box<Stats>),
     /// The round failed everywhere.
     Failed(Round, Fault),
     /// The call never became a round, because it was begun behind this failed one.

@@ -245,6 +245,7 @@ impl Node {
     }
 
     fn start(&mut self, epoch: EpochId, roster: Arc<Roster>, ledger: Arc<Ledger>, strays: Vec<(Rank, Rank)>) {
+        self.end_round();
         let next = ledger.decided().next();
         if self.calls.is_none() {
             self.calls = Some(Calls::new(self.settings.rank, next));
@@ -273,6 +274,7 @@ impl Node {
         let Some(current) = self.current.take() else { return };
         let open = self.calls.as_mut().and_then(|calls| calls.open.front_mut());
         if let Some(open) = open.filter(|open| open.round == current.round) {
+            open.voted_in = current.has_voted().then_some(current.epoch);
             open.stats = current.end(&self.mail, open.began, &mut self.workspace);
         }
     }

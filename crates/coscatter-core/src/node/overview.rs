@@ -34,17 +34,19 @@ pub struct Overview {
     pub held_by: Option<Neighbour>,
 }
 
-/// How one round ended, or several that failed alike.
+/// How one round ended, or several that were gathers or failed alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ended {
     /// The first of the rounds.
     pub first: Round,
     /// The last of the rounds.
     pub last: Round,
-    /// The caller's tag, if it committed.
+    /// The caller's tag, if it was a scatter and committed.
     pub tag: Option<u64>,
-    /// Why it failed, if it did. With neither a tag nor a fault, it closed the job.
+    /// Why it failed, if it did. With neither a tag nor a fault, it was a gather or closed the job.
     pub fault: Option<Fault>,
+    /// They were gathers, and committed.
+    pub gathered: bool,
 }
 
 /// A rank that can be asked in its turn.
@@ -82,15 +84,19 @@ impl Node {
     fn last_outcomes(&self) -> Vec<Ended> {
         let (decided, mut all) = (self.ledger.decided().0, Vec::<Ended>::new());
         for round in (decided.saturating_sub(ROUNDS_SEARCHED)..=decided).rev().map(Round) {
-            let (tag, fault) = match self.ledger.outcome(round) {
+            let outcome = self.ledger.outcome(round);
+            let gathered = matches!(outcome, Some(Outcome::Gathered(_)));
+            let (tag, fault) = match outcome {
                 Some(Outcome::Committed(record)) => (Some(record.spec.tag), None),
                 Some(Outcome::Failed(fault)) => (None, Some(fault)),
-                Some(Outcome::Closed) => (None, None),
+                Some(Outcome::Closed | Outcome::Gathered(_)) => (None, None),
                 None => break,
             };
             match all.last_mut() {
-                Some(newer) if fault.is_some() && newer.fault == fault => newer.first = round,
-                _ => all.push(Ended { first: round, last: round, tag, fault }),
+                Some(newer) if (fault.is_some() && newer.fault == fault) || (gathered && newer.gathered) => {
+                    newer.first = round
+                }
+                _ => all.push(Ended { first: round, last: round, tag, fault, gathered }),
             }
         }
         all.truncate(OUTCOMES_TOLD);

@@ -327,6 +327,7 @@ impl Judge {
         ensure!(is_failure || !is_disowned, "promise 4: it has the call of a process that heard it fail");
         let record = match outcome {
             Outcome::Committed(record) => record,
+            Outcome::Gathered(_) => bail!("promise 5: nobody called a gather"),
             Outcome::Closed => {
                 self.is_closed = true;
                 return all(&|call| matches!(call, Submission::Close));

@@ -52,9 +52,11 @@ impl Desk {
             Answer::InDoubt(round, waiting_for) => Error::InDoubt { round, waiting_for },
             Answer::Expired(round) => Error::Expired { round },
             Answer::Closed => End::Closed.error(),
-            Answer::Committed { .. } | Answer::Values(_) | Answer::Lost(_) | Answer::Unavailable(_) => {
-                Error::Internal("an answer does not fit its request".into())
-            }
+            Answer::Committed { .. }
+            | Answer::Gathered(..)
+            | Answer::Values(_)
+            | Answer::Lost(_)
+            | Answer::Unavailable(_) => Error::Internal("an answer does not fit its request".into()),
         }
     }
 

@@ -46,6 +46,9 @@ impl Observer {
                 log(self.rank, record, stats);
                 self.record(|| Line::Committed(Box::new(committed(record, block, stats))));
             }
+            Notice::Answer(_, Answer::Gathered(round, stats)) if **stats != Stats::default() => {
+                tell(self.rank, format_args!("round {round} gathered"));
+            }
             Notice::Answer(_, Answer::Failed(round, fault)) if *round != self.last_failed => {
                 self.last_failed = *round;
                 tell(self.rank, format_args!("round {round} failed: {fault}"));

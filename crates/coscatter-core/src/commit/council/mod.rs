@@ -59,10 +59,10 @@ pub(super) enum Output {
     Left,
 }
 
-/// One rank's yes: what the round computes, and the rank's term of the conservation check.
+/// One rank's yes: what the round stores, which for a gather is nothing, and the rank's term of the conservation check.
 #[derive(Clone, Copy)]
 pub(super) struct Yes {
-    pub spec: Spec,
+    pub stores: Option<Spec>,
     pub balance: u64,
 }
 
@@ -70,7 +70,7 @@ pub(super) struct Yes {
 #[derive(Default)]
 struct Tally {
     called_at: Option<Time>,
-    own: Option<Spec>,
+    own: Option<Yes>,
     /// The last outcome was first heard as unsaved, and the labels of this round's blocks may say so.
     follows_unsaved: bool,
     /// This rank's yes, while it waits to hear that all is saved.
@@ -182,10 +182,10 @@ impl Council {
         self.tally.withheld.take_if(|_| may_vote_yes(&self.ledger))
     }
 
-    pub fn vote_yes(&mut self, Yes { spec, balance }: Yes) {
+    pub fn vote_yes(&mut self, yes: Yes) {
         debug_assert!(may_vote_yes(&self.ledger));
-        self.tally.own = Some(spec);
-        self.tally.balance = self.tally.balance.wrapping_add(balance);
+        self.tally.own = Some(yes);
+        self.tally.balance = self.tally.balance.wrapping_add(yes.balance);
     }
 
     pub fn vote_no(&mut self, fault: Fault) {
@@ -257,7 +257,7 @@ impl Council {
     fn learn(&mut self, mail: &mut Mail, ledger: Arc<Ledger>) {
         if ledger.decided() > self.ledger.decided() {
             // Every rank has voted for a commit, and so was there after we made the call.
-            let is_commit = ledger.kept().last() != self.ledger.kept().last();
+            let is_commit = ledger.last_commit() != self.ledger.last_commit();
             if let Some(called_at) = self.tally.called_at.filter(|_| is_commit) {
                 mail.channels.reprieve(mail.now, called_at);
             }
@@ -421,12 +421,11 @@ impl Council {
                 self.tally.no_sent = true;
                 (Message::No(round, fault.clone()), Outcome::Failed(fault.clone()))
             }
-            (None, Some(spec)) if !self.tally.yes_sent => {
+            (None, Some(Yes { stores, .. })) if !self.tally.yes_sent => {
                 self.tally.yes_sent = true;
-                (
-                    Message::Yes(round, self.tally.balance),
-                    Outcome::Committed(Record { round, epoch: self.epoch(), spec }),
-                )
+                let epoch = self.epoch();
+                let scattered = |spec| Outcome::Committed(Record { round, epoch, spec });
+                (Message::Yes(round, self.tally.balance), stores.map_or(Outcome::Gathered(epoch), scattered))
             }
             _ => return,
         };

@@ -3,7 +3,7 @@
 use super::{Current, Letter, Parts, Stage};
 use crate::channel::Topic;
 use crate::exchange::{ToStore, has_entries};
-use crate::model::{BlockId, Bug, Durability, Fault, Rank};
+use crate::model::{BlockId, Bug, Durability, Fault, Rank, Spec};
 use crate::results::Label;
 use std::collections::BTreeSet;
 
@@ -94,14 +94,24 @@ impl Current {
         }
     }
 
+    /// A gather `stores` nothing. From here on the caller may take its arrays back without failing the round.
+    pub(super) fn vote_yes(&mut self, parts: &mut Parts, stores: Option<Spec>, balance: u64) {
+        parts.commit.vote_yes(stores, balance);
+        self.meter.voted = Some(parts.mail.now);
+    }
+
+    /// Whether this rank has voted yes.
+    pub fn has_voted(&self) -> bool {
+        self.meter.voted.is_some()
+    }
+
     fn vote(&mut self, parts: &mut Parts) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Waiting) {
             Stage::Exchanging(mut exchange) => {
                 let (mut block, balance) = exchange.take_result().expect("a rank votes once");
                 block.first_index = self.first_index;
                 parts.shelf.hold(self.block_id(self.settings.rank), block);
-                parts.commit.vote_yes(exchange.call().0, balance);
-                self.meter.voted = Some(parts.mail.now);
+                self.vote_yes(parts, Some(exchange.call().0), balance);
                 Stage::Voted(exchange)
             }
             other => other,

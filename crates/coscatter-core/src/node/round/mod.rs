@@ -9,7 +9,9 @@ use super::io::Call;
 use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
 use crate::exchange::{Conditions, Deposit, Exchange, Findings, Intent, Report, Trouble, Workspace};
-use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
+use crate::model::{
+    BadInput, BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time,
+};
 use crate::plan::Balancer;
 use crate::results::Shelf;
 use bytes::Bytes;
@@ -114,8 +116,7 @@ impl Current {
     pub fn successor(&mut self, mail: &Mail, ledger: &Ledger) -> Current {
         let mut next =
             Current::new(&self.settings, mail, self.roster.clone(), self.epoch, ledger.decided().next());
-        if ledger.decided() == self.round && ledger.kept().last().is_some_and(|last| last.round == self.round)
-        {
+        if ledger.decided() == self.round && ledger.last_commit() == self.round {
             (next.may_start_early, next.early) = (true, std::mem::take(&mut self.for_next));
             if let (Some(exchange), Some(finish)) = (self.exchange(), self.meter.finish(mail.now)) {
                 let host = self.roster.topology().host(self.settings.rank);
@@ -152,7 +153,7 @@ impl Current {
         }
     }
 
-    /// Takes the caller's call, or the lack of one that was withdrawn. A scatter fails if memory has just been denied.
+    /// Takes the caller's call, or the lack of one that was withdrawn. One with data fails if memory has just been denied.
     pub fn start(&mut self, parts: &mut Parts, call: Option<Call>, denied_bytes: Option<usize>) {
         let rank = self.settings.rank;
         parts.commit.called(parts.mail.now);
@@ -164,8 +165,13 @@ impl Current {
             None => self.refuse(parts, Fault::GaveUp { rank }),
             Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
             Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
-            Some(Call::Scatter { .. }) if let Some(bytes) = denied_bytes => {
+            Some(Call::Scatter { .. } | Call::Gather { .. }) if let Some(bytes) = denied_bytes => {
                 self.trouble(parts, Trouble::NoMemory(bytes))
+            }
+            Some(Call::Gather { layout, mut input, .. }) => {
+                let unbuilt = BadInput::Refused { why: "this build cannot gather".into() };
+                let checked = input.check_lengths(&layout, (rank, self.settings.terms.size));
+                self.trouble(parts, checked.err().unwrap_or(unbuilt).into());
             }
             Some(Call::Scatter { spec, layout, input }) => {
                 self.count_from(parts, input.writes().first_index);

@@ -1,8 +1,13 @@
 //! What has been decided: the state of the outcome log.
 
+mod gathers;
+#[cfg(test)]
+mod tests;
+
 use super::fault::Fault;
 use super::ids::{EpochId, Round};
 use super::spec::Spec;
+use gathers::Extras;
 use serde::{Deserialize, Serialize};
 
 /// How many runs of failures keep their reasons.
@@ -28,12 +33,14 @@ pub enum Outcome {
     Closed,
     /// Nothing was committed.
     Failed(Fault),
+    /// A gather committed, in this epoch. It leaves nothing to keep.
+    Gathered(EpochId),
 }
 
 /// The outcomes of all rounds that anyone can still ask about, in bounded space.
 ///
 /// A commit needs every rank's call, so a rank can lag only behind failures. Those need no room:
-/// a round after `expired` that is not in `kept` has failed.
+/// a round that is neither in `kept` nor among the gathers has failed, unless it is too old for either to say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ledger {
     decided: Round,
@@ -42,8 +49,7 @@ pub struct Ledger {
     kept: Vec<Record>,
     /// First round, last round and reason of the latest runs of failures.
     reasons: Vec<(Round, Round, Fault)>,
-    /// The epoch that decides the rounds after these, once this one's log has ended.
-    successor: Option<EpochId>,
+    extras: Extras,
     /// How many of the last rounds were announced without word that most voters had saved them. 0 within the log.
     unsaved: u64,
 }
@@ -74,6 +80,16 @@ impl Ledger {
         &self.kept
     }
 
+    /// The last scatter or gather that committed, or round 0.
+    pub fn last_commit(&self) -> Round {
+        self.kept.last().map_or(Round(0), |record| record.round).max(self.extras.gathers.last())
+    }
+
+    /// Whether the two have the same commits, whatever failures follow.
+    pub fn has_commits_of(&self, other: &Ledger) -> bool {
+        self.kept == other.kept && self.extras.gathers == other.extras.gathers
+    }
+
     /// Whether the last round closed the job.
     pub fn is_closed(&self) -> bool {
         self.closed == self.decided && self.decided > Round(0)
@@ -95,8 +111,13 @@ impl Ledger {
         if round == self.closed {
             return Some(Outcome::Closed);
         }
-        let reason = self.reasons.iter().find(|(first, last, _)| (*first..=*last).contains(&round));
-        Some(Outcome::Failed(reason.map_or(Fault::Forgotten, |(_, _, fault)| fault.clone())))
+        if let Some(epoch) = self.extras.gathers.epoch_of(round) {
+            return Some(Outcome::Gathered(epoch));
+        }
+        match self.reasons.iter().find(|(first, last, _)| (*first..=*last).contains(&round)) {
+            Some((_, _, fault)) => Some(Outcome::Failed(fault.clone())),
+            None => (round > self.extras.gathers.forgotten).then_some(Outcome::Failed(Fault::Forgotten)),
+        }
     }
 
     /// Whether `round` is known to have failed by a rank's veto.
@@ -111,31 +132,34 @@ impl Ledger {
 
     /// The epoch to which the log has handed over.
     pub fn successor(&self) -> Option<EpochId> {
-        self.successor
+        self.extras.successor
     }
 
     /// This ledger as the last of its epoch: the next round fails, and `successor` decides the rest.
     pub fn ended(&self, successor: EpochId, fault: &Fault) -> Ledger {
-        let mut ledger = Ledger { successor: Some(successor), ..self.clone() };
+        let mut ledger = self.clone();
+        ledger.extras.successor = Some(successor);
         ledger.fail_until(self.decided.next(), fault);
         ledger
     }
 
     /// The same outcomes, for a new epoch to add to.
     pub fn resumed(&self) -> Ledger {
-        Ledger { successor: None, unsaved: 0, ..self.clone() }
+        Ledger { extras: Extras { successor: None, ..self.extras.clone() }, unsaved: 0, ..self.clone() }
     }
 
     /// Whether this ledger has all of `earlier`'s outcomes, as far as it still keeps them.
     pub fn extends(&self, earlier: &Ledger) -> bool {
-        let common = |record: &&Record| {
-            record.round > self.expired.max(earlier.expired) && record.round <= earlier.decided
-        };
+        let expired = self.expired.max(earlier.expired);
+        let common = |record: &&Record| record.round > expired && record.round <= earlier.decided;
+        let (ours, theirs) = (&self.extras.gathers, &earlier.extras.gathers);
+        let forgotten = expired.max(ours.forgotten).max(theirs.forgotten);
         self.decided >= earlier.decided
             && self.kept.iter().filter(common).eq(earlier.kept.iter().filter(common))
+            && ours.between(forgotten, earlier.decided).eq(theirs.between(forgotten, earlier.decided))
     }
 
-    /// Decides the next round, keeping the last `keep` commits.
+    /// Decides the next round, keeping the last `keep` scatters.
     pub fn push(&mut self, outcome: Outcome, keep: u32) {
         let round = self.decided.next();
         match outcome {
@@ -146,6 +170,11 @@ impl Ledger {
                     self.expired = self.kept.remove(0).round;
                 }
                 self.reasons.retain(|(_, last, _)| *last > self.expired);
+                self.extras.gathers.expire(self.expired);
+            }
+            // Only a kept scatter or a failure ends a run, so there is room as long as the failures have theirs.
+            Outcome::Gathered(epoch) => {
+                self.extras.gathers.push(round, epoch, 1 + keep as usize + REASONS_KEPT)
             }
             Outcome::Failed(fault) => self.fail_until(round, &fault),
         }

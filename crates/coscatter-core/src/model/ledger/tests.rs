@@ -1,0 +1,85 @@
+use super::*;
+use crate::model::codec::{decode, encode};
+use crate::model::{Layout, Op, Rank, Type, mix};
+
+const EPOCH: EpochId = EpochId(7);
+const GATHERED: Outcome = Outcome::Gathered(EPOCH);
+const KEEP: u32 = 3;
+
+fn scatter(round: Round) -> Outcome {
+    let spec = Spec::new(&Layout::blocks(1, 1), Op::Sum, Type::F64, 0, 0);
+    Outcome::Committed(Record { round, epoch: EPOCH, spec })
+}
+
+fn failure(rank: u32) -> Outcome {
+    Outcome::Failed(Fault::GaveUp { rank: Rank(rank) })
+}
+
+fn after(earlier: &Ledger, outcomes: impl IntoIterator<Item = Outcome>) -> Ledger {
+    let mut ledger = earlier.clone();
+    outcomes.into_iter().for_each(|outcome| ledger.push(outcome, KEEP));
+    ledger
+}
+
+#[test]
+fn any_number_of_gathers_expires_no_result_and_grows_nothing() {
+    let begun = after(&Ledger::default(), [scatter(Round(1)), GATHERED]);
+    let ledger = after(&begun, std::iter::repeat_n(GATHERED, 100_000));
+    assert_eq!(ledger.outcome(Round(1)), Some(scatter(Round(1))));
+    assert!((2..=100_002).all(|round| ledger.outcome(Round(round)) == Some(GATHERED)));
+    // Two of its round numbers are two bytes longer.
+    assert_eq!(encode(&ledger).len(), encode(&begun).len() + 4);
+}
+
+#[test]
+fn a_rank_that_sleeps_through_many_failures_still_hears_that_its_gather_committed() {
+    let ledger = after(&Ledger::default(), [GATHERED].into_iter().chain((0..1000).map(failure)));
+    assert_eq!(ledger.outcome(Round(1)), Some(GATHERED));
+    assert_eq!(ledger.outcome(Round(2)), Some(Outcome::Failed(Fault::Forgotten)));
+}
+
+#[test]
+fn in_any_history_an_old_outcome_is_true_or_expired_and_the_ledger_stays_small() {
+    for (seed, scatter_one_in) in (0..12_u64).zip([2, 20, 10_000].into_iter().cycle()) {
+        let (mut ledger, mut truth) = (Ledger::default(), Vec::<Outcome>::new());
+        for round in (1..400).map(Round) {
+            let bits = mix(seed << 32 | round.0);
+            let outcome = match (bits >> 2) % scatter_one_in {
+                0 => scatter(round),
+                _ if bits & 1 == 0 => GATHERED,
+                _ => failure(bits as u32 & 2),
+            };
+            let next = after(&ledger, [outcome.clone()]);
+            assert!(next.extends(&ledger) && !ledger.extends(&next));
+            truth.push(outcome);
+            ledger = decode(&encode(&next)).unwrap();
+            assert!(ledger == next && encode(&ledger).len() < 500);
+            for (round, truth) in (1..).map(Round).zip(&truth) {
+                match ledger.outcome(round) {
+                    None => assert!(round < ledger.last_commit()),
+                    Some(Outcome::Failed(Fault::Forgotten)) => assert!(matches!(truth, Outcome::Failed(_))),
+                    Some(outcome) => assert_eq!(outcome, *truth),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_with_a_failure_in_place_of_a_gather_does_not_extend_what_was_heard_nor_the_other_way_round() {
+    let common = after(&Ledger::default(), [GATHERED]);
+    let [gathered, failed] = [GATHERED, failure(0)].map(|outcome| after(&common, [outcome]));
+    assert!(!after(&failed, [GATHERED]).extends(&gathered));
+    assert!(!after(&gathered, [GATHERED]).extends(&failed));
+    assert!(!gathered.has_commits_of(&failed) && failed.has_commits_of(&common));
+}
+
+#[test]
+fn a_ledger_without_gathers_has_the_bytes_that_older_stores_hold() {
+    for successor in [None, Some(EPOCH)] {
+        let (kept, reasons) = (Vec::<Record>::new(), vec![(Round(1), Round(1), Fault::Forgotten)]);
+        let old = encode(&(Round(1), Round(0), Round(0), kept, reasons, successor, 1_u64));
+        let ledger: Ledger = decode(&old).unwrap();
+        assert_eq!((ledger.successor(), encode(&ledger)), (successor, old));
+    }
+}
