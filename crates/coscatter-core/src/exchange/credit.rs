@@ -13,6 +13,12 @@ pub(super) const WAITING_RECORD_BYTES: usize = 144;
 /// Credit that can hold a message of this length is shared equally between that and what is withheld. Less favours the message.
 const LONG_MESSAGE_BYTES: usize = 32 << 10;
 
+/// What a rank may have outstanding on a fast link, at all its mergers together. It covers two milliseconds of all that a
+/// core can send. More would only wait at the mergers, and leave their caches meanwhile.
+const FAST_BYTES: usize = 2 << 20;
+/// A merger keeps no more to itself, and no message costs more. So a small share of that still has room for both.
+const MOST_STEP_BYTES: usize = 128 << 10;
+
 pub(super) struct Credit {
     limit: usize,
     /// A merger keeps less than this to itself.
@@ -27,23 +33,26 @@ pub(super) struct Credit {
 impl Credit {
     pub fn new(settings: &Settings, hosts: usize) -> Credit {
         let bytes = settings.terms.credit_bytes(hosts);
-        let most_cost = (bytes / 2).max(LONG_MESSAGE_BYTES.min(bytes / 8 * 5));
+        let most_cost = (bytes / 2).max(LONG_MESSAGE_BYTES.min(bytes / 8 * 5)).min(MOST_STEP_BYTES);
         let limit = if settings.has(Bug::NoCredit) { usize::MAX / 2 } else { bytes };
         Credit {
             limit,
-            withheld: bytes - most_cost,
+            withheld: (bytes - most_cost).min(MOST_STEP_BYTES),
             most_cost,
             owed: BTreeMap::new(),
             earned: BTreeMap::new(),
         }
     }
 
-    pub fn covers(&self, merger: Rank, cost: usize) -> bool {
-        self.owed.get(&merger).unwrap_or(&0) + cost <= self.limit
+    pub fn covers(&self, merger: Rank, cost: usize, link_is_fast: bool) -> bool {
+        let share = (FAST_BYTES / self.owed.len().max(1)).max(self.withheld + self.most_cost);
+        let is_shared = link_is_fast && self.limit < usize::MAX / 2;
+        self.owed.get(&merger).unwrap_or(&0) + cost
+            <= if is_shared { share.min(self.limit) } else { self.limit }
     }
 
     pub fn spend(&mut self, merger: Rank, cost: usize) {
-        debug_assert!(self.covers(merger, cost), "a merger is sent no more than its credit");
+        debug_assert!(self.covers(merger, cost, false), "a merger is sent no more than its credit");
         *self.owed.entry(merger).or_default() += cost;
     }
 

@@ -165,7 +165,7 @@ impl Outbox {
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
         let Some(&(_, cost)) = stream.messages.front() else { return };
-        stream.is_ready = kind != Kind::Data || self.credit.covers(to, cost);
+        stream.is_ready = kind != Kind::Data || self.credit.covers(to, cost, self.link.is_fast);
         let queue = if self.near.contains(&to) { 0 } else { 1 + usize::from(kind != Kind::Results) };
         self.ready[queue].extend(stream.is_ready.then_some(key));
         self.stats.credit_stalls += u64::from(!stream.is_ready);
@@ -233,10 +233,9 @@ impl Outbox {
             let stream = self.streams.get_mut(&key).expect("only streams are listed");
             stream.is_ready = false;
             // It may have outgrown its credit while it was listed.
-            match stream
-                .messages
-                .pop_front_if(|(_, cost)| kind != Kind::Data || self.credit.covers(to, *cost))
-            {
+            match stream.messages.pop_front_if(|(_, cost)| {
+                kind != Kind::Data || self.credit.covers(to, *cost, self.link.is_fast)
+            }) {
                 Some(first) => break (key, first),
                 None => self.stats.credit_stalls += 1,
             }
