@@ -3,6 +3,7 @@
 //! Invariant: a slot's sum is exactly its pair, plus its limbs, plus its terms in the list.
 //! A tile passes through up to three stages as writes come, and returns to the first when it is emptied.
 
+mod combiner;
 mod kernel;
 mod limbs;
 mod output;
@@ -10,6 +11,8 @@ mod pair;
 mod wide;
 #[cfg(target_arch = "x86_64")]
 mod x86;
+
+pub use combiner::Combiner;
 
 use super::element::Element;
 use super::run::{Entry, Run};

@@ -2,7 +2,7 @@
 //!
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
-use crate::combine::Element;
+use crate::combine::{Combiner, Element, FILTER_SLACK, filter};
 use crate::model::cpu::{self, Simd, convert};
 use crate::model::{BadInput, Values, Writes};
 use crate::plan::{Exponents, Sampler, Tiling};
@@ -11,8 +11,7 @@ use std::ops::Range;
 pub(in crate::exchange) const MOST_COMPONENTS: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
 const BATCH: usize = 128;
-/// A vector may be stored whole at the end of a batch.
-const ROOM: usize = MOST_COMPONENTS + 8;
+const ROOM: usize = MOST_COMPONENTS + FILTER_SLACK;
 
 /// A checksum of the indices and values, as they were read. Each lane adds, rotates and xors, so the order counts.
 ///
@@ -49,7 +48,7 @@ pub(super) struct Observer {
 
 #[repr(C, align(64))]
 pub(super) struct Batch {
-    cells: [u64; BATCH],
+    cells: [u64; BATCH + FILTER_SLACK],
     positions: [u64; ROOM],
     words: [u64; ROOM],
     /// The entries that have not been taken.
@@ -58,11 +57,15 @@ pub(super) struct Batch {
 
 impl Batch {
     pub fn new() -> Box<Batch> {
-        Box::new(Batch { cells: [0; BATCH], positions: [0; ROOM], words: [0; ROOM], left: 0..0 })
+        Box::new(Batch { cells: [0; _], positions: [0; ROOM], words: [0; ROOM], left: 0..0 })
     }
 
     pub fn is_empty(&self) -> bool {
         self.left.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.left.len()
     }
 
     /// Offers the positions and words to `take`, which says how many it took.
@@ -72,13 +75,44 @@ impl Batch {
     }
 
     /// Replaces the batch with the writes from `first` on, and says how many of them it read.
+    ///
+    /// The combiner takes some, and its sums go before any further writes. None once both are at an end.
     #[inline(always)]
     pub fn read(
         &mut self,
         (writes, first): (&Writes, usize),
-        tiling: &Tiling,
+        (simd, tiling, combiner): (Simd, &Tiling, &mut Combiner),
         observer: Option<&mut Observer>,
-    ) -> Result<usize, BadInput> {
+    ) -> Result<Option<usize>, BadInput> {
+        let has_ended = first == tiling.layout().count(writes.cells);
+        if has_ended {
+            combiner.close();
+        }
+        let (read, count) = match combiner.give(simd, &mut self.cells, &mut self.words) {
+            Some(count) => (0, count),
+            None if has_ended => return Ok(None),
+            None => {
+                let read = self.load(writes, first, tiling)?;
+                (read, combiner.take(simd, &mut self.cells[..read], &mut self.words[..read]))
+            }
+        };
+        self.left = 0..count * tiling.layout().components() as usize;
+        let (cells, words) = (&self.cells[..count], &self.words[self.left.clone()]);
+        if let Some(Observer { sampler, exponents }) = observer {
+            if let Some(sampler) = sampler {
+                sampler.add_all(cells);
+            }
+            if let Some(exponents) = exponents {
+                exponents.add_all(words);
+            }
+        }
+        tiling.locate(cells, &mut self.positions[self.left.clone()]);
+        Ok(Some(read))
+    }
+
+    /// Checks and converts some writes, and says how many.
+    #[inline(always)]
+    fn load(&mut self, writes: &Writes, first: usize, tiling: &Tiling) -> Result<usize, BadInput> {
         let (layout, components) = (tiling.layout(), tiling.layout().components() as usize);
         // A power of two leaves the vector loops no remainders.
         let count = (BATCH >> components.ilog2()).max(1).min(layout.count(writes.cells) - first);
@@ -93,16 +127,6 @@ impl Batch {
             Values::U32(all) => convert(all, first, words, Element::to_word),
             Values::U64(all) => convert(all, first, words, Element::to_word),
         }
-        if let Some(Observer { sampler, exponents }) = observer {
-            if let Some(sampler) = sampler {
-                sampler.add_all(cells);
-            }
-            if let Some(exponents) = exponents {
-                exponents.add_all(words);
-            }
-        }
-        self.left = 0..words.len();
-        tiling.locate(cells, &mut self.positions[self.left.clone()]);
         Ok(count)
     }
 
@@ -116,67 +140,22 @@ impl Batch {
     #[inline(always)]
     pub fn retain(&mut self, simd: Simd, window: &Range<u64>) {
         let (positions, words) = (&mut self.positions[self.left.start..], &mut self.words[self.left.start..]);
-        let kept = match simd {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: `with_simd` names this set only where the processor has it.
-            Simd::Avx512 => unsafe { compact_with_avx512(positions, words, self.left.len(), window) },
-            _ => compact(positions, words, self.left.len(), window),
-        };
-        self.left.end = self.left.start + kept;
+        self.left.end = self.left.start + filter(simd, positions, words, self.left.len(), window);
     }
-}
-
-/// Moves those of the first `count` entries that lie in `window` to the front. Which do is a coin toss, so there is no branch.
-#[inline(always)]
-fn compact(positions: &mut [u64], words: &mut [u64], count: usize, window: &Range<u64>) -> usize {
-    let (positions, words, mut kept) = (&mut positions[..count], &mut words[..count], 0);
-    for at in 0..count {
-        let position = positions[at];
-        (positions[kept], words[kept]) = (position, words[at]);
-        kept += usize::from(position.wrapping_sub(window.start) < window.end - window.start);
-    }
-    kept
-}
-
-/// [`compact`], eight at a time. The slices must have room for a whole vector at the end.
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f,popcnt")]
-fn compact_with_avx512(positions: &mut [u64], words: &mut [u64], count: usize, window: &Range<u64>) -> usize {
-    use bytemuck::cast;
-    use std::arch::x86_64::{
-        __m512i, _mm512_cmplt_epu64_mask, _mm512_maskz_compress_epi64, _mm512_sub_epi64,
-    };
-    let (start, width, mut kept) = (cast([window.start; 8]), cast([window.end - window.start; 8]), 0);
-    for at in (0..count).step_by(8) {
-        let load =
-            |all: &[u64]| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&all[at..at + 8])) };
-        let (eight, their_words) = (load(positions), load(words));
-        let present = (0xffu32 >> (at + 8).saturating_sub(count)) as u8;
-        let keep = _mm512_cmplt_epu64_mask(_mm512_sub_epi64(eight, start), width) & present;
-        for (all, vector) in [(&mut *positions, eight), (&mut *words, their_words)] {
-            all[kept..kept + 8]
-                .copy_from_slice(&cast::<_, [u64; 8]>(_mm512_maskz_compress_epi64(keep, vector)));
-        }
-        kept += keep.count_ones() as usize;
-    }
-    kept
 }
 
 /// Shows `sampler` all the writes, in a pass of its own.
-pub(super) fn sample(
-    writes: &Writes,
-    tiling: &Tiling,
-    sampler: Sampler,
-) -> Result<Option<Sampler>, BadInput> {
+pub(super) fn sample(writes: &Writes, tiling: &Tiling, mut sampler: Sampler) -> Result<Sampler, BadInput> {
     let (mut batch, mut read) = (Batch::new(), 0);
-    let mut observer = Observer { sampler: Some(sampler), exponents: None };
     cpu::at_full_speed(
         #[inline(always)]
         move || {
             while read < tiling.layout().count(writes.cells) {
-                read += batch.read((writes, read), tiling, Some(&mut observer))?;
+                let count = batch.load(writes, read, tiling)?;
+                sampler.add_all(&batch.cells[..count]);
+                read += count;
             }
-            Ok(observer.sampler)
+            Ok(sampler)
         },
     )
 }

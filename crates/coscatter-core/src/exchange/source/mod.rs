@@ -27,6 +27,7 @@ use super::message::{Span, Stage};
 use super::outbox::Outbox;
 use super::tally::{Step, Tally};
 use super::trouble::Trouble;
+use crate::combine::Combiner;
 use crate::model::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Region, Round, Stats};
 use crate::plan::{Bucket, Exponents, Sample, Sampler};
 use buckets::Cutter;
@@ -54,7 +55,7 @@ pub(crate) struct Findings {
 /// What a source leaves for that of the next round.
 #[derive(Default)]
 pub(super) struct Kept {
-    buffers: Vec<Buffer>,
+    buffers: (Vec<Buffer>, Combiner),
     claims: Claims,
     cutter: Cutter,
     neighbourhood: Neighbourhood,
@@ -185,8 +186,7 @@ impl Source {
                 (input.writes(), std::mem::take(&mut self.observer));
             if taken.is_none() && !self.is_early {
                 let empty = sampler(context, self.round, input);
-                taken =
-                    empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?.flatten();
+                taken = empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?;
             }
             let mut sample = taken.map(Sampler::finish);
             sample.iter_mut().for_each(|sample| sample.binades = input::binades(writes.values));
@@ -339,7 +339,7 @@ impl Source {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pool.bytes()
+        self.pool.bytes() + self.passes.combiner.bytes()
     }
 
     pub fn end(self, kept: &mut Kept) {

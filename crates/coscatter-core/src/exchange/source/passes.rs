@@ -11,10 +11,11 @@ use super::input::{Batch, Checksum, Observer};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::Refiner;
+use crate::combine::Combiner;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
 use crate::model::cpu::{Simd, with_simd};
-use crate::model::{BadInput, Stats, Writes};
+use crate::model::{BadInput, Op, Stats, Writes};
 use std::ops::Range;
 
 /// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
@@ -47,6 +48,8 @@ struct Pass {
     /// The writes that have been read, and the entries that have been put since pages were last given up.
     read: usize,
     held: usize,
+    /// The entries, in any window, that the combiner has made of those writes.
+    seen: usize,
     /// Whether its last quantum ran out of pages.
     is_stalled: bool,
     /// Whether it is giving up its pages, and whether those are its last.
@@ -57,6 +60,7 @@ struct Pass {
 }
 
 pub(super) struct Passes {
+    pub combiner: Combiner,
     radix: Radix,
     refiner: Refiner,
     /// The most spans in a lot of coarse partitions.
@@ -65,7 +69,7 @@ pub(super) struct Passes {
     /// The most entries that a pass should expect, and the most sweeps that it can take.
     capacity: usize,
     widest: u32,
-    /// The entries that no pass has given up yet, of so many.
+    /// The entries that no pass has given up yet, of so many. The first pass shows how many the combiner leaves.
     left: usize,
     values: usize,
     pass: Option<Pass>,
@@ -81,7 +85,7 @@ impl Passes {
         context: &Context,
         values: usize,
         pool_entries: usize,
-        buffers: &mut Vec<Buffer>,
+        (buffers, combiner): &mut (Vec<Buffer>, Combiner),
     ) -> (Passes, usize) {
         let (tiling, table_bytes) = (&context.routes.tiling, context.settings.terms.partition_bytes());
         let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
@@ -101,12 +105,24 @@ impl Passes {
             (capacity, page_entries) = (capacity / 2, page_entries.min(most_spans / 2));
         }
         let sweep_partitions = sweep_partitions.min(tiling.tiles_a_sweep());
+        let buffer_bytes = buffers.len().max(widest as usize * sweep_partitions as usize) * PARTITION_BYTES;
         let radix = Radix::new(std::mem::take(buffers), tiling, sweep_partitions, values > CACHED_VALUES);
+        // The combiner has what the buffers leave of their share, if the refiner needs none. Cached pages cost less than it does.
+        let (spec, layout) = (&context.spec, tiling.layout());
+        let is_float_sum = spec.op == Op::Sum && spec.ty.is_float() && layout.components() == 1;
+        let home =
+            if is_float_sum && values > CACHED_VALUES { layout.block(context.me().index()) } else { 0..0 };
+        combiner.prepare(
+            tiling.slots(),
+            if radix.is_coarse() { 0 } else { table_bytes.saturating_sub(buffer_bytes) },
+            home,
+        );
         let share = (values as u64 / (u64::from(sweeps) * sweep_partitions))
             .min(pool_entries as u64 / (u64::from(widest) * sweep_partitions) * 2);
         let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
         let (batch, pass, left) = (Batch::new(), None, values);
         let passes = Passes {
+            combiner: std::mem::take(combiner),
             radix,
             refiner: Refiner::default(),
             most_spans,
@@ -135,6 +151,7 @@ impl Passes {
         };
         let window = start..start + width.min(self.widest);
         self.radix.begin(&window, |tile| context.reader(tile));
+        self.combiner.restart();
         self.count += 1;
         let is_only = self.count == 1 && window.end == context.sweeps() && self.values <= self.capacity;
         Pass {
@@ -142,6 +159,7 @@ impl Passes {
             streams: is_long && self.count > 1,
             read: 0,
             held: 0,
+            seen: 0,
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
@@ -168,18 +186,21 @@ impl Passes {
         }
         let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, overlaps));
         let before = (pass.read, pass.held);
-        let has_room = with_simd(
+        let has_read_all = with_simd(
             #[inline(always)]
             |simd| self.read((context, simd), (writes, observer), pool, &mut pass),
         );
         radix::finish_writing();
-        (stats.writes, stats.passes) = (self.values as u64, self.count);
+        (stats.writes, stats.passes) = (writes.values.shape().1 as u64, self.count);
         if self.radix.is_coarse() {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
-        let has_read_all = has_room? && pass.read == context.routes.tiling.layout().count(writes.cells);
+        let has_read_all = has_read_all?;
         if has_read_all && pass.checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
             return Err(BadInput::Changed);
+        }
+        if has_read_all {
+            (self.left, self.values) = (self.left.min(pass.seen), pass.seen);
         }
         pass.has_ended = has_read_all && self.radix.close(pool);
         // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
@@ -201,7 +222,7 @@ impl Passes {
         Ok((worked || is_emptying, is_emptying.then(|| self.give_up(context, pool)).flatten()))
     }
 
-    /// False if it stopped for want of room.
+    /// True once all of the input is in the partitions.
     #[inline(always)]
     fn read(
         &mut self,
@@ -213,12 +234,7 @@ impl Passes {
         let tiling = &context.routes.tiling;
         let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
         let components = tiling.layout().components() as usize;
-        let end = context
-            .routes
-            .tiling
-            .layout()
-            .count(writes.cells)
-            .min(pass.read + (2 * QUANTUM).div_ceil(components));
+        let end = pass.read + (2 * QUANTUM).div_ceil(components);
         loop {
             self.batch.offer(
                 #[inline(always)]
@@ -229,9 +245,15 @@ impl Passes {
                 },
             );
             if !self.batch.is_empty() || pass.read >= end {
-                return Ok(self.batch.is_empty());
+                return Ok(false);
             }
-            pass.read += self.batch.read((writes, pass.read), tiling, observer.as_deref_mut())?;
+            let read = self.batch.read(
+                (writes, pass.read),
+                (simd, tiling, &mut self.combiner),
+                observer.as_deref_mut(),
+            );
+            let Some(read) = read? else { return Ok(true) };
+            (pass.read, pass.seen) = (pass.read + read, pass.seen + self.batch.len());
             if let Some(checksum) = &mut pass.checksum {
                 self.batch.add_to(checksum);
             }
@@ -258,7 +280,8 @@ impl Passes {
         pass.window.end = match fit.count() as u32 {
             // Nothing vouches for what it has read, so it keeps none of that, and begins again for the checksum's sake.
             _ if pass.checksum.is_none() => {
-                (pass.read, pass.checksum) = (0, Some(Checksum::default()));
+                (pass.read, pass.seen, pass.checksum) = (0, 0, Some(Checksum::default()));
+                self.combiner.restart();
                 start
             }
             0 if self.count > 1 => {
@@ -295,8 +318,8 @@ impl Passes {
         Some(Staged { spans, until: self.until })
     }
 
-    /// The write-combining buffers, for the next round.
-    pub fn into_buffers(self) -> Vec<Buffer> {
-        self.radix.buffers
+    /// The write-combining buffers and the combiner, for the next round.
+    pub fn into_buffers(self) -> (Vec<Buffer>, Combiner) {
+        (self.radix.buffers, self.combiner)
     }
 }

@@ -53,7 +53,10 @@ fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_ke
         radix.begin(&SWEEPS, |_| 0);
         while read < cells.len() || !batch.is_empty() {
             if batch.is_empty() {
-                read += batch.read((&writes, read), &tiling, None).unwrap();
+                read += batch
+                    .read((&writes, read), (simd, &tiling, &mut Default::default()), None)
+                    .unwrap()
+                    .unwrap();
                 batch.retain(simd, &window);
             } else {
                 radix::finish_writing();

@@ -3,6 +3,7 @@
 mod harness;
 mod hostile;
 mod lagging;
+mod local;
 mod passes;
 mod views;
 
