@@ -5,8 +5,8 @@
 //! gets all its work back. Slowness alone is no cause: slow cores behind a slower link delay nobody, and what they shed
 //! would load other links.
 //!
-//! Invariants: a weight falls only for a delay that two rounds in a row have shown, and what all hosts shed together is at
-//! most one host's share and the tolerated part of the others'.
+//! Invariants: a weight falls only for a delay that the first round or two in a row have shown, and what all hosts shed
+//! together is at most one host's share and the tolerated part of the others'.
 
 use crate::model::{Finish, Host};
 use serde::{Deserialize, Serialize};
@@ -106,27 +106,21 @@ impl Balancer {
 
     fn learn(&mut self, delays: BTreeMap<Host, f64>) {
         let before = std::mem::replace(&mut self.delays, delays);
-        let twice = self.delays.iter().filter_map(|(&host, &delay)| Some((host, delay, *before.get(&host)?)));
-        // Three standard deviations, as the changes between the two rounds show them.
-        let changes = twice.clone().map(|(_, delay, before)| (delay - before).powi(2));
-        let noise = 3.0 * (changes.sum::<f64>() / (2 * self.delays.len()) as f64).sqrt();
+        // A job's first round has no other to be held against, and counts alone.
+        let twice =
+            self.delays.iter().map(|(&host, &delay)| (host, delay, *before.get(&host).unwrap_or(&delay)));
+        let noise = quartile(twice.clone().map(|(_, delay, before)| (delay - before).abs()), 2);
         let luck = noise.max(FLIGHT_ENTRIES * self.delays.len() as f64 / self.last_entries);
         let early = quartile(self.delays.values().copied(), 1);
-        // Nobody need end before the host that will be last even when it has shed all that it can.
-        let sheddable = |host| self.weights.of(host) - f64::from(LEAST_PERCENT) / 100.0;
-        let set_point =
-            (twice.clone().map(|(host, delay, before)| delay.min(before) - sheddable(host) / GAIN))
-                .fold(TOLERATED_DELAY, f64::max);
         let next = |(host, delay, before): (Host, f64, f64)| {
-            let is_slow = match self.weights.of(host) < 1.0 {
-                true => delay > early,
-                false => delay.min(before) > TOLERATED_DELAY + luck,
-            };
+            let weight = self.weights.of(host);
+            let unspared_delay = if weight < 1.0 { delay + (1.0 - weight) / GAIN } else { delay.min(before) };
+            let is_slow = delay > early && unspared_delay > TOLERATED_DELAY + luck;
             // An error counts as far as the round before had it too: a hot spot moves on, and a slow host stays.
             // Only the way back to 1 needs no second witness.
-            let (error, before) = (delay - set_point, before - set_point);
+            let (error, before) = (delay - TOLERATED_DELAY, before - TOLERATED_DELAY);
             let lasting = error.min(before.max(0.0)).max(before.min(-TOLERATED_DELAY));
-            let percent = (100.0 * (self.weights.of(host) - GAIN * lasting)).round() as u8;
+            let percent = (100.0 * (weight - GAIN * lasting)).round() as u8;
             (is_slow && percent < 100).then_some((percent.max(LEAST_PERCENT), host))
         };
         let mut spared: Vec<(u8, Host)> = twice.filter_map(next).collect();

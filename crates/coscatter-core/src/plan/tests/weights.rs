@@ -42,16 +42,14 @@ fn after(balancer: &mut Balancer, seconds: f64) -> f64 {
     weights.of(SLOW)
 }
 
-/// The weights after two rounds in which each host finished so.
-fn after_two(finish: impl Fn(Host) -> Finish) -> Weights {
-    let mut balancer = started();
-    assert_eq!(weigh(&mut balancer, &finish, ENTRIES), Weights::default(), "one round proves nothing");
-    weigh(&mut balancer, finish, ENTRIES)
+/// The weights after a job's first round, in which each host finished so.
+fn after_first(finish: impl Fn(Host) -> Finish) -> Weights {
+    weigh(&mut started(), finish, ENTRIES)
 }
 
 #[test]
 fn a_host_is_spared_by_as_much_as_it_is_late() {
-    let weight = |seconds| after_two(|host| finish(if host == SLOW { seconds } else { 1.0 }, 1.0)).of(SLOW);
+    let weight = |seconds| after_first(|host| finish(if host == SLOW { seconds } else { 1.0 }, 1.0)).of(SLOW);
     assert_eq!([1.04, 1.1, 1.2, 2.0].map(weight), [1.0, 0.9, 0.7, 0.1]);
 }
 
@@ -70,28 +68,34 @@ fn a_weight_settles_where_its_host_is_just_in_time() {
 #[test]
 fn a_host_that_has_recovered_gets_its_work_back_at_once() {
     let mut balancer = started();
-    assert_eq!([2.0, 2.0, 0.9].map(|seconds| after(&mut balancer, seconds)), [1.0, 0.1, 1.0]);
+    assert_eq!([2.0, 2.0, 0.9].map(|seconds| after(&mut balancer, seconds)), [0.1, 0.1, 1.0]);
 }
 
 #[test]
 fn delays_no_greater_than_the_noise_between_rounds_move_nothing() {
     let mut balancer = started();
     for round in 0..6 {
-        let seconds =
-            |host: Host| if host == SLOW { 1.5 } else { 1.0 + 0.3 * f64::from((host.0 + round) % 2) };
+        let seconds = |host: Host| {
+            if host == SLOW && round > 0 { 1.5 } else { 1.0 + 0.3 * f64::from((host.0 + round) % 2) }
+        };
         assert_eq!(weigh(&mut balancer, |host| finish(seconds(host), 1.0), ENTRIES), Weights::default());
     }
 }
 
 #[test]
-fn a_host_is_not_spared_while_another_will_be_later_whatever_it_sheds() {
-    let seconds = |host: Host| [2.0, 1.4].get(host.index()).copied().unwrap_or(1.0);
-    assert_eq!(after_two(|host| finish(seconds(host), 1.0)), Weights([(Host(0), 10)].into()));
+fn a_delay_within_what_a_host_has_in_flight_moves_nothing() {
+    let late = |host| finish(if host == SLOW { 1.5 } else { 1.0 }, 1.0);
+    let weights = [1e5, 1e6].map(|of_host| {
+        let (mut balancer, entries) = (Balancer::default(), of_host * HOSTS as f64);
+        unmeasured(&mut balancer, entries);
+        weigh(&mut balancer, late, entries).of(SLOW)
+    });
+    assert_eq!(weights, [1.0, 0.1]);
 }
 
 #[test]
 fn the_others_take_on_at_most_one_share_and_a_twentieth_of_theirs() {
-    let weights = after_two(|host| finish(if host.0 < 4 { 2.0 } else { 1.0 }, 1.0));
+    let weights = after_first(|host| finish(if host.0 < 4 { 2.0 } else { 1.0 }, 1.0));
     assert_eq!(weights.0.values().map(|&percent| 100 - usize::from(percent)).sum::<usize>(), 100 + 5 * HOSTS);
 }
 
@@ -109,18 +113,18 @@ fn a_slow_host_stays_spared_through_one_round_in_which_it_is_on_time() {
         weigh(&mut balancer, |host| finish(if host == SLOW { seconds } else { usual(host) }, 1.0), ENTRIES)
             .of(SLOW)
     });
-    assert_eq!(weights, [1.0, 0.1, 0.2, 0.2]);
+    assert_eq!(weights, [0.1, 0.1, 0.2, 0.2]);
 }
 
 #[test]
 fn a_host_that_all_waited_for_is_spared_though_they_end_together() {
-    let weights = after_two(|host| finish(1.0, if host == SLOW { 1.0 } else { 0.8 }));
+    let weights = after_first(|host| finish(1.0, if host == SLOW { 1.0 } else { 0.8 }));
     assert_eq!(weights, Weights([(SLOW, 70)].into()));
 }
 
 #[test]
 fn of_hosts_that_all_differ_only_the_last_few_are_spared() {
-    let weights = after_two(|host| finish(1.0 + 0.03 * f64::from(host.0), 1.0));
+    let weights = after_first(|host| finish(1.0 + 0.03 * f64::from(host.0), 1.0));
     assert_eq!(weights.0.into_keys().collect::<Vec<_>>(), [14, 15].map(Host));
 }
 
@@ -128,7 +132,6 @@ fn of_hosts_that_all_differ_only_the_last_few_are_spared() {
 fn small_rounds_between_long_ones_neither_use_the_weights_nor_lose_them() {
     let mut balancer = started();
     let late = |host| finish(if host == SLOW { 1.2 } else { 1.0 }, 1.0);
-    assert_eq!(weigh(&mut balancer, late, ENTRIES), Weights::default());
     assert_eq!(weigh(&mut balancer, late, 100.0), Weights::default());
     assert_eq!(unmeasured(&mut balancer, 100.0), 1.0);
     assert_eq!(unmeasured(&mut balancer, ENTRIES), 0.7);
@@ -194,5 +197,5 @@ fn a_host_of_the_least_weight_keeps_little_more_than_a_twentieth_though_it_write
 #[test]
 fn a_job_whose_rounds_have_shrunk_for_good_is_weighed_again() {
     let (mut balancer, late) = (started(), |host| finish(if host == SLOW { 2.0 } else { 1.0 }, 1.0));
-    assert_eq!([0; 4].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 1.0, 0.1]);
+    assert_eq!([0; 4].map(|_| weigh(&mut balancer, late, ENTRIES / 10.0).of(SLOW)), [1.0, 1.0, 0.1, 0.1]);
 }
