@@ -11,7 +11,7 @@
 #define IS_NEWEST
 #endif
 
-typedef struct { coscatter_world *world; coscatter_layout *grid; } Side;
+typedef struct { coscatter_world *world; coscatter_layout *grid; void *prepared; } Side;
 static Side stored, bare;
 
 static void check(coscatter_status status) {
@@ -29,15 +29,28 @@ static void join(Side *side, const Job *job, const char *setting, const char *va
     coscatter_config_free(config);
 }
 
-static void scatter(Side *side, size_t n, const uint64_t *index, const double *value, double *block) {
+#ifdef TASK_gather
+static void step(Side *side, const Job *job, size_t n, const uint64_t *index, const double *block, double *value) {
+    coscatter_array cells = {index, n, COSCATTER_U64}, mine = {block, job->owned, COSCATTER_F64};
+    check(coscatter_gather(side->world, side->grid, mine, cells, NULL, value, n));
+}
+#else
+static void step(Side *side, const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
     coscatter_array cells = {index, n, COSCATTER_U64}, values = {value, n, COSCATTER_F64};
     coscatter_result *result;
     coscatter_block mine;
+#ifdef TASK_pattern
+    /* The first step is untimed. */
+    if (!side->prepared) check(coscatter_pattern_new(side->world, side->grid, cells, 0, (coscatter_pattern **)&side->prepared));
+    check(coscatter_pattern_scatter(side->prepared, COSCATTER_SUM, values, NULL, &result));
+#else
     check(coscatter_scatter(side->world, side->grid, COSCATTER_SUM, cells, values, NULL, &result));
+#endif
     check(coscatter_local(result, COSCATTER_F64, &mine));
     memcpy(block, mine.values, mine.count * sizeof *block);
     coscatter_result_free(result);
 }
+#endif
 
 static void leave(Side *side) {
     check(coscatter_close(side->world));
@@ -51,20 +64,41 @@ static void join_stored(Side *side, const Job *job, const char *folder) {
 }
 static void start_stored(const Job *job) { join_stored(&stored, job, BUILD); }
 static void start_bare(const Job *job) { join(&bare, job, "COSCATTER_DURABILITY", "bare"); }
-static void scatter_stored(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
-    scatter(&stored, n, index, value, block);
+static void step_stored(const Job *job, size_t n, const uint64_t *index, const double *in, double *out) {
+    step(&stored, job, n, index, in, out);
 }
-static void scatter_bare(const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
-    scatter(&bare, n, index, value, block);
+static void step_bare(const Job *job, size_t n, const uint64_t *index, const double *in, double *out) {
+    step(&bare, job, n, index, in, out);
 }
 static void stop_stored(void) { leave(&stored); }
 static void stop_bare(void) { leave(&bare); }
 
-CONTENDER(BUILD, 1, start_stored, scatter_stored, stop_stored)
-CONTENDER(BUILD "-bare", 1, start_bare, scatter_bare, stop_bare)
+CONTENDER(BUILD, 1, start_stored, step_stored, stop_stored)
+CONTENDER(BUILD "-bare", 1, start_bare, step_bare, stop_bare)
+
+/* Not a gather, but `read` of a committed round that holds the same blocks. */
+#ifdef TASK_gather
+static Side reading;
+
+static void commit_block(const Job *job, size_t n, const uint64_t *index, const double *block, double *value) {
+    uint64_t *own = malloc(job->owned * sizeof *own + 1);
+    for (uint64_t i = 0; i < job->owned; i++) own[i] = job->first + i;
+    coscatter_array cells = {own, job->owned, COSCATTER_U64}, values = {block, job->owned, COSCATTER_F64};
+    coscatter_result_free(reading.prepared);
+    check(coscatter_scatter(reading.world, reading.grid, COSCATTER_SUM, cells, values, NULL, (coscatter_result **)&reading.prepared));
+    free(own);
+}
+static void start_reading(const Job *job) { join(&reading, job, "COSCATTER_DURABILITY", "bare"); }
+static void read_cells(const Job *job, size_t n, const uint64_t *index, const double *block, double *value) {
+    check(coscatter_read(reading.prepared, index, n, COSCATTER_F64, value, n));
+}
+static void stop_reading(void) { leave(&reading); }
+
+CONTENDER(BUILD "-read", 1, start_reading, read_cells, stop_reading, commit_block)
+#endif
 
 /* The same writes, far apart in a vast array. An older build may have no way to walk the touched cells. */
-#ifdef IS_NEWEST
+#if defined IS_NEWEST && defined TASK_scatter
 enum { STRIDE = 9600, WALKED = 256 };
 static Side vast_stored, vast_bare;
 
