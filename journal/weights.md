@@ -1,7 +1,7 @@
 # A slow host merges less
 
 **Decision.** An integral controller on rank 0 sets each host's *weight*, and the planner gives its ranks a share in proportion (`plan/weights.rs`).
-Its input is the host's delay behind the upper quartile, by [the measures that name the last host](the-last-host.md). A host is first spared when two rounds in a row
+Its input is the host's delay behind the upper quartile, by [the measures that name the last host](the-last-host.md). A host is first spared when the job's first long round, or two in a row,
 show a delay [beyond luck](#telling-a-slow-host-from-an-unlucky-one). Its weight then moves by twice the delay, less 5% of the round, and is 1 again as soon as it ends in the first quarter.
 All hosts together shed at most one share and 5% of the rest. There are seven constants and no switch.
 **The aim of 1.25x for slow cores is met with one rank on a core (1.41x), and missed with four (1.14x).**
@@ -13,7 +13,8 @@ All hosts together shed at most one share and 5% of the rest. There are seven co
 | Integrate the delay; only a fall needs two rounds (fda066c) | One round in which others ended later sent the slow host back to 1, for two rounds. |
 | The same, but every change needs two rounds | In the simulator a weight that fell by chance in the first step was still down in the fifth. |
 | The same, but a rise of 0.15 needs one round (a40da6f) | Equal hosts fell to 0.05 by chance, which raised other links by a tenth and failed a test of skew. Recovery took seven steps. We had loosened the simulator's tests to let it pass. |
-| **The same, but only for a delay beyond luck, and with a bound on what is shed** (2e04289) | The simulator's tests of 17790b5 pass again, word for word: no equal host is spared, and recovery takes one step. |
+| The same, but only after two rounds, beyond three deviations, and only the very last hosts (2e04289) | On 256 machines it spared three hosts from the third step on. Steps took 2.10, 2.20 and 2.00 floors, where a40da6f's rule spared 39 and took 2.42 and 1.68. |
+| **a40da6f's, but only beyond what a host has in flight, and with a bound on what is shed** | The simulator's tests of 17790b5 pass again, word for word: no equal host is spared, and recovery takes one step. On those machines it spared 46. |
 
 ## The problem
 
@@ -31,13 +32,16 @@ In the simulator's six equal hosts, delays reach 0.66 of a round. A half link gi
 | the distance between the quartiles | in two |
 | the root mean square of the changes | in one |
 | three deviations of the changes | in two, after a small change to the merger |
-| **that, and the part of the round that a host has in flight** | in none |
+| that, and the part of the round that a host has in flight (2e04289) | in none |
+| **the median change, and that part** | in none |
 
 The wrong guess was that luck changes from round to round. The same equal host was 0.5 late twice, with the same bytes as the others. Its round was one and a half windows long, so its last entries
 left a whole round trip sooner or later, as the window happened to open. No statistic of the hosts sees that, but the round's size does. At Tidewater's size it is a thousandth.
 
-Two more rules follow from asking what sparing can gain. Nobody need end before a host that will be last whatever it sheds. And the others pay for what is shed, so that is bounded,
-which also bounds the link skew that weights can cause, whatever the clocks say.
+The others pay for what is shed, so that is bounded. This also bounds the link skew that weights can cause, whatever the clocks say.
+
+**A second wrong guess** was that nobody need end before a host that will be last whatever it sheds. On real machines a slow host is not late by a fixed amount. Its tunnel takes its cores for what
+comes in, it sends at a tenth of its link, and all others stop for it in mid-step. Which of the ten slowest tips over changes from step to step, so all ten must be spared.
 
 With a gain of 3, a host whose merging is half of its work overshot, ended first, got all back, and began again. With 2 it settles from above.
 
@@ -115,5 +119,5 @@ The slow host's weight was 0.05 from the third warm-up on, but was back at 1 in 
 ## What is left
 
 - The least weight was 0.05, at which a rank once kept twice its due. It is now 0.1.
-- A host that is slow from the start is spared from the third step, where a40da6f took the first round's word.
+- The gains above are of 2e04289. The present rule is as strict for that one slow host, but may again spare an equal one by chance, within the bound.
 - The upper quartile is the yardstick, so nothing moves if over a quarter of the hosts are equally slow, and a fast one gets no more than a usual one.
