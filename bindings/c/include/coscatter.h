@@ -60,11 +60,33 @@ typedef struct coscatter_failure {
     int32_t rank;
 } coscatter_failure;
 
-// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN or _OR.
-typedef int32_t coscatter_op;
-
 // The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
 typedef int32_t coscatter_type;
+
+// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
+typedef struct coscatter_array {
+    // The first item. It may be NULL if there are none.
+    const void *data;
+    // The number of items.
+    size_t count;
+    // Their type. Indices may have any of the integer types.
+    coscatter_type type;
+} coscatter_array;
+
+// What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
+typedef struct coscatter_options {
+    // A name of the caller's for the round, such as its step and field. The same on all ranks.
+    uint64_t tag;
+    // The index that means cell 0: 1 for indices that count from 1. The result counts in the same way.
+    uint64_t first_index;
+    // One value, of the values' type, for untouched cells. NULL: the operation's identity.
+    const void *fill;
+    // Seconds of waiting after which the call returns COSCATTER_IN_DOUBT. 0: the setting COSCATTER_DEADLINE.
+    double deadline_s;
+} coscatter_options;
+
+// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN or _OR.
+typedef int32_t coscatter_op;
 
 // A committed round.
 typedef struct coscatter_commit {
@@ -105,28 +127,6 @@ typedef struct coscatter_block {
     // The index that means cell 0, as this rank gave it to that round. coscatter_read counts from it too.
     uint64_t first_index;
 } coscatter_block;
-
-// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
-typedef struct coscatter_array {
-    // The first item. It may be NULL if there are none.
-    const void *data;
-    // The number of items.
-    size_t count;
-    // Their type. Indices may have any of the integer types.
-    coscatter_type type;
-} coscatter_array;
-
-// What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
-typedef struct coscatter_options {
-    // A name of the caller's for the round, such as its step and field. The same on all ranks.
-    uint64_t tag;
-    // The index that means cell 0: 1 for indices that count from 1. The result counts in the same way.
-    uint64_t first_index;
-    // One value, of the values' type, for untouched cells. NULL: the operation's identity.
-    const void *fill;
-    // Seconds of waiting after which the call returns COSCATTER_IN_DOUBT. 0: the setting COSCATTER_DEADLINE.
-    double deadline_s;
-} coscatter_options;
 
 // A rank's place in its world.
 typedef struct coscatter_world_info {
@@ -256,9 +256,22 @@ const char *coscatter_last_error(void);
 // This thread's last error in numbers.
 coscatter_status coscatter_last_failure(struct coscatter_failure *failure);
 
+// Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
+// `block`. `values` has room for exactly `count` items of the block's type: all components of each index in turn.
+// It must not overlap the other arrays, and after an error it may hold anything. The fill of `options` is ignored.
+// The round commits on all ranks or fails on all, and stores nothing. No other thread may use `values` meanwhile,
+// or change the other arrays.
+coscatter_status coscatter_gather(const struct coscatter_world *world,
+                                  const struct coscatter_layout *layout,
+                                  struct coscatter_array block,
+                                  struct coscatter_array cells,
+                                  void *values,
+                                  size_t count,
+                                  const struct coscatter_options *options);
+
 // Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 // coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
-// For a close that went through, `commit->round` is 0: it commits no array.
+// For a gather or a close that went through, `commit->round` is 0: it commits no array.
 coscatter_status coscatter_outcome(const struct coscatter_world *world,
                                    uint64_t round,
                                    double deadline_s,

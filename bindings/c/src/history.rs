@@ -36,7 +36,7 @@ impl From<coscatter::Commit> for Commit {
 
 /// Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 /// coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
-/// For a close that went through, `commit->round` is 0: it commits no array.
+/// For a gather or a close that went through, `commit->round` is 0: it commits no array.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_outcome(
     world: Option<&WorldHandle>,

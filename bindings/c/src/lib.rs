@@ -9,6 +9,7 @@
 mod args;
 mod codes;
 mod error;
+mod gather;
 mod history;
 mod join;
 mod layout;

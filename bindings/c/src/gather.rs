@@ -1,0 +1,84 @@
+//! Gathers. The caller's arrays are lent to the library, never copied.
+
+use crate::args::{self, Checked, given};
+use crate::codes::type_of;
+use crate::error::{Code, guard};
+use crate::layout::LayoutHandle;
+use crate::scatter::{Array, Options};
+use crate::world::WorldHandle;
+use coscatter::{Element, Index, Layout, Type, World, with_element};
+use std::ffi::c_void;
+use std::ptr::NonNull;
+
+/// Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
+/// `block`. `values` has room for exactly `count` items of the block's type: all components of each index in turn.
+/// It must not overlap the other arrays, and after an error it may hold anything. The fill of `options` is ignored.
+/// The round commits on all ranks or fails on all, and stores nothing. No other thread may use `values` meanwhile,
+/// or change the other arrays.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_gather(
+    world: Option<&WorldHandle>,
+    layout: Option<&LayoutHandle>,
+    block: Array,
+    cells: Array,
+    values: *mut c_void,
+    count: usize,
+    options: Option<&Options>,
+) -> Code {
+    guard(|| {
+        let world = &given(world, "world")?.0;
+        let checked = || {
+            let (layout, options) = (&given(layout, "layout")?.0, options.copied().unwrap_or_default());
+            let call = Call { world, layout, block, cells, values, count, options };
+            with_element!(type_of(block.r#type)?, gather_with_values(&call))
+        };
+        // Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
+        Ok(checked().unwrap_or_else(|why: String| Err(world.refuse(&why)))?)
+    })
+}
+
+/// The arguments of a running [`coscatter_gather`]. Only it makes one.
+struct Call<'a> {
+    world: &'a World,
+    layout: &'a Layout,
+    block: Array,
+    cells: Array,
+    values: *mut c_void,
+    count: usize,
+    options: Options,
+}
+
+/// A complaint about the arguments, or else what the library said.
+type Gathered = Checked<coscatter::Result<()>>;
+
+fn gather_with_values<T: Element>(call: &Call) -> Gathered {
+    match type_of(call.cells.r#type)? {
+        Type::I32 => gather_typed::<i32, T>(call),
+        Type::I64 => gather_typed::<i64, T>(call),
+        Type::U32 => gather_typed::<u32, T>(call),
+        Type::U64 => gather_typed::<u64, T>(call),
+        Type::F32 | Type::F64 => Err("`cells` must be integers".to_owned()),
+    }
+}
+
+fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
+    let block = args::items(call.block.data.cast::<T>(), call.block.count, "block")?;
+    let cells = args::items(call.cells.data.cast::<I>(), call.cells.count, "cells")?;
+    let mut values = args::items(call.values.cast::<T>(), call.count, "values")?;
+    if overlap(values, block) || overlap(values, cells) {
+        return Err("`values` overlaps `block` or `cells`".to_owned());
+    }
+    let mut options = coscatter::Options::new().tag(call.options.tag).first_index(call.options.first_index);
+    if let Some(deadline) = args::deadline(call.options.deadline_s)? {
+        options = options.deadline(deadline);
+    }
+    // SAFETY: their shapes are checked, the one that is written overlaps no other, and they outlive the call.
+    let (block, cells, values) = unsafe { (block.as_ref(), cells.as_ref(), values.as_mut()) };
+    Ok(call.world.gather_into(call.layout, block, cells, values, options).map(drop))
+}
+
+fn overlap<A, B>(one: NonNull<[A]>, other: NonNull<[B]>) -> bool {
+    let (start, other_start) = (one.addr().get(), other.addr().get());
+    let end = start.saturating_add(one.len() * size_of::<A>());
+    start.max(other_start) < end.min(other_start.saturating_add(other.len() * size_of::<B>()))
+}
