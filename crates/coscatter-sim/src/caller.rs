@@ -1,9 +1,10 @@
 //! A program on one rank. It counts rounds for itself, as promise 6 says that it can.
 
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
+use crate::gathering::{GatherLoan, Output};
 use crate::judge::{Judge, Question, Submission};
 use crate::scenario::{Habits, Scenario, Weather};
-use crate::workload::Loan;
+use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
 use coscatter_core::model::{BadInput, Ledger, Outcome, Rank, Record, Round, Spec, Time, mix};
 use coscatter_core::node::{Answer, Call, Request, Ticket};
@@ -27,6 +28,8 @@ struct Open {
     ticket: Option<Ticket>,
     answer: Option<Answer>,
     receipt: Arc<()>,
+    /// That of a gather, until the call is in doubt.
+    output: Option<Output>,
     is_close: bool,
     /// The failed round that it is behind.
     behind: Option<Round>,
@@ -136,10 +139,17 @@ impl Caller {
         let is_close = around.habits.close_at.is_some_and(|at| round.0 >= at);
         let blunders = around.habits.blunder && rng.one_in(4 * around.scenario.size() as u32);
         let blunder = blunders.then(|| rng.u32(..4));
+        // One blunder is a scatter that differs from the others' gather in nothing else.
+        let is_gather = !is_close && around.judge.shape(round).is_gather;
+        let scatters_instead = is_gather && blunder == Some(3) && rng.bool();
+        let (blunder, mut output) = (blunder.filter(|_| !scatters_instead), None);
         let (call, submission) = if is_close {
             (Call::Close, Submission::Close)
         } else if blunder == Some(0) {
             (Call::Refuse(BadInput::Refused { why: "a null pointer".into() }), Submission::BadInput)
+        } else if is_gather && !scatters_instead {
+            let lent = (receipt.clone(), output.insert(Output::default()).clone());
+            self.gather(&around.judge.shape(round), rng, blunder, lent)
         } else {
             let shape = around.judge.shape(round);
             let (mut batch, mut spec) = (shape.draw(self.rank, rng), shape.spec);
@@ -165,10 +175,35 @@ impl Caller {
             ticket: Some(ticket),
             answer: None,
             receipt,
+            output,
             is_close,
             behind: None,
         });
         self.next = round.next();
+    }
+
+    fn gather(
+        &self,
+        shape: &Shape,
+        rng: &mut Rng,
+        blunder: Option<u32>,
+        (receipt, output): (Arc<()>, Output),
+    ) -> (Call, Submission) {
+        let (mut batch, mut spec, mut spare_room) = (shape.draw(self.rank, rng), shape.spec, 0);
+        batch.bits = shape.draw_block(self.rank, rng);
+        match blunder {
+            Some(1) if rng.bool() => batch.bits.push(0),
+            Some(1) => spare_room = 1,
+            Some(2) => batch.cells.insert(rng.usize(..=batch.cells.len()), spec.cells),
+            Some(_) => spec.tag = rng.u64(..),
+            None => {}
+        }
+        let values = batch.cells.len() * spec.components as usize + spare_room;
+        let (loan, batch) = Loan::new(rng, batch, spec.ty, receipt);
+        let is_bad = matches!(blunder, Some(1 | 2));
+        let input = Box::new(GatherLoan::new(loan, spec.ty, values, output));
+        let submission = if is_bad { Submission::BadInput } else { Submission::Gather(spec, batch) };
+        (Call::Gather { spec, layout: shape.layout.clone(), input }, submission)
     }
 
     /// Takes the answer of an open call if it has come, or gives up at the deadline.
@@ -199,7 +234,7 @@ impl Caller {
         self.compute(around.agenda, Duration::ZERO);
         match answer {
             Answer::InDoubt(its, _) => {
-                self.open[at].ticket = None;
+                (self.open[at].ticket, self.open[at].output) = (None, None);
                 self.is_abandoned |= !gave_up;
                 ensure!(its == round, "promise 6: rank {rank}'s call for round {round} became round {its}");
                 ensure!(
@@ -217,6 +252,20 @@ impl Caller {
                 );
                 return around.judge.block(rank, &record, block.as_deref());
             }
+            Answer::Gathered(its, _) => {
+                let output = self.open.remove(at).and_then(|open| open.output);
+                self.think(around, round);
+                let fits =
+                    its == round && matches!(self.ledger.outcome(its), Some(Outcome::Gathered(_)) | None);
+                ensure!(fits, "promise 6: rank {rank}'s call for round {round} gathered as round {its}");
+                if let Some(output) = output {
+                    around.judge.gathered(
+                        (self.pid, rank),
+                        round,
+                        output.get().expect("the loan is back"),
+                    )?;
+                }
+            }
             Answer::Failed(its, ref fault) | Answer::Cancelled(its, ref fault) => {
                 self.open.remove(at);
                 self.requests.push(Request::Heard(its));
@@ -224,7 +273,8 @@ impl Caller {
                     self.start_over(around, its);
                 }
                 let fits = if matches!(answer, Answer::Failed(..)) { its == round } else { its < round };
-                let is_failure = !matches!(self.ledger.outcome(its), Some(Outcome::Committed(_)));
+                let is_failure =
+                    !matches!(self.ledger.outcome(its), Some(Outcome::Committed(_) | Outcome::Gathered(_)));
                 let fits =
                     fits && is_failure && its <= self.ledger.decided() && behind.is_none_or(|it| it == its);
                 ensure!(fits, "promise 6: rank {rank}'s call for round {round} failed as {its}: {fault}");

@@ -7,6 +7,7 @@
 mod agenda;
 mod caller;
 mod disk;
+mod gathering;
 mod job;
 mod judge;
 mod mangle;
@@ -45,6 +46,8 @@ pub struct Report {
     pub faults: u64,
     /// The rounds that committed.
     pub commits: u64,
+    /// The gathers among them.
+    pub gathers: u64,
     /// The rounds that failed.
     pub failures: u64,
     /// Which of [`RARE_PATHS`] a committed round took.
@@ -76,6 +79,7 @@ fn run_scenario(scenario: Scenario, trace: u8) -> Report {
         }),
         faults: nemesis.struck.into(),
         commits: job.judge.commits,
+        gathers: job.judge.gathers,
         failures: job.judge.failures,
         took: job.judge.took,
         time,

@@ -41,6 +41,9 @@ struct Args {
     /// Gives every job the least legal budget, and inputs or an array far beyond it
     #[arg(long, conflicts_with_all = ["ranks", "many_buckets", "many_hosts"])]
     beyond_budget: bool,
+    /// Makes most rounds of every job gathers
+    #[arg(long)]
+    gathers: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -75,8 +78,9 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let Args { ranks, weather, many_buckets, many_hosts, beyond_budget, .. } = *args;
-    let options = Options { ranks, weather, many_buckets, many_hosts, beyond_budget, planted: None, trace };
+    let Args { ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, .. } = *args;
+    let options =
+        Options { ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, planted: None, trace };
     let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (taken, (sender, reports)) = (AtomicU64::new(0), channel());
@@ -99,6 +103,7 @@ struct Totals {
     failed: u64,
     faults: u64,
     commits: u64,
+    gathers: u64,
     failures: u64,
     hours: f64,
     took: [u64; RARE_PATHS.len()],
@@ -116,17 +121,18 @@ impl Totals {
         self.took.iter_mut().zip(report.took).for_each(|(jobs, took)| *jobs += u64::from(took));
         self.faults += report.faults;
         self.commits += report.commits;
+        self.gathers += report.gathers;
         self.failures += report.failures;
         self.hours += report.time.as_secs_f64() / 3600.0;
     }
 
     fn print(&self) {
-        let Totals { endings, failed, faults, commits, failures, hours, took } = self;
+        let Totals { endings, failed, faults, commits, gathers, failures, hours, took } = self;
         let paths: Vec<String> =
             took.iter().zip(RARE_PATHS).map(|(jobs, path)| format!("{path} in {jobs}")).collect();
         println!("jobs committed rounds with {}", paths.join(", "));
         println!(
-            "{hours:.1} simulated hours, {faults} faults, {commits} rounds committed and {failures} refused"
+            "{hours:.1} simulated hours, {faults} faults, {commits} rounds committed ({gathers} gathers) and {failures} refused"
         );
         let [closed, lost, beyond] =
             [Ending::Closed, Ending::LogLost, Ending::BeyondPromises].map(|it| endings[it as usize]);

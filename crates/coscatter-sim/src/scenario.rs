@@ -51,6 +51,8 @@ pub struct Options {
     pub many_hosts: bool,
     /// Whether the job has a legal budget, and inputs or an array far beyond it. No seed chooses this itself.
     pub beyond_budget: bool,
+    /// Whether gathers are mixed with the scatters. No seed chooses this itself.
+    pub gathers: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -119,6 +121,8 @@ pub struct Scenario {
     pub cells: u64,
     pub writes: usize,
     pub inputs: Inputs,
+    /// How many rounds in a hundred are gathers.
+    pub gather_percent: u64,
     pub planted: Option<Bug>,
 }
 
@@ -157,6 +161,7 @@ impl Scenario {
             cells: if heavy { rng.pick(&[2000, 30_000, 200_000]) } else { rng.pick(&[4, 40]) * size as u64 },
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
             inputs: Inputs::Any,
+            gather_percent: if options.gathers { [50, 75, 95][(mix(!seed) % 3) as usize] } else { 0 },
             planted: options.planted,
             places,
             seeds,

@@ -1,4 +1,4 @@
-//! What callers scatter. A round's number decides what all ranks agree on, and each call draws its own writes.
+//! What callers scatter and gather. A round's number decides what all ranks agree on, and each call draws its own writes.
 
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
@@ -29,6 +29,7 @@ pub enum Pattern {
 pub struct Shape {
     pub spec: Spec,
     pub layout: Layout,
+    pub is_gather: bool,
     /// Where some of the writes pile up, and how many in a hundred.
     hot: Range<u64>,
     hot_percent: u32,
@@ -50,6 +51,7 @@ impl Shape {
         Shape {
             spec: Spec::new(&layout, Op::Sum, Type::F64, 0, 0),
             layout,
+            is_gather: false,
             hot: start..start + cells.div_ceil(1000),
             hot_percent,
             pattern,
@@ -71,6 +73,9 @@ impl Shape {
         let large_one_in = if scenario.weather.is_timed() { 12 } else { 2 };
         let is_brief = scenario.inputs == Inputs::BeyondBudget && !rng.one_in(large_one_in);
         let (most_cells, writes) = if is_brief { (1000, 60) } else { (scenario.cells, writes) };
+        let is_gather = mix(mix(!scenario.seed) ^ round.0) % 100 < scenario.gather_percent;
+        // A caller holds its block of a gather as a dense array.
+        let most_cells = if is_gather { most_cells.min(1 << 22) } else { most_cells };
         let is_large = matches!(scenario.inputs, Inputs::ManyBuckets | Inputs::BeyondBudget) && !is_brief;
         let cells = rng.u64(if is_large { most_cells * 3 / 4 } else { 1 }..=most_cells);
         let is_uneven = !is_large && rng.one_in(3);
@@ -82,9 +87,15 @@ impl Shape {
         // Below 2^20 in either width, so never a NaN, whose bits need not survive.
         let fill = if rng.bool() { 0 } else { rng.u64(..1 << 20) };
         let start = rng.u64(..cells);
+        let tag = rng.u64(..);
         Shape {
-            spec: Spec::new(&layout, op, ty, rng.u64(..), fill),
+            spec: if is_gather {
+                Spec::of_gather(&layout, ty, tag)
+            } else {
+                Spec::new(&layout, op, ty, tag, fill)
+            },
             layout,
+            is_gather,
             hot: start..cells.min(start + 1 + cells / rng.pick(&[4, 20, 1000])),
             hot_percent: rng.pick(if is_large { &[0, 0, 10, 30] } else { &[0, 30, 90, 100] }),
             pattern: Pattern::Calm,
@@ -129,6 +140,12 @@ impl Shape {
         let cells = (0..count).map(cell).collect();
         let bits = (0..count * self.spec.components as usize).map(|_| self.value(rng)).collect();
         Batch { cells, bits, first_index: 0 }
+    }
+
+    /// One rank's block for a gather. Each call draws its own, so a value from any other shows.
+    pub fn draw_block(&self, rank: Rank, rng: &mut Rng) -> Vec<u64> {
+        let values = self.layout.block(rank.index()).count() * self.spec.components as usize;
+        (0..values).map(|_| self.value(rng)).collect()
     }
 
     fn value(&self, rng: &mut Rng) -> u64 {

@@ -29,7 +29,7 @@ impl Job {
             }
             Notice::Answer(_, Answer::Closed) => _ = process.exit.get_or_insert((Exit::Closed, now)),
             Notice::Answer(ticket, answer) => {
-                if let Answer::Committed { stats, .. } = &answer {
+                if let Answer::Committed { stats, .. } | Answer::Gathered(_, stats) = &answer {
                     self.judge.stats(stats)?;
                     process.merged = (stats.entries_merged, stats.weight);
                     process.finish = Finish::of(stats);

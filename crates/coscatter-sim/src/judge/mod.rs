@@ -1,9 +1,13 @@
 //! Holds what callers submit and get back against the promises of docs/guarantees.md, by their numbers.
 
 mod block;
+mod gathers;
 mod losses;
 mod outcasts;
+mod reads;
 mod reference;
+
+pub use reads::Question;
 
 use crate::agenda::Pid;
 use crate::scenario::{Scenario, Weather};
@@ -13,7 +17,6 @@ use coscatter_core::combine::Block;
 use coscatter_core::model::{
     Fault, Ledger, Outcome, Rank, Record, Roster, Round, Spec, Stats, Terms, Topology,
 };
-use coscatter_core::node::Answer;
 use losses::Losses;
 use outcasts::Outcasts;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,16 +42,10 @@ pub const RARE_PATHS: [&str; 12] = [
 /// What one rank called for in one round.
 pub enum Submission {
     Scatter(Spec, Arc<Batch>),
+    /// The batch has the cells that are asked for, and the bits of the block.
+    Gather(Spec, Arc<Batch>),
     BadInput,
     Close,
-}
-
-/// A read, as it was asked.
-pub struct Question {
-    pub record: Record,
-    pub cells: Vec<u64>,
-    /// Nothing excuses an owner and its copy for being out of reach.
-    pub must_reach: bool,
 }
 
 /// What the newest incarnation of a rank has heard.
@@ -78,6 +75,10 @@ pub struct Judge {
     writers: BTreeMap<Round, Vec<Pid>>,
     /// Each commit's values, and each rank's first index.
     results: Vec<(Record, reference::Expected, Vec<u64>)>,
+    /// What each process must find in the output of a gather that has committed.
+    owed: BTreeMap<(Round, Pid), Vec<u64>>,
+    /// The round of the last commit, or 0.
+    pub last_commit: Round,
     /// By rank: the newest process that has been in an epoch.
     pub enrolled: Vec<Option<Pid>>,
     /// The processes that were on the roster of an epoch before any successor had started.
@@ -97,6 +98,8 @@ pub struct Judge {
     pub commits: u64,
     pub failures: u64,
     pub recoveries: u64,
+    /// How many of the commits were gathers.
+    pub gathers: u64,
     /// The values that all ranks have submitted to those commits.
     pub committed_values: u64,
     pub is_closed: bool,
@@ -122,6 +125,9 @@ impl Judge {
             hearers: BTreeMap::new(),
             writers: BTreeMap::new(),
             results: Vec::new(),
+            owed: BTreeMap::new(),
+            last_commit: Round(0),
+            gathers: 0,
             joined_as_newest: BTreeSet::new(),
             beaten: BTreeSet::new(),
             is_split: false,
@@ -191,7 +197,7 @@ impl Judge {
     }
 
     pub fn called(&mut self, pid: Pid, rank: Rank, round: Round, call: Submission) {
-        if let Submission::Scatter(_, batch) = &call {
+        if let Submission::Scatter(_, batch) | Submission::Gather(_, batch) = &call {
             self.counts.entry(round).or_default().insert(rank, batch.cells.len());
         }
         let calls = self.calls.entry(round).or_default();
@@ -227,6 +233,10 @@ impl Judge {
             ledger.decided() >= earlier.decided(),
             "promise 4: rank {rank} went back to an earlier round"
         );
+        let is_gather = matches!(ledger.outcome(earlier.decided().next()), Some(Outcome::Gathered(_)));
+        let expires =
+            is_gather && ledger.decided() == earlier.decided().next() && ledger.kept() != earlier.kept();
+        ensure!(!expires, "promise 23: a gather has changed what rank {rank} keeps");
         // The last rounds are looked at again, in case a new epoch has changed them.
         let first =
             ledger.kept().first().map_or(1, |kept| kept.round.0).max(earlier.decided().0.saturating_sub(2));
@@ -260,7 +270,7 @@ impl Judge {
             }
             match (outcome, &mut self.witnesses[rank.index()]) {
                 (_, witness) if witness.pid != pid => {}
-                (Outcome::Committed(_), witness) => witness.committed = round,
+                (Outcome::Committed(_) | Outcome::Gathered(_), witness) => witness.committed = round,
                 (Outcome::Failed(Fault::Unreachable { rank }), witness) => {
                     witness.blame = Some((round, rank))
                 }
@@ -278,7 +288,7 @@ impl Judge {
         let Some(known) = self.outcomes.get(&round) else { return Ok(true) };
         let is_forgotten = |outcome: &Outcome| *outcome == Outcome::Failed(Fault::Forgotten);
         let [was_commit, is_commit] =
-            [known, outcome].map(|outcome| matches!(outcome, Outcome::Committed(_)));
+            [known, outcome].map(|outcome| matches!(outcome, Outcome::Committed(_) | Outcome::Gathered(_)));
         if known == outcome || (!was_commit && !is_commit && (is_forgotten(known) || is_forgotten(outcome))) {
             return Ok(false);
         }
@@ -325,9 +335,12 @@ impl Judge {
         let is_disowned = calls.values().any(|(pid, _)| self.outcasts.has_heard_fail(round, *pid));
         let is_failure = matches!(outcome, Outcome::Failed(_));
         ensure!(is_failure || !is_disowned, "promise 4: it has the call of a process that heard it fail");
-        let record = match outcome {
-            Outcome::Committed(record) => record,
-            Outcome::Gathered(_) => bail!("promise 5: nobody called a gather"),
+        match outcome {
+            Outcome::Committed(record) => {
+                all(&|call| matches!(call, Submission::Scatter(spec, _) if *spec == record.spec))?;
+                self.expect_scatter(record, &calls);
+            }
+            Outcome::Gathered(_) => self.expect_gather(round, &calls)?,
             Outcome::Closed => {
                 self.is_closed = true;
                 return all(&|call| matches!(call, Submission::Close));
@@ -337,8 +350,19 @@ impl Judge {
                 ensure!(self.has_cause(round, fault, &calls), "it failed without cause");
                 return Ok(());
             }
-        };
-        all(&|call| matches!(call, Submission::Scatter(spec, _) if *spec == record.spec))?;
+        }
+        self.last_commit = round;
+        self.writers.insert(round, calls.values().map(|(pid, _)| *pid).collect());
+        self.commits += 1;
+        if calls.values().zip(&self.witnesses).all(|((pid, _), newest)| newest.is_alive && newest.pid == *pid)
+        {
+            self.recoveries += 1;
+            self.losses.recovered(round, topology);
+        }
+        Ok(())
+    }
+
+    fn expect_scatter(&mut self, record: &Record, calls: &BTreeMap<Rank, (Pid, Submission)>) {
         let batches = calls.values().filter_map(|(_, call)| match call {
             Submission::Scatter(_, batch) => Some(&**batch),
             _ => None,
@@ -350,19 +374,12 @@ impl Judge {
             reference::combine(&record.spec, &Vec::from_iter(batches)),
             first_indices,
         ));
-        self.writers.insert(round, calls.values().map(|(pid, _)| *pid).collect());
-        self.commits += 1;
-        if calls.values().zip(&self.witnesses).all(|((pid, _), newest)| newest.is_alive && newest.pid == *pid)
-        {
-            self.recoveries += 1;
-            self.losses.recovered(round, topology);
-        }
-        Ok(())
     }
 
     fn has_cause(&self, round: Round, fault: &Fault, calls: &BTreeMap<Rank, (Pid, Submission)>) -> bool {
         let intent = |rank: &Rank| match calls.get(rank) {
-            Some((_, Submission::Scatter(spec, _))) => Some(spec),
+            Some((_, Submission::Scatter(spec, _))) => Some((spec, false)),
+            Some((_, Submission::Gather(spec, _))) => Some((spec, true)),
             _ => None,
         };
         match fault {
@@ -379,17 +396,12 @@ impl Judge {
         }
     }
 
-    /// The cells that each rank has written for an undecided round.
+    /// The cells that each rank has written or asked for in an undecided round.
     pub fn written(&self, round: Round) -> impl Iterator<Item = (Rank, &[u64])> {
         self.calls.get(&round).into_iter().flatten().filter_map(|(rank, (_, call))| match call {
-            Submission::Scatter(_, batch) => Some((*rank, &batch.cells[..])),
+            Submission::Scatter(_, batch) | Submission::Gather(_, batch) => Some((*rank, &batch.cells[..])),
             _ => None,
         })
-    }
-
-    /// The round of the last commit, or 0.
-    pub fn last_commit(&self) -> Round {
-        self.results.last().map_or(Round(0), |(record, ..)| record.round)
     }
 
     fn result(&self, record: &Record) -> Result<&(Record, reference::Expected, Vec<u64>)> {
@@ -442,37 +454,6 @@ impl Judge {
             "promise 15: {} bytes in buffers",
             stats.peak_buffer_bytes
         );
-        Ok(())
-    }
-
-    /// Checks the answer to a read.
-    pub fn read(&self, question: &Question, answer: &Answer) -> Result<()> {
-        let (record, round) = (&question.record, question.record.round);
-        match answer {
-            Answer::Values(values) => {
-                let (result, width) = (&self.result(record)?.1, u64::from(record.spec.components));
-                let expected =
-                    question.cells.iter().flat_map(|&cell| result.bits(cell * width..(cell + 1) * width));
-                ensure!(
-                    expected.eq(values.iter().copied()),
-                    "promise 3: a read of round {round} gave other values"
-                );
-            }
-            Answer::Expired(_) => {
-                let later = self.results.iter().filter(|(later, ..)| later.round > round).count();
-                let is_due = later >= self.scenario.terms.keep as usize;
-                ensure!(is_due, "promise 13: round {round} expired after {later} commits");
-            }
-            Answer::Lost(owner) => {
-                let excused = self.losses.may_have_lost(record.block(*owner));
-                ensure!(excused, "promise 13: rank {owner}'s block of round {round} reads as lost");
-            }
-            Answer::Unavailable(owner) => {
-                let excused = self.is_closed || !question.must_reach;
-                ensure!(excused, "promise 14: rank {owner}'s block of round {round} is unavailable");
-            }
-            other => bail!("a read was answered with {other:?}"),
-        }
         Ok(())
     }
 }

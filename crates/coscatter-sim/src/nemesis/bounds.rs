@@ -50,7 +50,7 @@ impl Nemesis {
 
     /// Plans the check of promise 9, for a fault that `lasts` so long.
     pub(super) fn expect_commits(&mut self, job: &mut Job, lasts: Duration, commits: u64) {
-        let (due, after) = (job.agenda.now + lasts + RESTART_BOUND, job.judge.last_commit());
+        let (due, after) = (job.agenda.now + lasts + RESTART_BOUND, job.judge.last_commit);
         let recovery = Recovery { enough: job.judge.recoveries + commits, due, after };
         self.plan(job, lasts + RESTART_BOUND, Step::ExpectCommit(recovery));
     }
@@ -65,7 +65,7 @@ impl Nemesis {
         let (terms, mut allowed) = (job.scenario.terms, Duration::ZERO);
         if terms.budget_bytes < Terms::min_budget_bytes(terms.size) {
             let decided = job.judge.witnesses.iter().map(|witness| witness.decided).max().unwrap_or_default();
-            let committed = Some(job.judge.last_commit()).filter(|&round| round > recovery.after);
+            let committed = Some(job.judge.last_commit).filter(|&round| round > recovery.after);
             for round in committed.into_iter().chain([decided.next()]) {
                 allowed += Trial::time_undisturbed(&job.scenario, job.judge.shape_as_called(round))?;
             }

@@ -61,6 +61,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         cells: 1,
         writes: 0,
         inputs: Inputs::Any,
+        gather_percent: 0,
         planted: None,
         places,
     }
