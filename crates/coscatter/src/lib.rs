@@ -38,6 +38,7 @@ mod engine;
 mod error;
 mod floats;
 mod gather;
+mod grid;
 mod input;
 mod introduction;
 mod key;

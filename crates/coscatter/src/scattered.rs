@@ -3,6 +3,7 @@
 use crate::desk::Desk;
 use crate::error::{Error, Result};
 use crate::floats::with_default_floats;
+use crate::input::Index;
 use coscatter_core::combine::{Block, BlockError, Element, LocalCopy};
 use coscatter_core::model::{Layout, Op, Rank, Record, Round, Stats, Type};
 use coscatter_core::node::{Answer, Request};
@@ -55,7 +56,7 @@ impl Commit {
 #[derive(Clone)]
 pub struct Scattered<T> {
     desk: Arc<Desk>,
-    rank: Rank,
+    pub(crate) rank: Rank,
     record: Record,
     layout: Layout,
     block: Arc<Block>,
@@ -78,6 +79,8 @@ impl<T: Element> Scattered<T> {
     }
 
     /// The values of all this rank's cells, a cell's components next to each other. Untouched ones hold the fill.
+    ///
+    /// Of a grid it holds [`local_box`](Self::local_box), in the layout's order: see [`local_position`](Self::local_position).
     ///
     /// If few were touched, the first call makes the slice. [`touched`](Self::touched) and
     /// [`merge_into`](Self::merge_into) never need it.
@@ -130,6 +133,7 @@ impl<T: Element> Scattered<T> {
     /// This rank's cells that any rank wrote to, in order, with their values. Cells count as in the scatter.
     ///
     /// A cell is touched even if its value equals the fill. With k components it comes k times in a row.
+    /// The cells of a grid come as numbers: see [`touched_points`](Self::touched_points).
     ///
     /// ```
     /// # use coscatter::{Config, Layout, Sum, World};
@@ -183,7 +187,7 @@ impl<T: Element> Scattered<T> {
         Ok(())
     }
 
-    /// The cells that [`local`](Self::local) holds.
+    /// The cells that [`local`](Self::local) holds. For those of a grid, see [`local_box`](Self::local_box).
     pub fn local_cells(&self) -> Range<u64> {
         let (block, first) = (self.layout.block(self.rank.index()), self.first_index());
         block.start.wrapping_add(first)..block.end.wrapping_add(first)
@@ -199,29 +203,28 @@ impl<T: Element> Scattered<T> {
 
     /// The values that this round gave to any cells, in the order asked. Not collective.
     ///
-    /// Cells count as in the scatter. While an owner is down, its cells come from the copy.
+    /// Cells are named as in the scatter, so those of a grid by several indices each. While an owner is down, its cells come from the copy.
     ///
     /// # Errors
     /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
     /// passes), or [`Error::Usage`] for a cell that the array does not have.
-    pub fn read(&self, cells: &[u64]) -> Result<Vec<T>> {
-        let (round, count, first) = (self.round(), self.layout.cells(), self.first_index());
-        if let Some(position) = cells.iter().position(|&cell| cell.wrapping_sub(first) >= count) {
-            let cell = cells[position];
-            return Err(Error::Usage(format!(
-                "cannot read cell {cell}, at position {position}: round {round} has {count} cells, counted from {first}"
-            )));
-        }
+    pub fn read<I: Index>(&self, cells: &[I]) -> Result<Vec<T>> {
+        let (round, first, cells) = (self.round(), self.first_index(), I::as_cells(cells));
+        let unfit = |what| {
+            Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
+        };
+        let count = self.layout.checked_count(cells).map_err(unfit)?;
         let (began, width) = (Instant::now(), self.layout.components() as usize);
         // In a forked child there is no roster, and the first request fails.
         let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values()) / width;
-        let mut values = vec![T::from_raw(0); cells.len() * width];
-        for spans in batches(cells.len(), most) {
-            let asked = spans
-                .iter()
-                .flat_map(|span| &cells[span.clone()])
-                .map(|cell| cell.wrapping_sub(first))
-                .collect();
+        let mut values = vec![T::from_raw(0); count * width];
+        for spans in batches(count, most) {
+            let mut asked = Vec::with_capacity(spans.iter().map(Range::len).sum());
+            for span in &spans {
+                let before = asked.len();
+                asked.resize(before + span.len(), 0);
+                self.layout.number(cells, first, span.start, &mut asked[before..]).map_err(unfit)?;
+            }
             let deadline = self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
             let request = |ticket| Request::Read(ticket, self.record, self.layout.clone(), asked);
             let bits = match self.desk.ask(deadline, request)? {

@@ -87,7 +87,7 @@ fn blocks_may_be_uneven_or_empty() {
 fn ranks_may_have_no_writes_and_an_array_no_cells() {
     let blocks = job(&[2, 1], |world| {
         let nothing = world.scatter::<u32, f64>(&Layout::blocks(0, 3), Sum, &[], &[]).unwrap();
-        assert_eq!((nothing.local(), nothing.read(&[]).unwrap()), (&[][..], vec![]));
+        assert_eq!((nothing.local(), nothing.read::<u64>(&[]).unwrap()), (&[][..], vec![]));
         let count = if world.rank() == 1 { 2 } else { 0 };
         world
             .scatter(&Layout::blocks(3, 3), Max, &[0, 2][..count], &[5, -5][..count])

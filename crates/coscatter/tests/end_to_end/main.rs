@@ -12,6 +12,7 @@ mod disks;
 mod float_modes;
 mod formats;
 mod fresh_pages;
+mod grids;
 mod housekeeping;
 mod inputs;
 mod jobs;

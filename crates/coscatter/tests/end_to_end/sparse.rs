@@ -54,7 +54,7 @@ fn an_array_of_2_to_the_50_cells_is_scattered_walked_and_read_also_after_a_resta
     let check = |world: &World| {
         let result = world.open::<f64>(world.last_committed().unwrap().round, &layout).unwrap();
         assert!(result.touched().eq(of_block(result.local_cells().start).map(|cell| (cell, 2.0))));
-        assert_eq!(result.read(&[0, 1, (1 << 50) - 1]).unwrap(), [2.0, 0.0, 2.0]);
+        assert_eq!(result.read(&[0_u64, 1, (1 << 50) - 1]).unwrap(), [2.0, 0.0, 2.0]);
         assert_eq!(result.try_local(), Err(Error::NoMemory { round: result.round(), bytes: 1 << 51 }));
     };
     let stored = |config: &mut Config| config.store = Some(store.path().into());

@@ -260,10 +260,24 @@ impl Layout {
 
     /// The coordinates of the cell with this number, if there is one and the layout has `D` dimensions.
     pub fn coordinates<const D: usize>(&self, cell: u64) -> Option<[u64; D]> {
+        self.point(cell)?[..self.dimensions()].try_into().ok()
+    }
+
+    /// Like [`coordinates`](Layout::coordinates), with more of them than there are dimensions, perhaps.
+    #[doc(hidden)]
+    pub fn point(&self, cell: u64) -> Option<[u64; AXES]> {
         let rank = self.owner(cell)?;
-        let point =
-            self.grid.as_ref().map_or([cell; AXES], |grid| grid.point(rank, cell - self.bounds[rank]));
-        point[..self.dimensions()].try_into().ok()
+        Some(self.grid.as_ref().map_or([cell, 0, 0], |grid| grid.point(rank, cell - self.bounds[rank])))
+    }
+
+    /// How many values apart a block holds two neighbours in the box of `rank`, along each axis.
+    pub fn strides(&self, rank: usize) -> Vec<u64> {
+        let (its, mut stride) = (self.box_of(rank), u64::from(self.components));
+        let mut strides = vec![0; its.len()];
+        for axis in self.order().axes().into_iter().filter(|&axis| axis < its.len()) {
+            (strides[axis], stride) = (stride, stride.saturating_mul(its[axis].end - its[axis].start));
+        }
+        strides
     }
 }
 
