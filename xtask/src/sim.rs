@@ -28,6 +28,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --weather=aftershock", 10 * cores),
         format!("--seeds={} --weather=partition", 10 * cores),
         format!("--seeds={} --weather=blight", 40 * cores),
+        format!("--seeds={} --grids", 20 * cores),
         format!("--seeds={}", 300 * cores),
     ];
     shares

@@ -162,7 +162,7 @@ impl Caller {
                 Some(_) => spec = Spec { tag: rng.u64(..), ..spec },
                 None => {}
             }
-            let (loan, batch) = Loan::new(rng, batch, spec.ty, receipt.clone());
+            let (loan, batch) = Loan::new(rng, batch, (&shape.layout, spec.ty), receipt.clone());
             let is_bad = matches!(blunder, Some(1 | 2));
             let submission = if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) };
             (Call::Scatter { spec, layout: shape.layout.clone(), input: Box::new(loan) }, submission)
@@ -199,7 +199,7 @@ impl Caller {
             None => {}
         }
         let values = batch.cells.len() * spec.components as usize + spare_room;
-        let (loan, batch) = Loan::new(rng, batch, spec.ty, receipt);
+        let (loan, batch) = Loan::new(rng, batch, (&shape.layout, spec.ty), receipt);
         let is_bad = matches!(blunder, Some(1 | 2));
         let input = Box::new(GatherLoan::new(loan, spec.ty, values, output));
         let submission = if is_bad { Submission::BadInput } else { Submission::Gather(spec, batch) };

@@ -8,6 +8,7 @@ mod agenda;
 mod caller;
 mod disk;
 mod gathering;
+mod grids;
 mod job;
 mod judge;
 mod mangle;

@@ -44,6 +44,9 @@ struct Args {
     /// Makes most rounds of every job gathers
     #[arg(long)]
     gathers: bool,
+    /// Gives most rounds a grid layout
+    #[arg(long)]
+    grids: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -78,9 +81,18 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let Args { ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, .. } = *args;
-    let options =
-        Options { ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, planted: None, trace };
+    let Args { ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, grids, .. } = *args;
+    let options = Options {
+        ranks,
+        weather,
+        many_buckets,
+        many_hosts,
+        beyond_budget,
+        gathers,
+        grids,
+        planted: None,
+        trace,
+    };
     let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
     let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     let (taken, (sender, reports)) = (AtomicU64::new(0), channel());

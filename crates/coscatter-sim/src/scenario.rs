@@ -53,6 +53,8 @@ pub struct Options {
     pub beyond_budget: bool,
     /// Whether gathers are mixed with the scatters. No seed chooses this itself.
     pub gathers: bool,
+    /// Whether most rounds have a grid layout. No seed chooses this itself.
+    pub grids: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -123,6 +125,7 @@ pub struct Scenario {
     pub inputs: Inputs,
     /// How many rounds in a hundred are gathers.
     pub gather_percent: u64,
+    pub grids: bool,
     pub planted: Option<Bug>,
 }
 
@@ -162,6 +165,7 @@ impl Scenario {
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
             inputs: Inputs::Any,
             gather_percent: if options.gathers { [50, 75, 95][(mix(!seed) % 3) as usize] } else { 0 },
+            grids: options.grids,
             planted: options.planted,
             places,
             seeds,

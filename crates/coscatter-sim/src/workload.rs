@@ -1,6 +1,7 @@
 //! What callers scatter and gather. A round's number decides what all ranks agree on, and each call draws its own writes.
 
 use crate::agenda::Draw;
+use crate::grids;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::{Pod, cast_slice};
 use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
@@ -80,6 +81,8 @@ impl Shape {
         let cells = rng.u64(if is_large { most_cells * 3 / 4 } else { 1 }..=most_cells);
         let is_uneven = !is_large && rng.one_in(3);
         let layout = if is_uneven { uneven(rng, cells, size) } else { Layout::blocks(cells, size) };
+        let layout = if scenario.grids && !rng.one_in(4) { grids::layout(rng, cells, size) } else { layout };
+        let cells = layout.cells();
         let layout = layout.with_components(if is_large { 1 } else { rng.pick(&[1, 1, 1, 1, 2, 3]) });
         let ty = rng.pick(&[Type::F64, Type::F64, Type::F32, Type::I32, Type::I64, Type::U32, Type::U64]);
         let op =
@@ -199,11 +202,29 @@ enum Column {
 
 impl Column {
     fn of(numbers: &[u64], plus: u64, is_narrow: bool) -> Column {
-        let numbers = numbers.iter().map(|number| number + plus);
+        let numbers = numbers.iter().map(|number| number.wrapping_add(plus));
         match (is_narrow, plus) {
             (true, _) => Column::Narrow(numbers.map(|number| number as u32).collect()),
             (false, 0) => Column::Unchanged,
             (false, _) => Column::Wide(numbers.collect()),
+        }
+    }
+
+    /// The indices that name `cells` in `layout`.
+    fn of_cells(
+        rng: &mut Rng,
+        layout: &Layout,
+        cells: &[u64],
+        first: u64,
+        [is_narrow, is_signed]: [bool; 2],
+    ) -> Column {
+        if !layout.is_grid() {
+            return Column::of(cells, first, is_narrow);
+        }
+        let indices = grids::indices(rng, layout, cells, is_signed);
+        match Column::of(&indices, first, is_narrow) {
+            Column::Unchanged => Column::Wide(indices),
+            changed => changed,
         }
     }
 
@@ -218,11 +239,22 @@ impl Column {
 
 impl Loan {
     /// Also gives the batch back, with its first index.
-    pub fn new(rng: &mut Rng, batch: Batch, ty: Type, receipt: Arc<()>) -> (Loan, Arc<Batch>) {
+    pub fn new(
+        rng: &mut Rng,
+        batch: Batch,
+        (layout, ty): (&Layout, Type),
+        receipt: Arc<()>,
+    ) -> (Loan, Arc<Batch>) {
         let (batch, index_type) = (Arc::new(Batch { first_index: rng.u64(..2), ..batch }), rng.u32(..4));
-        let cells = Column::of(&batch.cells, batch.first_index, index_type < 2);
-        let values = Column::of(&batch.bits, 0, ty.bytes() == 4);
         let are_cells_signed = index_type % 2 == 1;
+        let cells = Column::of_cells(
+            rng,
+            layout,
+            &batch.cells,
+            batch.first_index,
+            [index_type < 2, are_cells_signed],
+        );
+        let values = Column::of(&batch.bits, 0, ty.bytes() == 4);
         (Loan { batch: batch.clone(), cells, values, are_cells_signed, ty, _receipt: receipt }, batch)
     }
 }
