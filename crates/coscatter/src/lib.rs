@@ -45,6 +45,7 @@ mod key;
 mod logs;
 mod net;
 pub mod observe;
+mod on_demand;
 mod options;
 mod pending;
 mod scattered;
@@ -66,6 +67,9 @@ pub use error::{Error, Result};
 pub use floats::with_default_floats;
 pub use input::Index;
 pub use key::Key;
+#[doc(hidden)]
+pub use on_demand::check_not_in_callback;
+pub use on_demand::{CallbackResult, Chunk};
 pub use options::Options;
 pub use pending::Pending;
 pub use scattered::{Commit, Scattered};

@@ -25,8 +25,8 @@ use std::time::{Duration, Instant};
 /// which to the others is a crash. In a forked child, calls give [`Error::Usage`].
 pub struct World {
     pub(crate) engine: Running,
-    rank: Rank,
-    terms: Terms,
+    pub(crate) rank: Rank,
+    pub(crate) terms: Terms,
     restarted: bool,
     /// Stands in for the current roster in a forked child.
     first_roster: Arc<Roster>,

@@ -95,18 +95,14 @@ impl Deposit {
     /// All that can be wrong with it, but for its indices.
     fn check(&self, ranks: u32) -> Result<(), BadInput> {
         let (writes, components) = (self.input.writes(), self.layout.components());
-        let (indices, values) =
-            (self.layout.checked_count(writes.cells)? as u64, writes.values.shape().1 as u64);
         if self.spec.op == Op::Or && self.spec.ty.is_float() {
             Err(BadInput::OrOnFloats)
         } else if self.layout.ranks() != ranks as usize {
             Err(BadInput::LayoutRanks { blocks: self.layout.ranks() as u64, ranks })
         } else if !(1..=MOST_COMPONENTS).contains(&(components as usize)) {
             Err(BadInput::Components { components })
-        } else if indices.checked_mul(components.into()) != Some(values) {
-            Err(BadInput::UnequalLengths { indices, values, components })
         } else {
-            Ok(())
+            writes.check_lengths(&self.layout)
         }
     }
 }

@@ -86,6 +86,17 @@ pub enum BadInput {
     OutputLength { indices: u64, values: u64, components: u32 },
 }
 
+impl BadInput {
+    /// The same, if it was found in a chunk that follows so many writes.
+    pub(crate) fn after(mut self, writes: usize) -> BadInput {
+        if let BadInput::IndexOutOfRange { position, .. } | BadInput::OutsideGrid { position, .. } = &mut self
+        {
+            *position += writes as u64;
+        }
+        self
+    }
+}
+
 /// The part of a call in which two ranks differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]

@@ -41,4 +41,4 @@ pub use stats::{Estimates, HotRange, Stats};
 pub use stop::Stop;
 pub use straggler::{Busy, Finish, Limit, Straggler};
 pub use timeline::Timeline;
-pub use writes::{Cells, Input, Values, Writes};
+pub use writes::{Cells, Input, Next, Values, Writes};

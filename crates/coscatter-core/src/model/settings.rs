@@ -255,6 +255,11 @@ impl Terms {
         self.share(1) as u64 / 16
     }
 
+    /// The size of a chunk of writes that are made on demand. Four come out of the slack, and larger ones would leave the cache.
+    pub fn chunk_bytes(&self) -> usize {
+        (self.share(1) / 16).min(512 << 10)
+    }
+
     /// The most values in one request of a read, so that all ranks can ask one owner twice at once.
     pub fn read_values(&self) -> usize {
         (self.share(1) / self.size.max(1) as usize / 32).clamp(8, 16 << 10)

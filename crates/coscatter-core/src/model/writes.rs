@@ -1,5 +1,7 @@
 //! A caller's input, as the caller holds it.
 
+use super::fault::BadInput;
+use super::layout::Layout;
 use super::spec::Type;
 
 /// Indices, in any of their types.
@@ -36,9 +38,44 @@ pub struct Writes<'a> {
 }
 
 /// Whatever holds the writes of an open round. It is dropped as soon as they have been read.
+///
+/// Arrays are one chunk. Writes that are made on demand come in many, with the same bounds in every reading.
 pub trait Input: Send {
-    /// The writes, the same each time.
+    /// The chunk in hand, which at first is the first.
     fn writes(&self) -> Writes<'_>;
+
+    /// If the writes are made on demand: how many values there will be in all, to judge by the chunks so far.
+    fn expected_values(&self) -> Option<usize> {
+        None
+    }
+
+    /// If so: asks for what follows the chunk in hand, which has been read. After [`Next::End`], that is another reading.
+    fn next_chunk(&mut self) -> Result<Next, BadInput> {
+        Ok(Next::End)
+    }
+}
+
+/// What follows a chunk of writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Another, which is now in hand.
+    Chunk,
+    /// One that is still being made. Its maker gives the node a turn when it is ready.
+    NotYet,
+    /// Nothing. The chunk in hand is now empty.
+    End,
+}
+
+impl Writes<'_> {
+    /// Checks that each index has its values.
+    pub fn check_lengths(&self, layout: &Layout) -> Result<(), BadInput> {
+        let (indices, values) = (layout.checked_count(self.cells)? as u64, self.values.shape().1 as u64);
+        let components = layout.components();
+        if indices.checked_mul(components.into()) != Some(values) {
+            return Err(BadInput::UnequalLengths { indices, values, components });
+        }
+        Ok(())
+    }
 }
 
 impl Cells<'_> {

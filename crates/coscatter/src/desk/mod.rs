@@ -1,7 +1,10 @@
 //! Where a world's callers and its engine meet: requests go in, in order, and answers come out.
 
+mod callbacks;
 mod failures;
 mod tickets;
+
+pub(crate) use callbacks::InCallback;
 
 use crate::error::{Error, Result};
 use coscatter_core::model::{Ledger, Roster, Round};

@@ -1,6 +1,6 @@
 //! How a caller makes a request, and waits for its answer.
 
-use super::{Desk, End, Message, Slot, State, Wake};
+use super::{Desk, End, InCallback, Message, Slot, State, Wake};
 use crate::error::{Error, Result};
 use coscatter_core::node::{Answer, Event, Request, Ticket};
 use std::sync::{MutexGuard, Weak};
@@ -17,11 +17,18 @@ impl Desk {
 
     /// Makes a request that counts as an open round, and is refused beyond `most_open` of them.
     pub fn begin(&self, most_open: usize, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
+        InCallback::check()?;
         self.submit(Some(most_open), Wake::Now, request)
+    }
+
+    /// Makes the request of a caller who is in its callback, and will take the answer once it has left that.
+    pub fn open(&self, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
+        self.submit(None, Wake::WhenWaiting, request)
     }
 
     /// Makes a request, and waits for its answer.
     pub fn ask(&self, deadline: Option<Duration>, request: impl FnOnce(Ticket) -> Request) -> Result<Answer> {
+        InCallback::check()?;
         self.take(self.submit(None, Wake::WhenWaiting, request)?, deadline)
     }
 

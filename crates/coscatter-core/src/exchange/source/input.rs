@@ -80,12 +80,12 @@ impl Batch {
     #[inline(always)]
     pub fn read(
         &mut self,
-        (writes, first): (&Writes, usize),
+        (writes, first, is_last_chunk): (&Writes, usize, bool),
         (simd, tiling, combiner): (Simd, &Tiling, &mut Combiner),
         observer: Option<&mut Observer>,
     ) -> Result<Option<usize>, BadInput> {
         let has_ended = first == tiling.layout().count(writes.cells);
-        if has_ended {
+        if has_ended && is_last_chunk {
             combiner.close();
         }
         let (read, count) = match combiner.give(simd, &mut self.cells, &mut self.words) {

@@ -78,6 +78,8 @@ pub(super) struct Source {
     input: Option<Box<dyn Input>>,
     round: Round,
     observer: Observer,
+    /// Of writes that are made on demand, the first chunk stands for all.
+    binades: Option<u16>,
     findings: Option<Findings>,
     /// Whether it may hand over before there is a plan.
     pub is_early: bool,
@@ -99,16 +101,19 @@ impl Source {
         (region, Kept { buffers, claims, cutter, neighbourhood }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
-        let values = input.writes().values.shape().1;
+        let expected = input.expected_values();
+        let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
         let is_early = may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
-        let (passes, page_entries) = Passes::new(context, values, Pool::capacity(pool_bytes), buffers);
+        let (passes, page_entries) =
+            Passes::new(context, (values, expected.is_some()), Pool::capacity(pool_bytes), buffers);
         let observer = Observer {
-            // A rank that may need no plan samples only once it knows that it does.
-            sampler: if is_early { None } else { sampler(context, round, &*input) },
+            // A rank that may need no plan samples only once it knows that it does, unless that would run a callback again.
+            sampler: if is_early && expected.is_none() { None } else { sampler(context, round, values) },
             exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
         };
         Source {
+            binades: expected.map(|_| input::binades(input.writes().values)),
             input: Some(input),
             round,
             observer,
@@ -138,17 +143,17 @@ impl Source {
     ) -> Result<bool, Trouble> {
         self.pool.stock();
         let mut worked = false;
-        if let Some(input) = self.input.as_ref().filter(|_| self.lot.is_none()) {
-            let (writes, observer) = (input.writes(), Some(&mut self.observer).filter(|_| !self.has_found));
+        if let Some(input) = self.input.as_deref_mut().filter(|_| self.lot.is_none()) {
+            let observer = Some(&mut self.observer).filter(|_| !self.has_found);
             let staged;
             (worked, staged) = self.passes.work(
                 (context, outbox.link.is_fast),
-                (&writes, observer),
+                (input, observer),
                 (&mut self.pool, &mut outbox.stats),
             )?;
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
-            self.is_early &= until == context.sweeps();
+            self.is_early &= until == context.sweeps() && self.passes.written <= early::MOST_VALUES;
             self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), thin: None, has_left: false });
             // The plan is on the critical path, so the findings go before the routing.
             if !self.is_early && self.finish_reading(context, until)? {
@@ -185,11 +190,13 @@ impl Source {
             let (writes, Observer { sampler: mut taken, exponents }) =
                 (input.writes(), std::mem::take(&mut self.observer));
             if taken.is_none() && !self.is_early {
-                let empty = sampler(context, self.round, input);
+                let empty = sampler(context, self.round, self.passes.written);
                 taken = empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?;
             }
-            let mut sample = taken.map(Sampler::finish);
-            sample.iter_mut().for_each(|sample| sample.binades = input::binades(writes.values));
+            let mut sample = taken.filter(|_| !self.is_early).map(Sampler::finish);
+            if let Some(sample) = &mut sample {
+                sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
+            }
             let exponents = exponents.unwrap_or_default();
             self.findings = Some(Findings {
                 sample,
@@ -348,11 +355,10 @@ impl Source {
     }
 }
 
-/// An empty sampler, if a plan has any use for one.
-fn sampler(context: &Context, round: Round, input: &dyn Input) -> Option<Sampler> {
+/// An empty sampler for about so many `values`, if a plan has any use for one.
+fn sampler(context: &Context, round: Round, values: usize) -> Option<Sampler> {
     let terms = &context.settings.terms;
     let is_used = terms.policy == Policy::Adaptive && terms.size > 1;
-    is_used.then(|| {
-        Sampler::new(context.host, round, context.routes.tiling.layout().count(input.writes().cells))
-    })
+    let writes = values / context.spec.components as usize;
+    is_used.then(|| Sampler::new(context.host, round, writes))
 }

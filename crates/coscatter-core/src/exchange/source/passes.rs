@@ -4,6 +4,9 @@
 //! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
 //! up its pages as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
 //!
+//! Writes that are made on demand cost a callback for each reading, and only the first reading counts them. So that pass
+//! takes all sweeps until it overflows, and unless a slow link would pay for it, the rest streams if that takes fewer readings.
+//!
 //! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
 //! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
 
@@ -15,7 +18,7 @@ use crate::combine::Combiner;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
 use crate::model::cpu::{Simd, with_simd};
-use crate::model::{BadInput, Op, Stats, Writes};
+use crate::model::{BadInput, Input, Next, Op, Stats, Writes};
 use std::ops::Range;
 
 /// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
@@ -45,8 +48,11 @@ pub(super) struct Staged {
 struct Pass {
     window: Range<u32>,
     streams: bool,
-    /// The writes that have been read, and the entries that have been put since pages were last given up.
+    /// The writes of earlier chunks, and those that have been read of the chunk in hand.
+    earlier: usize,
     read: usize,
+    has_last_chunk: bool,
+    /// The entries that have been put since pages were last given up.
     held: usize,
     /// The entries, in any window, that the combiner has made of those writes.
     seen: usize,
@@ -72,18 +78,21 @@ pub(super) struct Passes {
     /// The entries that no pass has given up yet, of so many. The first pass shows how many the combiner leaves.
     left: usize,
     values: usize,
+    /// The values of the input. If they are made on demand, that is a guess until the first pass has ended.
+    pub written: usize,
+    is_on_demand: bool,
     pass: Option<Pass>,
     until: u32,
     count: u64,
-    /// That of the first pass. Were a later one to read anything else, writes would be doubled or dropped.
-    checksum: Option<Checksum>,
+    /// That of the first pass, with its count. Were a later one to read anything else, writes would be doubled or dropped.
+    checksum: Option<(Checksum, usize)>,
 }
 
 impl Passes {
     /// For an input of so many `values`. Also gives the size that the pool's pages should have.
     pub fn new(
         context: &Context,
-        values: usize,
+        (values, is_on_demand): (usize, bool),
         pool_entries: usize,
         (buffers, combiner): &mut (Vec<Buffer>, Combiner),
     ) -> (Passes, usize) {
@@ -95,10 +104,12 @@ impl Passes {
         let mut capacity = pool_entries / 5 * 4;
         let (mut sweep_partitions, mut page_entries) = (tiling.tiles_a_sweep(), MOST_PAGE_ENTRIES);
         let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
-        if widest as usize * MOST_POOLS < sweeps as usize || tiles > 4 * values as u64 + 256 {
+        let most_passes = if is_on_demand && values <= capacity / 2 { 1 } else { MOST_POOLS };
+        if widest as usize * most_passes < sweeps as usize || tiles > 4 * values as u64 + 256 {
             partitions = (partitions / 4).clamp(1, MOST_COARSE_PARTITIONS);
             // A long input takes as many passes as it would with fewer tiles. That makes its spans so many times longer.
-            let passes = if values > MOST_POOLS * capacity / 2 { MOST_POOLS as u32 } else { 1 };
+            let passes =
+                if values > MOST_POOLS * capacity / 2 && !is_on_demand { MOST_POOLS as u32 } else { 1 };
             widest = sweeps.div_ceil(passes).min(partitions as u32);
             sweep_partitions =
                 (partitions.min(values / LEAST_COARSE_VALUES) as u64 / u64::from(widest)).max(1);
@@ -117,7 +128,9 @@ impl Passes {
             if radix.is_coarse() { 0 } else { table_bytes.saturating_sub(buffer_bytes) },
             home,
         );
-        let share = (values as u64 / (u64::from(sweeps) * sweep_partitions))
+        // A guess that is too low must not cut a full pool into so many pages that their lists exceed the budget.
+        let paged = if is_on_demand { values.max(capacity) } else { values };
+        let share = (paged as u64 / (u64::from(sweeps) * sweep_partitions))
             .min(pool_entries as u64 / (u64::from(widest) * sweep_partitions) * 2);
         let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
         let (batch, pass, left) = (Batch::new(), None, values);
@@ -131,6 +144,8 @@ impl Passes {
             widest,
             left,
             values,
+            written: values,
+            is_on_demand,
             pass,
             until: 0,
             count: 0,
@@ -143,7 +158,10 @@ impl Passes {
         let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
         let is_long = self.values > MOST_POOLS * self.capacity;
         let passes = |part: f64| (self.left as f64 / (part * self.capacity as f64)).ceil().max(1.0) as u32;
-        let width = match (is_long, self.count) {
+        let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
+        let streams = is_long || (self.is_on_demand && !overlaps && bands < passes(1.0));
+        let width = match (streams, self.count) {
+            (_, 0) if self.is_on_demand => sweeps_left,
             (true, 0) => 0,
             (true, _) => context.band_end(start) - start,
             (false, 0) if overlaps => (sweeps_left / passes(FIRST)).max(1),
@@ -156,14 +174,16 @@ impl Passes {
         let is_only = self.count == 1 && window.end == context.sweeps() && self.values <= self.capacity;
         Pass {
             window,
-            streams: is_long && self.count > 1,
+            streams: streams && self.count > 1,
+            earlier: 0,
             read: 0,
+            has_last_chunk: !self.is_on_demand,
             held: 0,
             seen: 0,
             is_stalled: false,
             is_emptying: false,
             has_ended: false,
-            checksum: (!is_only).then(Checksum::default),
+            checksum: (!is_only || self.is_on_demand).then(Checksum::default),
         }
     }
 
@@ -171,9 +191,10 @@ impl Passes {
     pub fn work(
         &mut self,
         (context, link_is_fast): (&Context, bool),
-        (writes, observer): (&Writes, Option<&mut Observer>),
+        (input, observer): (&mut dyn Input, Option<&mut Observer>),
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
+        let writes = &input.writes();
         let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
         pool.set_awaited(overlaps);
         if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
@@ -191,12 +212,16 @@ impl Passes {
             |simd| self.read((context, simd), (writes, observer), pool, &mut pass),
         );
         radix::finish_writing();
-        (stats.writes, stats.passes) = (writes.values.shape().1 as u64, self.count);
+        let (has_used_up, has_read) =
+            (has_read_all.map_err(|bad| bad.after(pass.earlier))?, pass.read != before.0);
+        let has_read_all = has_used_up && pass.has_last_chunk;
+        let has_moved_on = has_used_up && !has_read_all && self.move_on(context, input, &mut pass)?;
+        (stats.writes, stats.passes) = (self.written as u64, self.count);
         if self.radix.is_coarse() {
             stats.entries_sorted += (pass.held - before.1) as u64;
         }
-        let has_read_all = has_read_all?;
-        if has_read_all && pass.checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
+        let checksum = pass.checksum.map(|sum| (sum, pass.earlier + pass.read));
+        if has_read_all && checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
             return Err(BadInput::Changed);
         }
         if has_read_all {
@@ -214,15 +239,37 @@ impl Passes {
             pass.is_emptying = true;
         } else if overflows {
             stats.narrowings += 1;
-            self.narrow(context, writes, pool, &mut pass);
+            self.narrow(context, pool, &mut pass);
         }
-        let (is_emptying, worked) = (pass.is_emptying, overflows || before != (pass.read, pass.held));
+        let (is_emptying, worked) =
+            (pass.is_emptying, overflows || has_read || has_moved_on || before.1 != pass.held);
         pass.is_stalled = !self.batch.is_empty();
         self.pass = Some(pass);
         Ok((worked || is_emptying, is_emptying.then(|| self.give_up(context, pool)).flatten()))
     }
 
-    /// True once all of the input is in the partitions.
+    /// Goes on to the next chunk of writes that are made on demand. False if that is still being made.
+    fn move_on(
+        &mut self,
+        context: &Context,
+        input: &mut dyn Input,
+        pass: &mut Pass,
+    ) -> Result<bool, BadInput> {
+        let (next, layout) = (input.next_chunk()?, context.routes.tiling.layout());
+        if next == Next::NotYet {
+            return Ok(false);
+        }
+        input.writes().check_lengths(layout)?;
+        (pass.earlier, pass.read, pass.has_last_chunk) = (pass.earlier + pass.read, 0, next == Next::End);
+        if self.count == 1 {
+            let expected = input.expected_values().filter(|_| next != Next::End).unwrap_or(0);
+            self.written = expected.max(pass.earlier * layout.components() as usize);
+            (self.left, self.values) = (self.written, self.written);
+        }
+        Ok(true)
+    }
+
+    /// True once all of the chunk in hand is in the partitions.
     #[inline(always)]
     fn read(
         &mut self,
@@ -248,7 +295,7 @@ impl Passes {
                 return Ok(false);
             }
             let read = self.batch.read(
-                (writes, pass.read),
+                (writes, pass.read, pass.has_last_chunk),
                 (simd, tiling, &mut self.combiner),
                 observer.as_deref_mut(),
             );
@@ -264,15 +311,15 @@ impl Passes {
     }
 
     /// Keeps the first sweeps of the window, as many as should fit if the rest of the input is like what has been read.
-    fn narrow(&mut self, context: &Context, writes: &Writes, pool: &mut Pool, pass: &mut Pass) {
+    fn narrow(&mut self, context: &Context, pool: &mut Pool, pass: &mut Pass) {
         let (tiling, start) = (&context.routes.tiling, pass.window.start);
         let mut counts = vec![0; pass.window.len()];
         for (position, entries) in self.radix.counts() {
             counts[(tiling.sweep(position) - start) as usize] += entries;
         }
         let held = counts.iter().sum::<usize>() as f64;
-        let mut room =
-            held * 0.8 * pass.read as f64 / context.routes.tiling.layout().count(writes.cells) as f64;
+        let (read, writes) = (pass.earlier + pass.read, self.written / context.spec.components as usize);
+        let mut room = held * 0.8 * read as f64 / writes.max(read) as f64;
         let fit = counts[..counts.len() - 1].iter().take_while(|&&entries| {
             room -= entries as f64;
             room >= 0.0

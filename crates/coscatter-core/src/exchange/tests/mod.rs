@@ -4,6 +4,7 @@ mod harness;
 mod hostile;
 mod lagging;
 mod local;
+mod on_demand;
 mod passes;
 mod views;
 
