@@ -68,6 +68,8 @@ pub(crate) struct Bounds {
     /// Whether every founding seals, as it does when the roll call comes at a bad moment. That is far fewer states.
     pub always_seals: bool,
     pub bare: bool,
+    /// A bit for each round, from 0, that is a gather. Its votes store no block, and so no label.
+    pub gathers: u16,
     pub flaw: Option<Flaw>,
 }
 
@@ -87,6 +89,7 @@ impl Bounds {
             renames: false,
             always_seals: false,
             bare: false,
+            gathers: 0,
             flaw: None,
         }
     }
@@ -127,6 +130,14 @@ impl Bounds {
         Bounds { bare: true, ..self }
     }
 
+    pub fn with_gathers(self, gathers: u16) -> Bounds {
+        Bounds { gathers, ..self }
+    }
+
+    pub fn is_gather(&self, round: u8) -> bool {
+        self.gathers >> round & 1 == 1
+    }
+
     pub fn beyond_tolerance(self) -> Bounds {
         self.with_bad_voters(self.voters)
     }
@@ -154,6 +165,9 @@ impl fmt::Display for Bounds {
             (self.failing == Failing::All, "all disks fail"),
         ];
         modes.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, mode)| write!(f, ", {mode}"))?;
+        if self.gathers != 0 {
+            write!(f, ", gathers {:#x}", self.gathers)?;
+        }
         self.flaw.iter().try_for_each(|flaw| write!(f, ", {flaw:?}"))
     }
 }

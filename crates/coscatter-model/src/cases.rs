@@ -67,7 +67,7 @@ impl fmt::Display for Case {
 
 /// Every case, by claim.
 pub fn cases() -> Vec<Case> {
-    [tolerated(), handover(), failing(), mended(), lost(), bare(), old(), flawed()]
+    [tolerated(), handover(), failing(), mended(), lost(), bare(), gathers(), old(), flawed()]
         .into_iter()
         .flatten()
         .collect()
@@ -193,6 +193,31 @@ fn bare() -> Vec<Case> {
     let large =
         [RUN(3, 2, 3, 0).sealed(), RUN(2, 2, 3, 0).with_non_voter()].map(|it| it.bare().beyond_tolerance());
     exhaustive("bare", (&[HistoryLost, OtherFault, ReusedNumber], &[]), &small, &large)
+}
+
+/// A gather is as safe as a scatter, though no block's label tells of it.
+fn gathers() -> Vec<Case> {
+    const ALL: u16 = !0;
+    const EVEN: u16 = 0x5555;
+    let tolerated = [RUN(1, 3, 3, 1), RUN(2, 2, 1, 0).with_old_disks(1), RUN(3, 1, 1, 1)];
+    let large = [RUN(3, 2, 2, 0).sealed(), RUN(3, 2, 1, 0), RUN(2, 2, 2, 0).with_failing(Failing::AsBad)];
+    let mended = RUN(2, 1, 3, 0).with_failing(Failing::All).with_bad_voters(0);
+    let lost = RUN(1, 2, 3, 0).with_non_voter().beyond_tolerance();
+    let cases = |gathers: u16| {
+        let with = |bounds: Bounds| bounds.with_gathers(gathers);
+        [
+            exhaustive("gathers", (&[], &[]), &tolerated.map(with), &large.map(with)),
+            exhaustive("gathers", (&[DiskForgotten], &[Unsaved]), &[with(mended)], &[]),
+            exhaustive("gathers", (&[Stop, OtherFault, ReusedNumber], &[]), &[with(lost)], &[]),
+        ]
+    };
+    let mut all: Vec<Case> = [ALL, EVEN].into_iter().flat_map(cases).flatten().collect();
+    all.push(counterexample(
+        "gathers",
+        RUN(2, 1, 1, 0).with_gathers(ALL).with_flaw(Flaw::NoTail),
+        LostCommit,
+    ));
+    all
 }
 
 /// One bad disk too many can give a wrong answer unnoticed, if one of them is old.

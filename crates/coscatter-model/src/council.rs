@@ -112,9 +112,9 @@ fn may_skip_save(state: &State, bounds: &Bounds, link: Link, tail: Digits) -> bo
     match bounds.flaw {
         Some(Flaw::EarlyAck) => true,
         Some(Flaw::UnsavedTimeout) if tail.last() == Verdict::Timeout.digit() => {
-            can_fail && real::is_forgettable(decided, tail.first(tail.len() - 1))
+            can_fail && real::is_forgettable(bounds, decided, tail.first(tail.len() - 1))
         }
-        _ => can_fail && real::is_forgettable(decided, tail),
+        _ => can_fail && real::is_forgettable(bounds, decided, tail),
     }
 }
 
@@ -158,7 +158,7 @@ fn outcomes(state: &State, bounds: &Bounds, link: Link) -> impl Iterator<Item = 
     let is_refused = epoch.refused & bit(round) != 0;
     let awaits_save = || {
         let is_saved = epoch.saved >= leaders.position() || bounds.has(Flaw::TwoUnsaved);
-        !is_saved && real::needs_saved_tail(leaders.ledger, Verdict::Disk)
+        !is_saved && real::needs_saved_tail(bounds, leaders.ledger, Verdict::Disk)
     };
     let verdicts = [
         (Verdict::Timeout, true),
@@ -173,14 +173,16 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
         Step::Vote { rank } => {
             let Member { process, seats, disk, .. } = &mut state.members[rank];
             let (epoch, round) = (process.served().unwrap_or(0), process.memory.heard.len() + 1);
-            if real::may_vote_yes(process.memory) {
+            if real::may_vote_yes(bounds, process.memory) {
                 seats[epoch].yes |= bit(round);
                 process.last_yes = Some(round);
             }
             let first = state.epochs[epoch].first_ledger();
             let tail = if bounds.has(Flaw::ThinLabel) { Digits::default() } else { first };
             let label = Memory { position: (0, 0), tail, ..process.memory };
-            disk.label = Some(label).filter(|_| !bounds.bare);
+            if !bounds.is_gather(round) {
+                disk.label = Some(label).filter(|_| !bounds.bare);
+            }
         }
         Step::Hear { rank, round } => {
             let epoch = state.members[rank].process.served().unwrap_or(0);

@@ -22,8 +22,9 @@ fn place(id: EpochId) -> u8 {
     !(id.0 as u8)
 }
 
-fn outcome(round: Round, verdict: Verdict) -> Outcome {
+fn outcome(bounds: &Bounds, round: Round, verdict: Verdict) -> Outcome {
     Outcome::Failed(match verdict {
+        Verdict::Commit(epoch) if bounds.is_gather(round.0 as u8) => return Outcome::Gathered(id(epoch)),
         Verdict::Commit(epoch) => return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC }),
         Verdict::Timeout => Fault::Unreachable { rank: Rank(0) },
         Verdict::Disk => Fault::Disk { rank: Rank(0), error: String::new() },
@@ -32,10 +33,10 @@ fn outcome(round: Round, verdict: Verdict) -> Outcome {
     })
 }
 
-fn unpack(digits: Digits) -> Ledger {
+fn unpack(bounds: &Bounds, digits: Digits) -> Ledger {
     let mut ledger = Ledger::default();
     for verdict in digits.iter().filter_map(Verdict::of) {
-        match (verdict, outcome(ledger.decided().next(), verdict)) {
+        match (verdict, outcome(bounds, ledger.decided().next(), verdict)) {
             (Verdict::HandOver(heir), Outcome::Failed(fault)) => ledger = ledger.ended(id(heir), &fault),
             (_, outcome) => ledger.push(outcome, KEEP),
         }
@@ -47,6 +48,7 @@ fn pack(ledger: &Ledger) -> Digits {
     let heir = |round| ledger.successor().filter(|_| Round(round) == ledger.decided()).map(place);
     let verdict = |round| match ledger.outcome(Round(round)) {
         Some(Outcome::Committed(record)) => Verdict::Commit(place(record.epoch)),
+        Some(Outcome::Gathered(epoch)) => Verdict::Commit(place(epoch)),
         Some(Outcome::Failed(Fault::Unreachable { .. })) => Verdict::Timeout,
         Some(Outcome::Failed(Fault::Disk { .. })) => Verdict::Disk,
         Some(Outcome::Failed(Fault::Restarted { .. })) => {
@@ -70,16 +72,19 @@ fn epoch(state: &State, bounds: &Bounds, at: u8) -> Epoch {
     }
 }
 
-fn heard(it: Memory) -> Ledger {
-    unpack(it.heard).saved_until(Round((it.heard.len() - it.heard_unsaved).into()))
+fn heard(bounds: &Bounds, it: Memory) -> Ledger {
+    unpack(bounds, it.heard).saved_until(Round((it.heard.len() - it.heard_unsaved).into()))
 }
 
 fn memory(state: &State, bounds: &Bounds, it: Memory) -> evidence::Memory {
     evidence::Memory {
         promised: it.promised.into(),
         epoch: it.epoch.map(|at| epoch(state, bounds, at)),
-        tail: Tail { position: (it.position.0.into(), it.position.1.into()), ledger: unpack(it.tail) },
-        heard: heard(it),
+        tail: Tail {
+            position: (it.position.0.into(), it.position.1.into()),
+            ledger: unpack(bounds, it.tail),
+        },
+        heard: heard(bounds, it),
     }
 }
 
@@ -101,35 +106,38 @@ fn way_to(state: &State, bounds: &Bounds, heir: u8) -> Handover {
 
 /// The ledger that a leader puts in its next entry, unless its log has ended.
 pub(crate) fn extended(state: &State, bounds: &Bounds, ledger: Digits, verdict: Verdict) -> Option<Digits> {
-    let (round, ledger) = (Round(u64::from(ledger.len()) + 1), unpack(ledger));
+    let (round, ledger) = (Round(u64::from(ledger.len()) + 1), unpack(bounds, ledger));
     let extended = match verdict {
         Verdict::HandOver(heir) => way_to(state, bounds, heir).last_entry(&ledger),
-        _ => evidence::extended(&ledger, round, &outcome(round, verdict), KEEP),
+        _ => evidence::extended(&ledger, round, &outcome(bounds, round, verdict), KEEP),
     };
     extended.as_ref().map(pack)
 }
 
-pub(crate) fn is_forgettable(decided: Digits, tail: Digits) -> bool {
-    evidence::is_forgettable(&unpack(decided), &unpack(tail))
+pub(crate) fn is_forgettable(bounds: &Bounds, decided: Digits, tail: Digits) -> bool {
+    evidence::is_forgettable(&unpack(bounds, decided), &unpack(bounds, tail))
 }
 
-pub(crate) fn may_vote_yes(it: Memory) -> bool {
-    evidence::may_vote_yes(&heard(it))
+pub(crate) fn may_vote_yes(bounds: &Bounds, it: Memory) -> bool {
+    evidence::may_vote_yes(&heard(bounds, it))
 }
 
-pub(crate) fn needs_saved_tail(tail: Digits, verdict: Verdict) -> bool {
-    evidence::needs_saved_tail(&unpack(tail), &outcome(Round(u64::from(tail.len()) + 1), verdict))
+pub(crate) fn needs_saved_tail(bounds: &Bounds, tail: Digits, verdict: Verdict) -> bool {
+    evidence::needs_saved_tail(
+        &unpack(bounds, tail),
+        &outcome(bounds, Round(u64::from(tail.len()) + 1), verdict),
+    )
 }
 
 /// The first ledger of `heir`, if `decided` names it.
 pub(crate) fn inheritance(state: &State, bounds: &Bounds, heir: u8, decided: Digits) -> Option<Digits> {
-    way_to(state, bounds, heir).charter(&unpack(decided)).map(|charter| pack(&charter.ledger))
+    way_to(state, bounds, heir).charter(&unpack(bounds, decided)).map(|charter| pack(&charter.ledger))
 }
 
 /// What a process remembers once it has taken in the charter of epoch `at`.
 pub(crate) fn install(state: &State, bounds: &Bounds, own: Memory, at: u8) -> Memory {
     let (mut own, ledger) =
-        (memory(state, bounds, own), unpack(state.epochs[usize::from(at)].first_ledger()));
+        (memory(state, bounds, own), unpack(bounds, state.epochs[usize::from(at)].first_ledger()));
     own.install(&Charter { epoch: epoch(state, bounds, at), ledger, strays: Vec::new() });
     pack_memory(&own)
 }

@@ -43,6 +43,11 @@ fn a_bare_job_is_told_if_it_may_have_lost_a_commit() {
 }
 
 #[test]
+fn a_gather_that_any_rank_heard_commit_is_a_commit_everywhere() {
+    check("gathers");
+}
+
+#[test]
 fn an_old_disk_beyond_the_tolerance_can_lose_a_commit() {
     check("old");
 }
