@@ -26,3 +26,4 @@ pub use piece::Piece;
 pub use run::{Entry, Run};
 pub(crate) use sum::Combiner;
 pub use table::NoMemory;
+pub(crate) use touched::list_slots;

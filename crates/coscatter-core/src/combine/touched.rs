@@ -62,6 +62,14 @@ impl Touched {
     }
 }
 
+/// Appends the slots that are marked in a bitmap, in order.
+pub(crate) fn list_slots(words: &[u64], slots: &mut Vec<u32>) {
+    with_simd(
+        #[inline(always)]
+        |simd| list_ones(simd, words, 0, slots),
+    );
+}
+
 #[inline(always)]
 pub(super) fn mark(words: &mut [u64], slot: usize) {
     words[slot / 64] |= 1 << (slot % 64);

@@ -217,6 +217,11 @@ impl Commit {
         }
     }
 
+    /// Takes back this rank's yes to a gather. Some rank lacks an answer that only this one had, so no commit can have been proposed.
+    pub fn retract(&mut self, fault: Fault) {
+        self.serving().into_iter().for_each(|council| council.vote_no(fault.clone()));
+    }
+
     /// On rank 0: all ranks have called `close`.
     pub fn close(&mut self) {
         self.serving().into_iter().for_each(|council| council.propose(Outcome::Closed));

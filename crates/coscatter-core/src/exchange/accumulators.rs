@@ -57,6 +57,15 @@ impl Accumulators {
         }
     }
 
+    /// Frees spares until they leave a gather half of the room.
+    pub fn make_room(&mut self, context: &Context) {
+        let (terms, layout) = (&context.settings.terms, context.routes.tiling.layout());
+        let room = terms.accumulator_bytes(layout.largest_block() * u64::from(layout.components())) / 2;
+        while self.spare_bytes as u64 > room + terms.spare_bytes() as u64 {
+            self.free_oldest();
+        }
+    }
+
     pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
         self.used_slots[usage as usize] += slots;
         let (has_room, round, used) = (self.has_room(context), self.round, self.used_slots[usage as usize]);
@@ -102,11 +111,14 @@ impl Accumulators {
     /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.
     pub fn shed(&mut self, context: &Context) {
         while self.spare_bytes > 0 && !self.has_room(context) {
-            let oldest =
-                self.spare.values_mut().filter(|it| !it.tables.is_empty()).min_by_key(|it| it.last_round);
-            self.spare_bytes -=
-                oldest.and_then(|it| it.tables.pop()).expect("spares have those bytes").bytes();
+            self.free_oldest();
         }
+    }
+
+    fn free_oldest(&mut self) {
+        let oldest =
+            self.spare.values_mut().filter(|it| !it.tables.is_empty()).min_by_key(|it| it.last_round);
+        self.spare_bytes -= oldest.and_then(|it| it.tables.pop()).expect("spares have those bytes").bytes();
     }
 
     /// Whether a table for combining must be drained before more is added.

@@ -1,7 +1,7 @@
 //! How the memory for accumulators is shared out: the size of a tile, and how many sweeps a merger can hold.
 
 use crate::combine;
-use crate::model::{Layout, Malformed, Settings, Spec};
+use crate::model::{Host, Layout, Malformed, Settings, Spec, Topology};
 use crate::plan::{Exponents, Plan, Routes, Tiling};
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
@@ -50,6 +50,23 @@ pub(super) fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Optio
     };
     let widest = whole_block.min(CACHED_SHIFT + u32::from(are_many));
     Tiling::new(layout, (LEAST_SHIFT..=widest).rev().find(fits).unwrap_or(LEAST_SHIFT))
+}
+
+/// A gather's window, in slots, and tiles that are no larger. It has no accumulators, and takes half of their memory.
+///
+/// One aggregator may hold the answers for all the windows of its host.
+pub(super) fn of_gather(
+    settings: &Settings,
+    topology: &Topology,
+    tiling: &Tiling,
+) -> (Option<Tiling>, usize) {
+    /// A value, and its slot in a wish and in a request.
+    const SLOT_BYTES: u64 = 12;
+    let (layout, hosts) = (tiling.layout(), (0..topology.hosts() as u32).map(Host));
+    let seats = hosts.map(|host| topology.members(host).len() as u64).max().unwrap_or(1);
+    let bytes = settings.terms.accumulator_bytes(layout.largest_block() * u64::from(layout.components())) / 2;
+    let window = (bytes / SLOT_BYTES / (seats + 1)).max(1 << LEAST_SHIFT);
+    (Tiling::new(layout, tiling.shift().min(window.ilog2())), window as usize)
 }
 
 impl Budget {

@@ -11,9 +11,9 @@ use bytes::Bytes;
 pub enum Cargo {
     /// Pages that are lent or returned, within a host.
     Pages,
-    /// Entries for a merger or a relay.
+    /// Entries for a merger or a relay, or a gather's requests.
     Entries,
-    /// Finished values for an owner or its partner.
+    /// Finished values for an owner or its partner, or a gather's other records.
     Results,
     /// A message for either of those that holds no entry or value.
     Nothing,
@@ -30,6 +30,8 @@ impl Cargo {
         let ((message, mut records), mut run) = (Message::read(&body)?, Run::default());
         match message {
             Message::Handoff | Message::Return(_) => return Ok(Some(Cargo::Pages)),
+            Message::Requests(_) => return Ok(Some(Cargo::Entries)),
+            Message::Gather => return Ok(Some(Cargo::Results)),
             Message::Credit(_) => return Ok(Some(Cargo::Credit)),
             Message::Sent { .. } | Message::Expected { .. } => return Ok(Some(Cargo::Counts)),
             Message::Data(_) | Message::Thin | Message::Relay => {

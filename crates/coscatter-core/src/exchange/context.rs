@@ -17,6 +17,7 @@ pub(super) struct Context {
     /// Whether the routes are the plan's, and not only a guess that it will move nothing.
     pub is_planned: bool,
     pub budget: Budget,
+    pub is_gather: bool,
 }
 
 impl Context {
@@ -44,7 +45,21 @@ impl Context {
             roster,
             is_planned: false,
             budget: Budget::unplanned(&spec),
+            is_gather: false,
         })
+    }
+
+    /// That of a gather, with the slots that each source may have asked for at once.
+    pub fn of_gather(
+        settings: &Settings,
+        roster: Arc<Roster>,
+        spec: Spec,
+        layout: &Layout,
+    ) -> Result<(Context, usize), Trouble> {
+        let context = Context::new(settings, roster, spec, layout)?;
+        let (tiling, window) = budget::of_gather(settings, context.topology(), &context.routes.tiling);
+        let routes = Routes::direct(tiling.ok_or(Trouble::TooLarge(settings.rank))?);
+        Ok((Context { routes, is_gather: true, ..context }, window))
     }
 
     /// Takes the plan's routes.
@@ -91,11 +106,11 @@ impl Context {
         self.topology().host(rank) == self.host
     }
 
-    /// The seat that reads this host's entries for a position, as far as the routes are known.
+    /// The seat that reads this host's entries for a position, as far as the routes are known. A gather's pages have one reader.
     pub fn reader(&self, position: u64) -> usize {
         let seat =
             |bucket: Bucket| self.topology().seat(self.topology().aggregator(self.host, bucket.merger));
-        self.routes.bucket(position).map_or(0, seat)
+        (!self.is_gather).then(|| self.routes.bucket(position)).flatten().map_or(0, seat)
     }
 
     /// The ranks that keep `owner`'s block: its partner, if blocks are stored, and itself.

@@ -14,12 +14,13 @@ use super::outbox::Outbox;
 use crate::combine::{Accumulator, Entry};
 use crate::model::{Malformed, Rank, Region};
 use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 /// The order of buckets: by sweep, and then from the next host on, so that each host is sending to a different one.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Turn {
     pub sweep: u32,
     hosts_on: u32,
@@ -27,6 +28,11 @@ pub(super) struct Turn {
 }
 
 impl Turn {
+    /// No bucket of that sweep comes earlier.
+    pub fn first_of(sweep: u32) -> Turn {
+        Turn { sweep, hosts_on: 0, position: 0 }
+    }
+
     pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
         let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
         let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;

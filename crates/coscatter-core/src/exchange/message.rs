@@ -34,6 +34,9 @@ pub(super) enum Message {
         until: u32,
         counts: Vec<(u64, u64)>,
     },
+    /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
+    Requests([u8; 4]),
+    Gather,
 }
 
 /// The part of a rank that reads a span.
@@ -148,5 +151,6 @@ pub(super) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
 
 /// Whether a message, without its address, carries entries.
 pub(crate) fn has_entries(bytes: &Bytes) -> bool {
-    matches!(Message::read(bytes), Ok((Message::Data(_) | Message::Thin | Message::Relay, data)) if !data.is_empty())
+    use Message::{Data, Gather, Relay, Requests, Thin};
+    matches!(Message::read(bytes), Ok((Data(_) | Thin | Relay | Requests(_) | Gather, data)) if !data.is_empty())
 }

@@ -19,6 +19,7 @@ mod conservation;
 mod context;
 mod credit;
 mod gateway;
+mod gather;
 mod inbox;
 mod merger;
 mod message;
@@ -36,6 +37,7 @@ mod timing;
 mod trouble;
 
 pub use cargo::Cargo;
+pub(crate) use gather::Gather;
 pub(crate) use message::has_entries;
 pub(crate) use owner::ToStore;
 pub(crate) use source::Findings;

@@ -24,9 +24,44 @@ pub(super) enum Kind {
     Results,
     Relay,
     Thin,
-    /// The only kind that needs credit.
     Data,
+    /// A gather's: the records that others wait for, requests, and answers. Those go last, or requests would be late.
+    Prompt,
+    Requests,
+    Answers,
 }
+
+impl Kind {
+    fn needs_credit(self) -> bool {
+        matches!(self, Kind::Data | Kind::Requests)
+    }
+
+    fn message(self) -> Message {
+        match self {
+            Kind::Results => Message::Results,
+            Kind::Relay => Message::Relay,
+            Kind::Thin => Message::Thin,
+            Kind::Data => Message::Data([0; 4]),
+            Kind::Requests => Message::Requests([0; 4]),
+            Kind::Prompt | Kind::Answers => Message::Gather,
+        }
+    }
+
+    /// Its queue, if it is for another host.
+    fn queue(self) -> usize {
+        match self {
+            Kind::Results | Kind::Prompt => RESULTS,
+            Kind::Relay | Kind::Thin | Kind::Data | Kind::Requests => ENTRIES,
+            Kind::Answers => ANSWERS,
+        }
+    }
+}
+
+/// The queues, in the order in which they are served.
+const NEAR: usize = 0;
+const RESULTS: usize = 1;
+const ENTRIES: usize = 2;
+const ANSWERS: usize = 3;
 
 #[derive(Default)]
 struct Stream {
@@ -45,11 +80,12 @@ pub(super) struct Outbox {
     prompt: VecDeque<(Rank, Bytes)>,
     pub own: VecDeque<Bytes>,
     streams: BTreeMap<(Rank, Kind), Stream>,
-    /// The streams whose first message can leave: within the host, of results, and of entries.
-    ready: [VecDeque<(Rank, Kind)>; 3],
+    /// By queue: the streams whose first message can leave.
+    ready: [VecDeque<(Rank, Kind)>; 4],
     waiting_for_more: Vec<(Rank, Kind)>,
     near: Vec<Rank>,
-    data_bytes: usize,
+    /// By the queue of their kind.
+    held_bytes: [usize; 4],
     limit_bytes: usize,
     credit: Credit,
     pub link: Link,
@@ -70,7 +106,7 @@ impl Outbox {
             ready: Default::default(),
             waiting_for_more: Vec::new(),
             near: context.neighbours().to_vec(),
-            data_bytes: 0,
+            held_bytes: [0; 4],
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.terms.outbox_bytes() },
             credit: Credit::new(&context.settings, context.topology().hosts()),
             link: Link::default(),
@@ -115,15 +151,11 @@ impl Outbox {
     ) -> T {
         let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
         let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
-        let surcharge = if key.1 == Kind::Data { WAITING_RECORD_BYTES } else { 0 };
+        let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
         let is_full = |(open, cost): &(Payload, usize)| {
             open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.credit.most_cost
         };
-        let fresh = open.is_none_or(is_full).then(|| {
-            self.begin(
-                &[Message::Results, Message::Relay, Message::Thin, Message::Data([0; 4])][key.1 as usize],
-            )
-        });
+        let fresh = open.is_none_or(is_full).then(|| self.begin(&key.1.message()));
         let stream = self.streams.entry(key).or_default();
         stream.messages.extend(fresh.map(|message| (message.into(), 0)));
         let (message, cost) = stream.messages.back_mut().expect("one is open or has just been begun");
@@ -136,7 +168,7 @@ impl Outbox {
         let written = write(message);
         debug_assert!(message.len() - before <= most_bytes);
         *cost += message.len() - before + surcharge;
-        self.data_bytes += if key.1 == Kind::Results { 0 } else { message.len() - before };
+        self.held_bytes[key.1.queue()] += message.len() - before;
         if stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES || stream.messages.len() > 1 {
             self.offer(key);
         } else if !std::mem::replace(&mut stream.is_waiting_for_more, true) {
@@ -150,7 +182,7 @@ impl Outbox {
     }
 
     fn start_bytes(&self, kind: Kind) -> usize {
-        self.address.len() + 1 + if kind == Kind::Data { size_of::<u32>() } else { 0 }
+        self.address.len() + 1 + if kind.needs_credit() { size_of::<u32>() } else { 0 }
     }
 
     /// Lets short messages leave, in the order in which they were begun.
@@ -165,8 +197,8 @@ impl Outbox {
     fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
         let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
         let Some(&(_, cost)) = stream.messages.front() else { return };
-        stream.is_ready = kind != Kind::Data || self.credit.covers(to, cost, self.link.is_fast);
-        let queue = if self.near.contains(&to) { 0 } else { 1 + usize::from(kind != Kind::Results) };
+        stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
+        let queue = if self.near.contains(&to) { NEAR } else { kind.queue() };
         self.ready[queue].extend(stream.is_ready.then_some(key));
         self.stats.credit_stalls += u64::from(!stream.is_ready);
     }
@@ -174,7 +206,7 @@ impl Outbox {
     pub fn take_credit(&mut self, from: Rank, bytes: u32) {
         if bytes > 0 {
             self.credit.regain(from, bytes);
-            self.offer_if_long((from, Kind::Data));
+            [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
         }
     }
 
@@ -198,7 +230,12 @@ impl Outbox {
     }
 
     pub fn is_full(&self) -> bool {
-        self.data_bytes >= self.limit_bytes
+        self.held_bytes[ENTRIES] >= self.limit_bytes
+    }
+
+    /// Requests that wait for credit take none of this room, or two ranks could each wait for the other's answers.
+    pub fn has_room_for_answers(&self) -> bool {
+        self.held_bytes[ANSWERS] < self.limit_bytes.min(self.link.most_answer_bytes())
     }
 
     pub fn pace(&self) -> Pace {
@@ -206,13 +243,13 @@ impl Outbox {
     }
 
     fn backlog(&self) -> Backlog {
-        let [_, _, ready] = &self.ready;
-        let (bytes, limit_bytes) = (self.data_bytes, self.limit_bytes);
+        let ready = &self.ready[ENTRIES];
+        let (bytes, limit_bytes) = (self.held_bytes[ENTRIES], self.limit_bytes);
         Backlog { bytes, limit_bytes, ready: ready.len(), short: self.waiting_for_more.len() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.data_bytes
+        self.held_bytes[ENTRIES] + self.held_bytes[ANSWERS]
     }
 
     /// The mergers whose credit is being waited for.
@@ -234,18 +271,18 @@ impl Outbox {
             stream.is_ready = false;
             // It may have outgrown its credit while it was listed.
             match stream.messages.pop_front_if(|(_, cost)| {
-                kind != Kind::Data || self.credit.covers(to, *cost, self.link.is_fast)
+                !kind.needs_credit() || self.credit.covers(to, *cost, self.link.is_fast)
             }) {
                 Some(first) => break (key, first),
                 None => self.stats.credit_stalls += 1,
             }
         };
         let start = self.start_bytes(kind);
-        if kind == Kind::Data {
+        if kind.needs_credit() {
             self.credit.spend(to, cost);
             message[start - size_of::<u32>()..start].copy_from_slice(&self.credit.grant(to).to_le_bytes());
         }
-        self.data_bytes -= if kind == Kind::Results { 0 } else { message.len() - start };
+        self.held_bytes[kind.queue()] -= message.len() - start;
         self.offer_if_long(key);
         Some((to, Lane::Bulk, message.freeze()))
     }

@@ -47,6 +47,11 @@ impl Link {
         MOST_MESSAGE_BYTES[usize::from(self.is_fast)]
     }
 
+    /// What may wait of a gather's answers, beside the outbox's own limit.
+    pub fn most_answer_bytes(&self) -> usize {
+        if self.is_fast { 4 * FAST_BACKLOG_BYTES } else { usize::MAX }
+    }
+
     pub fn pace(&self, backlog: &Backlog) -> Pace {
         match self.is_fast {
             true if backlog.bytes < FAST_BACKLOG_BYTES.min(backlog.limit_bytes) => Pace::Raw,

@@ -10,6 +10,8 @@ pub(crate) enum Trouble {
     /// The array has more tiles than can be numbered. This rank owns its largest block.
     TooLarge(Rank),
     BadInput(BadInput),
+    /// A gather is asked for a block that the caller has taken back.
+    Withdrawn,
 }
 
 impl From<Malformed> for Trouble {
@@ -45,6 +47,7 @@ impl Trouble {
             Trouble::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
             Trouble::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
             Trouble::TooLarge(rank) => Fault::OutOfMemory { rank, bytes: u64::MAX },
+            Trouble::Withdrawn => Fault::GaveUp { rank },
             Trouble::BadInput(what) => Fault::BadInput { rank, what },
         }
     }

@@ -62,7 +62,33 @@ impl dyn Gathering {
     }
 }
 
-impl ValuesMut<'_> {
+impl<'a> Values<'a> {
+    /// Their bits. A gather moves nothing else, so it keeps even a NaN's payload.
+    pub(crate) fn bytes(self) -> &'a [u8] {
+        match self {
+            Values::F32(values) => bytemuck::cast_slice(values),
+            Values::F64(values) => bytemuck::cast_slice(values),
+            Values::I32(values) => bytemuck::cast_slice(values),
+            Values::I64(values) => bytemuck::cast_slice(values),
+            Values::U32(values) => bytemuck::cast_slice(values),
+            Values::U64(values) => bytemuck::cast_slice(values),
+        }
+    }
+}
+
+impl<'a> ValuesMut<'a> {
+    /// Their bits.
+    pub(crate) fn bytes(self) -> &'a mut [u8] {
+        match self {
+            ValuesMut::F32(values) => bytemuck::cast_slice_mut(values),
+            ValuesMut::F64(values) => bytemuck::cast_slice_mut(values),
+            ValuesMut::I32(values) => bytemuck::cast_slice_mut(values),
+            ValuesMut::I64(values) => bytemuck::cast_slice_mut(values),
+            ValuesMut::U32(values) => bytemuck::cast_slice_mut(values),
+            ValuesMut::U64(values) => bytemuck::cast_slice_mut(values),
+        }
+    }
+
     /// The type and number of the values.
     pub fn shape(&self) -> (Type, usize) {
         match self {

@@ -2,6 +2,7 @@
 //!
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
+use super::sieve::Sieve;
 use crate::combine::{Combiner, Element, FILTER_SLACK, filter};
 use crate::model::cpu::{self, Simd, convert};
 use crate::model::{BadInput, Values, Writes};
@@ -82,7 +83,7 @@ impl Batch {
         &mut self,
         (writes, first, is_last_chunk): (&Writes, usize, bool),
         (simd, tiling, combiner): (Simd, &Tiling, &mut Combiner),
-        observer: Option<&mut Observer>,
+        (observer, sieve): (Option<&mut Observer>, Option<&mut Sieve>),
     ) -> Result<Option<usize>, BadInput> {
         let has_ended = first == tiling.layout().count(writes.cells);
         if has_ended && is_last_chunk {
@@ -93,7 +94,10 @@ impl Batch {
             None if has_ended => return Ok(None),
             None => {
                 let read = self.load(writes, first, tiling)?;
-                (read, combiner.take(simd, &mut self.cells[..read], &mut self.words[..read]))
+                match sieve {
+                    Some(sieve) => (read, sieve.take(first, &mut self.cells[..read], &mut self.words)),
+                    None => (read, combiner.take(simd, &mut self.cells[..read], &mut self.words[..read])),
+                }
             }
         };
         self.left = 0..count * tiling.layout().components() as usize;
@@ -120,6 +124,8 @@ impl Batch {
         layout.number(writes.cells, writes.first_index, first, cells)?;
         let first = first * components;
         match writes.values {
+            // A gather has none.
+            Values::U64([]) => {}
             Values::F32(all) => convert(all, first, words, Element::to_word),
             Values::F64(all) => convert(all, first, words, Element::to_word),
             Values::I32(all) => convert(all, first, words, Element::to_word),

@@ -13,11 +13,15 @@ mod passes;
 mod pool;
 mod radix;
 mod refiner;
+mod sieve;
+mod stager;
 mod stripes;
 #[cfg(test)]
 mod tests;
 
 pub(super) use input::MOST_COMPONENTS;
+pub(super) use passes::Staged;
+pub(super) use stager::Stager;
 
 use super::accumulators::Accumulators;
 use super::context::{Context, QUANTUM};
@@ -34,7 +38,7 @@ use buckets::Cutter;
 use early::Neighbourhood;
 use input::Observer;
 use lender::Lender;
-use passes::{Passes, Staged};
+use passes::Passes;
 use pool::Pool;
 use radix::Buffer;
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,6 +63,9 @@ pub(super) struct Kept {
     claims: Claims,
     cutter: Cutter,
     neighbourhood: Neighbourhood,
+    /// Gathers keep their own, so that steps of both kinds don't undo each other's.
+    gather_claims: Claims,
+    gather_neighbourhood: Neighbourhood,
 }
 
 /// Pages on their way from the partitioner to their readers.
@@ -98,7 +105,7 @@ impl Source {
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
-        (region, Kept { buffers, claims, cutter, neighbourhood }): (Arc<Region>, &mut Kept),
+        (region, Kept { buffers, claims, cutter, neighbourhood, .. }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
         let expected = input.expected_values();
@@ -148,7 +155,7 @@ impl Source {
             let staged;
             (worked, staged) = self.passes.work(
                 (context, outbox.link.is_fast),
-                (input, observer),
+                (input, observer, None),
                 (&mut self.pool, &mut outbox.stats),
             )?;
             let Some(staged) = staged else { return Ok(worked) };

@@ -14,6 +14,7 @@ use super::input::{Batch, Checksum, Observer};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::Refiner;
+use super::sieve::Sieve;
 use crate::combine::Combiner;
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::Span;
@@ -38,7 +39,7 @@ const LEAST_COARSE_VALUES: usize = 256;
 const CACHED_VALUES: usize = 256 << 10;
 
 /// Partitioned entries, for the next stage.
-pub(super) struct Staged {
+pub(in crate::exchange) struct Staged {
     /// In the order of their tiles.
     pub spans: Vec<Span>,
     /// No more will come for the sweeps before this one.
@@ -120,7 +121,8 @@ impl Passes {
         let radix = Radix::new(std::mem::take(buffers), tiling, sweep_partitions, values > CACHED_VALUES);
         // The combiner has what the buffers leave of their share, if the refiner needs none. Cached pages cost less than it does.
         let (spec, layout) = (&context.spec, tiling.layout());
-        let is_float_sum = spec.op == Op::Sum && spec.ty.is_float() && layout.components() == 1;
+        let is_float_sum =
+            !context.is_gather && spec.op == Op::Sum && spec.ty.is_float() && layout.components() == 1;
         let home =
             if is_float_sum && values > CACHED_VALUES { layout.block(context.me().index()) } else { 0..0 };
         combiner.prepare(
@@ -191,7 +193,7 @@ impl Passes {
     pub fn work(
         &mut self,
         (context, link_is_fast): (&Context, bool),
-        (input, observer): (&mut dyn Input, Option<&mut Observer>),
+        (input, observer, sieve): (&mut dyn Input, Option<&mut Observer>, Option<&mut Sieve>),
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> Result<(bool, Option<Staged>), BadInput> {
         let writes = &input.writes();
@@ -209,7 +211,7 @@ impl Passes {
         let before = (pass.read, pass.held);
         let has_read_all = with_simd(
             #[inline(always)]
-            |simd| self.read((context, simd), (writes, observer), pool, &mut pass),
+            |simd| self.read((context, simd), (writes, observer, sieve), pool, &mut pass),
         );
         radix::finish_writing();
         let (has_used_up, has_read) =
@@ -274,7 +276,7 @@ impl Passes {
     fn read(
         &mut self,
         (context, simd): (&Context, Simd),
-        (writes, mut observer): (&Writes, Option<&mut Observer>),
+        (writes, mut observer, mut sieve): (&Writes, Option<&mut Observer>, Option<&mut Sieve>),
         pool: &mut Pool,
         pass: &mut Pass,
     ) -> Result<bool, BadInput> {
@@ -297,7 +299,7 @@ impl Passes {
             let read = self.batch.read(
                 (writes, pass.read, pass.has_last_chunk),
                 (simd, tiling, &mut self.combiner),
-                observer.as_deref_mut(),
+                (observer.as_deref_mut(), sieve.as_deref_mut()),
             );
             let Some(read) = read? else { return Ok(true) };
             (pass.read, pass.seen) = (pass.read + read, pass.seen + self.batch.len());

@@ -54,7 +54,7 @@ fn a_pass_keeps_exactly_the_writes_of_its_window_in_any_order_though_the_pool_ke
         while read < cells.len() || !batch.is_empty() {
             if batch.is_empty() {
                 read += batch
-                    .read((&writes, read, true), (simd, &tiling, &mut Default::default()), None)
+                    .read((&writes, read, true), (simd, &tiling, &mut Default::default()), (None, None))
                     .unwrap()
                     .unwrap();
                 batch.retain(simd, &window);

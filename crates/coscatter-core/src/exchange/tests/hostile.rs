@@ -34,17 +34,17 @@ fn small_job(seed: u64) -> Job {
     }
 }
 
-fn damage(running: &mut Running, message: &mut Bytes) {
+pub fn damage(mut below: impl FnMut(u64) -> u64, message: &mut Bytes) {
     let mut bytes = message.to_vec();
     // Headers lie near the start.
-    let reach = bytes.len().min(1 << running.below(12));
-    let at = running.below(reach as u64) as usize;
-    match running.below(6) {
-        0 => bytes[at] = running.below(256) as u8,
-        1 => bytes[at] = [0, 1, 0x7f, 0xff][running.below(4) as usize],
-        2 => bytes[at] ^= 1 << running.below(8),
+    let reach = bytes.len().min(1 << below(12));
+    let at = below(reach as u64) as usize;
+    match below(6) {
+        0 => bytes[at] = below(256) as u8,
+        1 => bytes[at] = [0, 1, 0x7f, 0xff][below(4) as usize],
+        2 => bytes[at] ^= 1 << below(8),
         3 => bytes[at] = bytes[at].wrapping_add(1),
-        4 => drop(bytes.splice(at..at, vec![0xff; running.below(10) as usize])),
+        4 => drop(bytes.splice(at..at, vec![0xff; below(10) as usize])),
         _ => bytes.extend_from_within(at.min(2)..),
     }
     *message = bytes.into();
@@ -65,7 +65,7 @@ fn no_change_to_a_message_causes_a_panic() {
     let stops = |&seed: &u64| {
         endure(small_job(seed).start(), |running, message| {
             if running.below(8 << (seed % 5)) == 0 {
-                damage(running, message);
+                damage(|bound| running.below(bound), message);
             }
         })
     };

@@ -1,7 +1,7 @@
 //! Exchanges that hand each other their messages. Every run is checked against sums of integers.
 
 mod harness;
-mod hostile;
+pub mod hostile;
 mod lagging;
 mod local;
 mod on_demand;

@@ -1,6 +1,6 @@
 //! The second half of a round: its exchange runs, the blocks are stored, and this rank votes.
 
-use super::{Current, Letter, Parts, Stage};
+use super::{Current, Letter, Parts, Stage, Transfer};
 use crate::channel::Topic;
 use crate::exchange::{ToStore, has_entries};
 use crate::model::{BlockId, Bug, Durability, Fault, Rank, Spec};
@@ -107,12 +107,16 @@ impl Current {
 
     fn vote(&mut self, parts: &mut Parts) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Waiting) {
-            Stage::Exchanging(mut exchange) => {
+            Stage::Exchanging(gather @ Transfer::Gather(_)) => {
+                self.vote_yes(parts, None, 0);
+                Stage::Voted(gather)
+            }
+            Stage::Exchanging(Transfer::Scatter(mut exchange)) => {
                 let (mut block, balance) = exchange.take_result().expect("a rank votes once");
                 block.first_index = self.first_index;
                 parts.shelf.hold(self.block_id(self.settings.rank), block);
                 self.vote_yes(parts, Some(exchange.call().0), balance);
-                Stage::Voted(exchange)
+                Stage::Voted(Transfer::Scatter(exchange))
             }
             other => other,
         };

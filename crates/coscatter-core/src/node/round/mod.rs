@@ -4,14 +4,13 @@ mod exchanging;
 mod flow;
 mod meter;
 mod planning;
+mod transfer;
 
 use super::io::Call;
 use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
-use crate::exchange::{Conditions, Deposit, Exchange, Findings, Intent, Report, Trouble, Workspace};
-use crate::model::{
-    BadInput, BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time,
-};
+use crate::exchange::{Conditions, Deposit, Exchange, Findings, Gather, Intent, Report, Trouble, Workspace};
+use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
 use crate::plan::Balancer;
 use crate::results::Shelf;
 use bytes::Bytes;
@@ -19,6 +18,7 @@ use meter::Meter;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use transfer::Transfer;
 
 /// A message of an exchange.
 pub(super) struct Letter {
@@ -30,9 +30,9 @@ pub(super) struct Letter {
 
 enum Stage {
     Uncalled,
-    Exchanging(Box<Exchange>),
+    Exchanging(Transfer),
     /// This rank has voted yes, but may still have messages to pass on.
-    Voted(Box<Exchange>),
+    Voted(Transfer),
     /// There is no data to move: the call is a close, or the round is going to fail.
     Waiting,
 }
@@ -137,7 +137,7 @@ impl Current {
         if self.started_early { 4 * self.roster.topology().depth() } else { 0 }
     }
 
-    fn exchange(&self) -> Option<&Exchange> {
+    fn exchange(&self) -> Option<&Transfer> {
         if let Stage::Exchanging(exchange) | Stage::Voted(exchange) = &self.stage {
             Some(exchange)
         } else {
@@ -145,7 +145,7 @@ impl Current {
         }
     }
 
-    fn exchange_mut(&mut self) -> Option<&mut Exchange> {
+    fn exchange_mut(&mut self) -> Option<&mut Transfer> {
         if let Stage::Exchanging(exchange) | Stage::Voted(exchange) = &mut self.stage {
             Some(exchange)
         } else {
@@ -168,10 +168,13 @@ impl Current {
             Some(Call::Scatter { .. } | Call::Gather { .. }) if let Some(bytes) = denied_bytes => {
                 self.trouble(parts, Trouble::NoMemory(bytes))
             }
-            Some(Call::Gather { layout, mut input, .. }) => {
-                let unbuilt = BadInput::Refused { why: "this build cannot gather".into() };
-                let checked = input.check_lengths(&layout, (rank, self.settings.terms.size));
-                self.trouble(parts, checked.err().unwrap_or(unbuilt).into());
+            Some(Call::Gather { spec, layout, input }) => {
+                let (job, call) =
+                    ((&self.settings, self.roster.clone()), ((spec, &layout, input), self.may_start_early));
+                match Gather::new(job, (self.epoch, self.round), call, parts.workspace) {
+                    Ok(gather) => self.stage = Stage::Exchanging(Transfer::Gather(Box::new(gather))),
+                    Err(trouble) => self.trouble(parts, trouble),
+                }
             }
             Some(Call::Scatter { spec, layout, input }) => {
                 self.count_from(parts, input.writes().first_index);
@@ -180,7 +183,7 @@ impl Current {
                     (Deposit { spec, layout, input }, self.may_start_early),
                 );
                 match Exchange::new(job, (self.epoch, self.round), call, parts.workspace) {
-                    Ok(exchange) => self.stage = Stage::Exchanging(Box::new(exchange)),
+                    Ok(exchange) => self.stage = Stage::Exchanging(Transfer::Scatter(Box::new(exchange))),
                     Err(trouble) => self.trouble(parts, trouble),
                 }
             }
@@ -202,6 +205,8 @@ impl Current {
     pub fn give_up(&mut self, parts: &mut Parts) {
         if matches!(&self.stage, Stage::Exchanging(it) if it.holds_input() || !it.is_planned()) {
             self.refuse(parts, Fault::GaveUp { rank: self.settings.rank });
+        } else if let Stage::Voted(Transfer::Gather(gather)) = &mut self.stage {
+            gather.withdraw();
         }
     }
 
@@ -214,6 +219,9 @@ impl Current {
 
     /// What is wrong with the call itself goes with the report, so that the lowest rank at fault is named.
     fn trouble(&mut self, parts: &mut Parts, trouble: Trouble) {
+        if matches!(trouble, Trouble::Withdrawn) {
+            parts.commit.retract(Fault::GaveUp { rank: self.settings.rank });
+        }
         let is_of_call = !matches!(trouble, Trouble::Malformed(_)) && self.survey == Survey::Reading;
         let fault = trouble.fault(self.settings.rank);
         if is_of_call {
@@ -241,7 +249,7 @@ impl Current {
             let outcome = exchange.work(parts.workspace, conditions);
             let findings = outcome.is_ok().then(|| exchange.take_findings()).flatten();
             if let Some(findings) = findings {
-                let intent = Intent::Scatter(exchange.call().0);
+                let intent = exchange.intent();
                 self.started_early = !findings.needs_plan;
                 self.report_own(Report::called(rank, intent, findings));
             }
@@ -275,7 +283,7 @@ impl Current {
 
     /// Some ranks whose credit this rank is waiting for.
     pub fn debtors(&self) -> Vec<Rank> {
-        self.exchange().into_iter().flat_map(Exchange::debtors).take(Fault::MAX_LISTED).collect()
+        self.exchange().into_iter().flat_map(Transfer::debtors).collect()
     }
 
     /// Ends the round, whose call was made at `called`.

@@ -2,9 +2,9 @@
 
 use super::{Current, Parts, Survey};
 use crate::channel::{HEADER_BYTES, Mail, Topic};
-use crate::exchange::Report;
+use crate::exchange::{Intent, Report};
 use crate::model::codec::decode;
-use crate::model::{Malformed, Rank};
+use crate::model::{Durability, Malformed, Rank};
 use crate::plan::Plan;
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ impl Current {
         match (report.verdict(), layout) {
             (Err(fault), _) => self.refuse(parts, fault),
             (Ok(_), None) => parts.commit.close(),
-            (Ok(_), Some(layout)) => {
+            (Ok(intent), Some(layout)) => {
                 let finishes = std::mem::take(&mut report.finishes);
                 let fan_in = report.fan_in(roster.topology()).filter(|_| report.needs_plan);
                 let (needs_plan, exponents, summary) =
@@ -51,13 +51,13 @@ impl Current {
                     self.meter.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);
                 }
                 let sweep_cells = self.exchange().map_or(u64::MAX, |exchange| exchange.sweep_cells());
+                // A gather makes no copies.
+                let mut terms = self.settings.terms;
+                if matches!(intent, Intent::Gather(_)) {
+                    terms.durability = Durability::Bare;
+                }
                 let mut plan = match needs_plan {
-                    true => Plan::new(
-                        &self.settings.terms,
-                        (&summary, weights),
-                        (&layout, sweep_cells),
-                        roster.topology(),
-                    ),
+                    true => Plan::new(&terms, (&summary, weights), (&layout, sweep_cells), roster.topology()),
                     false => Plan::default(),
                 };
                 (plan.exponents, plan.fan_in) = (exponents, fan_in);

@@ -1,0 +1,132 @@
+//! Unites what the sources of this host want of a part into one request, and gives each its share of the answer.
+//!
+//! Sources go through their tiles in the same order, and say how far they have come. A part is asked for when all have passed it.
+//!
+//! Invariant: all wishes of the source that is furthest behind have been asked for. So its window opens again, and nobody waits for ever.
+
+use super::wire::{self, Part, Record, Ticket};
+use super::{Tools, turn_of};
+use crate::exchange::context::{Context, QUANTUM};
+use crate::exchange::inbox::Turn;
+use crate::exchange::outbox::Kind;
+use crate::model::{Malformed, Rank};
+use std::collections::BTreeMap;
+
+/// The slots that one source wants of a part.
+struct Wish {
+    source: Rank,
+    number: u64,
+    set: Box<[u8]>,
+}
+
+/// A request that has not been answered.
+struct Open {
+    part: Part,
+    set: Box<[u8]>,
+    wishes: Vec<Wish>,
+}
+
+pub(super) struct Aggregator {
+    /// By seat: the first turn that its source has not closed.
+    closed: Vec<Turn>,
+    /// A streamed wish has no turn to wait for.
+    waiting: BTreeMap<(Option<Turn>, Part, Rank), Vec<Wish>>,
+    open: BTreeMap<u64, Open>,
+    requests: u64,
+    bits: Vec<u64>,
+    table: Vec<u8>,
+    held_bytes: usize,
+}
+
+impl Aggregator {
+    pub fn new(context: &Context) -> Aggregator {
+        Aggregator {
+            closed: vec![Turn::first_of(0); context.neighbours().len()],
+            waiting: BTreeMap::new(),
+            open: BTreeMap::new(),
+            requests: 0,
+            bits: Vec::new(),
+            table: Vec::new(),
+            held_bytes: 0,
+        }
+    }
+
+    pub fn wish(
+        &mut self,
+        context: &Context,
+        (source, number): (Rank, u64),
+        (part, answerer, is_streamed): (Part, Rank, bool),
+        set: &[u8],
+    ) -> Result<(), Malformed> {
+        if answerer.index() >= context.topology().size() {
+            return Err(Malformed("a wish for no rank"));
+        }
+        self.held_bytes += size_of::<Wish>() + set.len();
+        let turn = (!is_streamed).then(|| turn_of(context, part.position));
+        self.waiting.entry((turn, part, answerer)).or_default().push(Wish {
+            source,
+            number,
+            set: set.into(),
+        });
+        Ok(())
+    }
+
+    pub fn close(&mut self, context: &Context, source: Rank, until: Turn) {
+        self.closed[context.topology().seat(source)] = until;
+    }
+
+    /// Makes one quantum of requests. True if there were any.
+    pub fn work(&mut self, context: &Context, tools: &mut Tools) -> Result<bool, Malformed> {
+        let (until, mut effort) = (self.closed.iter().copied().min(), 0);
+        while effort < 8 * QUANTUM
+            && let Some(first) = self.waiting.first_entry().filter(|first| first.key().0 < until)
+        {
+            let ((_, part, answerer), wishes) = first.remove_entry();
+            self.bits.clear();
+            self.bits.resize(part.words(), 0);
+            for wish in &wishes {
+                tools.sets.unite(part, &wish.set, &mut self.bits)?;
+            }
+            let (slots, is_far) = (wire::count(&self.bits), !context.is_near(answerer));
+            tools.outbox.stats.entries_sent += if is_far { slots as u64 } else { 0 };
+            let set = tools.sets.encode(&self.bits, is_far && !tools.outbox.link.is_fast);
+            let request = Record::Request(Ticket::Aggregator(self.requests), part);
+            request.send(&mut tools.outbox, (answerer, Kind::Requests), set);
+            effort += 256 * wishes.len() + slots;
+            self.held_bytes += size_of::<Open>() + set.len();
+            self.open.insert(self.requests, Open { part, set: set.into(), wishes });
+            self.requests += 1;
+        }
+        Ok(effort > 0)
+    }
+
+    /// Passes an answer on. The sources have room for it, and their windows together bound what waits here.
+    pub fn answered(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        number: u64,
+        values: &[u8],
+    ) -> Result<(), Malformed> {
+        let Open { part, set, wishes } =
+            self.open.remove(&number).ok_or(Malformed("an answer to no request"))?;
+        self.held_bytes -= size_of::<Open>() + set.len();
+        if wishes.len() > 1 {
+            self.table.resize(self.table.len().max(part.slots().end * context.spec.ty.bytes()), 0);
+            tools.answers.spread(values, tools.sets.decode(part, &set)?, &mut self.table)?;
+        }
+        for Wish { source, number, set } in &wishes {
+            let share = match wishes.len() {
+                1 => values,
+                _ => tools.answers.pick(&self.table, tools.sets.decode(part, set)?, false),
+            };
+            Record::Answer(Ticket::Source(*number)).send(&mut tools.outbox, (*source, Kind::Answers), share);
+            self.held_bytes -= size_of::<Wish>() + set.len();
+        }
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held_bytes + self.table.len()
+    }
+}

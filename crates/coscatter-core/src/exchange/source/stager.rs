@@ -1,0 +1,179 @@
+//! The source of a gather: the same passes, sample and pages, with each value's place in the output for its word.
+//!
+//! Cells of the rank's own block are answered as they are read, where they are many.
+//!
+//! Invariant: a lot's pages count as lent until they are answered, so a pass that lacks pages waits for them.
+
+use super::early::{self, Neighbourhood};
+use super::input::{self, Observer};
+use super::passes::{Passes, Staged};
+use super::pool::Pool;
+use super::sieve::Sieve;
+use super::{Findings, Kept};
+use crate::combine::{Accumulator, Entry};
+use crate::exchange::Conditions;
+use crate::exchange::context::Context;
+use crate::exchange::message::Extent;
+use crate::model::cpu::prefetch;
+use crate::model::{BadInput, Gathering, Input, Policy, Region, Round, Stats, Values, Writes};
+use crate::plan::Sampler;
+use std::sync::Arc;
+
+/// How many entries ahead the output is fetched.
+const AHEAD: usize = 32;
+
+pub(in crate::exchange) struct Stager {
+    round: Round,
+    /// Until the first pass has ended.
+    observer: Option<Observer>,
+    pub findings: Option<Findings>,
+    /// Whether it may ask before there is a plan, once that pass has ended.
+    may_start_early: bool,
+    pub is_early: bool,
+    neighbourhood: Neighbourhood,
+    passes: Passes,
+    has_read_all: bool,
+    pool: Pool,
+    value_bytes: usize,
+}
+
+/// Writes without values.
+struct Indices<'a>(Writes<'a>);
+
+impl Input for Indices<'_> {
+    fn writes(&self) -> Writes<'_> {
+        self.0
+    }
+}
+
+impl Stager {
+    pub fn new(
+        context: &Context,
+        (round, arrays, may_start_early): (Round, &mut dyn Gathering, bool),
+        (region, kept): (Arc<Region>, &mut Kept),
+    ) -> Stager {
+        let (terms, values) = (&context.settings.terms, arrays.output().shape().1);
+        let may_start_early =
+            may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
+        let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
+        let (passes, page_entries) =
+            Passes::new(context, (values, false), Pool::capacity(pool_bytes), &mut kept.buffers);
+        let sampler = if may_start_early { None } else { sampler(context, round, values) };
+        Stager {
+            round,
+            observer: Some(Observer { sampler, exponents: None }),
+            findings: None,
+            may_start_early,
+            is_early: false,
+            neighbourhood: kept.gather_neighbourhood.next_round(),
+            passes,
+            has_read_all: false,
+            pool: Pool::new((region, pool_bytes), (page_entries, values), (kept.gather_claims.clone(), 1)),
+            value_bytes: context.spec.ty.bytes(),
+        }
+    }
+
+    /// Does one quantum. Says whether it could, and gives a lot if one is ready.
+    pub fn work(
+        &mut self,
+        (context, conditions): (&Context, Conditions),
+        arrays: &mut dyn Gathering,
+        stats: &mut Stats,
+    ) -> Result<(bool, Option<Staged>), BadInput> {
+        self.pool.stock();
+        let (first_index, (cells, block, output)) = (arrays.first_index(), arrays.parts());
+        // Nothing can be asked for before the plan, so no pages would come back.
+        if self.has_read_all || !(self.observer.is_some() || self.is_early || context.is_planned) {
+            return Ok((false, None));
+        }
+        let writes = Writes { cells, values: Values::U64(&[]), first_index };
+        let components = context.spec.components as usize;
+        let own = context.routes.tiling.layout().block(context.me().index());
+        let values = output.shape().1;
+        let output = self.observer.is_some().then(|| output.bytes());
+        let mut sieve =
+            Sieve { own, block: block.bytes(), output, components, value_bytes: self.value_bytes };
+        let (worked, staged) = self.passes.work(
+            (context, conditions.link_is_fast),
+            (&mut Indices(writes), self.observer.as_mut(), Some(&mut sieve)),
+            (&mut self.pool, stats),
+        )?;
+        let Some(staged) = staged else { return Ok((worked, None)) };
+        self.has_read_all = staged.until == context.sweeps();
+        staged.spans.iter().for_each(|span| self.pool.lend(span.extent));
+        if let Some(Observer { sampler: mut taken, .. }) = self.observer.take() {
+            let tiling = &context.routes.tiling;
+            self.is_early = self.may_start_early && self.has_read_all && {
+                let routed = Vec::from_iter(staged.spans.iter().map(|&it| (it, tiling.place(it.position).0)));
+                !self.neighbourhood.needs_plan(context, &routed, conditions.is_known_fast)
+            };
+            if let Some(empty) =
+                sampler(context, self.round, values).filter(|_| taken.is_none() && !self.is_early)
+            {
+                taken = Some(input::sample(&writes, tiling, empty)?);
+            }
+            self.findings = Some(Findings {
+                sample: taken.map(Sampler::finish),
+                needs_plan: !self.is_early,
+                neighbours: self.neighbourhood.named.clone(),
+                ..Findings::default()
+            });
+        }
+        Ok((true, Some(staged)))
+    }
+
+    /// The plan says that no host was named by more ranks than this.
+    pub fn adopt_neighbours(&mut self, fan_in: u32) {
+        self.neighbourhood.adopt(fan_in);
+    }
+
+    pub fn entries(&mut self, extent: Extent) -> &[Entry] {
+        self.pool.entries(extent)
+    }
+
+    /// Starts to fetch the first of some extents.
+    pub fn prefetch(&mut self, extents: &[Extent]) {
+        extents.first().inspect(|&&extent| Accumulator::prefetch(self.pool.entries(extent)));
+    }
+
+    /// Gives some entries their values from their tile's table, and frees them.
+    pub fn answer(&mut self, extent: Extent, table: &[u8], output: &mut [u8]) {
+        fn write<const BYTES: usize>(entries: &[Entry], table: &[u8], output: &mut [u8]) {
+            let (table, output) = (table.as_chunks::<BYTES>().0, output.as_chunks_mut().0);
+            entries.iter().take(AHEAD).for_each(|entry| prefetch(output.as_ptr(), entry.word as usize));
+            for (at, &Entry { slot, word }) in entries.iter().enumerate() {
+                entries.get(at + AHEAD).inspect(|later| prefetch(output.as_ptr(), later.word as usize));
+                // Shared memory is never trusted with an index, not even our own.
+                if let Some(value) = output.get_mut(word as usize) {
+                    *value = table[usize::from(slot) & (table.len() - 1)];
+                }
+            }
+        }
+        (if self.value_bytes == 8 { write::<8> } else { write::<4> })(
+            self.pool.entries(extent),
+            table,
+            output,
+        );
+        self.pool.take_back(extent);
+    }
+
+    /// Whether all that it has staged is in the output.
+    pub fn is_done(&self) -> bool {
+        self.has_read_all && self.pool.lent_extents() == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pool.bytes()
+    }
+
+    pub fn end(self, kept: &mut Kept) {
+        (kept.buffers, kept.gather_neighbourhood) = (self.passes.into_buffers(), self.neighbourhood);
+        kept.gather_claims = self.pool.into_claims();
+    }
+}
+
+/// An empty sampler, if a plan has any use for one. Among two hosts, only one asks for a cell.
+fn sampler(context: &Context, round: Round, values: usize) -> Option<Sampler> {
+    let is_used = context.settings.terms.policy == Policy::Adaptive && context.topology().hosts() > 2;
+    is_used.then(|| Sampler::new(context.host, round, values / context.spec.components as usize))
+}

@@ -1,0 +1,102 @@
+//! What moves a round's data, in either direction. The round drives both alike.
+
+use crate::channel::{Lane, Topic};
+use crate::exchange::{Conditions, Exchange, Findings, Gather, Intent, ToStore, Trouble, Workspace};
+use crate::model::{Fault, Layout, Rank, Region, Spec, Stats};
+use crate::plan::Plan;
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub(super) enum Transfer {
+    Scatter(Box<Exchange>),
+    Gather(Box<Gather>),
+}
+
+/// Evaluates the same expression for either kind.
+macro_rules! either {
+    ($transfer:expr, $it:ident => $expression:expr) => {
+        match $transfer {
+            Transfer::Scatter($it) => $expression,
+            Transfer::Gather($it) => $expression,
+        }
+    };
+}
+
+/// See the methods of [`Exchange`].
+impl Transfer {
+    pub fn intent(&self) -> Intent {
+        match self {
+            Transfer::Scatter(it) => Intent::Scatter(it.call().0),
+            Transfer::Gather(it) => Intent::Gather(it.call().0),
+        }
+    }
+
+    pub fn handle(&mut self, from: (Rank, Option<Arc<Region>>), bytes: &Bytes) -> Result<(), Trouble> {
+        match self {
+            Transfer::Scatter(it) => it.handle(from, bytes),
+            Transfer::Gather(it) => it.handle(from.0, bytes),
+        }
+    }
+
+    pub fn poll_store(&mut self) -> Option<ToStore> {
+        if let Transfer::Scatter(it) = self { it.poll_store() } else { None }
+    }
+
+    /// A gather needs the caller's arrays at least until it votes.
+    pub fn holds_input(&self) -> bool {
+        if let Transfer::Scatter(it) = self { it.holds_input() } else { true }
+    }
+
+    pub fn take_findings(&mut self) -> Option<Findings> {
+        either!(self, it => it.take_findings())
+    }
+
+    pub fn follow(&mut self, plan: &Plan) -> Result<(), Trouble> {
+        either!(self, it => it.follow(plan))
+    }
+
+    pub fn is_planned(&self) -> bool {
+        either!(self, it => it.is_planned())
+    }
+
+    pub fn topic(&self) -> Topic {
+        either!(self, it => it.topic())
+    }
+
+    pub fn call(&self) -> (Spec, &Layout) {
+        either!(self, it => it.call())
+    }
+
+    pub fn sweep_cells(&self) -> u64 {
+        either!(self, it => it.sweep_cells())
+    }
+
+    pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
+        either!(self, it => it.work(workspace, conditions))
+    }
+
+    pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
+        either!(self, it => it.poll(room_bytes))
+    }
+
+    pub fn entries(&self) -> u64 {
+        either!(self, it => it.entries())
+    }
+
+    pub fn input_bytes(&self) -> usize {
+        either!(self, it => it.input_bytes())
+    }
+
+    pub fn is_done(&self) -> bool {
+        either!(self, it => it.is_done())
+    }
+
+    /// As many as a fault lists.
+    pub fn debtors(&self) -> Vec<Rank> {
+        either!(self, it => it.debtors().take(Fault::MAX_LISTED).collect())
+    }
+
+    pub fn end(self, workspace: &mut Workspace) -> Stats {
+        either!(self, it => it.end(workspace))
+    }
+}
