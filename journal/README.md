@@ -62,6 +62,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |
 | [sparse-results](sparse-results.md) | How does a result cost only what was touched, and still give a plain slice? |
 | [exact-sums](exact-sums.md) | How can a sum have the same bits by any route? |
+| [operations](operations.md) | How do minloc and complex sums fit entries of one word? |
 | [encodings](encodings.md) | How does an entry with its index fit in less than a double? |
 
 ## Links and faults

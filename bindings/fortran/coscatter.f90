@@ -13,6 +13,8 @@
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
 !>   A table of (n, k) fails the round, and has no room for a read.
+!> - For COSCATTER_SUM, values may be complex. For COSCATTER_MINLOC and COSCATTER_MAXLOC they are of a type such as
+!>   coscatter_located_f64, which has a `value` and an integer `payload` of the same width.
 !>
 !> coscatter_scatter(world, layout, op, cells, values, result [, tag, fill, deadline, first_index, stat])
 !> coscatter_begin(world, layout, op, cells, values, pending [, tag, fill, deadline, first_index, stat])
@@ -34,6 +36,7 @@ module coscatter
   use, intrinsic :: iso_c_binding, only: c_int32_t
   use coscatter_base, only: coscatter_config, coscatter_world, coscatter_layout, coscatter_pending, &
                             coscatter_result, coscatter_commit, coscatter_failure, &
+                            coscatter_located_f32, coscatter_located_f64, coscatter_located_i32, coscatter_located_i64, &
                             coscatter_config_set, join_launched, coscatter_close, coscatter_free, &
                             coscatter_host_of, coscatter_host_name, coscatter_status_json, coscatter_memory_bound, &
                             coscatter_layout_blocks, coscatter_layout_ranges, coscatter_layout_block, &
@@ -53,6 +56,24 @@ module coscatter
   use coscatter_i32_at64
   use coscatter_i64_at32
   use coscatter_i64_at64
+  use coscatter_local_f32_complex
+  use coscatter_f32_complex_at32
+  use coscatter_f32_complex_at64
+  use coscatter_local_f64_complex
+  use coscatter_f64_complex_at32
+  use coscatter_f64_complex_at64
+  use coscatter_local_f32_located
+  use coscatter_f32_located_at32
+  use coscatter_f32_located_at64
+  use coscatter_local_f64_located
+  use coscatter_f64_located_at32
+  use coscatter_f64_located_at64
+  use coscatter_local_i32_located
+  use coscatter_i32_located_at32
+  use coscatter_i32_located_at64
+  use coscatter_local_i64_located
+  use coscatter_i64_located_at32
+  use coscatter_i64_located_at64
   implicit none
   private :: c_int32_t, join_launched, join_mpi_f08, join_mpi
 

@@ -3,6 +3,24 @@ module coscatter_base
   use coscatter_c
   implicit none
 
+  !> Values with payloads, for COSCATTER_MINLOC and COSCATTER_MAXLOC. An untouched cell's payload is huge(payload).
+  type, bind(c) :: coscatter_located_f32
+    real(c_float) :: value
+    integer(c_int32_t) :: payload
+  end type
+  type, bind(c) :: coscatter_located_f64
+    real(c_double) :: value
+    integer(c_int64_t) :: payload
+  end type
+  type, bind(c) :: coscatter_located_i32
+    integer(c_int32_t) :: value
+    integer(c_int32_t) :: payload
+  end type
+  type, bind(c) :: coscatter_located_i64
+    integer(c_int64_t) :: value
+    integer(c_int64_t) :: payload
+  end type
+
   !> Settings. Without one, a world takes those of the environment.
   type :: coscatter_config
     type(c_ptr) :: handle = c_null_ptr

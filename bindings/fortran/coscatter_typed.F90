@@ -71,3 +71,111 @@ module coscatter_i64_at64
 end module
 #undef VALUE_TYPE
 #undef VALUE_CODE
+
+#define VALUE_TYPE complex(c_float_complex)
+#define VALUE_CODE COSCATTER_F32_COMPLEX
+module coscatter_local_f32_complex
+#include "local.inc"
+end module
+module coscatter_f32_complex_at32
+#define INDEX_KIND c_int32_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+module coscatter_f32_complex_at64
+#define INDEX_KIND c_int64_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+#undef VALUE_TYPE
+#undef VALUE_CODE
+
+#define VALUE_TYPE complex(c_double_complex)
+#define VALUE_CODE COSCATTER_F64_COMPLEX
+module coscatter_local_f64_complex
+#include "local.inc"
+end module
+module coscatter_f64_complex_at32
+#define INDEX_KIND c_int32_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+module coscatter_f64_complex_at64
+#define INDEX_KIND c_int64_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+#undef VALUE_TYPE
+#undef VALUE_CODE
+
+#define VALUE_TYPE type(coscatter_located_f32)
+#define VALUE_CODE COSCATTER_F32_LOCATED
+module coscatter_local_f32_located
+#include "local.inc"
+end module
+module coscatter_f32_located_at32
+#define INDEX_KIND c_int32_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+module coscatter_f32_located_at64
+#define INDEX_KIND c_int64_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+#undef VALUE_TYPE
+#undef VALUE_CODE
+
+#define VALUE_TYPE type(coscatter_located_f64)
+#define VALUE_CODE COSCATTER_F64_LOCATED
+module coscatter_local_f64_located
+#include "local.inc"
+end module
+module coscatter_f64_located_at32
+#define INDEX_KIND c_int32_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+module coscatter_f64_located_at64
+#define INDEX_KIND c_int64_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+#undef VALUE_TYPE
+#undef VALUE_CODE
+
+#define VALUE_TYPE type(coscatter_located_i32)
+#define VALUE_CODE COSCATTER_I32_LOCATED
+module coscatter_local_i32_located
+#include "local.inc"
+end module
+module coscatter_i32_located_at32
+#define INDEX_KIND c_int32_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+module coscatter_i32_located_at64
+#define INDEX_KIND c_int64_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+#undef VALUE_TYPE
+#undef VALUE_CODE
+
+#define VALUE_TYPE type(coscatter_located_i64)
+#define VALUE_CODE COSCATTER_I64_LOCATED
+module coscatter_local_i64_located
+#include "local.inc"
+end module
+module coscatter_i64_located_at32
+#define INDEX_KIND c_int32_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+module coscatter_i64_located_at64
+#define INDEX_KIND c_int64_t
+#include "rounds.inc"
+#undef INDEX_KIND
+end module
+#undef VALUE_TYPE
+#undef VALUE_CODE

@@ -29,6 +29,8 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --weather=partition", 10 * cores),
         format!("--seeds={} --weather=blight", 40 * cores),
         format!("--seeds={} --grids", 20 * cores),
+        format!("--seeds={} --more-operations", 20 * cores),
+        "--seeds=3 --more-operations --beyond-budget".into(),
         format!("--seeds={}", 300 * cores),
     ];
     shares

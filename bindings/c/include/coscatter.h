@@ -61,6 +61,8 @@ typedef struct coscatter_failure {
 } coscatter_failure;
 
 // The type of values or indices: COSCATTER_F32, _F64, _I32, _I64, _U32 or _U64.
+// Values may also be complex, for a sum, or located, for COSCATTER_MINLOC and _MAXLOC. Counts and components are then
+// of such items, but coscatter_memory_bound and the limit on components count each as two.
 typedef int32_t coscatter_type;
 
 // Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
@@ -85,7 +87,7 @@ typedef struct coscatter_options {
     double deadline_s;
 } coscatter_options;
 
-// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN or _OR.
+// How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
 typedef int32_t coscatter_op;
 
 // A committed round.
@@ -100,7 +102,7 @@ typedef struct coscatter_commit {
     uint32_t components;
     // Its operation.
     coscatter_op op;
-    // The type of its values.
+    // The type of its values. A complex sum shows as one of floats, with twice the components.
     coscatter_type type;
 } coscatter_commit;
 
@@ -152,6 +154,18 @@ typedef struct coscatter_world_info {
 // Bitwise or, on integers only.
 #define COSCATTER_OR 104
 
+// Bitwise and, on integers only.
+#define COSCATTER_AND 105
+
+// Bitwise exclusive or, on integers only.
+#define COSCATTER_XOR 106
+
+// The least value with its payload, as MPI_MINLOC, on located values only. Among equals the least payload wins.
+#define COSCATTER_MINLOC 107
+
+// The greatest value with its payload, as MPI_MAXLOC, on located values only. Among equals the least payload wins.
+#define COSCATTER_MAXLOC 108
+
 // float
 #define COSCATTER_F32 201
 
@@ -169,6 +183,30 @@ typedef struct coscatter_world_info {
 
 // uint64_t
 #define COSCATTER_U64 206
+
+// float _Complex. A fill must have equal parts.
+#define COSCATTER_F32_COMPLEX 211
+
+// double _Complex. A fill must have equal parts.
+#define COSCATTER_F64_COMPLEX 212
+
+// coscatter_located_f32
+#define COSCATTER_F32_LOCATED 221
+
+// coscatter_located_f64
+#define COSCATTER_F64_LOCATED 222
+
+// coscatter_located_i32
+#define COSCATTER_I32_LOCATED 223
+
+// coscatter_located_i64
+#define COSCATTER_I64_LOCATED 224
+
+// coscatter_located_u32
+#define COSCATTER_U32_LOCATED 225
+
+// coscatter_located_u64
+#define COSCATTER_U64_LOCATED 226
 
 // It worked.
 #define COSCATTER_OK 0

@@ -5,18 +5,40 @@
 
 #include "coscatter.h"
 
+/* Values with payloads, for COSCATTER_MINLOC and COSCATTER_MAXLOC. A payload is as wide as its value.
+ * In an untouched cell it is the greatest integer, and a fill must have that one too. */
+typedef struct { float value; int32_t payload; } coscatter_located_f32;
+typedef struct { double value; int64_t payload; } coscatter_located_f64;
+typedef struct { int32_t value; int32_t payload; } coscatter_located_i32;
+typedef struct { int64_t value; int64_t payload; } coscatter_located_i64;
+typedef struct { uint32_t value; int32_t payload; } coscatter_located_u32;
+typedef struct { uint64_t value; int64_t payload; } coscatter_located_u64;
+
 #ifdef __cplusplus
+#include <complex>
 #include <type_traits>
 
 template <typename T> inline coscatter_array coscatter_array_of(const T *data, size_t count) {
     static_assert(std::is_arithmetic<T>::value && (sizeof(T) == 4 || sizeof(T) == 8),
-                  "coscatter takes floats and integers of 32 or 64 bits");
+                  "coscatter takes floats and integers of 32 or 64 bits, plain, complex or located");
     const bool wide = sizeof(T) == 8;
     const coscatter_type type = std::is_floating_point<T>::value ? (wide ? COSCATTER_F64 : COSCATTER_F32)
                                 : std::is_signed<T>::value       ? (wide ? COSCATTER_I64 : COSCATTER_I32)
                                                                  : (wide ? COSCATTER_U64 : COSCATTER_U32);
     return coscatter_array{data, count, type};
 }
+
+#define COSCATTER_ARRAY_OF(T, type) \
+    inline coscatter_array coscatter_array_of(const T *data, size_t count) { return coscatter_array{data, count, type}; }
+COSCATTER_ARRAY_OF(std::complex<float>, COSCATTER_F32_COMPLEX)
+COSCATTER_ARRAY_OF(std::complex<double>, COSCATTER_F64_COMPLEX)
+COSCATTER_ARRAY_OF(coscatter_located_f32, COSCATTER_F32_LOCATED)
+COSCATTER_ARRAY_OF(coscatter_located_f64, COSCATTER_F64_LOCATED)
+COSCATTER_ARRAY_OF(coscatter_located_i32, COSCATTER_I32_LOCATED)
+COSCATTER_ARRAY_OF(coscatter_located_i64, COSCATTER_I64_LOCATED)
+COSCATTER_ARRAY_OF(coscatter_located_u32, COSCATTER_U32_LOCATED)
+COSCATTER_ARRAY_OF(coscatter_located_u64, COSCATTER_U64_LOCATED)
+#undef COSCATTER_ARRAY_OF
 
 /* The same for a std::vector, std::array or std::span. */
 template <typename Contiguous> inline coscatter_array coscatter_array_of(const Contiguous &all) {
@@ -30,6 +52,14 @@ template <typename Contiguous> inline coscatter_array coscatter_array_of(const C
                        _Generic(*(data),                                                 \
                        float: COSCATTER_F32,                                             \
                        double: COSCATTER_F64,                                            \
+                       float _Complex: COSCATTER_F32_COMPLEX,                            \
+                       double _Complex: COSCATTER_F64_COMPLEX,                           \
+                       coscatter_located_f32: COSCATTER_F32_LOCATED,                     \
+                       coscatter_located_f64: COSCATTER_F64_LOCATED,                     \
+                       coscatter_located_i32: COSCATTER_I32_LOCATED,                     \
+                       coscatter_located_i64: COSCATTER_I64_LOCATED,                     \
+                       coscatter_located_u32: COSCATTER_U32_LOCATED,                     \
+                       coscatter_located_u64: COSCATTER_U64_LOCATED,                     \
                        int: COSCATTER_I32,                                               \
                        unsigned: COSCATTER_U32,                                          \
                        long: sizeof(long) == 8 ? COSCATTER_I64 : COSCATTER_I32,          \

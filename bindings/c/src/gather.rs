@@ -29,15 +29,17 @@ pub unsafe extern "C" fn coscatter_gather(
         let world = &given(world, "world")?.0;
         let checked = || {
             let (layout, options) = (&given(layout, "layout")?.0, options.copied().unwrap_or_default());
+            let (item, block) = block.flat()?;
+            let (layout, count) = (&item.flat_layout(layout), count.saturating_mul(item.parts()));
             let call = Call { world, layout, block, cells, values, count, options };
-            with_element!(type_of(block.r#type)?, gather_with_values(&call))
+            with_element!(item.ty(), gather_with_values(&call))
         };
         // Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
         Ok(checked().unwrap_or_else(|why: String| Err(world.refuse(&why)))?)
     })
 }
 
-/// The arguments of a running [`coscatter_gather`]. Only it makes one.
+/// The arguments of a running [`coscatter_gather`]. Only it makes one. Counts and components are of plain numbers.
 struct Call<'a> {
     world: &'a World,
     layout: &'a Layout,

@@ -1,12 +1,12 @@
 //! Earlier rounds: for a rank that was in doubt, or has been restarted.
 
 use crate::args::{self, cleared, given};
-use crate::codes::{OpCode, TypeCode, op_code, type_code, type_of};
-use crate::error::{Code, guard};
+use crate::codes::{OpCode, TypeCode, item_code, item_of, op_code};
+use crate::error::{Code, Trouble, guard};
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Element, Layout, Round, World, with_element};
+use coscatter::{Element, Item, Layout, Round, World, with_element};
 use std::mem::MaybeUninit;
 
 /// A committed round.
@@ -23,14 +23,16 @@ pub struct Commit {
     pub components: u32,
     /// Its operation.
     pub op: OpCode,
-    /// The type of its values.
+    /// The type of its values. A complex sum shows as one of floats, with twice the components.
     pub r#type: TypeCode,
 }
 
 impl From<coscatter::Commit> for Commit {
     fn from(commit: coscatter::Commit) -> Commit {
         let coscatter::Commit { round, tag, op, ty, cells, components, .. } = commit;
-        Commit { round: round.0, tag, cells, components, op: op_code(op), r#type: type_code(ty) }
+        let item = Item::of(op, ty);
+        let components = item.components(components);
+        Commit { round: round.0, tag, cells, components, op: op_code(op), r#type: item_code(item) }
     }
 }
 
@@ -99,11 +101,19 @@ pub extern "C" fn coscatter_open(
     guard(|| {
         let result = cleared(result, "result")?;
         let (world, layout) = (&given(world, "world")?.0, &given(layout, "layout")?.0);
-        *result = Some(with_element!(type_of(r#type)?, open(world, Round(round), layout))?);
+        let item = item_of(r#type)?;
+        *result = Some(with_element!(item.ty(), open(world, Round(round), layout, item))?);
         Ok(())
     })
 }
 
-fn open<T: Element>(world: &World, round: Round, layout: &Layout) -> coscatter::Result<Box<ResultHandle>> {
-    world.open::<T>(round, layout).map(ResultHandle::new)
+fn open<T: Element>(
+    world: &World,
+    round: Round,
+    layout: &Layout,
+    item: Item,
+) -> Result<Box<ResultHandle>, Trouble> {
+    let result = world.open::<T>(round, &item.flat_layout(layout))?;
+    item.check(result.op())?;
+    Ok(ResultHandle::new(result).of_items(item))
 }

@@ -1,16 +1,16 @@
 //! A committed result, whose type is known only at run time.
 
 use crate::args::{self, Checked, given};
-use crate::codes::{TypeCode, type_of};
+use crate::codes::{TypeCode, item_of};
 use crate::error::{Code, Trouble, free, guard};
 use crate::world::write_json;
-use coscatter::{Element, Scattered, Stats, Type};
+use coscatter::{Element, Item, Scattered, Stats};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
 /// The result of a committed round.
-pub struct ResultHandle(Box<dyn AnyResult>);
+pub struct ResultHandle(Box<dyn AnyResult>, Item);
 
 /// This rank's part of a result.
 #[repr(C)]
@@ -35,20 +35,41 @@ pub struct Block {
 
 impl ResultHandle {
     pub(crate) fn new<T: Element>(result: Scattered<T>) -> Box<ResultHandle> {
-        Box::new(ResultHandle(Box::new(result)))
+        let item = Item::of(result.op(), T::TYPE);
+        Box::new(ResultHandle(Box::new(result), item))
+    }
+
+    /// The same numbers, as the parts of the caller's items.
+    pub(crate) fn of_items(mut self: Box<Self>, item: Item) -> Box<ResultHandle> {
+        self.1 = item;
+        self
+    }
+
+    /// Without its values.
+    fn block(&self) -> Block {
+        let flat = self.0.block();
+        Block { count: flat.count / self.1.parts(), components: self.1.components(flat.components), ..flat }
+    }
+
+    /// The numbers in so many items.
+    fn flat_count(&self, items: usize) -> usize {
+        items.saturating_mul(self.1.parts())
     }
 
     /// C would misread values of another type than it expects, so it must name that.
     fn holding(&self, expected: TypeCode) -> Checked<&dyn AnyResult> {
-        match (self.0.ty(), type_of(expected)?) {
+        match (self.1, item_of(expected)?) {
             (held, expected) if held == expected => Ok(&*self.0),
+            (Item::Plain(held), Item::Plain(expected)) => {
+                Err(format!("the result holds {held:?}, not {expected:?}"))
+            }
             (held, expected) => Err(format!("the result holds {held:?}, not {expected:?}")),
         }
     }
 }
 
+/// Its counts are of plain numbers.
 trait AnyResult: Send + Sync {
-    fn ty(&self) -> Type;
     /// Without its values.
     fn block(&self) -> Block;
     fn local(&self) -> Result<*const c_void, Trouble>;
@@ -73,10 +94,6 @@ trait AnyResult: Send + Sync {
 }
 
 impl<T: Element> AnyResult for Scattered<T> {
-    fn ty(&self) -> Type {
-        T::TYPE
-    }
-
     fn block(&self) -> Block {
         let Range { start, end } = self.local_cells();
         Block {
@@ -154,8 +171,8 @@ pub extern "C" fn coscatter_local(
     block: Option<&mut MaybeUninit<Block>>,
 ) -> Code {
     guard(|| {
-        let (block, result) = (given(block, "block")?, given(result, "result")?.holding(r#type)?);
-        block.write(Block { values: result.local()?, ..result.block() });
+        let (block, result) = (given(block, "block")?, given(result, "result")?);
+        block.write(Block { values: result.holding(r#type)?.local()?, ..result.block() });
         Ok(())
     })
 }
@@ -167,7 +184,7 @@ pub extern "C" fn coscatter_describe(
     block: Option<&mut MaybeUninit<Block>>,
 ) -> Code {
     guard(|| {
-        given(block, "block")?.write(given(result, "result")?.0.block());
+        given(block, "block")?.write(given(result, "result")?.block());
         Ok(())
     })
 }
@@ -217,8 +234,11 @@ pub unsafe extern "C" fn coscatter_merge_into(
     values: *mut c_void,
     count: usize,
 ) -> Code {
-    // SAFETY: the caller lends `count` values of the type that is checked first.
-    guard(|| unsafe { given(result, "result")?.holding(r#type)?.merge_into(values, count) })
+    guard(|| {
+        let result = given(result, "result")?;
+        // SAFETY: the caller lends `count` values of the type that is checked first.
+        unsafe { result.holding(r#type)?.merge_into(values, result.flat_count(count)) }
+    })
 }
 
 /// Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
@@ -234,7 +254,8 @@ pub unsafe extern "C" fn coscatter_read(
     capacity: usize,
 ) -> Code {
     guard(|| {
-        let result = given(result, "result")?.holding(r#type)?;
+        let result = given(result, "result")?;
+        let (result, capacity) = (result.holding(r#type)?, result.flat_count(capacity));
         // SAFETY: the caller has `count` cells, and room for `capacity` values of the type just checked.
         unsafe { result.read_into(args::items(cells, count, "cells")?.as_ref(), values, capacity) }
     })

@@ -1,12 +1,12 @@
 //! Rounds. The caller's arrays are lent to the library, never copied.
 
 use crate::args::{self, Checked, cleared, given};
-use crate::codes::{OpCode, TypeCode, op_of, type_of};
+use crate::codes::{OpCode, TypeCode, item_of, op_of, type_code, type_of};
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Layout, Op, Pending, Scattered, Type, World, with_element};
+use coscatter::{Element, Index, Item, Layout, Op, Pending, Scattered, Type, World, with_element};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ptr::NonNull;
@@ -24,6 +24,17 @@ pub struct Array {
     pub r#type: TypeCode,
 }
 
+impl Array {
+    /// What its items are, and the same memory as plain numbers.
+    pub(crate) fn flat(self) -> Checked<(Item, Array)> {
+        let item = item_of(self.r#type)?;
+        Ok((
+            item,
+            Array { count: self.count.saturating_mul(item.parts()), r#type: type_code(item.ty()), ..self },
+        ))
+    }
+}
+
 /// What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
@@ -39,7 +50,13 @@ pub struct Options {
 }
 
 /// An open round. It is released by coscatter_wait, and in no other way.
-pub struct PendingHandle(Box<dyn AnyPending>);
+pub struct PendingHandle(Box<dyn AnyPending>, Item);
+
+impl PendingHandle {
+    fn wait(self, deadline: Option<Duration>) -> coscatter::Result<Box<ResultHandle>> {
+        Ok(self.0.wait(deadline)?.of_items(self.1))
+    }
+}
 
 /// Collective: merges every rank's `values` into the `cells` that they name, in a new result.
 /// The round commits on all ranks or fails on all. `values` holds all components of each index in turn.
@@ -84,9 +101,8 @@ pub unsafe extern "C" fn coscatter_begin(
         let world = &given(world, "world")?.0;
         let pending = pending.map_err(|why| world.refuse(&why))?;
         // SAFETY: the caller keeps the arrays until it has waited.
-        *pending = Some(Box::new(PendingHandle(unsafe {
-            begin(world, layout, op, (cells, values), options, Until::Begun)
-        }?)));
+        *pending =
+            Some(Box::new(unsafe { begin(world, layout, op, (cells, values), options, Until::Begun) }?));
         Ok(())
     })
 }
@@ -115,7 +131,7 @@ pub extern "C" fn coscatter_wait(
 ) -> Code {
     guard(|| {
         let (result, deadline) = (cleared(result, "result")?, args::deadline(deadline_s)?);
-        *result = Some(given(given(pending, "pending")?.take(), "*pending")?.0.wait(deadline)?);
+        *result = Some(given(given(pending, "pending")?.take(), "*pending")?.wait(deadline)?);
         Ok(())
     })
 }
@@ -179,13 +195,15 @@ unsafe fn begin(
     (cells, values): (Array, Array),
     options: Option<&Options>,
     until: Until,
-) -> coscatter::Result<Box<dyn AnyPending>> {
+) -> coscatter::Result<PendingHandle> {
     let checked = || {
         let (layout, options) = (&given(layout, "layout")?.0, options.copied().unwrap_or_default());
-        let call = Call { world, layout, op: op_of(op)?, cells, values, options, until };
-        with_element!(type_of(values.r#type)?, begin_with_values(&call))
+        let (op, (item, values)) = (op_of(op)?, values.flat()?);
+        item.check(op)?;
+        let call = Call { world, layout: &item.flat_layout(layout), op, cells, values, item, options, until };
+        Ok(with_element!(item.ty(), begin_with_values(&call))?.map(|open| PendingHandle(open, item)))
     };
-    checked().unwrap_or_else(|why| Err(world.refuse(&why)))
+    checked().unwrap_or_else(|why: String| Err(world.refuse(&why)))
 }
 
 /// Arguments whose pointers are as valid as [`begin`] demands. Only it makes one.
@@ -194,7 +212,9 @@ struct Call<'a> {
     layout: &'a Layout,
     op: Op,
     cells: Array,
+    /// It is flat, and so is the layout.
     values: Array,
+    item: Item,
     options: Options,
     until: Until,
 }
@@ -215,8 +235,9 @@ fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
     let Options { tag, first_index, fill, deadline_s } = call.options;
     let mut options = coscatter::Options::new().tag(tag).first_index(first_index);
     if !fill.is_null() {
-        // SAFETY: a call's fill is one value of its values' type.
-        options = options.fill(unsafe { fill.cast::<T>().read_unaligned() });
+        // SAFETY: a call's fill is one item of its values' type.
+        let parts = (0..call.item.parts()).map(|nth| unsafe { fill.cast::<T>().add(nth).read_unaligned() });
+        options = options.fill(call.item.fill(&Vec::from_iter(parts))?);
     }
     if let Some(deadline) = args::deadline(deadline_s)? {
         options = options.deadline(deadline);

@@ -24,6 +24,7 @@ from ._errors import (
     Unavailable,
     UsageError,
 )
+from ._located import located
 from ._native import Commit, Layout, Pending, Scattered, World, join
 
 __all__ = [
@@ -45,4 +46,5 @@ __all__ = [
     "UsageError",
     "World",
     "join",
+    "located",
 ]

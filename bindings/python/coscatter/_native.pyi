@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 __all__ = ["Commit", "Layout", "Pending", "Scattered", "World", "join"]
 
-_Op: TypeAlias = Literal["sum", "max", "min", "or"]
+_Op: TypeAlias = Literal["sum", "max", "min", "or", "and", "xor", "minloc", "maxloc"]
 
 def join(comm: Any = None, **settings: str | int | PathLike[str] | None) -> World: ...
 @final
@@ -48,7 +48,7 @@ class World:
         values: ArrayLike,
         *,
         tag: int | None = None,
-        fill: float | None = None,
+        fill: complex | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
     ) -> Scattered: ...
@@ -60,7 +60,7 @@ class World:
         values: ArrayLike,
         *,
         tag: int | None = None,
-        fill: float | None = None,
+        fill: complex | None = None,
         deadline: float | None = None,
         first_index: int | None = None,
     ) -> Pending: ...

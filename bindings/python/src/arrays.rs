@@ -2,41 +2,53 @@
 
 use crate::errors::usage;
 use crate::read_only::ReadOnly;
-use coscatter::{Type, with_element};
+use coscatter::{Item, Type, with_element};
 use numpy::prelude::*;
-use numpy::{PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
+use numpy::{Complex32, Complex64, PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
 use pyo3::prelude::*;
 use std::ptr::NonNull;
 
 /// An aligned array in C order, of one of the library's types.
 pub(crate) struct Array<'py> {
+    /// Its plain numbers, which are of type `ty`.
     array: Bound<'py, PyUntypedArray>,
     given: Bound<'py, PyAny>,
+    /// It counts items.
+    shape: Vec<usize>,
+    pub item: Item,
     pub ty: Type,
 }
 
 impl<'py> Array<'py> {
     /// Copies only what is not such an array yet, like a list or a strided view. It never changes a type.
     pub fn new(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Array<'py>> {
-        let py = given.py();
         if given.hasattr("mask")? && given.is_instance_of::<PyUntypedArray>() {
             return Err(usage(format!("{name} is a masked array; pass only the items that count")));
         }
-        let array = py.import("numpy")?.call_method1("require", (given, py.None(), "CAE"))?;
-        let array = array.cast_into::<PyUntypedArray>()?;
-        let all = [Type::F32, Type::F64, Type::I32, Type::I64, Type::U32, Type::U64];
-        let Some(ty) = all.into_iter().find(|&ty| dtype_of(py, ty).is_equiv_to(&array.dtype())) else {
+        let array = require(given)?;
+        let Some(item) = item_of(&array.dtype()) else {
             let found = array.dtype();
+            let remedy = if found.has_fields() { "coscatter.located" } else { "astype" };
             return Err(usage(format!(
-                "{name} has dtype {found}, not a native one of 32 or 64 bits; use astype"
+                "{name} has dtype {found}, not a native one of 32 or 64 bits; use {remedy}"
             )));
         };
-        Ok(Array { array, given: given.clone(), ty })
+        let shape = array.shape().to_vec();
+        let array = match item {
+            Item::Plain(_) => array,
+            // NumPy asks no alignment of a structured array, but it does of its numbers.
+            _ => require(&flat_view(&array, item)?)?,
+        };
+        Ok(Array { array, given: given.clone(), shape, item, ty: item.ty() })
     }
 
     /// Like `new`, for a row of integers.
     pub fn of_cells(given: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
         let cells = Array::new(given, "cells")?;
+        if cells.item != Item::Plain(cells.ty) {
+            let found = dtype_of(given.py(), cells.item);
+            return Err(usage(format!("cells has dtype {found}, but indices are integers")));
+        }
         if cells.ty.is_float() && cells.array.is_empty() {
             // NumPy takes an empty list for floats, but a rank may well have no writes.
             return Array::of_cells(&cells.array.call_method1("astype", ("u8",))?);
@@ -51,7 +63,7 @@ impl<'py> Array<'py> {
     }
 
     pub fn shape(&self) -> &[usize] {
-        self.array.shape()
+        &self.shape
     }
 
     pub fn lend<T: numpy::Element>(&self) -> PyResult<Lent<T>> {
@@ -64,8 +76,44 @@ impl<'py> Array<'py> {
     }
 }
 
-pub(crate) fn dtype_of(py: Python<'_>, ty: Type) -> Bound<'_, PyArrayDescr> {
-    with_element!(ty, dtype(py))
+fn require<'py>(given: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyUntypedArray>> {
+    let py = given.py();
+    Ok(py.import("numpy")?.call_method1("require", (given, py.None(), "CAE"))?.cast_into()?)
+}
+
+pub(crate) fn dtype_of(py: Python<'_>, item: Item) -> Bound<'_, PyArrayDescr> {
+    match item {
+        Item::Plain(ty) => with_element!(ty, dtype(py)),
+        Item::Complex(Type::F32) => dtype::<Complex32>(py),
+        Item::Complex(_) => dtype::<Complex64>(py),
+        Item::Located(ty) => {
+            let payload = if ty.bytes() == 4 { Type::I32 } else { Type::I64 };
+            let fields = [("value", ty), ("payload", payload)];
+            let fields = fields.map(|(name, ty)| (name, dtype_of(py, Item::Plain(ty))));
+            PyArrayDescr::new(py, fields).expect("two named numbers make a dtype")
+        }
+    }
+}
+
+pub(crate) fn item_of(dtype: &Bound<'_, PyArrayDescr>) -> Option<Item> {
+    Item::all().find(|&item| dtype_of(dtype.py(), item).is_equiv_to(dtype))
+}
+
+/// The numbers of an array of `item`s in C order, in the same memory.
+pub(crate) fn flat_view<'py>(array: &Bound<'py, PyAny>, item: Item) -> PyResult<Bound<'py, PyAny>> {
+    let (py, numbers) = (array.py(), Item::Plain(item.ty()));
+    let row = py.import("numpy")?.call_method1("asarray", (array,))?.call_method1("reshape", (-1,))?;
+    row.call_method1("view", (dtype_of(py, numbers),))
+}
+
+/// The numbers that the library gave, as `item`s in the same memory, with a row for each cell of several.
+pub(crate) fn item_view<'py>(
+    flat: &Bound<'py, PyAny>,
+    item: Item,
+    components: u32,
+) -> PyResult<Bound<'py, PyAny>> {
+    let items = flat.call_method1("view", (dtype_of(flat.py(), item),))?;
+    if components == 1 { Ok(items) } else { items.call_method1("reshape", (-1, components)) }
 }
 
 /// An array's items, which the library's thread can read without the GIL. The array is read-only meanwhile.

@@ -13,12 +13,16 @@ pub(crate) fn op_name(op: Op) -> &'static str {
         Op::Max => "max",
         Op::Min => "min",
         Op::Or => "or",
+        Op::And => "and",
+        Op::Xor => "xor",
+        Op::MinLoc => "minloc",
+        Op::MaxLoc => "maxloc",
     }
 }
 
 pub(crate) fn op(name: &str) -> PyResult<Op> {
-    let op = [Op::Sum, Op::Max, Op::Min, Op::Or].into_iter().find(|&op| op_name(op) == name);
-    op.ok_or_else(|| usage(format!(r#"{name:?} is not "sum", "max", "min" or "or""#)))
+    let op = Op::ALL.into_iter().find(|&op| op_name(op) == name);
+    op.ok_or_else(|| usage(format!("{name:?} is not one of {:?}", Op::ALL.map(op_name))))
 }
 
 pub(crate) fn duration(seconds: f64) -> PyResult<Duration> {

@@ -5,7 +5,7 @@ use crate::errors::{raise, usage};
 use crate::locking::lock;
 use crate::results::Scattered;
 use crate::waiting;
-use coscatter::Element;
+use coscatter::{Element, Item};
 use pyo3::prelude::*;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -16,6 +16,7 @@ pub(crate) struct Pending {
     /// `None` once the round has been waited for. Locked only without the GIL, so the two cannot deadlock.
     open: Mutex<Option<Box<dyn Open>>>,
     result: Mutex<Option<Py<Scattered>>>,
+    item: Item,
     deadline: Option<Duration>,
     process: u32,
 }
@@ -24,7 +25,7 @@ pub(crate) struct Pending {
 trait Open: Send {
     fn ready_within(&self, patience: Duration) -> bool;
     /// Gives the outcome, or gives the round up if there is none yet.
-    fn finish(self: Box<Self>) -> coscatter::Result<Scattered>;
+    fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered>;
 }
 
 impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
@@ -32,19 +33,21 @@ impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
         coscatter::Pending::ready_within(self, patience)
     }
 
-    fn finish(self: Box<Self>) -> coscatter::Result<Scattered> {
-        self.wait_for(Duration::ZERO).map(Scattered::new)
+    fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered> {
+        self.wait_for(Duration::ZERO).map(|result| Scattered::new(result, item))
     }
 }
 
 impl Pending {
     pub fn new<T: Element + numpy::Element>(
         open: coscatter::Pending<T>,
+        item: Item,
         deadline: Option<Duration>,
     ) -> Pending {
         Pending {
             open: Mutex::new(Some(Box::new(open))),
             result: Mutex::new(None),
+            item,
             deadline,
             process: std::process::id(),
         }
@@ -65,7 +68,7 @@ impl Pending {
     pub fn finish(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
         let finish = || {
             let open = self.open()?.take();
-            PyResult::Ok(open.map(Open::finish))
+            PyResult::Ok(open.map(|open| open.finish(self.item)))
         };
         if let Some(outcome) = py.detach(finish)? {
             let result = Py::new(py, outcome.map_err(raise)?)?;

@@ -1,15 +1,15 @@
 //! Committed rounds, and their values on the way out.
 
-use crate::arrays::{Array, dtype_of};
+use crate::arrays::{Array, dtype_of, flat_view, item_of, item_view};
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::waiting;
-use coscatter::{Element, Stats};
+use coscatter::{Element, Item, Stats};
 use numpy::ndarray::ArrayView1;
 use numpy::prelude::*;
-use numpy::{PyArray1, PyArrayDescr, PyArrayDyn};
+use numpy::{PyArray1, PyArrayDescr, PyArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -20,7 +20,9 @@ pub(crate) struct Scattered {
     values: Box<dyn Values>,
     /// Locked only with the GIL, so never at a fork.
     local: Mutex<Option<Py<PyAny>>>,
+    /// The caller's, whose components are items.
     layout: coscatter::Layout,
+    item: Item,
     local_cells: Range<u64>,
     /// The round that made it.
     #[pyo3(get)]
@@ -43,7 +45,7 @@ struct Memory {
 trait Values: Send + Sync {
     fn local<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>>;
     fn touched<'py>(&self, py: Python<'py>) -> (Bound<'py, PyAny>, Bound<'py, PyAny>);
-    fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()>;
+    fn merge_into(&self, block: &Bound<'_, PyAny>, item: Item) -> PyResult<()>;
     fn read<'py>(&self, py: Python<'py>, cells: Vec<u64>) -> PyResult<Bound<'py, PyAny>>;
     fn stats(&self) -> &Stats;
 }
@@ -75,20 +77,21 @@ impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
         (PyArray1::from_vec(py, cells).into_any(), PyArray1::from_vec(py, values).into_any())
     }
 
-    fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()> {
-        let (py, width) = (block.py(), self.layout().components() as usize);
+    fn merge_into(&self, block: &Bound<'_, PyAny>, item: Item) -> PyResult<()> {
+        let (py, width) = (block.py(), item.components(self.layout().components()) as usize);
         // A copy would take the merge and then be dropped, so nothing is converted.
         let unfit = || {
-            let dtype = dtype_of(py, T::TYPE);
+            let dtype = dtype_of(py, item);
             usage(format!("block must be a writeable, aligned, unmasked array of {dtype} in C order"))
         };
-        let array = block.cast::<PyArrayDyn<T>>().map_err(|_| unfit())?;
-        if !array.is_c_contiguous() || block.hasattr("mask")? {
+        let array = block.cast::<PyUntypedArray>().map_err(|_| unfit())?;
+        if item_of(&array.dtype()) != Some(item) || !array.is_c_contiguous() || block.hasattr("mask")? {
             return Err(unfit());
         }
         if width > 1 && array.ndim() > 1 && array.shape().last() != Some(&width) {
             return Err(usage(format!("block has shape {:?}, but a cell has {width} values", array.shape())));
         }
+        let array = flat_view(block, item)?.cast_into::<PyArrayDyn<T>>()?;
         let mut array = array.try_readwrite().map_err(|_| unfit())?;
         let values = array.as_slice_mut().map_err(|_| unfit())?;
         py.detach(|| coscatter::Scattered::merge_into(self, values)).map_err(raise)
@@ -106,10 +109,11 @@ impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
 }
 
 impl Scattered {
-    pub fn new<T: Element + numpy::Element>(result: coscatter::Scattered<T>) -> Scattered {
-        let (layout, local_cells) = (result.layout().clone(), result.local_cells());
+    pub fn new<T: Element + numpy::Element>(result: coscatter::Scattered<T>, item: Item) -> Scattered {
+        let (flat, local_cells) = (result.layout(), result.local_cells());
         Scattered {
-            layout,
+            layout: flat.clone().with_components(item.components(flat.components())),
+            item,
             local_cells,
             round: result.round().0,
             tag: result.tag(),
@@ -120,10 +124,7 @@ impl Scattered {
     }
 
     fn with_a_row_a_cell<'py>(&self, flat: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        match self.layout.components() {
-            1 => Ok(flat),
-            components => flat.call_method1("reshape", (-1, components)),
-        }
+        item_view(&flat, self.item, self.layout.components())
     }
 }
 
@@ -141,7 +142,7 @@ impl Scattered {
         }
         let flat = lock(&self.local).as_ref().expect("it has been made").bind(py).clone();
         // Each use gets a view of its own, whose shape and dtype the program may change.
-        self.with_a_row_a_cell(flat.call_method0("view")?)
+        self.with_a_row_a_cell(flat)
     }
 
     /// This rank's cells that any rank wrote to, in order and counted as in the scatter, and their values.
@@ -156,7 +157,7 @@ impl Scattered {
     ///
     /// `block` is in C order, with the dtype and size of `local`. Its other cells stay as they are.
     fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()> {
-        self.values.merge_into(block)
+        self.values.merge_into(block, self.item)
     }
 
     /// The cells of this rank's block.
@@ -225,10 +226,10 @@ impl Commit {
         convert::op_name(self.0.op)
     }
 
-    /// The type of its values.
+    /// The type of its values. A complex sum shows as one of floats, with twice the components.
     #[getter]
     fn dtype<'py>(&self, py: Python<'py>) -> Bound<'py, PyArrayDescr> {
-        dtype_of(py, self.0.ty)
+        dtype_of(py, Item::of(self.0.op, self.0.ty))
     }
 
     /// The number of cells in its layout.
@@ -240,7 +241,7 @@ impl Commit {
     /// The number of values in a cell.
     #[getter]
     fn components(&self) -> u32 {
-        self.0.components
+        Item::of(self.0.op, self.0.ty).components(self.0.components)
     }
 
     fn __repr__(&self) -> String {

@@ -5,7 +5,7 @@ use crate::convert;
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::pending::Pending;
-use coscatter::{Element, Index, Options, Type, World, with_default_floats, with_element};
+use coscatter::{Element, Index, Item, Options, Type, World, with_default_floats, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -70,12 +70,22 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
     let mut options = Options::new()
         .tag(extract(call.tag, "tag")?.unwrap_or(0))
         .first_index(extract(call.first_index, "first_index")?.unwrap_or(0));
-    if let Some(fill) = extract(call.fill, "fill")? {
+    if let Some(fill) = fill(call.fill, values.item)? {
         options = options.fill(fill);
     }
     let op = convert::op(&call.op.str()?.to_string())?;
-    let begun = world.begin(layout, op, cells.lend::<I>()?, values.lend::<T>()?, options);
-    Ok(begun.map(|open| Pending::new(open, *deadline)))
+    values.item.check(op).map_err(usage)?;
+    let begun =
+        world.begin(&values.item.flat_layout(layout), op, cells.lend::<I>()?, values.lend::<T>()?, options);
+    Ok(begun.map(|open| Pending::new(open, values.item, *deadline)))
+}
+
+/// That of located values is a value alone.
+fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
+    let (Some(given), Item::Complex(_)) = (given, item) else { return extract(given, "fill") };
+    let part = |name| extract::<T>(Some(&given.getattr(name)?), "fill");
+    let parts = Vec::from_iter(part("real")?.into_iter().chain(part("imag")?));
+    item.fill(&parts).map(Some).map_err(usage)
 }
 
 fn extract<'py, T: FromPyObjectOwned<'py>>(

@@ -8,7 +8,7 @@ use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call};
 use crate::waiting;
-use coscatter::{Element, Round, with_element};
+use coscatter::{Element, Item, Op, Round, with_element};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use std::sync::{Arc, Mutex};
@@ -64,11 +64,15 @@ impl World {
 #[allow(clippy::too_many_arguments)] // They are Python's keyword arguments.
 impl World {
     /// Collective: merges every rank's values[i] into the cell cells[i] of a new array, by "sum", "max",
-    /// "min" or "or". The round commits on all ranks, or raises RoundFailed on all.
+    /// "min", "or", "and", "xor", "minloc" or "maxloc". The round commits on all ranks, or raises RoundFailed on all.
     ///
     /// Values are floats or integers, and cells integers, of 32 or 64 bits. With k components, values
     /// has the shape (n, k). Contiguous arrays are not copied, and are read-only meanwhile: see `begin`.
     /// A negative index is out of range: it does not count from the end.
+    ///
+    /// A sum also takes complex values, whose fill must have equal parts. "minloc" and "maxloc" take and give
+    /// values with payloads: see `located`. Among equal values the least payload wins. An untouched cell has
+    /// the fill as its value, and the greatest integer as its payload.
     ///
     /// `tag` names the round, `fill` is what untouched cells hold, and `first_index` is the index of
     /// cell 0, here and in the result. After `deadline` seconds it raises InDoubt. Ctrl-C gives the round
@@ -138,7 +142,11 @@ impl World {
     /// The result of a kept round, which had this layout. Not collective.
     fn open(&self, py: Python<'_>, commit: &Commit, layout: &Layout) -> PyResult<Scattered> {
         let (world, commit, layout) = (self.joined()?, commit.0, layout.0.clone());
-        waiting::aside(py, move || with_element!(commit.ty, open(&world, commit.round, &layout)))
+        // The log has a complex sum as one of floats. Only the caller's layout shows what it was.
+        let is_doubled = u64::from(commit.components) == 2 * u64::from(layout.components());
+        let is_complex = is_doubled && commit.op == Op::Sum && commit.ty.is_float();
+        let item = if is_complex { Item::Complex(commit.ty) } else { Item::of(commit.op, commit.ty) };
+        waiting::aside(py, move || with_element!(commit.ty, open(&world, commit.round, &layout, item)))
     }
 
     /// The number of hosts.
@@ -158,6 +166,8 @@ impl World {
     }
 
     /// The most memory that this rank uses, if no round has larger blocks than these.
+    ///
+    /// A complex or a located value counts as two components.
     fn memory_bound_bytes(&self, layout: &Layout) -> PyResult<u64> {
         Ok(self.joined()?.memory_bound_bytes(&layout.0))
     }
@@ -196,6 +206,7 @@ fn open<T: Element + numpy::Element>(
     world: &coscatter::World,
     round: Round,
     layout: &coscatter::Layout,
+    item: Item,
 ) -> coscatter::Result<Scattered> {
-    world.open::<T>(round, layout).map(Scattered::new)
+    world.open::<T>(round, &item.flat_layout(layout)).map(|result| Scattered::new(result, item))
 }

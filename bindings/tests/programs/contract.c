@@ -38,6 +38,8 @@ static void expect_the_one_cell(const coscatter_result *of) {
     CHECK_ROUND(T, int64_t, COSCATTER_MIN, 1)
 #define CHECK_INTEGER(T) \
     CHECK_TYPE(T);       \
+    CHECK_ROUND(T, int32_t, COSCATTER_AND, 0);                                    \
+    CHECK_ROUND(T, int64_t, COSCATTER_XOR, me.size % 2 * 64 + (1 << me.size) - 1); \
     CHECK_ROUND(T, uint64_t, COSCATTER_OR, 64 + (1 << me.size) - 1)
 
 static void every_operation_type_and_index_gives_the_right_cells(void) {

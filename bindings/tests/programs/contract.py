@@ -50,7 +50,8 @@ def operations_agree_with_numpy(world, grid):
         else:
             limits = np.iinfo(dtype)
             operations = [("max", np.maximum, limits.min), ("min", np.minimum, limits.max)]
-            operations += [("sum", np.add, 0), ("or", np.bitwise_or, 0)]
+            operations += [("sum", np.add, 0), ("or", np.bitwise_or, 0), ("xor", np.bitwise_xor, 0)]
+            operations += [("and", np.bitwise_and, ~np.zeros((), dtype))]
         for op, ufunc, identity in operations:
             expected = np.full(CELLS, identity, dtype)
             ufunc.at(expected, *all_writes(world, dtype))
@@ -131,7 +132,7 @@ def bad_arguments_on_one_rank_fail_the_round_on_all(world, grid):
         (dict(cells=[[0]]), "one dimension"),
         (dict(values=np.ones(1, "f2")), "float16"),
         (dict(values=np.ones(1, np.dtype("f8").newbyteorder())), "native"),
-        (dict(values=[1j]), "complex"),
+        (dict(op="max", values=[1j]), "complex"),
         (dict(values=np.ma.array([1.0], mask=[True])), "masked"),
         (dict(values=[1.0, 2.0]), "2 values"),
         (dict(op="mean"), "mean"),

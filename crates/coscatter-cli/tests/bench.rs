@@ -39,7 +39,7 @@ fn every_workload_passes_the_full_and_the_sampled_check_with_the_same_bits() {
 
 #[test]
 fn every_operation_passes_both_checks() {
-    for op in ["max", "min", "or"] {
+    for op in ["max", "min", "or", "and", "xor"] {
         for check in ["", "--sample 4096"] {
             bench(
                 "-n 4 --hosts 2",

@@ -47,6 +47,9 @@ struct Args {
     /// Gives most rounds a grid layout
     #[arg(long)]
     grids: bool,
+    /// Gives every round one of and, xor, minloc and maxloc
+    #[arg(long)]
+    more_operations: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -81,7 +84,9 @@ fn main() -> Result<ExitCode> {
 
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
-    let Args { ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, grids, .. } = *args;
+    let Args {
+        ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, grids, more_operations, ..
+    } = *args;
     let options = Options {
         ranks,
         weather,
@@ -90,6 +95,7 @@ fn seeds(args: &Args) -> ExitCode {
         beyond_budget,
         gathers,
         grids,
+        more_operations,
         planted: None,
         trace,
     };

@@ -55,6 +55,8 @@ pub struct Options {
     pub gathers: bool,
     /// Whether most rounds have a grid layout. No seed chooses this itself.
     pub grids: bool,
+    /// Whether the rounds are of and, xor, minloc and maxloc. No seed chooses this itself.
+    pub more_operations: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -126,6 +128,7 @@ pub struct Scenario {
     /// How many rounds in a hundred are gathers.
     pub gather_percent: u64,
     pub grids: bool,
+    pub more_operations: bool,
     pub planted: Option<Bug>,
 }
 
@@ -166,6 +169,7 @@ impl Scenario {
             inputs: Inputs::Any,
             gather_percent: if options.gathers { [50, 75, 95][(mix(!seed) % 3) as usize] } else { 0 },
             grids: options.grids,
+            more_operations: options.more_operations,
             planted: options.planted,
             places,
             seeds,

@@ -87,6 +87,8 @@ impl Shape {
         let ty = rng.pick(&[Type::F64, Type::F64, Type::F32, Type::I32, Type::I64, Type::U32, Type::U64]);
         let op =
             rng.pick(&[Op::Sum, Op::Sum, Op::Max, Op::Min, if ty.is_float() { Op::Sum } else { Op::Or }]);
+        let op = if scenario.more_operations { another_operation(rng, ty) } else { op };
+        let layout = if op.takes_pairs() { layout.with_components(2) } else { layout };
         // Below 2^20 in either width, so never a NaN, whose bits need not survive.
         let fill = if rng.bool() { 0 } else { rng.u64(..1 << 20) };
         let start = rng.u64(..cells);
@@ -141,7 +143,7 @@ impl Shape {
             rng.u64(range)
         };
         let cells = (0..count).map(cell).collect();
-        let bits = (0..count * self.spec.components as usize).map(|_| self.value(rng)).collect();
+        let bits = (0..count * self.spec.components as usize).map(|at| self.component(at, rng)).collect();
         Batch { cells, bits, first_index: 0 }
     }
 
@@ -149,6 +151,18 @@ impl Shape {
     pub fn draw_block(&self, rank: Rank, rng: &mut Rng) -> Vec<u64> {
         let values = self.layout.block(rank.index()).count() * self.spec.components as usize;
         (0..values).map(|_| self.value(rng)).collect()
+    }
+
+    fn component(&self, at: usize, rng: &mut Rng) -> u64 {
+        let (op, unused_bits) = (self.spec.op, 64 - 8 * self.spec.ty.bytes());
+        match (op.takes_pairs(), at % 2) {
+            // A small negative payload has the bits of a NaN.
+            (true, 1) => ((rng.i64(..) >> rng.pick(&[0, 40, 62])) as u64) << unused_bits >> unused_bits,
+            (true, _) if rng.bool() => rng.u64(..2),
+            // Random words would soon leave no ones.
+            _ if op == Op::And => !(1 << rng.u32(..64)) >> unused_bits,
+            _ => self.value(rng),
+        }
     }
 
     fn value(&self, rng: &mut Rng) -> u64 {
@@ -164,6 +178,10 @@ impl Shape {
         let fraction = if rng.one_in(3) { rng.u64(..2) } else { rng.u64(..1 << digits) };
         (rng.u64(..2) * (top + 1) + exponent) << digits | fraction
     }
+}
+
+fn another_operation(rng: &mut Rng, ty: Type) -> Op {
+    rng.pick(&[Op::MinLoc, Op::MaxLoc, Op::And, Op::Xor][..if ty.is_float() { 2 } else { 4 }])
 }
 
 fn uneven(rng: &mut Rng, cells: u64, ranks: usize) -> Layout {

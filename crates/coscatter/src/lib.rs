@@ -1,7 +1,7 @@
 //! Combining scatters into a distributed array.
 //!
 //! Every process of a job, a *rank*, holds values and the cells that they are aimed at. A scatter
-//! merges all values aimed at one cell, by sum, max, min or bitwise or, into a new array.
+//! merges all values aimed at one cell, by a sum or another [`Op`], into a new array.
 //!
 //! ```
 //! use coscatter::{Config, Layout, Sum, World};
@@ -41,6 +41,7 @@ mod gather;
 mod grid;
 mod input;
 mod introduction;
+mod item;
 mod key;
 mod logs;
 mod net;
@@ -54,8 +55,8 @@ mod threads;
 mod world;
 
 pub use config::Config;
-pub use coscatter_core::combine::{Element, LocalCopy};
-pub use coscatter_core::model::Op::{Max, Min, Or, Sum};
+pub use coscatter_core::combine::{Element, LocalCopy, Located};
+pub use coscatter_core::model::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
 pub use coscatter_core::model::cpu::Simd;
 pub use coscatter_core::model::{
     BadInput, Durability, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order,
@@ -66,6 +67,8 @@ pub use error::{Error, Result};
 #[doc(hidden)] // For the bindings, which convert floats too.
 pub use floats::with_default_floats;
 pub use input::Index;
+#[doc(hidden)] // For the bindings, whose arrays may hold complex numbers and pairs.
+pub use item::Item;
 pub use key::Key;
 #[doc(hidden)]
 pub use on_demand::check_not_in_callback;

@@ -242,6 +242,11 @@ impl<T: Element> Scattered<T> {
         self.record.round
     }
 
+    /// That round's operation.
+    pub fn op(&self) -> Op {
+        self.record.spec.op
+    }
+
     /// The tag that the callers gave it.
     pub fn tag(&self) -> u64 {
         self.record.spec.tag

@@ -147,6 +147,20 @@ impl World {
     /// # world.close()?;
     /// # Ok::<(), coscatter::Error>(())
     /// ```
+    ///
+    /// [`MinLoc`](Op::MinLoc) and [`MaxLoc`](Op::MaxLoc) take a value and its payload as two components:
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, Located, MinLoc, World};
+    /// # let world = World::join(Config::default())?;
+    /// let grid = Layout::blocks(2, world.size()).with_components(2);
+    /// let distances = [(0.5, 7), (0.25, 9), (0.25, 8)].map(|(value, payload)| Located { value, payload });
+    /// let nearest = world.scatter(&grid, MinLoc, &[0_u32, 0, 0], Located::<f64>::flat(&distances))?;
+    ///
+    /// let untouched = Located { value: f64::INFINITY, payload: i64::MAX };
+    /// assert_eq!(Located::pairs(nearest.local()), [Located { value: 0.25, payload: 8 }, untouched]);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
     pub fn scatter<I: Index, T: Element>(
         &self,
         layout: &Layout,

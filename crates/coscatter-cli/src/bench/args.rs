@@ -25,7 +25,7 @@ pub struct Args {
     /// Steps before those. Their masses are whole numbers, so that every cell's sum is checked exactly
     #[arg(long, default_value_t = 1, value_name = "STEPS")]
     pub warmup: u32,
-    /// How values are merged: f64 for all but `or`, which is on u64
+    /// How values are merged: the bitwise operations on u64, the others on f64
     #[arg(long, value_enum, default_value_t = Operation::Sum)]
     pub op: Operation,
     /// The width of an index [default: 32 if that is enough]
@@ -79,7 +79,7 @@ impl Args {
 
     pub fn writes_of_step(&self, ranks: usize, step: u32) -> Writes {
         let values = match (self.op, self.workload) {
-            (Operation::Or, _) => Values::Flags,
+            (Operation::Or | Operation::And | Operation::Xor, _) => Values::Flags,
             _ if step < self.warmup => Values::WholeMasses,
             (_, Workload::Binades) => Values::Binades,
             _ => Values::Masses,

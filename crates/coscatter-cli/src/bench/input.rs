@@ -60,6 +60,8 @@ impl Input {
             Operation::Max => self.scatter_as(rounds, at, grid, Op::Max).map(Block::Floats),
             Operation::Min => self.scatter_as(rounds, at, grid, Op::Min).map(Block::Floats),
             Operation::Or => self.scatter_as(rounds, at, grid, Op::Or).map(Block::Flags),
+            Operation::And => self.scatter_as(rounds, at, grid, Op::And).map(Block::Flags),
+            Operation::Xor => self.scatter_as(rounds, at, grid, Op::Xor).map(Block::Flags),
         }
     }
 
@@ -87,7 +89,7 @@ pub enum Block {
 impl Block {
     pub fn open(world: &World, round: Round, grid: &Layout, op: Operation) -> Result<Block> {
         match op {
-            Operation::Or => world.open(round, grid).map(Block::Flags),
+            Operation::Or | Operation::And | Operation::Xor => world.open(round, grid).map(Block::Flags),
             _ => world.open(round, grid).map(Block::Floats),
         }
     }

@@ -44,6 +44,8 @@ pub enum Operation {
     Max,
     Min,
     Or,
+    And,
+    Xor,
 }
 
 /// What the values of a step are like.

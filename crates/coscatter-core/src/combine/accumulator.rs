@@ -1,7 +1,8 @@
 //! Merges the writes to one tile, under any operation.
 
-use super::element::Element;
-use super::fold::{Add, Extreme, Folded, Or};
+use super::element::{Element, fills};
+use super::fold::{Add, And, Extreme, Folded, Or, Xor};
+use super::located::Winners;
 use super::run::{Entry, Run};
 use super::sum::{self, ExactSum};
 use super::table::{Dense, NoMemory, Table};
@@ -13,6 +14,7 @@ use crate::model::{Op, Type};
 ///
 /// After an error it holds some of the refused writes, and must be cleared.
 pub struct Accumulator {
+    op: Op,
     ty: Type,
     slots: usize,
     table: AnyTable,
@@ -25,6 +27,9 @@ enum AnyTable {
     FloatExtreme(Folded<Extreme<true>>),
     Extreme(Folded<Extreme<false>>),
     Or(Folded<Or>),
+    And(Folded<And>),
+    Xor(Folded<Xor>),
+    Winners(Winners),
 }
 
 macro_rules! with_table {
@@ -36,6 +41,9 @@ macro_rules! with_table {
             AnyTable::FloatExtreme($table) => $work,
             AnyTable::Extreme($table) => $work,
             AnyTable::Or($table) => $work,
+            AnyTable::And($table) => $work,
+            AnyTable::Xor($table) => $work,
+            AnyTable::Winners($table) => $work,
         }
     };
 }
@@ -70,8 +78,11 @@ impl Accumulator {
             (Op::Max | Op::Min, true) => AnyTable::FloatExtreme(Folded::new(Extreme::new(op, ty), slots)?),
             (Op::Max | Op::Min, false) => AnyTable::Extreme(Folded::new(Extreme::new(op, ty), slots)?),
             (Op::Or, _) => AnyTable::Or(Folded::new(Or, slots)?),
+            (Op::And, _) => AnyTable::And(Folded::new(And, slots)?),
+            (Op::Xor, _) => AnyTable::Xor(Folded::new(Xor, slots)?),
+            (Op::MinLoc | Op::MaxLoc, _) => AnyTable::Winners(Winners::new(op, ty, slots)?),
         };
-        Ok(Accumulator { ty, slots, table })
+        Ok(Accumulator { op, ty, slots, table })
     }
 
     /// The number of slots.
@@ -82,6 +93,9 @@ impl Accumulator {
     /// Adds entries, in any order. Slots are taken modulo [`slots`](Self::slots).
     ///
     /// A slot is masked at every use, and any word is safe. So the entries may lie in shared memory.
+    ///
+    /// # Panics
+    /// If the operation takes pairs, and the number of entries is odd.
     pub fn add(&mut self, entries: &[Entry]) -> Result<(), NoMemory> {
         with_table!(&mut self.table, table => table.add(entries))
     }
@@ -113,7 +127,7 @@ impl Accumulator {
     /// get the raw bits `fill`. `touched` gets a word for each 64 values or part of them, with a bit for each value.
     pub fn finish_dense(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
         assert!(values.len() <= self.slots * self.ty.bytes(), "more values than slots");
-        match self.ty {
+        match self.op.word_type(self.ty) {
             _ if values.is_empty() => self.clear(),
             Type::F32 => self.finish_as::<f32>(values, fill, touched),
             Type::I32 | Type::U32 => self.finish_as::<u32>(values, fill, touched),
@@ -122,7 +136,8 @@ impl Accumulator {
     }
 
     fn finish_as<T: Element>(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
-        let out = &mut Dense { values: bytemuck::cast_slice_mut(values), fill: T::from_raw(fill), touched };
+        let fill = fills(self.op, self.ty, fill).map(T::from_raw);
+        let out = &mut Dense { values: bytemuck::cast_slice_mut(values), fill, touched };
         with_table!(&mut self.table, table => at_full_speed(#[inline(always)] || table.finish_dense(out)));
     }
 

@@ -15,6 +15,8 @@ pub(super) const FRACTION: u64 = (1 << 52) - 1;
 pub trait Element: bytemuck::Pod + PartialEq + std::fmt::Debug + Send + Sync + sealed::Sealed {
     /// The name of this type.
     const TYPE: Type;
+    /// The signed integer of the same width, which goes with it in a [`Located`](super::Located).
+    type Payload: Element;
     #[doc(hidden)]
     fn to_word(self) -> u64;
     #[doc(hidden)]
@@ -35,10 +37,11 @@ mod sealed {
 }
 
 macro_rules! element {
-    ($ty:ty, $name:ident, $bits:ty, $to_word:expr, $from_word:expr) => {
+    ($ty:ty, $name:ident, $bits:ty, $payload:ty, $to_word:expr, $from_word:expr) => {
         impl sealed::Sealed for $ty {}
         impl Element for $ty {
             const TYPE: Type = Type::$name;
+            type Payload = $payload;
             #[inline(always)]
             fn to_word(self) -> u64 {
                 $to_word(self)
@@ -73,12 +76,12 @@ fn narrow_float(word: u64) -> f32 {
     if word == NAN_WORD { f32::from_bits(0x7fc0_0000) } else { f64::from_bits(word) as f32 }
 }
 
-element!(f32, F32, u32, |x: f32| float_word(x.into()), narrow_float);
-element!(f64, F64, u64, float_word, f64::from_bits);
-element!(i32, I32, u32, |x| x as u64, |word| word as i32);
-element!(i64, I64, u64, |x| x as u64, |word| word as i64);
-element!(u32, U32, u32, u64::from, |word| word as u32);
-element!(u64, U64, u64, |x| x, |word| word);
+element!(f32, F32, u32, i32, |x: f32| float_word(x.into()), narrow_float);
+element!(f64, F64, u64, i64, float_word, f64::from_bits);
+element!(i32, I32, u32, i32, |x| x as u64, |word| word as i32);
+element!(i64, I64, u64, i64, |x| x as u64, |word| word as i64);
+element!(u32, U32, u32, i32, u64::from, |word| word as u32);
+element!(u64, U64, u64, i64, |x| x, |word| word);
 
 /// The bits of what an untouched cell holds when the caller gives no fill.
 pub fn identity(op: Op, ty: Type) -> u64 {
@@ -91,8 +94,14 @@ pub fn identity(op: Op, ty: Type) -> u64 {
         Type::U64 => (0, u64::MAX),
     };
     match op {
-        Op::Sum | Op::Or => 0,
-        Op::Max => least,
-        Op::Min => greatest,
+        Op::Sum | Op::Or | Op::Xor => 0,
+        Op::And => u64::MAX >> (64 - 8 * ty.bytes()),
+        Op::Max | Op::MaxLoc => least,
+        Op::Min | Op::MinLoc => greatest,
     }
+}
+
+/// The bits of untouched values at even and at odd places. An untouched payload is the one that loses every tie.
+pub(super) fn fills(op: Op, ty: Type, fill: u64) -> [u64; 2] {
+    [fill, if op.takes_pairs() { u64::MAX >> (65 - 8 * ty.bytes()) } else { fill }]
 }

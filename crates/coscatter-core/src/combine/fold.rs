@@ -37,6 +37,33 @@ impl Fold for Or {
     }
 }
 
+/// Its state is the bits that some write lacked.
+#[derive(Clone, Copy)]
+pub(super) struct And;
+
+impl Fold for And {
+    fn add(self, state: u64, word: u64) -> u64 {
+        state | !word
+    }
+
+    fn word(self, state: u64) -> u64 {
+        !state
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Xor;
+
+impl Fold for Xor {
+    fn add(self, state: u64, word: u64) -> u64 {
+        state ^ word
+    }
+
+    fn word(self, state: u64) -> u64 {
+        state
+    }
+}
+
 /// The machine's own addition: right for integers and for two floats. For more floats it is the planted bug.
 #[derive(Clone, Copy)]
 pub(super) struct Add<const FLOAT: bool>(pub Type);

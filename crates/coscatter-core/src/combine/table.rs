@@ -30,7 +30,8 @@ pub(super) trait Table {
 /// Where a dense tile goes.
 pub(super) struct Dense<'a, T> {
     pub values: &'a mut [T],
-    pub fill: T,
+    /// At even places, and at odd ones.
+    pub fill: [T; 2],
     pub touched: &'a mut [u64],
 }
 
@@ -41,9 +42,10 @@ impl<T: Element> Dense<'_, T> {
         let Some(values) = self.values.get_mut(64 * nth..).filter(|values| !values.is_empty()) else {
             return;
         };
-        let (count, mut finished) = (values.len().min(64), [self.fill; 64]);
+        let (count, mut finished) = (values.len().min(64), [T::zeroed(); 64]);
         for (at, (value, &state)) in finished.iter_mut().zip(states).enumerate() {
-            *value = select_unpredictable(touched >> at & 1 == 1, T::from_word(word(state)), self.fill);
+            *value =
+                select_unpredictable(touched >> at & 1 == 1, T::from_word(word(state)), self.fill[at % 2]);
         }
         (0..size_of_val(&finished) / 64)
             .for_each(|line| prefetch::<u8>(values.as_ptr().cast(), OUTPUT_AHEAD_BYTES + 64 * line));

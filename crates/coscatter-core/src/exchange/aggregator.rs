@@ -144,7 +144,8 @@ impl Job {
         inbox: &mut Inbox,
     ) -> Result<usize, Malformed> {
         let turn = self.from.1;
-        let count = inbox.count(turn, (outbox.message_bytes() - Header::MOST_BYTES) / size_of::<Entry>());
+        let room = (outbox.message_bytes() - Header::MOST_BYTES) / size_of::<Entry>();
+        let count = inbox.count(turn, room - room % context.spec.op.operand_entries());
         self.header.counted = count as u64;
         outbox.stats.entries_sent += count as u64;
         outbox.add(self.to, Header::MOST_BYTES + count * size_of::<Entry>(), |out| {

@@ -69,6 +69,12 @@ impl Context {
         Ok(())
     }
 
+    /// Refuses a number of entries that parts a value from its payload.
+    pub fn check_whole(&self, entries: usize) -> Result<(), Malformed> {
+        let is_whole = !self.spec.op.takes_pairs() || entries.is_multiple_of(2);
+        is_whole.then_some(()).ok_or(Malformed("entries end between a value and its payload"))
+    }
+
     pub fn me(&self) -> Rank {
         self.settings.rank
     }

@@ -90,6 +90,7 @@ impl Feed {
             if extent.len == 0 || extent.start as usize + extent.len as usize > room {
                 return Err(Malformed("a span lies outside its pool"));
             }
+            context.check_whole(extent.len as usize)?;
             let turn = match last.filter(|last| last.position == position) {
                 Some(same) => same,
                 None => Turn::of(context, position, context.bucket(position)?.merger),
@@ -206,7 +207,7 @@ impl Inbox {
         (self.seat..self.feeds.len()).chain(0..self.seat).find(|&seat| self.feeds[seat].is_at(turn))
     }
 
-    /// Up to `most` more entries for `turn`. They count as read.
+    /// Up to `most` more entries for `turn`. They count as read. `most` must not part a pair.
     pub fn take(
         &mut self,
         context: &Context,

@@ -225,6 +225,7 @@ impl Merger {
                 &decoded
             }
         };
+        context.check_whole(entries.len())?;
         if context.settings.has(Bug::DoubledFrame) && header.counted % 3 == 0 {
             self.add(context, tools, (bucket, Header { counted: 0, ..header }), entries)?;
         }
@@ -254,7 +255,7 @@ impl Merger {
         {
             return self.add_to_open(context, tools, (bucket, counted, is_streamed), entries);
         }
-        let crowded = self.thin.add(tiling, (bucket.position, sweep), entries);
+        let crowded = self.thin.add((tiling, context.spec.op), (bucket.position, sweep), entries);
         self.open_tiles(context, tools, &crowded)?;
         Ok(entries.len())
     }
@@ -309,9 +310,13 @@ impl Merger {
         let writes = self.thin.take(end.min(tiling.position(first.owner, end_offset)));
         self.entries.clear();
         self.slots.clear();
-        for same in writes.chunk_by(|a, b| a.0 == b.0) {
-            self.entries.extend(same.iter().map(|&(_, word)| Entry { slot: self.slots.len() as u16, word }));
-            self.slots.push((tiling.place(same[0].0).1 - first.offset) as u32);
+        let (operand, width) = (thin::operand(context.spec.op), context.spec.op.operand_entries() as u32);
+        for same in writes.chunk_by(|a, b| operand(a) == operand(b)) {
+            let (start, slot) = (operand(&same[0]), self.slots.len() as u64);
+            self.entries
+                .extend(same.iter().map(|&(at, word)| Entry { slot: (slot + at - start) as u16, word }));
+            let offset = (tiling.place(start).1 - first.offset) as u32;
+            self.slots.extend(offset..offset + width);
         }
         let mut table = tools.accumulators.take(context, tiling.slots(), Use::Merging)?;
         table.add(&self.entries)?;
@@ -330,7 +335,7 @@ impl Merger {
         self.has_finished_any = true;
         let end = context.routes.tiling.positions(&(self.oldest..self.oldest + 1)).end;
         let next = self.open.values().next().map(|open| open.bucket).filter(|next| next.position < end);
-        match (self.thin.first(end).first(), next) {
+        match (self.thin.first(context.spec.op, end).first(), next) {
             (Some(&(position, _)), None) => return self.finish_thin(context, tools, position, end),
             (Some(&(position, _)), Some(next)) if position < next.position => {
                 return self.finish_thin(context, tools, position, next.position);

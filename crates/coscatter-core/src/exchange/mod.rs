@@ -48,7 +48,7 @@ use crate::channel::{Buffers, Lane, Topic};
 use crate::combine::{Block, Recycler};
 use crate::model::codec::encode;
 use crate::model::{
-    BadInput, EpochId, Input, Layout, Malformed, Op, Rank, Region, Roster, Round, Settings, Spec, Stats,
+    BadInput, EpochId, Input, Layout, Malformed, Rank, Region, Roster, Round, Settings, Spec, Stats,
 };
 use crate::plan::Plan;
 use accumulators::Accumulators;
@@ -97,9 +97,8 @@ impl Deposit {
     /// All that can be wrong with it, but for its indices.
     fn check(&self, ranks: u32) -> Result<(), BadInput> {
         let (writes, components) = (self.input.writes(), self.layout.components());
-        if self.spec.op == Op::Or && self.spec.ty.is_float() {
-            Err(BadInput::OrOnFloats)
-        } else if self.layout.ranks() != ranks as usize {
+        self.spec.check()?;
+        if self.layout.ranks() != ranks as usize {
             Err(BadInput::LayoutRanks { blocks: self.layout.ranks() as u64, ranks })
         } else if !(1..=MOST_COMPONENTS).contains(&(components as usize)) {
             Err(BadInput::Components { components })

@@ -65,7 +65,7 @@ impl Owner {
         let wards = if is_stored { context.topology().wards(me) } else { Vec::new() };
         let mut owner = Owner {
             _round: recycler.open_round(context.settings.terms.keep),
-            block: Some(Block::new(context.spec.ty, layout.values_of(me), context.spec.fill, recycler)),
+            block: Some(Block::of(&context.spec, layout.values_of(me), recycler)),
             lacking: wards.into_iter().chain([me]).map(|rank| (rank, layout.values_of(rank))).collect(),
             ranges: Vec::new(),
             awaits_moved: false,

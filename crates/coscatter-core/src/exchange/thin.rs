@@ -6,6 +6,7 @@
 //! Invariant: a leaf has whole tiles of one sweep. After a split, none of those is crowded.
 
 use crate::combine::Entry;
+use crate::model::Op;
 use crate::plan::Tiling;
 use std::collections::BTreeMap;
 
@@ -33,9 +34,20 @@ pub(super) fn crowd(tiling: &Tiling) -> usize {
     CROWDED_ENTRIES.min(tiling.slots() / SLOTS_A_THIN_ENTRY)
 }
 
+/// Gives the position at which a write's operand begins. A stable sort by it leaves each payload behind its value.
+pub(super) fn operand(op: Op) -> impl Fn(&Write) -> u64 {
+    let mask = !(op.operand_entries() as u64 - 1);
+    move |&(position, _)| position & mask
+}
+
 impl Thin {
     /// Adds less than a crowd to the tile at `position`. Gives back, in order, the writes of tiles that turn out crowded.
-    pub fn add(&mut self, tiling: &Tiling, (position, sweep): (u64, u32), entries: &[Entry]) -> Vec<Write> {
+    pub fn add(
+        &mut self,
+        (tiling, op): (&Tiling, Op),
+        (position, sweep): (u64, u32),
+        entries: &[Entry],
+    ) -> Vec<Write> {
         let (start, most) = (tiling.positions(&(sweep..sweep)).start, LEAF_CROWDS * crowd(tiling));
         let leaf = match self.leaves.range_mut(..=position).next_back() {
             Some((&first, leaf)) if first >= start => leaf,
@@ -46,7 +58,7 @@ impl Thin {
         self.leaf_bytes += (leaf.capacity() - before) * size_of::<Write>();
         let mut crowded = Vec::new();
         if leaf.len() + crowd(tiling) > most {
-            leaf.sort_by_key(|&(position, _)| position);
+            leaf.sort_by_key(operand(op));
             let mut kept = Vec::with_capacity(most);
             for tile in leaf.chunk_by(|a, b| tiling.tile(a.0) == tiling.tile(b.0)) {
                 if tile.len() < crowd(tiling) { &mut kept } else { &mut crowded }.extend_from_slice(tile);
@@ -64,13 +76,13 @@ impl Thin {
     }
 
     /// The first writes, in order, if there are any before the sweep that begins at `end`. No more may be added before that.
-    pub fn first(&mut self, end: u64) -> &[Write] {
+    pub fn first(&mut self, op: Op, end: u64) -> &[Write] {
         while self.taken == self.sorted.len()
             && let Some(leaf) = self.leaves.first_entry().filter(|leaf| *leaf.key() < end)
         {
             (self.sorted, self.taken) = (leaf.remove(), 0);
             self.leaf_bytes -= self.sorted.capacity() * size_of::<Write>();
-            self.sorted.sort_by_key(|&(position, _)| position);
+            self.sorted.sort_by_key(operand(op));
         }
         &self.sorted[self.taken..]
     }

@@ -7,7 +7,7 @@ use super::message::{Form, Header, take_record};
 use super::*;
 use crate::combine::{Accumulator, Element, Entry, Run};
 use crate::model::{
-    Card, Cells, Durability, HostName, Incarnation, Policy, Terms, Topology, Type, Writes, mix,
+    Card, Cells, Durability, HostName, Incarnation, Op, Policy, Terms, Topology, Type, Writes, mix,
 };
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};

@@ -57,9 +57,9 @@ pub enum BadInput {
     /// There are not `components` values for each index.
     #[error("{indices} indices need {components} value(s) each, but there are {values} values")]
     UnequalLengths { indices: u64, values: u64, components: u32 },
-    /// Bitwise or was asked of floats.
-    #[error("bitwise or needs integers")]
-    OrOnFloats,
+    /// A bitwise operation was asked of floats.
+    #[error("bitwise or, and and xor need integers")]
+    BitwiseOnFloats,
     /// The layout is for another number of ranks.
     #[error("the layout has {blocks} blocks for {ranks} ranks")]
     LayoutRanks { blocks: u64, ranks: u32 },
@@ -84,6 +84,9 @@ pub enum BadInput {
     /// The output of a gather has not `components` values for each index.
     #[error("{indices} indices need {components} value(s) each, but the output has room for {values}")]
     OutputLength { indices: u64, values: u64, components: u32 },
+    /// An operation on pairs was asked of a layout with an odd number of components.
+    #[error("a value and its payload are two components, but a cell has {components}")]
+    Unpaired { components: u32 },
 }
 
 impl BadInput {

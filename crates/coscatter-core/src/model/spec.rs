@@ -1,6 +1,6 @@
 //! What a round computes.
 
-use super::fault::Field;
+use super::fault::{BadInput, Field};
 use super::ids::mix;
 use super::layout::Layout;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,46 @@ pub enum Op {
     Min,
     /// Bitwise or, on integers only.
     Or,
+    /// Bitwise and, on integers only. The default fill is all ones.
+    And,
+    /// Bitwise exclusive or, on integers only.
+    Xor,
+    /// [`Min`](Op::Min) with the winner's payload, as `MPI_MINLOC`. Among equal values, or NaNs, the least payload wins.
+    ///
+    /// A cell's components are [`Located`](crate::combine::Located) pairs, so their number is even. The fill is an
+    /// untouched pair's value. Its payload is the greatest integer.
+    MinLoc,
+    /// Like [`MinLoc`](Op::MinLoc), for the greatest value. It is still the least payload that wins a tie.
+    MaxLoc,
+}
+
+impl Op {
+    /// Every operation.
+    pub const ALL: [Op; 8] = [Op::Sum, Op::Max, Op::Min, Op::Or, Op::And, Op::Xor, Op::MinLoc, Op::MaxLoc];
+
+    /// Whether it works on the bits of integers, and refuses floats.
+    pub fn is_bitwise(self) -> bool {
+        matches!(self, Op::Or | Op::And | Op::Xor)
+    }
+
+    /// Whether its operands are pairs of a value and a payload.
+    pub fn takes_pairs(self) -> bool {
+        matches!(self, Op::MinLoc | Op::MaxLoc)
+    }
+
+    /// The components in one operand. Their entries are never parted.
+    pub(crate) fn operand_entries(self) -> usize {
+        1 + usize::from(self.takes_pairs())
+    }
+
+    /// The type by which values of `ty` become words. A payload is no float, so pairs go as their bits.
+    pub(crate) fn word_type(self, ty: Type) -> Type {
+        match (self.takes_pairs(), ty.bytes()) {
+            (false, _) => ty,
+            (true, 4) => Type::U32,
+            (true, _) => Type::U64,
+        }
+    }
 }
 
 /// The type of a round's values.
@@ -74,6 +114,17 @@ impl Spec {
     /// The spec of a gather from `layout`. It has no operation and no fill, so those are the same on all ranks.
     pub fn of_gather(layout: &Layout, ty: Type, tag: u64) -> Spec {
         Spec::new(layout, Op::Sum, ty, tag, 0)
+    }
+
+    /// Whether the operation applies to the type and to cells of so many components.
+    pub(crate) fn check(&self) -> Result<(), BadInput> {
+        if self.op.is_bitwise() && self.ty.is_float() {
+            Err(BadInput::BitwiseOnFloats)
+        } else if !(self.components as usize).is_multiple_of(self.op.operand_entries()) {
+            Err(BadInput::Unpaired { components: self.components })
+        } else {
+            Ok(())
+        }
     }
 
     /// A number that differs between unequal specs.

@@ -100,7 +100,18 @@ impl Cells<'_> {
     }
 }
 
-impl Values<'_> {
+impl<'a> Values<'a> {
+    /// The same memory as unsigned integers of the same width.
+    pub(crate) fn bits(self) -> Values<'a> {
+        match self {
+            Values::F32(values) => Values::U32(bytemuck::cast_slice(values)),
+            Values::I32(values) => Values::U32(bytemuck::cast_slice(values)),
+            Values::F64(values) => Values::U64(bytemuck::cast_slice(values)),
+            Values::I64(values) => Values::U64(bytemuck::cast_slice(values)),
+            Values::U32(_) | Values::U64(_) => self,
+        }
+    }
+
     /// The type and number of the values.
     pub fn shape(&self) -> (Type, usize) {
         match self {

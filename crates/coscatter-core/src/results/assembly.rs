@@ -108,8 +108,7 @@ impl Assembly {
     fn add(&mut self, record: &[u8], run: &mut Run) -> Result<u64, BlockError> {
         let Some(block) = &mut self.block else {
             let Label { spec, values, .. } = decode(record)?;
-            self.block =
-                Some(Block::new(spec.ty, values, spec.fill, &self.recycler.clone().unwrap_or_default()));
+            self.block = Some(Block::of(&spec, values, &self.recycler.clone().unwrap_or_default()));
             return Ok(0);
         };
         let Piece { offset, width } = Piece::decode(block.shape().0, record, run)?;

@@ -25,11 +25,12 @@ fn forward(ty: Type, run: &Run, to: &mut Accumulator, dice: u64) {
 }
 
 /// The touched values of a dense finish, once the others have been seen to hold the fill.
-fn finish_dense<T: Element>(accumulator: &mut Accumulator, len: usize) -> BTreeMap<u32, u64> {
+fn finish_dense<T: Element>(op: Op, accumulator: &mut Accumulator, len: usize) -> BTreeMap<u32, u64> {
     let (mut values, mut touched) = (vec![T::from_raw(1); len], vec![!0; len.div_ceil(64)]);
     accumulator.finish_dense(bytemuck::cast_slice_mut(&mut values), 77, &mut touched);
     let is_touched = |at: &usize| touched[at / 64] >> (at % 64) & 1 == 1;
-    assert!((0..len).all(|at| is_touched(&at) || values[at].to_raw() == 77));
+    let fill = [77, if op.takes_pairs() { u64::MAX >> (65 - 8 * size_of::<T>()) } else { 77 }];
+    assert!((0..len).all(|at| is_touched(&at) || values[at].to_raw() == fill[at % 2]));
     let word = |at: usize| {
         assert_eq!(T::from_word(values[at].to_word()).to_raw(), values[at].to_raw(), "there is one NaN");
         (at as u32, values[at].to_word())
@@ -43,12 +44,16 @@ fn finish_dense<T: Element>(accumulator: &mut Accumulator, len: usize) -> BTreeM
 pub fn scatter(op: Op, ty: Type, cells: &BTreeMap<u32, Vec<u64>>, seed: u64) -> BTreeMap<u32, u64> {
     let mut rolls = (0..).map(|i| mix(mix(seed).wrapping_add(i)));
     let mut roll = || rolls.next().unwrap();
-    let mut writes: Vec<_> =
-        cells.iter().flat_map(|(&at, words)| words.iter().map(move |&w| (at, w))).collect();
+    // The words of a pair's slot are values and payloads by turns.
+    let width = 1 + usize::from(op.takes_pairs());
+    let mut writes: Vec<Vec<_>> = cells
+        .iter()
+        .flat_map(|(&at, words)| words.chunks(width).map(move |write| (at..).zip(write.to_vec()).collect()))
+        .collect();
     if roll() % 4 != 0 {
         writes.sort_by_cached_key(|_| roll());
     }
-    let least_slots = cells.keys().last().map_or(0, |&last| last as usize + 1);
+    let least_slots = cells.keys().last().map_or(0, |&last| last as usize + width);
     let node = |dice: u64| {
         let slots = least_slots.next_power_of_two().max(64) << [0, 0, 1, 4][dice as usize % 4];
         let most_slot_bytes = [usize::MAX, usize::MAX, 64, 0][dice as usize / 4 % 4];
@@ -58,7 +63,7 @@ pub fn scatter(op: Op, ty: Type, cells: &BTreeMap<u32, Vec<u64>>, seed: u64) -> 
     let mut run = Run::default();
     for page in writes.chunks(1 << (roll() % 8)) {
         let node = roll() as usize % nodes.len();
-        nodes[node].add(&entries(page)).unwrap();
+        nodes[node].add(&entries(&page.concat())).unwrap();
         if roll() % 32 == 0 {
             nodes[node].drain(64, &mut run);
             let other = roll() as usize % nodes.len();
@@ -78,17 +83,18 @@ pub fn scatter(op: Op, ty: Type, cells: &BTreeMap<u32, Vec<u64>>, seed: u64) -> 
         owner.drain(64, &mut run);
         forward(ty, &run, &mut owner, roll());
     }
-    let result = match (roll() % 2, ty) {
+    let bits = if ty.bytes() == 4 { Type::U32 } else { Type::U64 };
+    let result = match (roll() % 2, if op.takes_pairs() { bits } else { ty }) {
         (0, _) => {
             owner.finish(&mut run);
             assert!(run.extra_slots.is_empty() && run.slots.is_sorted_by(|a, b| a < b));
             run.slots.into_iter().zip(run.words).collect()
         }
-        (_, Type::F32) => finish_dense::<f32>(&mut owner, least_slots),
-        (_, Type::F64) => finish_dense::<f64>(&mut owner, least_slots),
-        (_, Type::I32) => finish_dense::<i32>(&mut owner, least_slots),
-        (_, Type::U32) => finish_dense::<u32>(&mut owner, least_slots),
-        (_, Type::I64 | Type::U64) => finish_dense::<u64>(&mut owner, least_slots),
+        (_, Type::F32) => finish_dense::<f32>(op, &mut owner, least_slots),
+        (_, Type::F64) => finish_dense::<f64>(op, &mut owner, least_slots),
+        (_, Type::I32) => finish_dense::<i32>(op, &mut owner, least_slots),
+        (_, Type::U32) => finish_dense::<u32>(op, &mut owner, least_slots),
+        (_, Type::I64 | Type::U64) => finish_dense::<u64>(op, &mut owner, least_slots),
     };
     assert_eq!(drained(&mut owner, 64), [Run::default()]);
     result
@@ -117,9 +123,34 @@ fn f32_sums_are_the_exact_sum_rounded_once() {
 #[test]
 fn every_operation_on_every_type_gives_the_sequential_combine() {
     for (op, ty) in OPS.into_iter().flat_map(|op| TYPES.map(|ty| (op, ty))) {
-        if op != Op::Or || !ty.is_float() {
+        if !op.is_bitwise() || !ty.is_float() {
             check(op, ty, 100);
         }
+    }
+}
+
+#[test]
+fn the_winning_value_keeps_its_payload_and_the_least_payload_wins_a_tie() {
+    for (op, ty) in [Op::MinLoc, Op::MaxLoc].into_iter().flat_map(|op| TYPES.map(|ty| (op, ty))) {
+        let unused_bits = 64 - 8 * ty.bytes();
+        let bits = |(word, payload): (u64, i64)| {
+            let value = if ty == Type::F32 { f32::from_word(word).to_raw() } else { word };
+            [value, payload as u64].map(|bits| bits << unused_bits >> unused_bits)
+        };
+        let inputs = (prop::collection::btree_map(0..SLOTS, terms(ty), 0..80), any::<u64>());
+        let outcome = TestRunner::new(config(60)).run(&inputs, |(terms, seed)| {
+            let (mut cells, mut expected) = (BTreeMap::new(), BTreeMap::new());
+            for (nth, words) in terms {
+                let payload = |at: u64| mix(seed ^ at) as i64 >> [unused_bits, 62][nth as usize % 2];
+                // Each value comes twice, so that there are ties.
+                let pairs = Vec::from_iter(words.repeat(2).into_iter().zip((0..).map(payload)));
+                expected.extend((2 * nth..).zip(bits(reference::winner(op, ty, &pairs))));
+                cells.insert(2 * nth, pairs.into_iter().flat_map(bits).collect());
+            }
+            prop_assert_eq!(scatter(op, ty, &cells, seed), expected);
+            Ok(())
+        });
+        outcome.unwrap_or_else(|failure| panic!("{op:?} of {ty:?}: {failure}"));
     }
 }
 

@@ -123,6 +123,9 @@ fn merged<T: Element>(op: Op, a: T, b: T) -> T {
         Op::Sum if T::TYPE.is_float() => (x + y).to_word(),
         Op::Sum => a.wrapping_add(b),
         Op::Or => a | b,
+        Op::And => a & b,
+        Op::Xor => a ^ b,
+        Op::MinLoc | Op::MaxLoc => panic!("{op:?} takes pairs"),
         Op::Max | Op::Min if a_is_less == (op == Op::Max) => b,
         Op::Max | Op::Min => a,
     })
@@ -143,7 +146,7 @@ fn check_merge<T: Element>(ops: &[Op]) {
 
 #[test]
 fn a_merge_folds_the_touched_values_with_the_operation_and_leaves_the_others() {
-    let ops = [Op::Sum, Op::Max, Op::Min, Op::Or];
+    let ops = [Op::Sum, Op::Max, Op::Min, Op::Or, Op::And, Op::Xor];
     check_merge::<f32>(&ops[..3]);
     check_merge::<f64>(&ops[..3]);
     check_merge::<i32>(&ops);

@@ -9,6 +9,13 @@ pub fn combine(op: Op, ty: Type, words: &[u64]) -> u64 {
     if ty.is_float() { floats(op, ty, words).to_word() } else { integers(op, ty, words) }
 }
 
+/// The value's word and the payload of the pair that wins, among at least one.
+pub fn winner(op: Op, ty: Type, pairs: &[(u64, i64)]) -> (u64, i64) {
+    let plain = if op == Op::MinLoc { Op::Min } else { Op::Max };
+    let best = combine(plain, ty, &Vec::from_iter(pairs.iter().map(|pair| pair.0)));
+    *pairs.iter().filter(|pair| pair.0 == best).min().unwrap()
+}
+
 fn integers(op: Op, ty: Type, words: &[u64]) -> u64 {
     let signed = matches!(ty, Type::I32 | Type::I64);
     let values = words.iter().map(|&word| if signed { BigInt::from(word as i64) } else { word.into() });
@@ -17,6 +24,9 @@ fn integers(op: Op, ty: Type, words: &[u64]) -> u64 {
         Op::Max => values.max().unwrap(),
         Op::Min => values.min().unwrap(),
         Op::Or => values.reduce(|a, b| a | b).unwrap(),
+        Op::And => values.reduce(|a, b| a & b).unwrap(),
+        Op::Xor => values.reduce(|a, b| a ^ b).unwrap(),
+        Op::MinLoc | Op::MaxLoc => panic!("{op:?} takes pairs"),
     };
     let modulus = BigInt::from(1) << (8 * ty.bytes());
     let mut value = (value % &modulus + &modulus) % &modulus;

@@ -9,7 +9,8 @@ use proptest::test_runner::RngSeed;
 use std::sync::{Mutex, PoisonError};
 
 pub const TYPES: [Type; 6] = [Type::F32, Type::F64, Type::I32, Type::I64, Type::U32, Type::U64];
-pub const OPS: [Op; 4] = [Op::Sum, Op::Max, Op::Min, Op::Or];
+/// Those that take one value at a time.
+pub const OPS: [Op; 6] = [Op::Sum, Op::Max, Op::Min, Op::Or, Op::And, Op::Xor];
 
 /// The same cases on every run, unless `PROPTEST_RNG_SEED` asks for others.
 pub fn config(cases: u32) -> ProptestConfig {

@@ -14,8 +14,8 @@ const THREADS: usize = 4;
 pub struct Expected {
     /// The position and bits of each value that was written to, in order.
     touched: Vec<(u64, u64)>,
-    /// The bits of all others.
-    fill: u64,
+    /// The bits of all others, at even and at odd places.
+    fill: [u64; 2],
 }
 
 impl Expected {
@@ -27,12 +27,15 @@ impl Expected {
     /// The bits of every value in `places`.
     pub fn bits(&self, places: Range<u64>) -> impl Iterator<Item = u64> {
         let mut touched = self.touched(&places).iter().peekable();
-        places.map(move |place| touched.next_if(|(at, _)| *at == place).map_or(self.fill, |(_, bits)| *bits))
+        places.map(move |place| {
+            touched.next_if(|(at, _)| *at == place).map_or(self.fill[place as usize % 2], |(_, bits)| *bits)
+        })
     }
 }
 
 pub fn combine(spec: &Spec, batches: &[&Batch]) -> Expected {
-    Expected { touched: combine_in_parts(spec, batches, PART_WRITES), fill: spec.fill }
+    let odd = if spec.op.takes_pairs() { (1 << (8 * spec.ty.bytes() - 1)) - 1 } else { spec.fill };
+    Expected { touched: combine_in_parts(spec, batches, PART_WRITES), fill: [spec.fill, odd] }
 }
 
 /// Cuts the cells into ranges of about so many writes, by a sample, and combines a few ranges at a time.
@@ -58,6 +61,9 @@ fn combine_in_parts(spec: &Spec, batches: &[&Batch], part_writes: usize) -> Vec<
 }
 
 fn combine_range(spec: &Spec, batches: &[&Batch], cells: Range<u64>) -> Vec<(u64, u64)> {
+    if spec.op.takes_pairs() {
+        return winners(spec, batches, cells);
+    }
     let width = u64::from(spec.components);
     let mut writes: Vec<(u64, u64)> = Vec::new();
     for batch in batches {
@@ -69,15 +75,35 @@ fn combine_range(spec: &Spec, batches: &[&Batch], cells: Range<u64>) -> Vec<(u64
     writes.sort_unstable_by_key(|&(place, _)| place);
     let mut touched = Vec::new();
     for same in writes.chunk_by(|a, b| a.0 == b.0) {
-        let terms = same.iter().map(|(_, bits)| *bits);
-        let bits = match spec.ty {
-            Type::F32 => Format { digits: 23, top: 255 }.combine(spec.op, terms),
-            Type::F64 => Format { digits: 52, top: 2047 }.combine(spec.op, terms),
-            ty => integers(spec.op, ty, terms),
-        };
-        touched.push((same[0].0, bits));
+        touched.push((same[0].0, values(spec.op, spec.ty, same.iter().map(|(_, bits)| *bits))));
     }
     touched
+}
+
+/// In two steps: the best value of each cell, and then the least payload among the writes that have it.
+fn winners(spec: &Spec, batches: &[&Batch], cells: Range<u64>) -> Vec<(u64, u64)> {
+    assert_eq!(spec.components, 2);
+    let plain = if spec.op == Op::MinLoc { Op::Min } else { Op::Max };
+    let signed = if spec.ty.bytes() == 4 { Type::I32 } else { Type::I64 };
+    let all = batches.iter().flat_map(|batch| batch.cells.iter().zip(batch.bits.as_chunks::<2>().0));
+    let mut writes = Vec::from_iter(all.filter(|(cell, _)| cells.contains(cell)));
+    writes.sort_unstable_by_key(|&(cell, _)| cell);
+    let mut touched = Vec::new();
+    for same in writes.chunk_by(|a, b| a.0 == b.0) {
+        let best = values(plain, spec.ty, same.iter().map(|(_, [value, _])| *value));
+        let ties = same.iter().filter(|(_, [value, _])| values(plain, spec.ty, [*value].into_iter()) == best);
+        let payload = integers(Op::Min, signed, ties.map(|(_, [_, payload])| *payload));
+        touched.extend([(2 * same[0].0, best), (2 * same[0].0 + 1, payload)]);
+    }
+    touched
+}
+
+fn values(op: Op, ty: Type, terms: impl Iterator<Item = u64> + Clone) -> u64 {
+    match ty {
+        Type::F32 => Format { digits: 23, top: 255 }.combine(op, terms),
+        Type::F64 => Format { digits: 52, top: 2047 }.combine(op, terms),
+        ty => integers(op, ty, terms),
+    }
 }
 
 fn integers(op: Op, ty: Type, terms: impl Iterator<Item = u64>) -> u64 {
@@ -88,6 +114,9 @@ fn integers(op: Op, ty: Type, terms: impl Iterator<Item = u64>) -> u64 {
         Op::Max => (a ^ sign).max(b ^ sign) ^ sign,
         Op::Min => (a ^ sign).min(b ^ sign) ^ sign,
         Op::Or => a | b,
+        Op::And => a & b,
+        Op::Xor => a ^ b,
+        Op::MinLoc | Op::MaxLoc => unreachable!("`winners` takes the pairs"),
     });
     value.unwrap_or(0)
 }

@@ -63,6 +63,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         inputs: Inputs::Any,
         gather_percent: 0,
         grids: false,
+        more_operations: false,
         planted: None,
         places,
     }

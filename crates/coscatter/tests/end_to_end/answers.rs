@@ -3,7 +3,8 @@
 use crate::harness::reference::{Value, assert_same, bits, combine, masses, noise, skewed_cells};
 use crate::harness::threads::{job, job_with};
 use coscatter::{
-    Config, Durability, Error, Index, Layout, Max, Min, Op, Options, Or, Policy, Round, Scattered, Sum, World,
+    And, Config, Durability, Error, Index, Layout, Max, Min, Op, Options, Or, Policy, Round, Scattered, Sum,
+    World, Xor,
 };
 
 /// This rank's share of the writes, when all ranks share them out.
@@ -27,7 +28,7 @@ fn check<I: Index + TryFrom<u64>, T: Value>(world: &World, layout: &Layout, op: 
 }
 
 fn check_every_operation_and_type<I: Index + TryFrom<u64>>(world: &World, layout: &Layout) {
-    for op in [Sum, Max, Min, Or] {
+    for op in [Sum, Max, Min, Or, And, Xor] {
         check::<I, i32>(world, layout, op);
         check::<I, i64>(world, layout, op);
         check::<I, u32>(world, layout, op);

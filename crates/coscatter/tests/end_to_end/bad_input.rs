@@ -2,7 +2,7 @@
 
 use crate::harness::threads::{configs, each, job};
 use coscatter::{
-    BadInput, Error, Fault, Field, Key, Layout, Max, Options, Or, Rank, Round, Stop, Sum, World,
+    And, BadInput, Error, Fault, Field, Key, Layout, Max, Options, Or, Rank, Round, Stop, Sum, World, Xor,
 };
 use std::time::Duration;
 
@@ -75,7 +75,9 @@ fn a_call_that_makes_no_sense_fails_even_if_all_ranks_agree_on_it() {
         Fault::BadInput { what, .. } => what,
         other => panic!("{other:?}"),
     };
-    assert_eq!(what(grid(), Or), BadInput::OrOnFloats);
+    for op in [Or, And, Xor] {
+        assert_eq!(what(grid(), op), BadInput::BitwiseOnFloats);
+    }
     for blocks in [0, 3, 5] {
         assert_eq!(
             what(Layout::blocks(9, blocks), Sum),

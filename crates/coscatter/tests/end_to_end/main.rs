@@ -16,6 +16,7 @@ mod grids;
 mod housekeeping;
 mod inputs;
 mod jobs;
+mod located;
 mod on_demand;
 mod repairs;
 mod restarts;

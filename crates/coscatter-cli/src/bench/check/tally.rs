@@ -8,7 +8,8 @@ const SIGN: u64 = 1 << 63;
 /// The bits of a cell that nobody wrote to.
 pub fn untouched(op: Operation) -> u64 {
     match op {
-        Operation::Sum | Operation::Or => 0,
+        Operation::Sum | Operation::Or | Operation::Xor => 0,
+        Operation::And => u64::MAX,
         Operation::Max => f64::NEG_INFINITY.to_bits(),
         Operation::Min => f64::INFINITY.to_bits(),
     }
@@ -21,8 +22,8 @@ pub enum Tally {
     Limbs { unit: i32, words: usize },
     /// The greatest of the keys `order(value) ^ flip`.
     Extreme { flip: u64, untouched: u64 },
-    /// How often each bit was set.
-    BitCounts,
+    /// How often each bit was set, for a bitwise operation. Each write has one bit.
+    BitCounts(Operation),
 }
 
 impl Tally {
@@ -32,7 +33,7 @@ impl Tally {
             Operation::Sum => Tally::Limbs { unit, words: (highest - unit) as usize / 32 + 3 },
             Operation::Max => Tally::Extreme { flip: 0, untouched: untouched(op) },
             Operation::Min => Tally::Extreme { flip: !0, untouched: untouched(op) },
-            Operation::Or => Tally::BitCounts,
+            Operation::Or | Operation::And | Operation::Xor => Tally::BitCounts(op),
         }
     }
 
@@ -40,7 +41,7 @@ impl Tally {
         match self {
             Tally::Limbs { words, .. } => words,
             Tally::Extreme { .. } => 1,
-            Tally::BitCounts => 64,
+            Tally::BitCounts(_) => 64,
         }
     }
 
@@ -56,7 +57,7 @@ impl Tally {
                 let order = if value & SIGN == 0 { value | SIGN } else { !value };
                 words[0] = words[0].max(order ^ flip);
             }
-            Tally::BitCounts => words[value.trailing_zeros() as usize] += 1,
+            Tally::BitCounts(_) => words[value.trailing_zeros() as usize] += 1,
         }
     }
 
@@ -77,7 +78,15 @@ impl Tally {
                 order if order & SIGN == 0 => !order,
                 order => order & !SIGN,
             },
-            Tally::BitCounts => words.iter().rev().fold(0, |bits, &count| bits << 1 | u64::from(count != 0)),
+            Tally::BitCounts(op) => {
+                let writes: u64 = words.iter().sum();
+                let is_set = |count: u64| match op {
+                    Operation::And => count == writes,
+                    Operation::Xor => count % 2 == 1,
+                    _ => count != 0,
+                };
+                words.iter().rev().fold(0, |bits, &count| bits << 1 | u64::from(is_set(count)))
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 //! because they use different values: a reader only *set* ones (those of a thick span, and the touched ones of
 //! a thin span), and the caller only the gaps between. This file has all the `unsafe` that relies on it.
 
-use super::{Block, BlockError, Span};
+use super::{Block, BlockError, Span, fill_by_turns};
 use crate::combine::element::Element;
 use crate::model::Type;
 use crate::model::fork::ProcessGuard;
@@ -70,15 +70,15 @@ impl Dense {
 
     /// # Safety
     /// No other thread may use `gap` meanwhile.
-    unsafe fn fill_gap<T: Element>(&self, gap: Range<usize>, fill: T) {
+    unsafe fn fill_gap<T: Element>(&self, gap: Range<usize>, fill: [T; 2]) {
         // SAFETY: the caller excludes all other uses.
-        unsafe { self.range(gap).as_mut() }.fill(fill);
+        fill_by_turns(unsafe { self.range(gap).as_mut() }, fill);
     }
 
     #[inline(always)]
     fn range<T: Element>(&self, range: Range<usize>) -> NonNull<[T]> {
-        assert!(T::TYPE == self.ty && range.start <= range.end && range.end <= self.len);
-        // SAFETY: `words` holds `len` values of this type.
+        assert!(size_of::<T>() == self.ty.bytes() && range.start <= range.end && range.end <= self.len);
+        // SAFETY: `words` holds `len` values of this width.
         NonNull::slice_from_raw_parts(unsafe { self.start.cast::<T>().add(range.start) }, range.len())
     }
 }
@@ -130,15 +130,15 @@ impl Block {
             None => {
                 let (mut dense, _) = self.allocate(self.pages_for_slice()).ok_or(self.no_memory())?;
                 if !std::mem::replace(dense.is_complete.get_mut(), true) {
-                    dense.values_mut().fill(T::from_raw(self.fill));
+                    fill_by_turns(dense.values_mut(), self.fill_from::<T>(0));
                 }
                 self.unpack::<T>(dense)
             }
         };
         if dense.complete::<T>().is_none() {
-            let fill = T::from_raw(self.fill);
+            let fill = |gap: &Range<usize>| self.fill_from::<T>(gap.start as u64);
             // SAFETY: others read only set values until the array is complete, and we hold `densifying`.
-            self.for_each_gap(|gap| unsafe { dense.fill_gap(gap, fill) });
+            self.for_each_gap(|gap| unsafe { dense.fill_gap(gap.clone(), fill(&gap)) });
             dense.is_complete.store(true, Ordering::Release);
         }
         Ok(dense.complete().expect("it has just been completed"))
@@ -147,7 +147,7 @@ impl Block {
     /// Calls `look` with the span that begins at `start`.
     #[inline(always)]
     pub(super) fn view<T: Element, R>(&self, start: u64, span: Span, look: impl FnOnce(View<T>) -> R) -> R {
-        assert_eq!(T::TYPE, self.ty);
+        assert!(T::TYPE == self.ty || T::TYPE == self.word_type);
         // The lock comes first: it is refused, and the packed values are freed, only after `dense` is set.
         let guard = if self.dense.get().is_none() { self.packed.try_read().ok() } else { None };
         let (dense, start) = (self.dense.get(), start as usize);
@@ -198,7 +198,7 @@ impl Block {
     /// Fresh zeros serve as the fill, if faulting in the touched pages is cheaper than writing all.
     pub(super) fn pages_for_slice(&self) -> Pages {
         let cost_bytes = MAPPING_BYTES + (self.slots.len() + self.bits.len() / 8) * FAULT_BYTES;
-        if self.fill == 0 && cost_bytes / 8 < self.dense_words() { Pages::Small } else { Pages::Huge }
+        if self.fill == [0; 2] && cost_bytes / 8 < self.dense_words() { Pages::Small } else { Pages::Huge }
     }
 
     /// An array for this block, and an empty vector that may have room for its bitmaps.
@@ -215,7 +215,8 @@ impl Block {
             }
         };
         assert_eq!(words.len(), count);
-        let (start, is_complete) = (NonNull::from(&mut words[..]).cast(), (is_zero && self.fill == 0).into());
+        let (start, is_complete) =
+            (NonNull::from(&mut words[..]).cast(), (is_zero && self.fill == [0; 2]).into());
         Some((Dense { words, start, ty: self.ty, len, pages, is_complete }, bits))
     }
 

@@ -3,7 +3,8 @@
 use super::Block;
 use super::dense::View;
 use crate::combine::element::Element;
-use crate::combine::fold::{Add, Extreme, Fold, Or};
+use crate::combine::fold::{Add, And, Extreme, Fold, Or, Xor};
+use crate::combine::located::Order;
 use crate::model::Op;
 use crate::model::cpu::at_full_speed;
 
@@ -20,8 +21,20 @@ impl Block {
             (Op::Sum, false) => self.fold(into, Add::<false>(T::TYPE)),
             (Op::Max | Op::Min, true) => self.fold(into, Extreme::<true>::new(op, T::TYPE)),
             (Op::Max | Op::Min, false) => self.fold(into, Extreme::<false>::new(op, T::TYPE)),
-            (Op::Or, true) => panic!("no round takes the bitwise or of floats"),
+            (Op::Or | Op::And | Op::Xor, true) => panic!("no round combines floats bitwise"),
             (Op::Or, false) => self.fold(into, Or),
+            (Op::And, false) => self.fold(into, And),
+            (Op::Xor, false) => self.fold(into, Xor),
+            (Op::MinLoc | Op::MaxLoc, _) => self.fold_pairs(into, Order::new(op, T::TYPE)),
+        }
+    }
+
+    fn fold_pairs<T: Element>(&self, into: &mut [T], order: Order) {
+        let (pairs, mut touched) = (into.as_chunks_mut::<2>().0, self.touched::<T>(0));
+        while let (Some((at, value)), Some((next, payload))) = (touched.next(), touched.next()) {
+            debug_assert!(at % 2 == 0 && next == at + 1, "a pair is touched whole");
+            let old = &mut pairs[at as usize / 2];
+            *old = order.winner(old.map(T::to_raw), [value, payload].map(T::to_raw)).map(T::from_raw);
         }
     }
 

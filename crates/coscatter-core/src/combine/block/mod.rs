@@ -20,12 +20,12 @@ pub use copy::LocalCopy;
 pub(crate) use recycler::REMEMBERED_ROUNDS;
 pub use recycler::{OpenRound, Recycler};
 
-use super::element::Element;
+use super::element::{Element, fills};
 use super::run::Run;
 use crate::model::Allowance;
 use crate::model::cpu::at_full_speed;
 use crate::model::fork::{ProcessLock, SetOnce};
-use crate::model::{Malformed, Type};
+use crate::model::{Malformed, Spec, Type};
 use dense::{Dense, Pages};
 use recycler::WeakRecycler;
 use std::collections::BTreeMap;
@@ -73,8 +73,11 @@ pub struct Block {
     /// The index by which its owner called the array's first cell: 0 in C, 1 in Fortran.
     pub first_index: u64,
     ty: Type,
+    /// The type of the same width by which values become words, and back.
+    word_type: Type,
     len: u64,
-    fill: u64,
+    /// At even places, and at odd ones.
+    fill: [u64; 2],
     /// Start and end of what has been inserted, touched or not. Neighbours are joined.
     covered: BTreeMap<u64, u64>,
     /// By the position of their first value.
@@ -115,8 +118,9 @@ impl Block {
         let mut block = Block {
             first_index: 0,
             ty,
+            word_type: ty,
             len,
-            fill,
+            fill: [fill; 2],
             covered: BTreeMap::new(),
             spans: BTreeMap::new(),
             slots: Vec::new(),
@@ -128,6 +132,18 @@ impl Block {
         };
         block.adopt_spares(recycler);
         block
+    }
+
+    /// Like [`new`](Self::new), for a result of the round that `spec` describes.
+    pub fn of(&Spec { op, ty, fill, .. }: &Spec, len: u64, recycler: &Recycler) -> Block {
+        let mut block = Block::new(ty, len, fill, recycler);
+        (block.word_type, block.fill) = (op.word_type(ty), fills(op, ty, fill));
+        block
+    }
+
+    /// The fills of the value at `at` and of the next.
+    fn fill_from<T: Element>(&self, at: u64) -> [T; 2] {
+        [at % 2, 1 - at % 2].map(|parity| T::from_raw(self.fill[parity as usize]))
     }
 
     /// The type and number of the values.
@@ -159,10 +175,10 @@ impl Block {
             let skipped = (window(lowest) * SPAN_VALUES) as u64;
             let (start, width) = (offset + skipped, (width - skipped).min(SPAN_VALUES as u64) as usize);
             let span = (&slots[..count], &words[..count]);
-            with_element!(self.ty, T => if count * THIN_RATIO <= width {
+            with_element!(self.word_type, T => if count * THIN_RATIO <= width {
                 self.add_thin::<T>(start, span)
             } else {
-                let fill = T::from_raw(self.fill);
+                let fill = self.fill_from::<T>(start);
                 self.new_thick(start, width).map(|(values, bits)| spread(span, fill, values, bits))
             })?;
             (slots, words) = (&slots[count..], &words[count..]);
@@ -316,11 +332,11 @@ fn lie_in_order(slots: &[u32], width: u64) -> bool {
 }
 
 /// Writes a thick span. Only the low 16 bits of the slots count.
-fn spread<T: Element>((slots, words): (&[u32], &[u64]), fill: T, values: &mut [T], bits: &mut [u64]) {
+fn spread<T: Element>((slots, words): (&[u32], &[u64]), fill: [T; 2], values: &mut [T], bits: &mut [u64]) {
     at_full_speed(
         #[inline(always)]
         move || {
-            values.fill(fill);
+            fill_by_turns(values, fill);
             // The bitmap's word stays in a register: loading it again would wait for the last store.
             let (mut last, mut marks) = (0, 0);
             for (&slot, &word) in slots.iter().zip(words) {
@@ -332,6 +348,13 @@ fn spread<T: Element>((slots, words): (&[u32], &[u64]), fill: T, values: &mut [T
             }
         },
     );
+}
+
+#[inline(always)]
+fn fill_by_turns<T: Element>(values: &mut [T], fill: [T; 2]) {
+    let (pairs, last) = values.as_chunks_mut();
+    pairs.fill(fill);
+    last.fill(fill[0]);
 }
 
 fn reserve<T>(vector: &mut Vec<T>, more: usize) -> Result<(), BlockError> {

@@ -14,7 +14,8 @@ const WALK_VALUES: usize = 1024;
 impl Block {
     /// The bits of the value at `at`, if there is one.
     pub fn raw(&self, at: u64) -> Option<u64> {
-        (at < self.len).then(|| with_element!(self.ty, T => self.get::<T>(at).map_or(self.fill, T::to_raw)))
+        let fill = self.fill[at as usize % 2];
+        (at < self.len).then(|| with_element!(self.ty, T => self.get::<T>(at).map_or(fill, T::to_raw)))
     }
 
     /// None stands for the fill.
@@ -61,7 +62,7 @@ impl Block {
         run.clear();
         for (start, span, part) in self.spans_in(offset..offset.saturating_add(width as u64)) {
             let (shift, out) = (start.wrapping_sub(offset) as u32, (&mut run.slots, &mut run.words));
-            with_element!(self.ty, T => self.view(start, span, |view| copy(view, part, shift, out, T::to_word)));
+            with_element!(self.word_type, T => self.view(start, span, |view| copy(view, part, shift, out, T::to_word)));
         }
     }
 

@@ -283,6 +283,8 @@ impl Passes {
         let tiling = &context.routes.tiling;
         let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
         let components = tiling.layout().components() as usize;
+        let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
+        let writes = &Writes { values, ..*writes };
         let end = pass.read + (2 * QUANTUM).div_ceil(components);
         loop {
             self.batch.offer(

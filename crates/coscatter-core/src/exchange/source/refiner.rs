@@ -65,6 +65,8 @@ impl Refiner {
     }
 
     /// A counting sort by tile. Where tiles outnumber the writes, several share a bin, which is then sorted by comparing.
+    ///
+    /// It is stable, so a payload stays behind its value.
     fn sort(&mut self, positions: &Range<u64>, shift: u32) {
         let last = positions.end - 1 - positions.start;
         let bin_shift = shift.max((last / self.writes.len() as u64 + 1).next_power_of_two().ilog2());
@@ -80,7 +82,7 @@ impl Refiner {
         }
         if bin_shift > shift {
             let bins = self.sorted.chunk_by_mut(|a, b| bin(a.0) == bin(b.0));
-            bins.for_each(|bin| bin.sort_unstable_by_key(|write| write.0 >> shift));
+            bins.for_each(|bin| bin.sort_by_key(|write| write.0 >> shift));
         }
     }
 }

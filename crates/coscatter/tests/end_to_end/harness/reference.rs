@@ -47,6 +47,9 @@ macro_rules! integers {
                     Op::Max => values.iter().copied().max().unwrap_or(<$ty>::MIN),
                     Op::Min => values.iter().copied().min().unwrap_or(<$ty>::MAX),
                     Op::Or => values.iter().fold(0, |all, value| all | value),
+                    Op::And => values.iter().fold(!0, |all, value| all & value),
+                    Op::Xor => values.iter().fold(0, |all, value| all ^ value),
+                    Op::MinLoc | Op::MaxLoc => panic!("{op:?} takes pairs"),
                 }
             }
             fn bits(self) -> u64 {
