@@ -32,7 +32,7 @@ static void join(Side *side, const Job *job, const char *setting, const char *va
 #ifdef TASK_gather
 static void step(Side *side, const Job *job, size_t n, const uint64_t *index, const double *block, double *value) {
     coscatter_array cells = {index, n, COSCATTER_U64}, mine = {block, job->owned, COSCATTER_F64};
-    check(coscatter_gather(side->world, side->grid, mine, cells, NULL, value, n));
+    check(coscatter_gather(side->world, side->grid, mine, cells, value, n, NULL));
 }
 #else
 static void step(Side *side, const Job *job, size_t n, const uint64_t *index, const double *value, double *block) {
