@@ -7,8 +7,9 @@
 //! A fixed amount is added. Without it, whichever rank of a host got ahead would keep its larger share of
 //! the link, and the others would be left to finish alone. With it, their shares become equal.
 //!
-//! A rank that receives faster than it sends widens its window until it does not. Acknowledgements come late through a full
-//! inbound queue or to busy cores, so it would send ever less while its peers kept it busy receiving, and finish alone.
+//! A rank that receives faster than it sends takes that rate, and widens the fixed amount until it keeps pace.
+//! Acknowledgements come late through a full inbound queue or to busy cores, so it would send ever less while its peers
+//! kept it busy receiving, and finish alone.
 //!
 //! The rate is measured only while acknowledgements are being waited for, as in BBR, so the time that a
 //! program computes between its rounds says nothing about the link.
@@ -34,7 +35,7 @@ const FAST_BYTES_PER_S: f64 = 100e6;
 const FLOW_TIME: Duration = Duration::from_millis(500);
 /// The part of its inflow that a rank aims to send. Short of the whole, so that a window that was widened narrows again.
 const KEPT_PACE: f64 = 0.95;
-/// A link may be slower outwards, so a window is widened at most so many times.
+/// A link may be slower outwards, so each part of a window is widened at most so many times.
 const MOST_WIDENING: f64 = 3.0;
 /// The speed is judged over several samples, since a burst of late acknowledgements can look fast.
 const FAST_SCORE: u8 = 3;
@@ -67,7 +68,7 @@ pub(super) struct Pacer {
     score: Option<u8>,
     /// The rate in the last few samples.
     bytes_per_s: f64,
-    /// The bulk data that came from other hosts and that was delivered to them, and the window's factor for the difference.
+    /// The bulk data that came from other hosts and that was delivered to them, and the fixed amount's factor for the difference.
     inflow: Flow,
     outflow: Flow,
     widening: f64,
@@ -148,11 +149,13 @@ impl Pacer {
             let lasts =
                 now.saturating_sub(self.round.0).as_secs_f64().max(self.round.1 as f64 / self.bytes_per_s);
             let flight = (lasts / FLIGHT_PART).clamp(FLIGHT[0].as_secs_f64(), FLIGHT[1].as_secs_f64());
-            let lag = KEPT_PACE * self.inflow.add(now, 0) / outflow.max(1.0);
+            let inflow = self.inflow.add(now, 0);
+            let lag = KEPT_PACE * inflow / outflow.max(1.0);
             let step = 1.0 + (lag - 1.0) * sampled.div_duration_f64(FLOW_TIME).min(1.0);
             self.widening = (self.widening * step).clamp(1.0, MOST_WIDENING);
             // One sample may be a burst of late acknowledgements or a receiver's pause, so the window moves by halves.
-            let wanted = (self.widening * (self.floor as f64 + rate * flight)) as usize;
+            let rate = (inflow / FLOW_TIME.as_secs_f64()).clamp(rate, MOST_WIDENING * rate);
+            let wanted = (self.widening * self.floor as f64 + rate * flight) as usize;
             self.window = wanted.clamp(self.window / 2, self.window.saturating_mul(4));
         }
         self.window = self.window.min(self.ceiling);
@@ -174,7 +177,9 @@ fn a_window_widens_while_more_comes_in_than_leaves_but_only_so_far_and_narrows_a
         pacer.window as f64
     };
     let usual = window(0);
-    for (incoming_bytes, factor) in [(10_000, 1.0), (20_000, MOST_WIDENING), (5_000, 1.0)] {
+    let doubled = 2.0 + (MOST_WIDENING - 2.0) * RANK_FLOOR_BYTES as f64 / usual;
+    for (incoming_bytes, factor) in [(10_000, 1.0), (20_000, doubled), (40_000, MOST_WIDENING), (5_000, 1.0)]
+    {
         let ratio = window(incoming_bytes) / usual;
         assert!((ratio - factor).abs() < 0.01, "{ratio} times the window for {incoming_bytes} bytes");
     }
