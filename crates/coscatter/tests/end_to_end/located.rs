@@ -138,14 +138,39 @@ fn pairs_stay_whole_when_hot_cells_overflow_the_pool_and_stream() {
 
 #[test]
 fn pairs_stay_whole_in_a_sparse_array_whose_writes_are_sorted() {
-    // Lone cells that repeat a few times, and clusters of tiles that share a bin of the sort.
+    // Lone cells that repeat a few times, so many that their lists split. And clusters of tiles that share a bin of the sort.
     let cell = |at: u64| match noise(at) {
-        bits if at.is_multiple_of(2) => noise(bits % 5000) >> 24,
+        bits if at.is_multiple_of(2) => noise(bits % 5000) >> (24 + bits % 2 * 10),
         bits => ((bits % 40) << 34) + (((bits >> 8) % 30) << 15) + (bits >> 20) % 3,
     };
     let layout = Layout::blocks(1 << 40, 3).with_components(2);
     let stats = counts(Policy::Adaptive, &Case::<f64>::new(MinLoc, layout, (0..30_001).map(cell).collect()));
     assert!(stats.iter().all(|it| it.entries_sorted > 0), "{stats:?}");
+}
+
+#[test]
+fn pairs_can_be_made_on_demand_and_gathered_with_all_their_bits() {
+    fn check<T: Value<Payload: Ord>>(op: Op, writes: usize) {
+        let case = skewed::<T>(op, Layout::blocks(50_001, 3).with_components(2), 3 * writes);
+        let adjust = |it: &mut Config| it.budget_bytes = 9 << 20;
+        job_with(&[2, 1], adjust, |world| {
+            let (cells, pairs) = (&case.cells[world.rank() * writes..], &case.pairs[world.rank() * writes..]);
+            let result = world.scatter_from(&case.layout, op, writes, |range, out| {
+                out.extend(&cells[range.clone()], Located::flat(&pairs[range]));
+                Ok::<(), String>(())
+            });
+            let (result, asked) = (result.unwrap(), &cells[..writes]);
+            case.check(&result);
+            let gathered = world.gather(&case.layout, result.local(), asked).unwrap();
+            assert_same(
+                &bits(&gathered),
+                &Vec::from_iter(asked.iter().flat_map(|cell| case.winners[cell])),
+                "a gather",
+            );
+        });
+    }
+    check::<f32>(MaxLoc, 1001);
+    check::<f64>(MinLoc, 150_001);
 }
 
 #[test]
