@@ -35,6 +35,8 @@ pub struct Job {
     pub aim: fn(u64, u64) -> u64,
     /// Each write is followed by one from so many binades, which another rank cancels.
     pub binades: u64,
+    /// Whether it is no sum, but finds each cell's least term, with the term's complement as its payload.
+    pub has_pairs: bool,
     pub budget_bytes: u64,
     pub durability: Durability,
     /// Whether the plan deals the blocks out, if a rank asks for one.
@@ -60,7 +62,7 @@ impl Job {
     }
 
     pub fn layout(&self) -> Layout {
-        Layout::blocks(self.cells, self.ranks as usize)
+        Layout::blocks(self.cells, self.ranks as usize).with_components(1 + u32::from(self.has_pairs))
     }
 
     /// Cells, and whole numbers of 50 bits: so sums need rounding, and 128-bit integers can check them.
@@ -75,6 +77,7 @@ impl Job {
         let mut held = Held(Vec::new(), Vec::new());
         for (cell, bits) in self.terms_of(rank) {
             held.extend([(cell, bits as f64)]);
+            held.1.extend(self.has_pairs.then(|| f64::from_bits(!bits)));
             held.extend((self.binades > 0).then(|| (cell, wide(bits))));
         }
         if self.binades > 0 {
@@ -88,7 +91,14 @@ impl Job {
     /// The touched cells in order, with the bits of their sums.
     fn answer(&self) -> Vec<(u64, u64)> {
         let mut terms: Vec<_> = (0..self.ranks).flat_map(|rank| self.terms_of(rank)).collect();
-        terms.sort_unstable_by_key(|&(cell, _)| cell);
+        terms.sort_unstable();
+        if self.has_pairs {
+            terms.dedup_by_key(|&mut (cell, _)| cell);
+            return terms
+                .into_iter()
+                .flat_map(|(cell, it)| [(cell, (it as f64).to_bits()), (cell, !it)])
+                .collect();
+        }
         let sum = |same: &[(u64, u64)]| same.iter().map(|&(_, term)| u128::from(term)).sum::<u128>() as f64;
         terms.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, sum(same).to_bits())).collect()
     }
@@ -164,8 +174,11 @@ impl Running {
             let (timeout, layout) = (Duration::MAX, job.layout());
             let settings =
                 Settings { rank: Rank(rank), terms, timeout, estimates: false, planted: job.planted };
-            let deposit =
-                Deposit { spec: Spec::new(&layout, Op::Sum, Type::F64, 0, 0), layout, input: input(rank) };
+            let deposit = Deposit {
+                spec: Spec::new(&layout, if job.has_pairs { Op::MinLoc } else { Op::Sum }, Type::F64, 0, 0),
+                layout,
+                input: input(rank),
+            };
             let (name, call) = ((EpochId(1), Round(1)), (deposit, job.may_start_early));
             let exchange = Exchange::new((&settings, roster.clone()), name, call, &mut workspace).unwrap();
             Member { exchange, workspace, inbox: BTreeMap::new(), early: Vec::new(), is_idle: false }
@@ -321,10 +334,10 @@ impl Running {
         assert!(self.is_done(), "{job:?} is jammed");
         let (blocks, balances): (Vec<Block>, Vec<u64>) =
             self.members.iter_mut().map(|member| member.exchange.take_result().unwrap()).unzip();
-        let layout = job.layout();
+        let (layout, components) = (job.layout(), u64::from(job.layout().components()));
         let cells = blocks.iter().zip(layout.bounds()).flat_map(|(block, &first)| {
             assert!(block.is_covered());
-            block.touched::<f64>(0).map(move |(offset, value)| (first + offset, value.to_bits()))
+            block.touched::<f64>(0).map(move |(offset, value)| (first + offset / components, value.to_bits()))
         });
         assert!(cells.eq(job.answer()), "{job:?} gives a wrong answer");
         assert_eq!(balances.into_iter().fold(0, u64::wrapping_add), 0, "{job:?}");

@@ -28,6 +28,7 @@ fn any_job(seed: u64) -> Job {
     let writes: [fn(u32) -> u64; 4] =
         [|_| 3000, |_| 16_000, |rank| 70_000 >> (2 * rank), |rank| [0, 5, 40_000][rank as usize % 3]];
     Job {
+        has_pairs: false,
         ranks: 1 + below(10) as u32,
         host: hosts[below(5)],
         writes: writes[below(4)],

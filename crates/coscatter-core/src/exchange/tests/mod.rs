@@ -19,6 +19,7 @@ const USUAL: Job = Job {
     cells: 90_000,
     aim: |_, random| random,
     binades: 0,
+    has_pairs: false,
     budget_bytes: 1 << 20,
     durability: Durability::Bare,
     moves: false,
@@ -42,6 +43,18 @@ fn a_host_merges_its_entries_for_a_slow_link_and_passes_them_on_to_a_fast_one_wi
         let sent = |link| total(&Job { link, ..job }.run(), |stats| stats.entries_sent);
         let [slow, changing, fast] = [Link::Slow, Link::Changing, Link::Fast].map(sent);
         assert!(slow < changing && changing < fast, "{slow}, {changing} and {fast} entries");
+    }
+}
+
+#[test]
+fn a_payload_stays_with_its_value_whether_a_message_has_room_for_an_odd_or_an_even_number_of_entries() {
+    for (link, seed) in
+        [Link::Fast, Link::Slow].into_iter().flat_map(|link| (0..4).map(move |seed| (link, seed)))
+    {
+        // Each step of the budget gives a message room for about one more entry.
+        let budget_bytes = (128 << 10) + 640 * seed;
+        Job { has_pairs: true, writes: |_| 3000, cells: 3000, budget_bytes, link, seed, ..USUAL }.run();
+        Job { has_pairs: true, budget_bytes: (1 << 20) + 640 * seed, link, seed, ..USUAL }.run();
     }
 }
 
