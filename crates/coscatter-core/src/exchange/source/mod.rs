@@ -9,6 +9,7 @@ mod buckets;
 mod early;
 mod input;
 mod lender;
+mod output;
 mod passes;
 mod pool;
 mod radix;

@@ -369,6 +369,11 @@ impl Passes {
         Some(Staged { spans, until: self.until })
     }
 
+    /// Lends the write-combining buffers after the last pass, or takes them back.
+    pub fn swap_buffers(&mut self, buffers: Vec<Buffer>) -> Vec<Buffer> {
+        std::mem::replace(&mut self.radix.buffers, buffers)
+    }
+
     /// The write-combining buffers and the combiner, for the next round.
     pub fn into_buffers(self) -> (Vec<Buffer>, Combiner) {
         (self.radix.buffers, self.combiner)

@@ -6,6 +6,7 @@
 
 use super::early::{self, Neighbourhood};
 use super::input::{self, Observer};
+use super::output::Output;
 use super::passes::{Passes, Staged};
 use super::pool::Pool;
 use super::sieve::Sieve;
@@ -14,13 +15,9 @@ use crate::combine::{Accumulator, Entry};
 use crate::exchange::Conditions;
 use crate::exchange::context::Context;
 use crate::exchange::message::Extent;
-use crate::model::cpu::prefetch;
 use crate::model::{BadInput, Gathering, Input, Policy, Region, Round, Stats, Values, Writes};
 use crate::plan::Sampler;
 use std::sync::Arc;
-
-/// How many entries ahead the output is fetched.
-const AHEAD: usize = 32;
 
 pub(in crate::exchange) struct Stager {
     round: Round,
@@ -33,6 +30,7 @@ pub(in crate::exchange) struct Stager {
     neighbourhood: Neighbourhood,
     passes: Passes,
     has_read_all: bool,
+    output: Output,
     pool: Pool,
     value_bytes: usize,
 }
@@ -68,6 +66,7 @@ impl Stager {
             neighbourhood: kept.gather_neighbourhood.next_round(),
             passes,
             has_read_all: false,
+            output: Output::default(),
             pool: Pool::new((region, pool_bytes), (page_entries, values), (kept.gather_claims.clone(), 1)),
             value_bytes: context.spec.ty.bytes(),
         }
@@ -82,6 +81,12 @@ impl Stager {
     ) -> Result<(bool, Option<Staged>), BadInput> {
         self.pool.stock();
         let (first_index, (cells, block, output)) = (arrays.first_index(), arrays.parts());
+        super::radix::finish_writing();
+        if self.pool.lent_extents() == 0 && !self.output.is_whole() {
+            let fill = if self.value_bytes == 8 { Output::fill::<8> } else { Output::fill::<4> };
+            fill(&mut self.output, &mut self.pool, output.bytes());
+            return Ok((true, None));
+        }
         // Nothing can be asked for before the plan, so no pages would come back.
         if self.has_read_all || !(self.observer.is_some() || self.is_early || context.is_planned) {
             return Ok((false, None));
@@ -100,6 +105,10 @@ impl Stager {
         )?;
         let Some(staged) = staged else { return Ok((worked, None)) };
         self.has_read_all = staged.until == context.sweeps();
+        if self.has_read_all {
+            let entries = staged.spans.iter().map(|span| span.extent.len as usize).sum();
+            self.output = Output::new(context, self.passes.swap_buffers(Vec::new()), [entries, values]);
+        }
         staged.spans.iter().for_each(|span| self.pool.lend(span.extent));
         if let Some(Observer { sampler: mut taken, .. }) = self.observer.take() {
             let tiling = &context.routes.tiling;
@@ -138,35 +147,24 @@ impl Stager {
 
     /// Gives some entries their values from their tile's table, and frees them.
     pub fn answer(&mut self, extent: Extent, table: &[u8], output: &mut [u8]) {
-        fn write<const BYTES: usize>(entries: &[Entry], table: &[u8], output: &mut [u8]) {
-            let (table, output) = (table.as_chunks::<BYTES>().0, output.as_chunks_mut().0);
-            entries.iter().take(AHEAD).for_each(|entry| prefetch(output.as_ptr(), entry.word as usize));
-            for (at, &Entry { slot, word }) in entries.iter().enumerate() {
-                entries.get(at + AHEAD).inspect(|later| prefetch(output.as_ptr(), later.word as usize));
-                // Shared memory is never trusted with an index, not even our own.
-                if let Some(value) = output.get_mut(word as usize) {
-                    *value = table[usize::from(slot) & (table.len() - 1)];
-                }
-            }
-        }
-        (if self.value_bytes == 8 { write::<8> } else { write::<4> })(
-            self.pool.entries(extent),
-            table,
-            output,
-        );
+        let put = if self.value_bytes == 8 { Output::put::<8> } else { Output::put::<4> };
+        put(&mut self.output, &mut self.pool, extent, table, output);
         self.pool.take_back(extent);
     }
 
     /// Whether all that it has staged is in the output.
     pub fn is_done(&self) -> bool {
-        self.has_read_all && self.pool.lent_extents() == 0
+        self.has_read_all && self.pool.lent_extents() == 0 && self.output.is_whole()
     }
 
     pub fn bytes(&self) -> usize {
         self.pool.bytes()
     }
 
-    pub fn end(self, kept: &mut Kept) {
+    pub fn end(mut self, kept: &mut Kept) {
+        if self.has_read_all {
+            self.passes.swap_buffers(self.output.buffers);
+        }
         (kept.buffers, kept.gather_neighbourhood) = (self.passes.into_buffers(), self.neighbourhood);
         kept.gather_claims = self.pool.into_claims();
     }
