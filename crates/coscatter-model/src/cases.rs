@@ -211,7 +211,8 @@ fn gathers() -> Vec<Case> {
             exhaustive("gathers", (&[Stop, OtherFault, ReusedNumber], &[]), &[with(lost)], &[]),
         ]
     };
-    let mut all: Vec<Case> = [ALL, EVEN].into_iter().flat_map(cases).flatten().collect();
+    let mixed = cases(EVEN).into_iter().flatten().map(|case| Case { size: Size::Large, ..case });
+    let mut all: Vec<Case> = cases(ALL).into_iter().flatten().chain(mixed).collect();
     all.push(counterexample(
         "gathers",
         RUN(2, 1, 1, 0).with_gathers(ALL).with_flaw(Flaw::NoTail),
