@@ -12,6 +12,7 @@ mod disks;
 mod float_modes;
 mod formats;
 mod fresh_pages;
+mod gathers;
 mod grids;
 mod housekeeping;
 mod inputs;

@@ -40,6 +40,8 @@ pub enum Order {
     StepSqueezed(u64, u64),
     /// Writes to every cell of an array of so many, with so many bytes to spare.
     FillSqueezed(u64, u64),
+    /// Gathers the cells that a step writes, from an array of that step, and checks the values.
+    Gather(u64),
     /// Makes this many small rounds, and holds none of them.
     Spin(u64),
     /// Makes a round of 100 writes all over an array of so many cells, and reads them back.
@@ -162,6 +164,17 @@ impl Caller {
                 let layout = Layout::blocks(count, self.world.size());
                 let (cells, masses) = (Vec::from_iter(0..count), masses(1, count as usize));
                 squeezed(spare_bytes, || self.world.scatter(&layout, Sum, &cells, &masses)).map(|_| Got::Done)
+            }
+            Order::Gather(step) => {
+                let (rank, value) = (self.world.rank(), |cell: u64| cell << 16 | step);
+                let (cells, _) = input(step, rank, self.world.size());
+                let block = Vec::from_iter(self.layout.block(rank).map(value));
+                let is_right = self
+                    .world
+                    .gather(&self.layout, &block, &cells)?
+                    .into_iter()
+                    .eq(cells.into_iter().map(value));
+                Ok(if is_right { Got::Done } else { Got::Other("wrong values".into()) })
             }
             Order::Spin(rounds) => {
                 let layout = Layout::blocks(64, self.world.size());
