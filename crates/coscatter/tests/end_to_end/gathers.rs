@@ -143,14 +143,13 @@ fn a_bad_gather_on_one_rank_fails_everywhere_and_names_it() {
         (&|world| world.close().err(), odd(Field::Call, "close", "gather")),
     ];
     job(&[2, 2], |world| {
+        // Rank 0 asks only itself, so it has its values before it hears of the fault.
+        let cells = [1, if world.rank() == 0 { 2 } else { 99 }];
         // Each comes once after a failure, and once after a commit, when small rounds set off before calls are compared.
         for (step, (call, fault)) in (0..).zip(&cases) {
             for _ in 0..2 {
-                let error = if world.rank() == 3 {
-                    call(world)
-                } else {
-                    world.gather(&layout, &block, &[1, 99]).err()
-                };
+                let error =
+                    if world.rank() == 3 { call(world) } else { world.gather(&layout, &block, &cells).err() };
                 assert_eq!(error.as_ref().and_then(Error::fault), Some(fault));
             }
             small(world, step);

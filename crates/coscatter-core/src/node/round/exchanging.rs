@@ -76,7 +76,9 @@ impl Current {
                 ToStore::Whole(owner) => parts.shelf.seal(self.block_id(owner)),
             }
         }
-        if self.exchange().is_some_and(|exchange| exchange.is_done()) {
+        // A gather can have its values before the calls have been compared. Rank 0 compares them, so its yes must wait.
+        let may_be_vetoed = |exchange: &Transfer| self.settings.rank == Rank(0) && !exchange.is_planned();
+        if self.exchange().is_some_and(|exchange| exchange.is_done() && !may_be_vetoed(exchange)) {
             self.meter.sampled.get_or_insert(parts.mail.now);
             self.meter.planned.get_or_insert(parts.mail.now);
             self.meter.whole.get_or_insert(parts.mail.now);
