@@ -25,6 +25,28 @@ pub(super) struct Recovery {
     after: Round,
 }
 
+/// The outcomes so far.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Counts {
+    failures: u64,
+    scatters: u64,
+    gathers: u64,
+}
+
+impl Counts {
+    fn of(Job { judge, .. }: &Job) -> Counts {
+        Counts { failures: judge.failures, scatters: judge.commits - judge.gathers, gathers: judge.gathers }
+    }
+
+    /// A disk has been full since these were taken. Gathers need none, and a scatter that was open may have been stored.
+    pub(super) fn expect_failure(self, job: &Job) -> Result<()> {
+        let now = Counts::of(job);
+        let has_only_gathered = now.gathers > self.gathers && now.scatters <= self.scatters + 1;
+        ensure!(now.failures > self.failures || has_only_gathered, "a full disk has failed no round");
+        Ok(())
+    }
+}
+
 impl Nemesis {
     /// Plans the checks of the time bounds, and says how long the fault lasts.
     pub(super) fn expect(&mut self, job: &mut Job, kind: Kind, victims: &[Pid]) -> Duration {
@@ -34,7 +56,7 @@ impl Nemesis {
         let bound =
             election + if kind == Kind::Crash { DEATH_BOUND } else { job.scenario.timeout + SILENCE_BOUND };
         let lasts = if kind == Kind::BadDisk {
-            self.plan(job, RESTART_BOUND, Step::ExpectFailure(job.judge.failures));
+            self.plan(job, RESTART_BOUND, Step::ExpectFailure(Counts::of(job)));
             RESTART_BOUND
         } else if job.agenda.rng.one_in(3) {
             job.agenda.rng.any_scale(bound)

@@ -13,7 +13,7 @@ use crate::mangle::Forger;
 use crate::net::Cut;
 use crate::scenario::{Inputs, Weather};
 use aftershock::Chain;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bounds::{Recovery, expect_blame};
 use coscatter_core::model::{Rank, Round, Time, Topology};
 use faults::mend;
@@ -70,7 +70,7 @@ enum Step {
     ExpectBlame(Vec<Rank>, Round),
     ExpectNamed(Chain, Round),
     /// The count of failed rounds must have passed this one.
-    ExpectFailure(u64),
+    ExpectFailure(bounds::Counts),
     /// Waits until a round has committed after this one, which ends a partition's excuse.
     Reunite(Round),
     /// The next fault is aimed only once this has been seen.
@@ -195,9 +195,7 @@ impl Nemesis {
             Step::Mend(pid) => mend(job, pid),
             Step::ExpectBlame(victims, after) => expect_blame(job, &victims, after)?,
             Step::ExpectNamed(chain, after) => chain.expect_named(job, after)?,
-            Step::ExpectFailure(before) => {
-                ensure!(job.judge.failures > before, "a full disk has failed no round")
-            }
+            Step::ExpectFailure(before) => before.expect_failure(job)?,
             Step::Reunite(after) => self.reunite(job, after),
             Step::ExpectCommit(recovery) => self.check_recovery(job, recovery)?,
         }
