@@ -31,6 +31,9 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --grids", 20 * cores),
         format!("--seeds={} --more-operations", 20 * cores),
         "--seeds=3 --more-operations --beyond-budget".into(),
+        format!("--seeds={} --gathers", 30 * cores),
+        format!("--seeds={} --gathers --weather=blight", 5 * cores),
+        format!("--seeds={} --gathers --weather=disaster", 5 * cores),
         format!("--seeds={}", 300 * cores),
     ];
     shares

@@ -34,7 +34,10 @@ fn jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange() {
 
 /// Some seed must break `promise` with `bug`, and no promise without it.
 fn is_caught(bug: Bug, weather: Weather, promise: &str) -> Report {
-    let sound = Options { weather: Some(weather), ..Options::default() };
+    is_caught_with(bug, Options { weather: Some(weather), ..Options::default() }, promise)
+}
+
+fn is_caught_with(bug: Bug, sound: Options, promise: &str) -> Report {
     let planted = Options { planted: Some(bug), ..sound };
     let breaks =
         |report: &Report| report.verdict.as_ref().is_err_and(|it| format!("{it:#}").contains(promise));
@@ -83,6 +86,12 @@ fn a_vote_before_the_sync_is_caught() {
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_failed_repair_that_is_taken_as_done_is_caught() {
     is_caught(Bug::FailedRepair, Weather::Storm, "promise 9:");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_gathered_value_that_no_owner_gave_is_caught() {
+    is_caught_with(Bug::HastyAnswer, Options { gathers: true, ..Options::default() }, "promise 23:");
 }
 
 #[test]

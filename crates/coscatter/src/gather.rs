@@ -6,7 +6,7 @@ use crate::options::Options;
 use crate::world::World;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Layout, Stats};
-use coscatter_core::node::{Answer, Call};
+use coscatter_core::node::{Answer, Call, Request};
 
 /// Gathers.
 impl World {
@@ -21,7 +21,16 @@ impl World {
     ///
     /// # Errors
     /// As for [`scatter`](World::scatter). A block of the wrong length is bad input too.
-    #[doc(hidden)]
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, World};
+    /// # let world = World::join(Config::from_env()?)?;
+    /// let grid = Layout::blocks(100, world.size());
+    /// let my_block = Vec::from_iter(grid.block(world.rank()).map(|cell| cell as f64 / 2.0));
+    /// assert_eq!(world.gather(&grid, &my_block, &[99_u32, 3, 99])?, [49.5, 1.5, 49.5]);
+    /// # world.close()?;
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
     pub fn gather<I: Index, T: Element>(&self, layout: &Layout, block: &[T], cells: &[I]) -> Result<Vec<T>> {
         let values = layout.count(I::as_cells(cells)).saturating_mul(layout.components() as usize);
         let Ok(mut out) = bytemuck::allocation::try_zeroed_vec(values) else {
@@ -34,7 +43,6 @@ impl World {
     ///
     /// A fill means nothing here. After any error, also [`InDoubt`](crate::Error::InDoubt), `out` may hold anything;
     /// but it is the caller's again, and so are the block and the indices.
-    #[doc(hidden)]
     pub fn gather_into<I: Index, T: Element>(
         &self,
         layout: &Layout,
@@ -43,10 +51,28 @@ impl World {
         out: &mut [T],
         options: Options<T>,
     ) -> Result<Stats> {
+        self.gather_while(layout, (block, cells), out, options, None)
+    }
+
+    /// For a binding whose waits can be interrupted. It asks `go_on` now and then, and gives up if that says no.
+    #[doc(hidden)]
+    pub fn gather_while<I: Index, T: Element>(
+        &self,
+        layout: &Layout,
+        (block, cells): (&[T], &[I]),
+        out: &mut [T],
+        options: Options<T>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Stats> {
         self.expect_scatter(layout, out.len());
         let answer = input::lend_to_gather((cells, options.first_index), block, out, |input| {
             let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };
-            self.call(call, options.deadline)
+            match go_on {
+                Some(go_on) => {
+                    self.engine.desk.ask_while(options.deadline, go_on, |it| Request::Begin(it, call))
+                }
+                None => self.call(call, options.deadline),
+            }
         })?;
         match answer {
             Answer::Gathered(_, stats) => Ok(*stats),

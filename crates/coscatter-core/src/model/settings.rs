@@ -68,6 +68,8 @@ pub enum Bug {
     BusyWait,
     /// A process takes part in no round for 5.1 s after its start.
     LateRecovery,
+    /// An intermediate of a gather answers without waiting for the values that it has asked their owner for.
+    HastyAnswer,
 }
 
 impl Bug {

@@ -32,6 +32,25 @@ impl Desk {
         self.take(self.submit(None, Wake::WhenWaiting, request)?, deadline)
     }
 
+    /// Like [`Desk::ask`], but it also gives up when `go_on` says no.
+    pub fn ask_while(
+        &self,
+        deadline: Option<Duration>,
+        go_on: &mut dyn FnMut() -> bool,
+        request: impl FnOnce(Ticket) -> Request,
+    ) -> Result<Answer> {
+        /// How long an interruption can go unnoticed.
+        const SLICE: Duration = Duration::from_millis(50);
+        let (ticket, began) = (self.submit(None, Wake::WhenWaiting, request)?, Instant::now());
+        loop {
+            let left =
+                deadline.or(self.default_deadline).unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
+            if self.is_ready(ticket, left.min(SLICE)) || left <= SLICE || !go_on() {
+                return self.take(ticket, Some(Duration::ZERO));
+            }
+        }
+    }
+
     fn submit(
         &self,
         most_open: Option<usize>,

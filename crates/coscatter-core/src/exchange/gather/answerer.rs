@@ -10,7 +10,7 @@ use super::wire::{self, Part, Record, Ticket};
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::outbox::Kind;
 use crate::exchange::trouble::Trouble;
-use crate::model::{Malformed, Rank};
+use crate::model::{Bug, Malformed, Rank};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -61,7 +61,11 @@ impl Answerer {
             (false, Ticket::Aggregator(_)) => {
                 let number = self.number(context, request.part)?;
                 self.fetch(context, tools, (owner, number), &request.set)?;
-                match self.cache[number].awaited.back_mut() {
+                match self.cache[number]
+                    .awaited
+                    .back_mut()
+                    .filter(|_| !context.settings.has(Bug::HastyAnswer))
+                {
                     Some((_, waiting)) => {
                         // It must not keep the rest of its message alive, whose credit has been given back.
                         request.set = Bytes::copy_from_slice(&request.set);

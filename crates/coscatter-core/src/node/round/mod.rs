@@ -219,11 +219,14 @@ impl Current {
 
     /// What is wrong with the call itself goes with the report, so that the lowest rank at fault is named.
     fn trouble(&mut self, parts: &mut Parts, trouble: Trouble) {
-        if matches!(trouble, Trouble::Withdrawn) {
-            parts.commit.retract(Fault::GaveUp { rank: self.settings.rank });
-        }
+        // After its yes a gather meets these only over a request, whose sender then cannot vote.
+        let is_retracted = matches!(trouble, Trouble::Withdrawn | Trouble::NoMemory(_))
+            && matches!(self.stage, Stage::Voted(Transfer::Gather(_)));
         let is_of_call = !matches!(trouble, Trouble::Malformed(_)) && self.survey == Survey::Reading;
         let fault = trouble.fault(self.settings.rank);
+        if is_retracted {
+            parts.commit.retract(fault.clone());
+        }
         if is_of_call {
             self.stage = Stage::Waiting;
             self.report_own(Report::faulty(fault));
