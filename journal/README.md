@@ -76,6 +76,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
+| [gather-rounds](gather-rounds.md) | How does a bounded log remember rounds that commit and store nothing? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |
 | [catching-up](catching-up.md) | How does a restarted rank get its blocks back quickly, within its memory bound? |
 | [dead-disks](dead-disks.md) | How can a round fail cleanly when no disk can record it, and how is that told from an old disk? |

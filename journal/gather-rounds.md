@@ -1,0 +1,46 @@
+# A round that commits and stores nothing
+
+**A gather goes through the same two-phase commit as a scatter, and the ledger holds gathers as runs of round numbers.**
+Where it can no longer tell an old gather from an old failure, it says *expired*.
+
+| how the ledger holds a gather | its size | what a rank hears of one that committed |
+|---|---|---|
+| not at all | no change | *failed*: any round that is not kept was taken for a failure |
+| as a kept record | no change | the truth, but `COSCATTER_KEEP` gathers expire every result |
+| only the last one | one number | the truth for that one. An older one and a forgotten failure look alike, so both expire at the next gather |
+| a bit for each round since the oldest kept scatter | no bound | the truth |
+| **runs of consecutive gathers, at most keep + 25** | about 15 bytes a run | the truth, or *expired* after 24 or so interruptions by failures |
+
+The first four were ruled out on paper. Each entry of the log is a whole ledger, so its size is paid in every round.
+
+## Why it is agreed at all
+
+A rank that has all its values could simply return. But it must go on answering until the others have theirs, so it needs
+a barrier anyway, and a barrier whose end is agreed is the commit. Without it, one rank would take its next step while another
+retried this one, with blocks of different steps. The price is a write to the voters' logs.
+
+There is no conservation check. A scatter's merger cannot know what it lacks, but an asker does.
+
+## What a gather lacks, and what stands in for it
+
+- **A block that proves whose round it was.** A replaced process can hear that its open round committed, with its successor's call. For a
+  scatter it has no block of that epoch, and stops as *superseded*. For a gather the run names its epoch, and the process must have voted in that one.
+- **A label.** A block's label repeats what its writer had heard, which shows up old disks. The model check therefore has rounds that write none
+  (`cargo xtask model gathers`: 17 cases, of up to 2.6 million states). Its findings are those of scatters. One path is no longer reached,
+  in which a veto is known only from a label.
+- **A last use of the input.** An owner that has voted yes must still answer. If its caller gives up then, it drops the arrays and leaves its yes
+  standing. Should a request still come, it votes no after all. That is a true veto, since the asker cannot have voted.
+
+## The stores' format
+
+The runs are a third variant of what was an `Option` in the ledger's encoding. A job that never gathers writes the bytes that it did,
+and existing stores are read as they are. Raising the version would have refused them all.
+
+## What the simulator found
+
+`cargo xtask sim --gathers` makes 50, 75 or 95% of the rounds gathers. Each call draws a new block, and the judge compares every value with the blocks
+of that call. Of the first 1,500 seeds 54 failed, for two reasons.
+
+- **Rank 0 voted yes before it had compared the calls.** A scatter cannot end before the survey, and we had assumed that of any exchange. But a small gather
+  that asks only ranks that have called can. When bad input was then reported, rank 0 could not veto a round that it had voted for, and the fault became *inconsistent*. Its yes now waits for the survey.
+- **A full disk failed no round**, which the check of the time bounds demanded. That is right while a job only gathers, and the check now excuses just that.
