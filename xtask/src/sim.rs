@@ -34,6 +34,8 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --gathers", 30 * cores),
         format!("--seeds={} --gathers --weather=blight", 5 * cores),
         format!("--seeds={} --gathers --weather=disaster", 5 * cores),
+        format!("--seeds={} --patterns", 10 * cores),
+        format!("--seeds={} --patterns --beyond-budget", cores.div_ceil(4).max(3)),
         format!("--seeds={}", 300 * cores),
     ];
     shares

@@ -33,6 +33,9 @@ typedef struct coscatter_config coscatter_config;
 // How a distributed array is cut into blocks, one for each rank, in rank order.
 typedef struct coscatter_layout coscatter_layout;
 
+// One rank's indices, prepared for any number of rounds of any operation and type.
+typedef struct coscatter_pattern coscatter_pattern;
+
 // An open round. It is released by coscatter_wait, and in no other way.
 typedef struct coscatter_pending coscatter_pending;
 
@@ -387,6 +390,29 @@ coscatter_status coscatter_memory_bound(const struct coscatter_world *world,
 
 // Releases a layout. Rounds and results that use it are not affected.
 void coscatter_layout_free(struct coscatter_layout *layout);
+
+// Prepares `cells`, which count from `first_index` and are not needed afterwards. Not collective.
+// An index outside the layout fails, on all ranks, every round that uses the pattern.
+// The pattern is the caller's memory, outside the budget. A restarted rank makes it again.
+coscatter_status coscatter_pattern_new(const struct coscatter_world *world,
+                                       const struct coscatter_layout *layout,
+                                       struct coscatter_array cells,
+                                       uint64_t first_index,
+                                       struct coscatter_pattern **pattern);
+
+// Collective: like coscatter_scatter, with the pattern's layout, indices and first index, and the same bits.
+// Other ranks may use another pattern, or none. That costs only time.
+coscatter_status coscatter_pattern_scatter(const struct coscatter_pattern *pattern,
+                                           coscatter_op op,
+                                           struct coscatter_array values,
+                                           const struct coscatter_options *options,
+                                           struct coscatter_result **result);
+
+// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
+coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern, size_t *bytes);
+
+// Releases a pattern.
+void coscatter_pattern_free(struct coscatter_pattern *pattern);
 
 // Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
 // If few cells were touched, the first call makes that array, or returns COSCATTER_NO_MEMORY.

@@ -49,6 +49,24 @@ pub struct Options {
     pub deadline_s: f64,
 }
 
+impl Options {
+    /// # Safety
+    /// The fill is null, or one `item` of `T`s.
+    pub(crate) unsafe fn typed<T: Element>(self, item: Item) -> Checked<coscatter::Options<T>> {
+        let Options { tag, first_index, fill, deadline_s } = self;
+        let mut options = coscatter::Options::new().tag(tag).first_index(first_index);
+        if !fill.is_null() {
+            // SAFETY: the caller vouches for it.
+            let parts = (0..item.parts()).map(|nth| unsafe { fill.cast::<T>().add(nth).read_unaligned() });
+            options = options.fill(item.fill(&Vec::from_iter(parts))?);
+        }
+        if let Some(deadline) = args::deadline(deadline_s)? {
+            options = options.deadline(deadline);
+        }
+        Ok(options)
+    }
+}
+
 /// An open round. It is released by coscatter_wait, and in no other way.
 pub struct PendingHandle(Box<dyn AnyPending>, Item);
 
@@ -232,16 +250,8 @@ fn begin_with_values<T: Element>(call: &Call) -> Begun {
 fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
     let cells = Lent(args::items(call.cells.data.cast::<I>(), call.cells.count, "cells")?);
     let values = Lent(args::items(call.values.data.cast::<T>(), call.values.count, "values")?);
-    let Options { tag, first_index, fill, deadline_s } = call.options;
-    let mut options = coscatter::Options::new().tag(tag).first_index(first_index);
-    if !fill.is_null() {
-        // SAFETY: a call's fill is one item of its values' type.
-        let parts = (0..call.item.parts()).map(|nth| unsafe { fill.cast::<T>().add(nth).read_unaligned() });
-        options = options.fill(call.item.fill(&Vec::from_iter(parts))?);
-    }
-    if let Some(deadline) = args::deadline(deadline_s)? {
-        options = options.deadline(deadline);
-    }
+    // SAFETY: a call's fill is one item of its values' type.
+    let options = unsafe { call.options.typed(call.item) }?;
     let Call { world, layout, op, .. } = *call;
     Ok(match call.until {
         Until::Begun => world.begin(layout, op, cells, values, options).map(|it| Box::new(it) as _),

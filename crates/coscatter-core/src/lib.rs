@@ -14,4 +14,5 @@ pub mod node;
 pub mod plan;
 mod results;
 
+pub use exchange::Pattern;
 pub use node::Node;

@@ -3,6 +3,7 @@
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::gathering::{GatherLoan, Output};
 use crate::judge::{Judge, Question, Submission};
+use crate::patterns::Patterns;
 use crate::scenario::{Habits, Scenario, Weather};
 use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
@@ -52,6 +53,7 @@ pub struct Caller {
     open: VecDeque<Open>,
     errands: BTreeMap<Ticket, Errand>,
     tickets: u64,
+    patterns: Patterns,
     busy_until: Time,
     deadline: Option<Time>,
     /// Its close ended in doubt, though it had set no deadline.
@@ -152,7 +154,8 @@ impl Caller {
             self.gather(&around.judge.shape(round), rng, blunder, lent)
         } else {
             let shape = around.judge.shape(round);
-            let (mut batch, mut spec) = (shape.draw(self.rank, rng), shape.spec);
+            let (mut batch, mut spec) =
+                (self.patterns.draw(around.scenario, (&shape, round, self.rank), rng), shape.spec);
             match blunder {
                 Some(1) => batch.bits.push(0),
                 Some(2) => {
@@ -162,10 +165,11 @@ impl Caller {
                 Some(_) => spec = Spec { tag: rng.u64(..), ..spec },
                 None => {}
             }
-            let (loan, batch) = Loan::new(rng, batch, (&shape.layout, spec.ty), receipt.clone());
+            let lent = Loan::new(rng, batch, (&shape.layout, spec.ty), receipt.clone());
+            let (call, batch) = self.patterns.call(around.scenario, (&shape, spec, self.rank), lent);
             let is_bad = matches!(blunder, Some(1 | 2));
             let submission = if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) };
-            (Call::Scatter { spec, layout: shape.layout.clone(), input: Box::new(loan) }, submission)
+            (call, submission)
         };
         around.judge.called(self.pid, self.rank, round, submission);
         let ticket = self.ticket();

@@ -14,6 +14,7 @@ mod judge;
 mod mangle;
 mod nemesis;
 mod net;
+mod patterns;
 pub mod scale;
 mod scenario;
 mod trace;

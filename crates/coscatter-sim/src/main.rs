@@ -50,6 +50,9 @@ struct Args {
     /// Gives every round one of and, xor, minloc and maxloc
     #[arg(long)]
     more_operations: bool,
+    /// Has callers keep their indices in patterns
+    #[arg(long)]
+    patterns: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -85,7 +88,16 @@ fn main() -> Result<ExitCode> {
 fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
     let Args {
-        ranks, weather, many_buckets, many_hosts, beyond_budget, gathers, grids, more_operations, ..
+        ranks,
+        weather,
+        many_buckets,
+        many_hosts,
+        beyond_budget,
+        gathers,
+        grids,
+        more_operations,
+        patterns,
+        ..
     } = *args;
     let options = Options {
         ranks,
@@ -96,6 +108,7 @@ fn seeds(args: &Args) -> ExitCode {
         gathers,
         grids,
         more_operations,
+        patterns,
         planted: None,
         trace,
     };

@@ -57,6 +57,8 @@ pub struct Options {
     pub grids: bool,
     /// Whether the rounds are of and, xor, minloc and maxloc. No seed chooses this itself.
     pub more_operations: bool,
+    /// Whether callers keep their indices in patterns. No seed chooses this itself.
+    pub patterns: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -129,6 +131,7 @@ pub struct Scenario {
     pub gather_percent: u64,
     pub grids: bool,
     pub more_operations: bool,
+    pub has_patterns: bool,
     pub planted: Option<Bug>,
 }
 
@@ -153,7 +156,7 @@ impl Scenario {
         let size = places.len();
         let large =
             options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
-        let heavy = !large && size <= 12 && rng.one_in(12);
+        let heavy = !large && size <= 12 && rng.one_in(if options.patterns { 2 } else { 12 });
         let terms = terms(rng, size as u32, heavy);
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
         let mut seeds = vec![rng.pick(&[0, 0, places[size / 2], places[size - 1]])];
@@ -170,6 +173,7 @@ impl Scenario {
             gather_percent: if options.gathers { [50, 75, 95][(mix(!seed) % 3) as usize] } else { 0 },
             grids: options.grids,
             more_operations: options.more_operations,
+            has_patterns: options.patterns,
             planted: options.planted,
             places,
             seeds,

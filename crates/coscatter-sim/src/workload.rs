@@ -64,6 +64,17 @@ impl Shape {
     }
 
     pub fn of(scenario: &Scenario, round: Round) -> Shape {
+        let own = Shape::of_round(scenario, round);
+        if !scenario.has_patterns {
+            return own;
+        }
+        // Indices stay for some rounds, whose operations and values differ.
+        let (lasting, Spec { op, ty, tag, fill, .. }) =
+            (Shape::of_round(scenario, Round(round.0 / 10)), own.spec);
+        Shape { spec: Spec::new(&lasting.layout, op, ty, tag, fill), binades: own.binades, ..lasting }
+    }
+
+    fn of_round(scenario: &Scenario, round: Round) -> Shape {
         let rng = &mut Rng::with_seed(mix(mix(scenario.seed) ^ round.0));
         let (size, writes) = (scenario.size(), scenario.writes);
         if scenario.inputs == Inputs::Shoreline {
@@ -143,7 +154,13 @@ impl Shape {
             rng.u64(range)
         };
         let cells = (0..count).map(cell).collect();
-        let bits = (0..count * self.spec.components as usize).map(|at| self.component(at, rng)).collect();
+        self.with_values(cells, rng)
+    }
+
+    /// Writes to these cells.
+    pub fn with_values(&self, cells: Vec<u64>, rng: &mut Rng) -> Batch {
+        let bits =
+            (0..cells.len() * self.spec.components as usize).map(|at| self.component(at, rng)).collect();
         Batch { cells, bits, first_index: 0 }
     }
 

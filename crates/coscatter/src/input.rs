@@ -39,6 +39,11 @@ index!(usize, U64);
 #[cfg(target_pointer_width = "32")]
 index!(usize, U32);
 
+/// Indices as the core takes them.
+pub(crate) fn cells<I: Index>(indices: &[I]) -> Cells<'_> {
+    I::as_cells(indices)
+}
+
 /// The caller's slices, as the engine holds them. Neither reading nor dropping this runs code of the caller's.
 struct Borrowed<I, T> {
     cells: NonNull<[I]>,

@@ -6,10 +6,11 @@ use crate::error::{Error, Result};
 use crate::input::{self, Index, Owner};
 use crate::logs::Logs;
 use crate::options::Options;
+use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};
 use coscatter_core::combine::Element;
-use coscatter_core::model::{BadInput, Durability, Fault, Layout, Op, Rank, Roster, Round, Terms};
+use coscatter_core::model::{Durability, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
 use std::marker::PhantomData;
@@ -235,14 +236,29 @@ impl World {
         })
     }
 
+    /// Prepares indices that stay the same for many rounds. They are not needed afterwards. Not collective.
+    ///
+    /// # Errors
+    /// Only those of a world that has ended. What is wrong with the indices or the layout fails, on all ranks,
+    /// every round that uses the pattern. So does a lack of memory for it.
+    pub fn pattern<I: Index>(&self, layout: &Layout, cells: &[I]) -> Result<Pattern> {
+        self.pattern_with(layout, cells, 0)
+    }
+
+    /// Like [`pattern`](World::pattern), with the index that means cell 0: see [`Options::first_index`].
+    pub fn pattern_with<I: Index>(&self, layout: &Layout, cells: &[I], first_index: u64) -> Result<Pattern> {
+        let (desk, host) = (self.engine.desk.clone(), self.roster().topology().host(self.rank));
+        desk.ledger()?;
+        let prepared =
+            coscatter_core::Pattern::new((&self.terms, host), layout, input::cells(cells), first_index);
+        Ok(Pattern::new(desk, (self.rank, self.terms), prepared))
+    }
+
     /// Takes this rank's place in the next round, and fails it everywhere as bad input. Collective.
     ///
     /// It is for a caller that finds its own arguments wrong, and must not leave the others waiting.
     pub fn refuse(&self, why: &str) -> Error {
-        match self.call(Call::Refuse(BadInput::Refused { why: Fault::brief(why) }), None) {
-            Ok(answer) => self.engine.desk.hand_over(answer),
-            Err(error) => error,
-        }
+        self.engine.desk.refuse(why)
     }
 
     /// Ends the job, and removes a temporary store. Collective. Closing again does nothing.
@@ -258,15 +274,18 @@ impl World {
     }
 
     pub(crate) fn expect_scatter(&self, layout: &Layout, values: usize) {
-        let block_values = layout.largest_block().saturating_mul(layout.components().into());
-        self.engine
-            .desk
-            .expect_scatter(block_values.saturating_add(values as u64) > self.terms.light_values());
+        self.engine.desk.expect_scatter(is_heavy(&self.terms, layout, values));
     }
 
     pub(crate) fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {
         self.engine.desk.ask(deadline, |ticket| Request::Begin(ticket, call))
     }
+}
+
+/// Whether a round has more values than are light, counting those of a block.
+pub(crate) fn is_heavy(terms: &Terms, layout: &Layout, values: usize) -> bool {
+    let block_values = layout.largest_block().saturating_mul(layout.components().into());
+    block_values.saturating_add(values as u64) > terms.light_values()
 }
 
 /// What has been decided. None of these calls is collective.

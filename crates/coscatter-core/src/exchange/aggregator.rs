@@ -13,20 +13,28 @@ use super::inbox::{Inbox, Inboxes, Turn};
 use super::message::{Form, Header, Stage, begin_record};
 use super::outbox::{Kind, Outbox};
 use super::pace::Pace;
+use super::pattern::{Name, Tag};
 use super::trouble::Trouble;
 use crate::combine::{Accumulator, Entry, Run};
+use crate::model::codec::encode;
+use crate::model::cpu::at_full_speed;
 use crate::model::{Malformed, Rank};
 
 /// The most that an encoded run takes: for each entry, and once.
 const ENCODED_BYTES: (usize, usize) = (14, 64);
 /// Fewer entries are shorter as they are.
 const FEWEST_ENCODED: usize = 12;
+/// The slots of fewer are not worth a list in a pattern's dictionary.
+const FEWEST_TAGGED: usize = 64;
 
 /// The bucket that is being sent.
 struct Job {
     from: (Stage, Turn),
     to: (Rank, Kind),
+    merger: Rank,
     header: Header,
+    /// Whether its slots go through a pattern's dictionary.
+    is_tagged: bool,
     table: Option<Accumulator>,
     usage: Use,
     /// The entries that are in the table, and whether it is being drained.
@@ -63,9 +71,10 @@ impl Aggregator {
             }
             effort += 64
                 + match job.header.form {
+                    Form::Raw if job.is_tagged => job.copy_tagged(context, outbox, inbox)?,
                     Form::Raw => job.copy(context, outbox, inbox)?,
-                    Form::Run if job.is_draining => self.drain(context, outbox, &mut job),
-                    Form::Run => job.add(context, inbox, accumulators)?,
+                    _ if job.is_draining => self.drain(context, outbox, &mut job),
+                    _ => job.add(context, inbox, accumulators)?,
                 };
             if job.added > 0 || inbox.count(turn, 1) > 0 {
                 self.job = Some(job);
@@ -84,13 +93,24 @@ impl Aggregator {
 
     /// Sends one record from the job's table. Its last delivers all that was added.
     fn drain(&mut self, context: &Context, outbox: &mut Outbox, job: &mut Job) -> usize {
-        let most = (outbox.message_bytes() - Header::MOST_BYTES - ENCODED_BYTES.1) / ENCODED_BYTES.0;
+        let tag_bytes = if job.is_tagged { Tag::MOST_BYTES } else { 0 };
+        let most =
+            (outbox.message_bytes() - Header::MOST_BYTES - tag_bytes - ENCODED_BYTES.1) / ENCODED_BYTES.0;
         job.is_draining = job.table.as_mut().is_some_and(|table| !table.drain(most, &mut self.run));
         job.header.counted = if job.is_draining { 0 } else { std::mem::take(&mut job.added) };
         self.encoded.clear();
-        self.run.encode(context.spec.ty, &mut self.encoded);
+        let list = ((job.header.position, job.merger), Name { aggregator: context.me(), seat: None });
+        let slots = self.run.slots.iter().map(|&slot| slot as u16);
+        let tag = job.is_tagged.then(|| outbox.dictionary.tag(list, slots)).flatten();
+        let tag = tag.filter(|&(_, count)| count == self.run.slots.len()).map(|(tag, _)| tag);
+        self.encoded.extend(tag.iter().flat_map(encode));
+        match tag {
+            Some(tag) if !tag.is_new => self.run.encode_values(context.spec.ty, &mut self.encoded),
+            _ => self.run.encode(context.spec.ty, &mut self.encoded),
+        }
+        let header = Header { form: if tag.is_some() { Form::TaggedRun } else { Form::Run }, ..job.header };
         outbox.add(job.to, Header::MOST_BYTES + self.encoded.len(), |out| {
-            begin_record(out, &job.header, self.encoded.len());
+            begin_record(out, &header, self.encoded.len());
             out.extend_from_slice(&self.encoded);
         });
         outbox.stats.entries_sent += self.run.entries() as u64;
@@ -131,7 +151,21 @@ fn next_job(context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> Option<Res
             Header { position, counted: 0, form: if is_raw { Form::Raw } else { Form::Run }, is_streamed };
         let usage = if context.budget.aggregates_wide_sums { Use::Merging } else { Use::Combining };
         let (from, to) = ((stage, turn), gateway::next_hop(context, stage, bucket.merger)?);
-        Ok(Job { from, to, header, table: None, usage, added: 0, is_draining: false })
+        // Thin traffic has room for only one record from each source.
+        let is_tagged = outbox.dictionary.is_in_use
+            && (stage == Stage::Rail || !is_raw)
+            && inboxes[stage].count(turn, FEWEST_TAGGED) == FEWEST_TAGGED;
+        Ok(Job {
+            from,
+            to,
+            merger: bucket.merger,
+            header,
+            is_tagged,
+            table: None,
+            usage,
+            added: 0,
+            is_draining: false,
+        })
     }))
 }
 
@@ -158,6 +192,54 @@ impl Job {
             }
             Ok(count)
         })
+    }
+
+    /// Sends the entries of one span: the values alone of those that the dictionary has, and the rest as they are.
+    fn copy_tagged(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        inbox: &mut Inbox,
+    ) -> Result<usize, Malformed> {
+        let (turn, room) = (self.from.1, outbox.message_bytes() - Header::MOST_BYTES - Tag::MOST_BYTES);
+        let name = Name { aggregator: context.me(), seat: inbox.next_feed(turn).map(|seat| seat as u16) };
+        let whole = |entries: usize| entries - entries % context.spec.op.operand_entries();
+        let entries =
+            inbox.take(context, turn, whole(room / size_of::<Entry>()))?.expect("a job has entries");
+        let tagged = at_full_speed(
+            #[inline(always)]
+            || {
+                outbox
+                    .dictionary
+                    .tag(((turn.position, self.merger), name), entries.iter().map(|entry| entry.slot))
+            },
+        );
+        let (known, rest) = entries.split_at(tagged.map_or(0, |(_, count)| whole(count)));
+        for (tag, part) in [(tagged.map(|(tag, _)| tag), known), (None, rest)] {
+            if part.is_empty() {
+                continue;
+            }
+            let form = if tag.is_some() { Form::TaggedRaw } else { Form::Raw };
+            let header = Header { counted: part.len() as u64, form, ..self.header };
+            let (prefix, has_slots) =
+                (tag.as_ref().map_or(Vec::new(), encode), tag.is_none_or(|tag| tag.is_new));
+            let bytes =
+                prefix.len() + part.len() * if has_slots { size_of::<Entry>() } else { size_of::<u64>() };
+            outbox.add(self.to, Header::MOST_BYTES + bytes, |out| {
+                begin_record(out, &header, bytes);
+                out.extend_from_slice(&prefix);
+                if has_slots {
+                    return out.extend_from_slice(bytemuck::cast_slice(part));
+                }
+                let mut words = [0u64; 256];
+                for some in part.chunks(words.len()) {
+                    words.iter_mut().zip(some).for_each(|(word, entry)| *word = entry.word);
+                    out.extend_from_slice(bytemuck::cast_slice(&words[..some.len()]));
+                }
+            });
+        }
+        outbox.stats.entries_sent += entries.len() as u64;
+        Ok(entries.len())
     }
 
     /// Adds some entries to the table.

@@ -1,7 +1,7 @@
 //! How the memory for accumulators is shared out: the size of a tile, and how many sweeps a merger can hold.
 
 use crate::combine;
-use crate::model::{Host, Layout, Malformed, Settings, Spec, Topology};
+use crate::model::{Host, Layout, Malformed, Settings, Spec, Terms, Topology};
 use crate::plan::{Exponents, Plan, Routes, Tiling};
 
 /// What combining before the merger may take for a slot. Sums that need more go on as they are.
@@ -25,12 +25,9 @@ pub(super) struct Budget {
 }
 
 /// The memory for a merger's accumulators, beside the source's and the aggregator's tables of `tile_slots`.
-fn merging_bytes(settings: &Settings, layout: &Layout, tile_slots: u64) -> u64 {
+fn merging_bytes(terms: &Terms, layout: &Layout, tile_slots: u64) -> u64 {
     let block_values = layout.largest_block().saturating_mul(layout.components().into());
-    settings
-        .terms
-        .accumulator_bytes(block_values)
-        .saturating_sub(2 * tile_slots * COMBINING_SLOT_BYTES as u64)
+    terms.accumulator_bytes(block_values).saturating_sub(2 * tile_slots * COMBINING_SLOT_BYTES as u64)
 }
 
 /// The most that a slot takes at a merger, when all digits lie within `span_bits`.
@@ -39,14 +36,14 @@ fn merging_slot_bytes(spec: &Spec, span_bits: u32) -> u64 {
 }
 
 /// The largest tiles that suit the cache, and of which a merger can hold a sweep and a half, whatever the values.
-pub(super) fn tiling(settings: &Settings, spec: &Spec, layout: &Layout) -> Option<Tiling> {
+pub(super) fn tiling(terms: &Terms, spec: &Spec, layout: &Layout) -> Option<Tiling> {
     let block_values = layout.largest_block().checked_mul(layout.components().into())?;
     let are_many = (block_values >> CACHED_SHIFT).saturating_mul(layout.ranks() as u64) > MOST_CACHED_TILES;
     let whole_block = u64::BITS - block_values.saturating_sub(1).leading_zeros();
     let slot_bytes = merging_slot_bytes(spec, Exponents::WIDEST_SPAN);
     let fits = |shift: &u32| {
         let sweep_slots = Tiling::depth(block_values, *shift) << shift;
-        (sweep_slots / 2 * 3).saturating_mul(slot_bytes) <= merging_bytes(settings, layout, 1 << shift)
+        (sweep_slots / 2 * 3).saturating_mul(slot_bytes) <= merging_bytes(terms, layout, 1 << shift)
     };
     let widest = whole_block.min(CACHED_SHIFT + u32::from(are_many));
     Tiling::new(layout, (LEAST_SHIFT..=widest).rev().find(fits).unwrap_or(LEAST_SHIFT))
@@ -84,7 +81,7 @@ impl Budget {
         plan: &Plan,
     ) -> Result<(Budget, Routes), Malformed> {
         let slot_bytes = merging_slot_bytes(spec, plan.exponents.span());
-        let bytes = merging_bytes(settings, tiling.layout(), tiling.slots() as u64);
+        let bytes = merging_bytes(&settings.terms, tiling.layout(), tiling.slots() as u64);
         // What an aggregator can't merge crosses the link, so its table comes before all else but a merger's one sweep.
         let wider = tiling.slots() as u64 * slot_bytes.saturating_sub(COMBINING_SLOT_BYTES as u64);
         let aggregates_wide_sums = wider > 0;

@@ -28,14 +28,8 @@ impl Context {
         spec: Spec,
         layout: &Layout,
     ) -> Result<Context, Trouble> {
-        let largest = || {
-            roster
-                .topology()
-                .ranks()
-                .max_by_key(|rank| layout.block(rank.index()).end - layout.block(rank.index()).start)
-        };
-        let too_large = || Trouble::TooLarge(largest().unwrap_or(settings.rank));
-        let routes = Routes::direct(budget::tiling(settings, &spec, layout).ok_or_else(too_large)?);
+        let too_large = || Trouble::too_large(layout);
+        let routes = Routes::direct(budget::tiling(&settings.terms, &spec, layout).ok_or_else(too_large)?);
         let host = roster.topology().host(settings.rank);
         Ok(Context {
             settings: *settings,

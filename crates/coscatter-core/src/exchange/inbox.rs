@@ -203,7 +203,8 @@ impl Inbox {
         count.min(most)
     }
 
-    fn next_feed(&self, turn: Turn) -> Option<usize> {
+    /// The seat whose entries [`take`](Self::take) gives next.
+    pub fn next_feed(&self, turn: Turn) -> Option<usize> {
         (self.seat..self.feeds.len()).chain(0..self.seat).find(|&seat| self.feeds[seat].is_at(turn))
     }
 

@@ -141,7 +141,7 @@ impl Merger {
                 entries(&data)?;
             }
             self.held_bytes += bytes;
-            let is_urgent = header.is_streamed || matches!(header.form, Form::Run);
+            let is_urgent = header.is_streamed || matches!(header.form, Form::Run | Form::TaggedRun);
             self.waiting.entry((is_urgent, sweep)).or_default().push_back(Delivery {
                 bucket,
                 header,
@@ -216,20 +216,25 @@ impl Merger {
             first.remove();
         }
         let mut decoded = std::mem::take(&mut self.entries);
-        decoded.clear();
         let entries = match header.form {
             Form::Raw => entries(&data)?,
             Form::Run => {
                 self.run.decode(context.spec.ty, &data)?;
+                decoded.clear();
                 self.run.append_to(&mut decoded);
                 &decoded
+            }
+            Form::TaggedRun | Form::TaggedRaw => {
+                let scratch = (&mut self.run, &mut decoded);
+                tools.outbox.dictionary.read((context.spec.ty, context.me()), (&header, &data), scratch)?
             }
         };
         context.check_whole(entries.len())?;
         if context.settings.has(Bug::DoubledFrame) && header.counted % 3 == 0 {
             self.add(context, tools, (bucket, Header { counted: 0, ..header }), entries)?;
         }
-        let effort = self.add(context, tools, (bucket, header), entries)? + 2 * decoded.len();
+        let decoding = if matches!(header.form, Form::Run | Form::TaggedRun) { 2 * entries.len() } else { 0 };
+        let effort = self.add(context, tools, (bucket, header), entries)? + decoding;
         self.entries = decoded;
         self.held_bytes -= bytes;
         creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));

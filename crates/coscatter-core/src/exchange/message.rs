@@ -71,6 +71,8 @@ pub(super) struct Extent {
 }
 
 impl Extent {
+    pub const EMPTY: Extent = Extent { start: 0, len: 0 };
+
     /// Takes `len` entries off the front.
     pub fn split_off(&mut self, len: u32) -> Extent {
         (self.start, self.len) = (self.start + len, self.len - len);
@@ -114,6 +116,9 @@ pub(super) enum Form {
     Run,
     /// As they lay in their pages: the least work.
     Raw,
+    /// The same two, after a pattern's [`Tag`](super::pattern::Tag). Unless that is new, the slots are left out.
+    TaggedRun,
+    TaggedRaw,
 }
 
 impl Header {

@@ -26,6 +26,7 @@ mod message;
 mod outbox;
 mod owner;
 mod pace;
+mod pattern;
 mod source;
 mod survey;
 mod tally;
@@ -40,6 +41,8 @@ pub use cargo::Cargo;
 pub(crate) use gather::Gather;
 pub(crate) use message::has_entries;
 pub(crate) use owner::ToStore;
+pub use pattern::Pattern;
+pub(crate) use pattern::Recall;
 pub(crate) use source::Findings;
 pub(crate) use survey::{Intent, Report};
 pub(crate) use trouble::Trouble;
@@ -61,7 +64,8 @@ use merger::{Merger, Tools};
 use message::{Message, Stage};
 use outbox::Outbox;
 use owner::Owner;
-use source::{Kept, MOST_COMPONENTS, Source};
+use pattern::Visit;
+use source::{Kept, Source};
 use std::sync::Arc;
 use tally::Tally;
 
@@ -91,20 +95,22 @@ pub(crate) struct Deposit {
     pub spec: Spec,
     pub layout: Layout,
     pub input: Box<dyn Input>,
+    /// It stands for the input's indices.
+    pub pattern: Option<Arc<Pattern>>,
 }
 
 impl Deposit {
     /// All that can be wrong with it, but for its indices.
-    fn check(&self, ranks: u32) -> Result<(), BadInput> {
+    fn check(&self, ranks: u32) -> Result<(), Trouble> {
         let (writes, components) = (self.input.writes(), self.layout.components());
         self.spec.check()?;
-        if self.layout.ranks() != ranks as usize {
-            Err(BadInput::LayoutRanks { blocks: self.layout.ranks() as u64, ranks })
-        } else if !(1..=MOST_COMPONENTS).contains(&(components as usize)) {
-            Err(BadInput::Components { components })
-        } else {
-            writes.check_lengths(&self.layout)
+        pattern::check_layout(&self.layout, ranks)?;
+        let Some(pattern) = &self.pattern else { return Ok(writes.check_lengths(&self.layout)?) };
+        let (indices, values) = (pattern.order()?.indices as u64, writes.values.shape().1 as u64);
+        if indices.checked_mul(components.into()) != Some(values) {
+            return Err(BadInput::UnequalLengths { indices, values, components }.into());
         }
+        Ok(())
     }
 }
 
@@ -155,6 +161,7 @@ pub(crate) struct Exchange {
     source: Source,
     routed: Routed,
     owner: Owner,
+    visit: Option<Visit>,
 }
 
 impl Exchange {
@@ -168,10 +175,18 @@ impl Exchange {
         deposit.check(settings.terms.size)?;
         let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
         workspace.accumulators.begin_round(&context);
+        let mut routed = Routed::new(&context, name, workspace.messages.clone());
+        let (mut visit, mut order) = (None, None);
+        if let Some(pattern) = deposit.pattern {
+            let (begun, dictionary) = Visit::begin(&context, name, pattern.clone());
+            order = Some((pattern.order()?.clone(), begun.recall == Recall::Blank));
+            (visit, routed.outbox.dictionary) = (Some(begun), dictionary);
+        }
         let memory = (workspace.pool.clone(), &mut workspace.source);
         Ok(Exchange {
-            source: Source::new(&context, (name.1, deposit.input, may_start_early), memory),
-            routed: Routed::new(&context, name, workspace.messages.clone()),
+            source: Source::new(&context, (name.1, deposit.input, may_start_early), order, memory),
+            routed,
+            visit,
             owner: Owner::new(&context, &workspace.recycler),
             own_pool: workspace.pool.clone(),
             name,
@@ -181,11 +196,27 @@ impl Exchange {
 
     /// What the first pass over the input found, once it has ended.
     pub fn take_findings(&mut self) -> Option<Findings> {
-        self.source.take_findings()
+        let recall = self.visit.as_ref().map_or(Recall::Mixed, |visit| visit.recall);
+        self.source.take_findings().map(|findings| Findings { recall, ..findings })
+    }
+
+    /// The plan that this rank's pattern remembers.
+    pub fn kept_plan(&self) -> Option<&Plan> {
+        self.visit.as_ref()?.kept_plan()
+    }
+
+    /// The round has committed, so its pattern may remember it.
+    pub fn commit(&mut self) {
+        if let Some(visit) = self.visit.take() {
+            visit.commit(std::mem::take(&mut self.routed.outbox.dictionary));
+        }
     }
 
     /// The plan has come.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Trouble> {
+        let recalled =
+            self.visit.as_mut().map(|it| it.follow(plan, &mut self.routed.outbox.dictionary)).transpose()?;
+        let plan = recalled.as_ref().unwrap_or(plan);
         self.context.follow(plan)?;
         plan.fan_in.inspect(|&fan_in| self.source.adopt_neighbours(fan_in));
         if !self.context.routes.is_direct() {
@@ -193,7 +224,9 @@ impl Exchange {
                 return Err(Malformed("a plan that moves what is finished").into());
             }
             let Stats { writes, passes, narrowings, entries_sorted, .. } = self.routed.outbox.stats;
+            let dictionary = std::mem::take(&mut self.routed.outbox.dictionary);
             self.routed = Routed::new(&self.context, self.name, self.routed.outbox.buffers.clone());
+            self.routed.outbox.dictionary = dictionary;
             let stats = &mut self.routed.outbox.stats;
             (stats.writes, stats.passes, stats.narrowings, stats.entries_sorted) =
                 (writes, passes, narrowings, entries_sorted);

@@ -9,6 +9,7 @@ use super::context::Context;
 use super::credit::{Credit, WAITING_RECORD_BYTES};
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
+use super::pattern::Dictionary;
 use crate::channel::{Buffers, Lane, Payload};
 use crate::model::codec::append;
 use crate::model::{Bug, Rank, Stats};
@@ -90,6 +91,8 @@ pub(super) struct Outbox {
     credit: Credit,
     pub link: Link,
     pub balance: Balance,
+    /// The slots that need not be sent, or come, again.
+    pub dictionary: Dictionary,
     pub stats: Stats,
 }
 
@@ -111,6 +114,7 @@ impl Outbox {
             credit: Credit::new(&context.settings, context.topology().hosts()),
             link: Link::default(),
             balance: Balance::new(context.me()),
+            dictionary: Dictionary::default(),
             stats: Stats::default(),
         }
     }

@@ -1,5 +1,6 @@
 //! What goes up the tree before a round moves any data: who called what, and a sketch of the writes.
 
+use super::pattern::Recall;
 use super::source::Findings;
 use crate::model::{Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
 use crate::plan::{Exponents, Finishes, Sample, Summary};
@@ -54,18 +55,21 @@ pub(crate) struct Report {
     pub exponents: Exponents,
     /// Those of the round before.
     pub finishes: Finishes,
+    /// What the ranks' patterns remember, once any rank has called.
+    pub recall: Option<Recall>,
 }
 
 impl Report {
     pub fn called(
         rank: Rank,
         intent: Intent,
-        Findings { sample, exponents, needs_plan, neighbours }: Findings,
+        Findings { sample, exponents, needs_plan, neighbours, recall }: Findings,
     ) -> Report {
         let camps = vec![Camp { intent, lowest: rank, count: 1 }];
         let writes_widely = neighbours.is_none();
         let writers = neighbours.into_iter().flatten().map(|host| (host, 1)).collect();
-        Report { camps, sample, exponents, needs_plan, writers, writes_widely, ..Report::default() }
+        let recall = Some(recall);
+        Report { camps, sample, exponents, needs_plan, writers, writes_widely, recall, ..Report::default() }
     }
 
     pub fn faulty(fault: Fault) -> Report {
@@ -95,6 +99,7 @@ impl Report {
         }
         self.exponents.merge(other.exponents);
         self.finishes.merge(other.finishes);
+        merge_into(&mut self.recall, other.recall, Recall::merge);
         merge_into(&mut self.sample, other.sample, Sample::unite);
         merge_into(&mut self.summary, other.summary, Summary::merge);
     }

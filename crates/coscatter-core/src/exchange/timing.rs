@@ -63,7 +63,8 @@ fn begin(rank: Rank, roster: &Arc<Roster>, input: Particles) -> (Exchange, Works
     let (mut workspace, layout) =
         (Workspace::new(pool, Buffers::new(&TERMS)), Layout::blocks(CELLS, RANKS as usize));
     let spec = Spec::new(&layout, Op::Sum, Type::F64, 0, 0);
-    let (name, deposit) = ((EpochId::default(), Round(1)), Deposit { spec, layout, input: Box::new(input) });
+    let (name, deposit) =
+        ((EpochId::default(), Round(1)), Deposit { spec, layout, input: Box::new(input), pattern: None });
     (Exchange::new((&settings, roster.clone()), name, (deposit, false), &mut workspace).unwrap(), workspace)
 }
 
@@ -90,11 +91,11 @@ impl StandIn {
         while !records.is_empty() {
             let (Header { position, form, .. }, data, _) = take_record(&mut records).unwrap();
             match form {
-                Form::Raw => {
+                Form::Raw | Form::TaggedRaw => {
                     self.table.add(bytemuck::cast_slice(&data)).unwrap();
                     self.entries += (data.len() / size_of::<Entry>()) as u64;
                 }
-                Form::Run => {
+                Form::Run | Form::TaggedRun => {
                     self.run.decode(Type::F64, &data).unwrap();
                     self.decoded.clear();
                     self.run.append_to(&mut self.decoded);

@@ -1,9 +1,9 @@
 //! Why an exchange stops, and the fault that its round then reports.
 
 use crate::combine::{BlockError, NoMemory};
-use crate::model::{BadInput, Fault, Malformed, Rank};
+use crate::model::{BadInput, Fault, Layout, Malformed, Rank};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Trouble {
     Malformed(Malformed),
     NoMemory(usize),
@@ -42,6 +42,12 @@ impl From<BadInput> for Trouble {
 }
 
 impl Trouble {
+    pub fn too_large(layout: &Layout) -> Trouble {
+        let largest =
+            (0..layout.ranks()).max_by_key(|&rank| layout.block(rank).end - layout.block(rank).start);
+        Trouble::TooLarge(Rank(largest.unwrap_or(0) as u32))
+    }
+
     pub fn fault(self, rank: Rank) -> Fault {
         match self {
             Trouble::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },

@@ -70,6 +70,8 @@ pub enum Bug {
     LateRecovery,
     /// An intermediate of a gather answers without waiting for the values that it has asked their owner for.
     HastyAnswer,
+    /// Patterns that remember different rounds pass for the same.
+    StalePattern,
 }
 
 impl Bug {

@@ -91,6 +91,15 @@ pub enum Call {
         /// From which writes.
         input: Box<dyn Input>,
     },
+    /// A scatter whose indices are a pattern's.
+    Patterned {
+        /// What to compute.
+        spec: Spec,
+        /// Into which cells.
+        pattern: Arc<crate::Pattern>,
+        /// From which values. It has no indices.
+        input: Box<dyn Input>,
+    },
     /// A gather.
     Gather {
         /// What all ranks must agree on: see [`Spec::of_gather`].

@@ -27,6 +27,7 @@ mod weights;
 
 pub use exponents::Exponents;
 pub use moves::Plan;
+pub(crate) use moves::Reuse;
 pub use routes::{Bucket, Routes};
 pub use sample::{Sample, Sampler};
 pub use summary::Summary;

@@ -17,6 +17,28 @@ pub struct Plan {
     pub(crate) weights: Weights,
     /// If each rank writes to few hosts and no host is written to by all: the most ranks that write to one.
     pub(crate) fan_in: Option<u32>,
+    pub(crate) reuse: Reuse,
+    /// On rank 0, which made it: for about how many entries.
+    #[serde(skip)]
+    pub(crate) entries: u64,
+    /// How often a pattern has used it again.
+    #[serde(skip)]
+    pub(crate) uses: u64,
+}
+
+/// What the ranks' patterns are to do with a plan, and with all else that they remember.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reuse {
+    /// Nothing: all ranks have set off without a plan, and only rank 0 follows this one.
+    #[default]
+    Unplanned,
+    /// Forget. Some rank has no pattern, or has sent no sample.
+    Never,
+    /// Forget, and remember this round.
+    Later,
+    /// The moves and weights are left out, and are those remembered. `is_whole` if the dictionaries can be used too.
+    /// `is_last` if the hosts' weights have changed, so that the next round needs a new plan.
+    AsBefore { is_whole: bool, is_last: bool },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +84,16 @@ impl Plan {
                 Plan { weights, ..Plan::listing(&moves) }
             }
         }
+    }
+
+    /// This remembered plan, in the round of a plan that says [`Reuse::AsBefore`].
+    pub(crate) fn renewed(&self, now: &Plan) -> Plan {
+        Plan { exponents: now.exponents, fan_in: now.fan_in, uses: self.uses + 1, ..self.clone() }
+    }
+
+    /// The memory that its moves take.
+    pub(crate) fn bytes(&self) -> usize {
+        if let Form::Listed(moves) = &self.form { size_of_val(&moves[..]) } else { 0 }
     }
 
     /// The plan that moves `ranges`, which are in order and disjoint.

@@ -171,6 +171,11 @@ impl Sample {
         *self = Sample { binades, ..Sample::new(salt, level, cells.into_iter().take(MOST_CELLS_OF_HOST)) };
     }
 
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.gaps[..])
+    }
+
     /// The sampled cells in order.
     pub(super) fn cells(&self) -> impl Iterator<Item = (u64, Tally)> + '_ {
         let mut cell = 0u64;

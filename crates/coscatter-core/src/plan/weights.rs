@@ -66,6 +66,14 @@ fn quartile(values: impl Iterator<Item = f64>, nth: usize) -> f64 {
 pub struct Weights(pub(super) BTreeMap<Host, u8>);
 
 impl Weights {
+    /// Whether a plan that was made for `others` gives some host so wrong a share that it delays the round.
+    pub(crate) fn differ_from(&self, others: &Weights) -> bool {
+        self.0
+            .keys()
+            .chain(others.0.keys())
+            .any(|&host| (self.of(host) - others.of(host)).abs() > GAIN * TOLERATED_DELAY)
+    }
+
     /// The weight of `host`: above 0, and at most 1.
     pub fn of(&self, host: Host) -> f64 {
         self.0.get(&host).map_or(1.0, |&percent| f64::from(percent.clamp(LEAST_PERCENT, 100)) / 100.0)

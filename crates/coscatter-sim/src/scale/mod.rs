@@ -50,6 +50,7 @@ impl Size {
 fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
     let size = places.len() as u32;
     Scenario {
+        has_patterns: false,
         seed: 1,
         weather: Weather::Single,
         faults: 0,
@@ -276,6 +277,8 @@ mod catching_up;
 mod cuts;
 #[cfg(test)]
 mod overlaps;
+#[cfg(test)]
+mod patterns;
 #[cfg(test)]
 mod pauses;
 #[cfg(test)]

@@ -24,10 +24,19 @@ impl Run {
     ///
     /// The run must be as its fields describe, as all from an accumulator or from [`Run::decode`] are.
     pub fn encode(&self, ty: Type, out: &mut Vec<u8>) {
+        self.encode_with(ty, true, out);
+    }
+
+    /// The same without the slots of its main entries, for a reader who knows them.
+    pub fn encode_values(&self, ty: Type, out: &mut Vec<u8>) {
+        self.encode_with(ty, false, out);
+    }
+
+    fn encode_with(&self, ty: Type, has_slots: bool, out: &mut Vec<u8>) {
         let least_len = out.len() + self.entries().div_ceil(MOST_ENTRIES_A_BYTE);
         at_full_speed(
             #[inline(always)]
-            || write(&mut Writer::new(out), self, ty),
+            || write(&mut Writer::new(out), self, ty, has_slots),
         );
         out.resize(out.len().max(least_len), 0);
     }
@@ -36,19 +45,30 @@ impl Run {
     ///
     /// It has at most eight entries for each byte.
     pub fn decode(&mut self, ty: Type, bytes: &[u8]) -> Result<(), Malformed> {
+        self.decode_with(ty, bytes, None)
+    }
+
+    /// The same for what [`encode_values`](Self::encode_values) wrote. Its slots are the first of `slots`.
+    pub fn decode_values(&mut self, ty: Type, bytes: &[u8], slots: &[u16]) -> Result<(), Malformed> {
+        self.decode_with(ty, bytes, Some(slots))
+    }
+
+    fn decode_with(&mut self, ty: Type, bytes: &[u8], slots: Option<&[u16]>) -> Result<(), Malformed> {
         at_full_speed(
             #[inline(always)]
-            || read(bytes, self, ty),
+            || read(bytes, self, ty, slots),
         )
         .inspect_err(|_| self.clear())
     }
 }
 
 #[inline(always)]
-fn write(out: &mut Writer, run: &Run, ty: Type) {
+fn write(out: &mut Writer, run: &Run, ty: Type, has_slots: bool) {
     out.number(run.slots.len() as u64);
     out.number(run.extra_slots.len() as u64);
-    positions::write(out, &run.slots);
+    if has_slots {
+        positions::write(out, &run.slots);
+    }
     if ty.is_float() && !run.words.is_empty() {
         floats::write(out, &run.words);
     } else {
@@ -60,7 +80,7 @@ fn write(out: &mut Writer, run: &Run, ty: Type) {
 }
 
 #[inline(always)]
-fn read(bytes: &[u8], run: &mut Run, ty: Type) -> Result<(), Malformed> {
+fn read(bytes: &[u8], run: &mut Run, ty: Type, slots: Option<&[u16]>) -> Result<(), Malformed> {
     let input = &mut Reader::new(bytes);
     let most = bytes.len().saturating_mul(MOST_ENTRIES_A_BYTE).min(u32::MAX as usize) as u64;
     let mains = input.number(most)?;
@@ -69,7 +89,11 @@ fn read(bytes: &[u8], run: &mut Run, ty: Type) -> Result<(), Malformed> {
     resize(&mut run.words, mains)?;
     resize(&mut run.extra_slots, extras)?;
     resize(&mut run.extra_words, extras)?;
-    positions::read(input, &mut run.slots, &mut run.words)?;
+    match slots.map(|slots| slots.get(..run.slots.len())) {
+        None => positions::read(input, &mut run.slots, &mut run.words)?,
+        Some(Some(known)) => run.slots.iter_mut().zip(known).for_each(|(slot, &known)| *slot = known.into()),
+        Some(None) => return Err(Malformed("a run has more values than slots")),
+    }
     if ty.is_float() && mains != 0 {
         floats::read(input, &mut run.words)?;
     } else {

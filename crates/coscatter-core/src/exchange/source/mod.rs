@@ -9,11 +9,13 @@ mod buckets;
 mod early;
 mod input;
 mod lender;
+mod order;
 mod output;
 mod passes;
 mod pool;
 mod radix;
 mod refiner;
+mod replay;
 mod sieve;
 mod stager;
 mod stripes;
@@ -21,6 +23,7 @@ mod stripes;
 mod tests;
 
 pub(super) use input::MOST_COMPONENTS;
+pub(super) use order::Order;
 pub(super) use passes::Staged;
 pub(super) use stager::Stager;
 
@@ -30,6 +33,7 @@ use super::gateway;
 use super::inbox::Turn;
 use super::message::{Span, Stage};
 use super::outbox::Outbox;
+use super::pattern::Recall;
 use super::tally::{Step, Tally};
 use super::trouble::Trouble;
 use crate::combine::Combiner;
@@ -42,6 +46,7 @@ use lender::Lender;
 use passes::Passes;
 use pool::Pool;
 use radix::Buffer;
+use replay::Replay;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use stripes::Claims;
@@ -55,6 +60,7 @@ pub(crate) struct Findings {
     pub needs_plan: bool,
     /// The hosts that the rank writes to, if it knows that they are few.
     pub neighbours: Option<BTreeSet<Host>>,
+    pub recall: Recall,
 }
 
 /// What a source leaves for that of the next round.
@@ -82,6 +88,18 @@ struct Lot {
     has_left: bool,
 }
 
+/// What makes the lots.
+enum Partitioner {
+    Passes(Box<Passes>),
+    Replay(Box<Replay>),
+}
+
+impl Partitioner {
+    fn passes(&self) -> Option<&Passes> {
+        if let Partitioner::Passes(passes) = self { Some(passes) } else { None }
+    }
+}
+
 pub(super) struct Source {
     input: Option<Box<dyn Input>>,
     round: Round,
@@ -92,7 +110,7 @@ pub(super) struct Source {
     /// Whether it may hand over before there is a plan.
     pub is_early: bool,
     neighbourhood: Neighbourhood,
-    passes: Passes,
+    partitioner: Partitioner,
     pool: Pool,
     cutter: Cutter,
     lender: Lender,
@@ -103,9 +121,11 @@ pub(super) struct Source {
 }
 
 impl Source {
+    /// A `pattern` stands for the input's indices. It comes with whether the planner needs its sample.
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
+        pattern: Option<(Arc<Order>, bool)>,
         (region, Kept { buffers, claims, cutter, neighbourhood, .. }): (Arc<Region>, &mut Kept),
     ) -> Source {
         let (terms, spec) = (&context.settings.terms, &context.spec);
@@ -113,11 +133,19 @@ impl Source {
         let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
         let is_early = may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
-        let (passes, page_entries) =
-            Passes::new(context, (values, expected.is_some()), Pool::capacity(pool_bytes), buffers);
+        let (is_sampled, pool_entries) =
+            (pattern.is_none() && (!is_early || expected.is_some()), Pool::capacity(pool_bytes));
+        let (partitioner, page_entries) = if let Some(pattern) = pattern {
+            let (replay, page_entries) = Replay::new(context, pattern, pool_entries);
+            (Partitioner::Replay(Box::new(replay)), page_entries)
+        } else {
+            let (passes, page_entries) =
+                Passes::new(context, (values, expected.is_some()), pool_entries, buffers);
+            (Partitioner::Passes(Box::new(passes)), page_entries)
+        };
         let observer = Observer {
             // A rank that may need no plan samples only once it knows that it does, unless that would run a callback again.
-            sampler: if is_early && expected.is_none() { None } else { sampler(context, round, values) },
+            sampler: if is_sampled { sampler(context, round, values) } else { None },
             exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
         };
         Source {
@@ -128,7 +156,7 @@ impl Source {
             findings: None,
             is_early,
             neighbourhood: neighbourhood.next_round(),
-            passes,
+            partitioner,
             pool: Pool::new(
                 (region, pool_bytes),
                 (page_entries, values),
@@ -153,15 +181,22 @@ impl Source {
         let mut worked = false;
         if let Some(input) = self.input.as_deref_mut().filter(|_| self.lot.is_none()) {
             let observer = Some(&mut self.observer).filter(|_| !self.has_found);
+            let to = (&mut self.pool, &mut outbox.stats);
             let staged;
-            (worked, staged) = self.passes.work(
-                (context, outbox.link.is_fast),
-                (input, observer, None),
-                (&mut self.pool, &mut outbox.stats),
-            )?;
+            (worked, staged) = match &mut self.partitioner {
+                Partitioner::Passes(it) => {
+                    it.work((context, outbox.link.is_fast), (input, observer, None), to)?
+                }
+                Partitioner::Replay(it) => it.work(
+                    context,
+                    (input.writes().values, observer.and_then(|it| it.exponents.as_mut())),
+                    to,
+                ),
+            };
             let Some(staged) = staged else { return Ok(worked) };
             let until = staged.until;
-            self.is_early &= until == context.sweeps() && self.passes.written <= early::MOST_VALUES;
+            self.is_early &= until == context.sweeps()
+                && self.partitioner.passes().is_none_or(|it| it.written <= early::MOST_VALUES);
             self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), thin: None, has_left: false });
             // The plan is on the critical path, so the findings go before the routing.
             if !self.is_early && self.finish_reading(context, until)? {
@@ -197,11 +232,18 @@ impl Source {
         if let Some(input) = self.input.as_deref().filter(|_| is_first) {
             let (writes, Observer { sampler: mut taken, exponents }) =
                 (input.writes(), std::mem::take(&mut self.observer));
-            if taken.is_none() && !self.is_early {
-                let empty = sampler(context, self.round, self.passes.written);
+            if taken.is_none()
+                && !self.is_early
+                && let Some(passes) = self.partitioner.passes()
+            {
+                let empty = sampler(context, self.round, passes.written);
                 taken = empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?;
             }
-            let mut sample = taken.filter(|_| !self.is_early).map(Sampler::finish);
+            let mut sample = match &self.partitioner {
+                _ if self.is_early => None,
+                Partitioner::Passes(_) => taken.map(Sampler::finish),
+                Partitioner::Replay(replay) => replay.sample(),
+            };
             if let Some(sample) = &mut sample {
                 sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
             }
@@ -211,6 +253,7 @@ impl Source {
                 exponents,
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
+                recall: Recall::Mixed,
             });
         }
         self.input.take_if(|_| until == context.sweeps());
@@ -354,11 +397,15 @@ impl Source {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pool.bytes() + self.passes.combiner.bytes()
+        self.pool.bytes()
+            + if let Partitioner::Passes(it) = &self.partitioner { it.combiner.bytes() } else { 0 }
     }
 
     pub fn end(self, kept: &mut Kept) {
-        (kept.buffers, kept.neighbourhood) = (self.passes.into_buffers(), self.neighbourhood);
+        if let Partitioner::Passes(passes) = self.partitioner {
+            kept.buffers = passes.into_buffers();
+        }
+        kept.neighbourhood = self.neighbourhood;
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

@@ -31,7 +31,7 @@ const FIRST: f64 = OVERLAPPED / 2.0;
 /// Longer pages would only waste more of the last of each partition.
 const MOST_PAGE_ENTRIES: usize = 2048;
 /// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
-const SPAN_BYTES: usize = 200;
+pub(super) const SPAN_BYTES: usize = 200;
 /// The buffers of more coarse partitions would leave the cache, and those of emptier ones would cost more than their writes.
 const MOST_COARSE_PARTITIONS: usize = 2048;
 const LEAST_COARSE_VALUES: usize = 256;

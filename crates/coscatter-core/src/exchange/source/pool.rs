@@ -178,6 +178,13 @@ impl Pool {
         }
     }
 
+    /// Starts to fetch room that is about to be written.
+    #[inline(always)]
+    pub fn prefetch_all(&self, Extent { start, len }: Extent) {
+        let bytes = start as usize * size_of::<Entry>()..(start + len) as usize * size_of::<Entry>();
+        bytes.step_by(64).for_each(|at| cpu::prefetch::<u8>(self.region.as_ptr(), at));
+    }
+
     /// Starts to fetch as much room as `written` took: behind it and, if it began a page, in one that will soon be begun.
     #[inline(always)]
     pub fn prefetch_after(&self, written: Extent) {

@@ -178,6 +178,7 @@ impl Running {
                 spec: Spec::new(&layout, if job.has_pairs { Op::MinLoc } else { Op::Sum }, Type::F64, 0, 0),
                 layout,
                 input: input(rank),
+                pattern: None,
             };
             let (name, call) = ((EpochId(1), Round(1)), (deposit, job.may_start_early));
             let exchange = Exchange::new((&settings, roster.clone()), name, call, &mut workspace).unwrap();

@@ -118,6 +118,7 @@ impl Current {
             Current::new(&self.settings, mail, self.roster.clone(), self.epoch, ledger.decided().next());
         if ledger.decided() == self.round && ledger.last_commit() == self.round {
             (next.may_start_early, next.early) = (true, std::mem::take(&mut self.for_next));
+            self.exchange_mut().into_iter().for_each(Transfer::commit);
             if let (Some(exchange), Some(finish)) = (self.exchange(), self.meter.finish(mail.now)) {
                 let host = self.roster.topology().host(self.settings.rank);
                 next.report.finishes.add(host, finish, exchange.entries());
@@ -165,7 +166,9 @@ impl Current {
             None => self.refuse(parts, Fault::GaveUp { rank }),
             Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
             Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
-            Some(Call::Scatter { .. } | Call::Gather { .. }) if let Some(bytes) = denied_bytes => {
+            Some(Call::Scatter { .. } | Call::Patterned { .. } | Call::Gather { .. })
+                if let Some(bytes) = denied_bytes =>
+            {
                 self.trouble(parts, Trouble::NoMemory(bytes))
             }
             Some(Call::Gather { spec, layout, input }) => {
@@ -178,17 +181,25 @@ impl Current {
             }
             Some(Call::Scatter { spec, layout, input }) => {
                 self.count_from(parts, input.writes().first_index);
-                let (job, call) = (
-                    (&self.settings, self.roster.clone()),
-                    (Deposit { spec, layout, input }, self.may_start_early),
+                self.scatter(parts, Deposit { spec, layout, input, pattern: None });
+            }
+            Some(Call::Patterned { spec, pattern, input }) => {
+                self.count_from(parts, pattern.first_index());
+                self.scatter(
+                    parts,
+                    Deposit { spec, layout: pattern.layout().clone(), input, pattern: Some(pattern) },
                 );
-                match Exchange::new(job, (self.epoch, self.round), call, parts.workspace) {
-                    Ok(exchange) => self.stage = Stage::Exchanging(Transfer::Scatter(Box::new(exchange))),
-                    Err(trouble) => self.trouble(parts, trouble),
-                }
             }
         }
         self.read_early(parts);
+    }
+
+    fn scatter(&mut self, parts: &mut Parts, deposit: Deposit) {
+        let (job, name) = ((&self.settings, self.roster.clone()), (self.epoch, self.round));
+        match Exchange::new(job, name, (deposit, self.may_start_early), parts.workspace) {
+            Ok(exchange) => self.stage = Stage::Exchanging(Transfer::Scatter(Box::new(exchange))),
+            Err(trouble) => self.trouble(parts, trouble),
+        }
     }
 
     fn report_own(&mut self, own: Report) {

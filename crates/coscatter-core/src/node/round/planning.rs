@@ -2,10 +2,10 @@
 
 use super::{Current, Parts, Survey};
 use crate::channel::{HEADER_BYTES, Mail, Topic};
-use crate::exchange::{Intent, Report};
+use crate::exchange::{Intent, Recall, Report};
 use crate::model::codec::decode;
-use crate::model::{Durability, Malformed, Rank};
-use crate::plan::Plan;
+use crate::model::{Durability, Malformed, Policy, Rank};
+use crate::plan::{Finishes, Plan, Reuse, Weights};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -43,9 +43,10 @@ impl Current {
             (Ok(intent), Some(layout)) => {
                 let finishes = std::mem::take(&mut report.finishes);
                 let fan_in = report.fan_in(roster.topology()).filter(|_| report.needs_plan);
-                let (needs_plan, exponents, summary) =
-                    (report.needs_plan, report.exponents, report.into_summary());
-                let weights = self.balancer.weigh(&finishes, roster.topology().hosts(), summary.entries());
+                let (needs_plan, exponents, recall, summary) =
+                    (report.needs_plan, report.exponents, report.recall, report.into_summary());
+                let (recall, entries) = (recall.filter(|_| needs_plan), summary.entries());
+                let (reuse, weights) = self.review(recall, &finishes, entries);
                 if self.meter.estimates.remote_cells.is_some() {
                     self.meter.estimates.direct_entries = summary.direct_entries(&layout, roster.topology());
                     self.meter.estimates.entries_by_stripe = summary.entries_by_stripe(&layout);
@@ -56,15 +57,39 @@ impl Current {
                 if matches!(intent, Intent::Gather(_)) {
                     terms.durability = Durability::Bare;
                 }
-                let mut plan = match needs_plan {
-                    true => Plan::new(&terms, (&summary, weights), (&layout, sweep_cells), roster.topology()),
-                    false => Plan::default(),
+                let mut plan = match reuse {
+                    Reuse::Never | Reuse::Later => {
+                        Plan::new(&terms, (&summary, weights), (&layout, sweep_cells), roster.topology())
+                    }
+                    Reuse::Unplanned | Reuse::AsBefore { .. } => Plan::default(),
                 };
-                (plan.exponents, plan.fan_in) = (exponents, fan_in);
+                (plan.exponents, plan.fan_in, plan.reuse, plan.entries) =
+                    (exponents, fan_in, reuse, entries as u64);
                 // Ranks that have all set off need no word of it, but this rank's tally does.
                 if needs_plan { self.pass_on(parts, plan) } else { self.follow(parts, &plan) }
             }
         }
+    }
+
+    /// Weighs the hosts for a round of so many `entries`, and says what patterns are to do. No `recall` if it needs no plan.
+    fn review(&mut self, recall: Option<Recall>, finishes: &Finishes, entries: f64) -> (Reuse, Weights) {
+        /// New weights cost a pattern a sample and all its positions, so it keeps a plan for a multiple of so many rounds.
+        /// The balancer sees only the last two, or it would go on correcting for weights that are not in force.
+        const PERIOD: u64 = 16;
+        let (hosts, kept) = (self.roster.topology().hosts(), self.exchange().and_then(|it| it.kept_plan()));
+        let kept = kept.map(|plan| (plan.uses % PERIOD, plan.entries as f64, plan.weights.clone()));
+        let reuse = match (recall, kept) {
+            (Some(Recall::Of { is_whole, .. }), Some((uses, entries, before))) => {
+                let is_due = uses >= PERIOD - 2 && self.settings.terms.policy == Policy::Adaptive;
+                let weights = is_due.then(|| self.balancer.weigh(finishes, hosts, entries));
+                let is_last = uses == PERIOD - 1 && weights.is_some_and(|it| it.differ_from(&before));
+                return (Reuse::AsBefore { is_whole, is_last }, before);
+            }
+            (Some(Recall::Blank), _) => Reuse::Later,
+            (Some(_), _) => Reuse::Never,
+            (None, _) => Reuse::Unplanned,
+        };
+        (reuse, self.balancer.weigh(finishes, hosts, entries))
     }
 
     fn send(&mut self, mail: &mut Mail, to: Rank, message: &Message) {

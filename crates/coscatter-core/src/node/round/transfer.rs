@@ -47,6 +47,16 @@ impl Transfer {
         if let Transfer::Scatter(it) = self { it.holds_input() } else { true }
     }
 
+    pub fn kept_plan(&self) -> Option<&Plan> {
+        if let Transfer::Scatter(it) = self { it.kept_plan() } else { None }
+    }
+
+    pub fn commit(&mut self) {
+        if let Transfer::Scatter(it) = self {
+            it.commit();
+        }
+    }
+
     pub fn take_findings(&mut self) -> Option<Findings> {
         either!(self, it => it.take_findings())
     }

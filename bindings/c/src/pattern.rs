@@ -1,0 +1,116 @@
+//! Indices that stay the same from round to round.
+
+use crate::args::{self, Checked, cleared, given};
+use crate::codes::{OpCode, op_of, type_of};
+use crate::error::{Code, free, guard};
+use crate::layout::LayoutHandle;
+use crate::result::ResultHandle;
+use crate::scatter::{Array, Options};
+use crate::world::WorldHandle;
+use coscatter::{Element, Index, Item, Layout, Op, Pattern, Type, World, with_element};
+use std::mem::MaybeUninit;
+
+/// One rank's indices, prepared for any number of rounds of any operation and type.
+pub struct PatternHandle(pub(crate) Pattern);
+
+/// Prepares `cells`, which count from `first_index` and are not needed afterwards. Not collective.
+/// An index outside the layout fails, on all ranks, every round that uses the pattern.
+/// The pattern is the caller's memory, outside the budget. A restarted rank makes it again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_new(
+    world: Option<&WorldHandle>,
+    layout: Option<&LayoutHandle>,
+    cells: Array,
+    first_index: u64,
+    pattern: Option<&mut MaybeUninit<Option<Box<PatternHandle>>>>,
+) -> Code {
+    guard(|| {
+        let pattern = cleared(pattern, "pattern")?;
+        let place = (&given(world, "world")?.0, &given(layout, "layout")?.0, first_index);
+        // SAFETY: the array is valid during this call, and has the type that it names.
+        let made = unsafe {
+            match type_of(cells.r#type)? {
+                Type::I32 => prepare::<i32>(place, cells),
+                Type::I64 => prepare::<i64>(place, cells),
+                Type::U32 => prepare::<u32>(place, cells),
+                Type::U64 => prepare::<u64>(place, cells),
+                Type::F32 | Type::F64 => Err("`cells` must be integers".to_owned()),
+            }
+        };
+        *pattern = Some(Box::new(PatternHandle(made??)));
+        Ok(())
+    })
+}
+
+/// Collective: like coscatter_scatter, with the pattern's layout, indices and first index, and the same bits.
+/// Other ranks may use another pattern, or none. That costs only time.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_scatter(
+    pattern: Option<&PatternHandle>,
+    op: OpCode,
+    values: Array,
+    options: Option<&Options>,
+    result: Option<&mut MaybeUninit<Option<Box<ResultHandle>>>>,
+) -> Code {
+    guard(|| {
+        let result = cleared(result, "result");
+        let pattern = &given(pattern, "pattern")?.0;
+        let result = result.map_err(|why| pattern.refuse(&why))?;
+        let checked = || {
+            let (op, (item, values), options) =
+                (op_of(op)?, values.flat()?, options.copied().unwrap_or_default());
+            item.check(op)?;
+            // SAFETY: the array and the fill outlive this call, which waits for the round.
+            unsafe { with_element!(item.ty(), scatter(pattern, op, (item, values), options)) }
+        };
+        *result = Some(checked().unwrap_or_else(|why| Err(pattern.refuse(&why)))?);
+        Ok(())
+    })
+}
+
+/// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_pattern_bytes(
+    pattern: Option<&PatternHandle>,
+    bytes: Option<&mut MaybeUninit<usize>>,
+) -> Code {
+    guard(|| {
+        given(bytes, "bytes")?.write(given(pattern, "pattern")?.0.bytes());
+        Ok(())
+    })
+}
+
+/// Releases a pattern.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_pattern_free(pattern: Option<Box<PatternHandle>>) {
+    free(pattern);
+}
+
+/// # Safety
+/// `cells` is valid, and holds `I`s.
+unsafe fn prepare<I: Index>(
+    (world, layout, first_index): (&World, &Layout, u64),
+    cells: Array,
+) -> Checked<coscatter::Result<Pattern>> {
+    // SAFETY: the caller vouches for it.
+    let cells = unsafe { args::items(cells.data.cast::<I>(), cells.count, "cells")?.as_ref() };
+    Ok(world.pattern_with(layout, cells, first_index))
+}
+
+/// # Safety
+/// `values` and the fill are valid, and hold `T`s.
+unsafe fn scatter<T: Element>(
+    pattern: &Pattern,
+    op: Op,
+    (item, values): (Item, Array),
+    options: Options,
+) -> Checked<coscatter::Result<Box<ResultHandle>>> {
+    // SAFETY: the caller vouches for both.
+    let (values, options) = unsafe {
+        (args::items(values.data.cast::<T>(), values.count, "values")?.as_ref(), options.typed(item)?)
+    };
+    Ok(item
+        .flat_pattern(pattern)
+        .scatter_with(op, values, options)
+        .map(|it| ResultHandle::new(it).of_items(item)))
+}

@@ -1,0 +1,96 @@
+//! Fixed patterns, as in an inspector-executor scheme: indices are examined once, and later rounds move values alone.
+//!
+//! A pattern has two parts. Its [`Order`] is made from this rank's indices and never changes. Its [`Memory`] of earlier
+//! rounds is a cache of what depends on the other ranks: the plan, and a [`Dictionary`] of the slots that crossed a link.
+//! journal/patterns.md has the options.
+
+mod dictionary;
+mod memory;
+
+pub(super) use dictionary::{Dictionary, Name, Tag};
+pub(crate) use memory::Recall;
+pub(super) use memory::Visit;
+
+use super::source::{MOST_COMPONENTS, Order};
+use super::trouble::Trouble;
+use crate::model::{BadInput, Cells, Host, Layout, Terms};
+use memory::Memory;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+/// One rank's indices, prepared for any number of rounds, of any operation and type.
+pub struct Pattern {
+    terms: Terms,
+    host: Host,
+    layout: Layout,
+    first_index: u64,
+    /// What is wrong with the indices fails each round that uses them.
+    order: Result<Arc<Order>, Trouble>,
+    /// By the size of tiles, which depends on the operation. Only the node locks it.
+    memories: Mutex<BTreeMap<u32, Memory>>,
+    remembered_bytes: AtomicUsize,
+}
+
+impl Pattern {
+    /// Sorts and samples the `cells` of a rank on `host`. It takes time in proportion to them, so no node does it.
+    pub fn new(job: (&Terms, Host), layout: &Layout, cells: Cells, first_index: u64) -> Pattern {
+        let number = |first, out: &mut [u64]| layout.number(cells, first_index, first, out);
+        Pattern::of(job, (layout.clone(), first_index), |job| {
+            Order::new(job, layout, layout.checked_count(cells)?, number)
+        })
+    }
+
+    /// The same indices, for cells of so many `components`. It takes about as long as [`new`](Self::new).
+    pub fn with_components(&self, components: u32) -> Pattern {
+        let layout = &self.layout.clone().with_components(components);
+        Pattern::of((&self.terms, self.host), (layout.clone(), self.first_index), |job| {
+            let cells = self.order()?.cells()?;
+            Order::new(job, layout, cells.len(), |first, out| {
+                out.copy_from_slice(&cells[first..][..out.len()]);
+                Ok(())
+            })
+        })
+    }
+
+    fn of(
+        (&terms, host): (&Terms, Host),
+        (layout, first_index): (Layout, u64),
+        order: impl FnOnce((&Terms, Host)) -> Result<Order, Trouble>,
+    ) -> Pattern {
+        let checked = check_layout(&layout, terms.size).map_err(Trouble::from);
+        let order = checked.and_then(|()| order((&terms, host))).map(Arc::new);
+        let (memories, remembered_bytes) = Default::default();
+        Pattern { terms, host, layout, first_index, order, memories, remembered_bytes }
+    }
+
+    /// The layout of its cells.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The index that means cell 0.
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    /// The memory that it holds, as of the last round that used it.
+    pub fn bytes(&self) -> usize {
+        self.order.as_ref().map_or(0, |order| order.bytes()) + self.remembered_bytes.load(Relaxed)
+    }
+
+    pub(super) fn order(&self) -> Result<&Arc<Order>, Trouble> {
+        self.order.as_ref().map_err(Trouble::clone)
+    }
+}
+
+/// All that can be wrong with a layout, in a job of so many ranks.
+pub(super) fn check_layout(layout: &Layout, ranks: u32) -> Result<(), BadInput> {
+    if layout.ranks() != ranks as usize {
+        Err(BadInput::LayoutRanks { blocks: layout.ranks() as u64, ranks })
+    } else if !(1..=MOST_COMPONENTS).contains(&(layout.components() as usize)) {
+        Err(BadInput::Components { components: layout.components() })
+    } else {
+        Ok(())
+    }
+}

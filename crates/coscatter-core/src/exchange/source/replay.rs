@@ -1,0 +1,263 @@
+//! Partitions a pattern's values by its [`Order`], in place of `passes`.
+//!
+//! The size of each tile is known, so each lot gets exactly its pages before it is filled, and no value is put twice
+//! or in vain. A lot ends with a sweep if it can. A sweep that is larger than a lot is streamed.
+//!
+//! Invariant: lots take the tiles in order, and a tile's values in the order of their chunks. So a lot leaves at most one sweep open.
+
+use super::order::{CHUNK_VALUES, Order, Pick};
+use super::passes::{SPAN_BYTES, Staged};
+use super::pool::Pool;
+use super::radix::BUFFER_ENTRIES;
+use crate::combine::{Element, Entry};
+use crate::exchange::context::{Context, QUANTUM};
+use crate::exchange::message::{Extent, Span};
+use crate::model::{Stats, Values, cpu};
+use crate::plan::{Exponents, Sample};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Each page that crosses a fast link is a record, which the merger unpacks in the first-level cache.
+const MOST_PAGE_ENTRIES: usize = 2048;
+/// Each reader's last page of a lot is not full. Together those take at most one part in so many of the pool.
+const PAGES_A_READER: usize = 32;
+
+/// The next pick of a chunk: its stretch, how many of that are taken, and its number within the chunk.
+#[derive(Clone, Copy)]
+struct Cursor {
+    stretch: usize,
+    taken: u32,
+    pick: u32,
+}
+
+/// What a lot takes of one tile.
+struct Share {
+    position: u64,
+    /// The entries that have yet to be put. They go into `room`, and then into the spans from `next` on.
+    left: usize,
+    room: Extent,
+    next: usize,
+}
+
+/// The lot that is being made.
+struct Lot {
+    first_tile: usize,
+    shares: Vec<Share>,
+    spans: Vec<Span>,
+    /// The shares that have all their spans, and the entries of the next that have.
+    placed: (usize, usize),
+    /// By reader: what is left of its last page.
+    pages: Vec<Extent>,
+    /// The chunks that have been put.
+    chunks: usize,
+}
+
+pub(super) struct Replay {
+    order: Arc<Order>,
+    /// Whether the planner needs the sample.
+    is_sampled: bool,
+    /// The most entries and tiles in a lot.
+    most_entries: usize,
+    most_tiles: usize,
+    /// The first tile that no lot has taken whole, and how many of its values they have.
+    next: (usize, usize),
+    cursors: Vec<Cursor>,
+    lot: Option<Lot>,
+}
+
+impl Replay {
+    /// Also gives the size that the pool's pages should have.
+    pub fn new(
+        context: &Context,
+        (order, is_sampled): (Arc<Order>, bool),
+        pool_entries: usize,
+    ) -> (Replay, usize) {
+        // Like a page, a lot parts no value from its payload.
+        let capacity = pool_entries / 5 * 4;
+        // One lot is filled while the last is read.
+        let most_entries = if order.values() <= capacity { capacity } else { capacity / 2 };
+        let most_tiles = (context.settings.terms.partition_bytes() / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
+        let page_entries = pool_entries / (PAGES_A_READER * context.neighbours().len());
+        let page_entries = page_entries.min(order.values() / 4).clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES);
+        let cursors = order.firsts.iter().map(|&stretch| Cursor { stretch, taken: 0, pick: 0 }).collect();
+        let replay = Replay { order, is_sampled, most_entries, most_tiles, next: (0, 0), cursors, lot: None };
+        (replay, 1 << page_entries.ilog2())
+    }
+
+    pub fn sample(&self) -> Option<Sample> {
+        self.order.sample.as_ref().filter(|_| self.is_sampled).cloned()
+    }
+
+    /// The position of the round's tile that holds one of the order's.
+    fn position(&self, context: &Context, tile: usize) -> u64 {
+        let (tiling, (owner, offset)) = (&context.routes.tiling, self.order.place(tile));
+        debug_assert!(tiling.shift() >= self.order.tiling.shift(), "no tiles are smaller than a float sum's");
+        tiling.position(owner, offset & !(tiling.slots() as u64 - 1))
+    }
+
+    /// The sweep of a tile, or the number of sweeps after the last.
+    fn sweep(&self, context: &Context, tile: usize) -> u32 {
+        match tile < self.order.tiles.len() {
+            true => context.routes.tiling.sweep(self.position(context, tile)),
+            false => context.sweeps(),
+        }
+    }
+
+    fn begin(&mut self, context: &Context) -> Lot {
+        let (first_tile, mut shares, mut room) = (self.next.0, Vec::new(), self.most_entries);
+        while let Some(&(_, values)) = self.order.tiles.get(self.next.0)
+            && room > 0
+            && shares.len() < self.most_tiles
+        {
+            let (tile, taken) = self.next;
+            let left = room.min(values - taken);
+            shares.push(Share { position: self.position(context, tile), left, room: Extent::EMPTY, next: 0 });
+            room -= left;
+            self.next = if taken + left == values { (tile + 1, 0) } else { (tile, taken + left) };
+        }
+        // A host merges its ranks' entries only in sweeps that they have handed over whole.
+        let open = self.sweep(context, self.next.0);
+        let closed = shares.partition_point(|share| context.routes.tiling.sweep(share.position) < open);
+        if (1..shares.len()).contains(&closed) {
+            shares.truncate(closed);
+            self.next = (first_tile + closed, 0);
+        }
+        let pages = vec![Extent::EMPTY; context.neighbours().len()];
+        Lot { first_tile, shares, spans: Vec::new(), placed: (0, 0), pages, chunks: 0 }
+    }
+
+    /// Does one quantum. Says whether it could, and gives pages if any are ready. The first lot shows `exponents` all values.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (values, mut exponents): (Values, Option<&mut Exponents>),
+        (pool, stats): (&mut Pool, &mut Stats),
+    ) -> (bool, Option<Staged>) {
+        if self.lot.is_none() && pool.lent_extents() > self.most_tiles {
+            return (false, None);
+        }
+        let mut lot = self.lot.take().unwrap_or_else(|| self.begin(context));
+        (stats.writes, stats.passes) = (self.order.values() as u64, 1);
+        let (has_pages, mut effort) = (lot.place(context, pool), 0);
+        debug_assert!(has_pages || pool.lent_extents() > 0, "a lot fits the pool");
+        let values = if context.spec.op.takes_pairs() { values.bits() } else { values };
+        let mask = (context.routes.tiling.slots() - 1) as u16;
+        while has_pages && effort < 2 * QUANTUM && lot.chunks < self.cursors.len() {
+            let (to, exponents) = ((&mut lot, &mut *pool, mask), exponents.as_deref_mut());
+            effort += match values {
+                Values::F32(all) => self.put_chunk(all, exponents, to),
+                Values::F64(all) => self.put_chunk(all, exponents, to),
+                Values::I32(all) => self.put_chunk(all, exponents, to),
+                Values::I64(all) => self.put_chunk(all, exponents, to),
+                Values::U32(all) => self.put_chunk(all, exponents, to),
+                Values::U64(all) => self.put_chunk(all, exponents, to),
+            };
+        }
+        if !has_pages || lot.chunks < self.cursors.len() {
+            self.lot = Some(lot);
+            return (has_pages, None);
+        }
+        debug_assert!(lot.shares.iter().all(|share| share.left == 0), "the chunks fill their lot");
+        lot.pages.into_iter().for_each(|rest| pool.release(rest));
+        let (mut spans, until) = (lot.spans, self.sweep(context, self.next.0));
+        spans.sort_by_key(|span| span.position);
+        let streamed = spans.iter().filter(|span| context.routes.tiling.sweep(span.position) >= until);
+        stats.entries_streamed += streamed.map(|span| u64::from(span.extent.len)).sum::<u64>();
+        (true, Some(Staged { spans, until }))
+    }
+
+    /// Puts what the lot takes of its next chunk, and gives the effort.
+    fn put_chunk<T: Element>(
+        &mut self,
+        all: &[T],
+        exponents: Option<&mut Exponents>,
+        (lot, pool, mask): (&mut Lot, &mut Pool, u16),
+    ) -> usize {
+        let (order, cursor) = (&*self.order, &mut self.cursors[lot.chunks]);
+        let chunk = lot.chunks * CHUNK_VALUES..all.len().min((lot.chunks + 1) * CHUNK_VALUES);
+        let end = order.firsts.get(lot.chunks + 1).copied().unwrap_or(order.stretches.len());
+        let (values, picks, stretches) = (&all[chunk.clone()], &order.picks[chunk], &order.stretches[..end]);
+        lot.chunks += 1;
+        let tiles = lot.first_tile..lot.first_tile + lot.shares.len();
+        let share_at = move |at: usize| number_in(&tiles, stretches.get(at)?.tile);
+        let takes_all = cursor.pick == 0 && share_at(end - 1).is_some();
+        let before = (cursor.pick, exponents.is_some());
+        cpu::at_full_speed(
+            #[inline(always)]
+            || {
+                if takes_all || exponents.is_some() {
+                    look_over(values, exponents);
+                }
+                while let Some(number) = share_at(cursor.stretch).filter(|&it| lot.shares[it].left > 0) {
+                    let (share, stretch) = (&mut lot.shares[number], stretches[cursor.stretch]);
+                    if share.room.len == 0 {
+                        (share.room, share.next) = (lot.spans[share.next].extent, share.next + 1);
+                    }
+                    let extent = share.room.split_off(share.room.len.min(stretch.picks - cursor.taken));
+                    share.left -= extent.len as usize;
+                    let picks = &picks[cursor.pick as usize..][..extent.len as usize];
+                    (cursor.pick, cursor.taken) = (cursor.pick + extent.len, cursor.taken + extent.len);
+                    if cursor.taken == stretch.picks {
+                        (cursor.stretch, cursor.taken) = (cursor.stretch + 1, 0);
+                    }
+                    if let Some(next) = share_at(cursor.stretch) {
+                        let Extent { start, len } = lot.shares[next].room;
+                        pool.prefetch_all(Extent { start, len: len.min(stretches[cursor.stretch].picks) });
+                    }
+                    pick_out(values, (picks, mask), pool.entries(extent));
+                }
+            },
+        );
+        64 + (cursor.pick - before.0) as usize + if before.1 { values.len() / 4 } else { 0 }
+    }
+}
+
+fn number_in(tiles: &Range<usize>, tile: u32) -> Option<usize> {
+    tiles.contains(&(tile as usize)).then(|| tile as usize - tiles.start)
+}
+
+/// Reads a chunk from front to back, which is the quickest way into the cache.
+#[inline(always)]
+fn look_over<T: Element>(values: &[T], mut exponents: Option<&mut Exponents>) {
+    const BATCH: usize = 128;
+    const AHEAD: usize = 4 * BATCH;
+    let mut words = [0; BATCH];
+    for batch in values.chunks(BATCH) {
+        (0..BATCH).step_by(64 / size_of::<T>()).for_each(|at| cpu::prefetch(batch.as_ptr(), AHEAD + at));
+        if let Some(exponents) = exponents.as_deref_mut() {
+            words.iter_mut().zip(batch).for_each(|(word, value)| *word = value.to_word());
+            exponents.add_all(&words[..batch.len()]);
+        }
+    }
+}
+
+#[inline(always)]
+fn pick_out<T: Element>(values: &[T], (picks, mask): (&[Pick], u16), entries: &mut [Entry]) {
+    for (entry, &Pick { place, offset }) in entries.iter_mut().zip(picks) {
+        *entry = Entry { slot: offset & mask, word: values[usize::from(place)].to_word() };
+    }
+}
+
+impl Lot {
+    /// Gives the shares their spans, side by side in their readers' pages. False if it must wait for pages.
+    fn place(&mut self, context: &Context, pool: &mut Pool) -> bool {
+        while let Some(share) = self.shares.get_mut(self.placed.0) {
+            let seat = context.reader(share.position);
+            if self.placed.1 == 0 {
+                share.next = self.spans.len();
+            }
+            while self.placed.1 < share.left {
+                let page = &mut self.pages[seat];
+                if page.len == 0 {
+                    let Some(fresh) = pool.allocate(seat, 0) else { return false };
+                    *page = fresh;
+                }
+                let extent = page.split_off((page.len as usize).min(share.left - self.placed.1) as u32);
+                self.spans.push(Span { position: share.position, extent });
+                self.placed.1 += extent.len as usize;
+            }
+            self.placed = (self.placed.0 + 1, 0);
+        }
+        true
+    }
+}

@@ -1,0 +1,116 @@
+//! Indices that stay the same from round to round.
+
+use crate::desk::Desk;
+use crate::error::{Error, Result};
+use crate::input;
+use crate::options::Options;
+use crate::scattered::Scattered;
+use crate::world;
+use coscatter_core::combine::Element;
+use coscatter_core::model::{Layout, Op, Rank, Terms};
+use coscatter_core::node::{Call, Request};
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+/// One rank's indices, given once, for any number of rounds of any operation and type. Cloning is cheap.
+///
+/// A round of a pattern gives the same bits as one that is given the indices. It reads none, and once a round has
+/// committed in which all ranks used the same patterns, it also needs no new plan and sends values without their positions.
+/// Whatever else happens, such as a failed round or a rank that uses another pattern or none, costs only time.
+///
+/// It is the caller's memory, outside the budget: see [`bytes`](Self::bytes). A restarted rank makes it again.
+///
+/// ```
+/// # use coscatter::{Config, Layout, Max, Sum, World};
+/// # let world = World::join(Config::from_env()?)?;
+/// let mesh = world.pattern(&Layout::blocks(3, world.size()), &[0_u32, 1, 1, 2])?;
+/// assert_eq!(mesh.scatter(Sum, &[0.5, 0.5, 2.0, 2.0])?.local(), [0.5, 2.5, 2.0]);
+/// assert_eq!(mesh.scatter(Max, &[7, 7, 8, 8])?.local(), [7, 8, 8]);
+/// # world.close()?;
+/// # Ok::<(), coscatter::Error>(())
+/// ```
+#[derive(Clone)]
+pub struct Pattern {
+    desk: Arc<Desk>,
+    rank: Rank,
+    terms: Terms,
+    prepared: Arc<coscatter_core::Pattern>,
+    /// For the bindings: the same indices with twice the components, once a round of pairs has needed them.
+    doubled: Arc<OnceLock<Pattern>>,
+}
+
+impl Pattern {
+    pub(crate) fn new(
+        desk: Arc<Desk>,
+        (rank, terms): (Rank, Terms),
+        prepared: coscatter_core::Pattern,
+    ) -> Pattern {
+        Pattern { desk, rank, terms, prepared: Arc::new(prepared), doubled: Arc::default() }
+    }
+
+    /// Another pattern with the same indices, for cells of so many components. Not collective.
+    ///
+    /// It takes as long to make as this one did, and remembers its own rounds.
+    #[must_use]
+    pub fn with_components(&self, components: u32) -> Pattern {
+        Pattern::new(self.desk.clone(), (self.rank, self.terms), self.prepared.with_components(components))
+    }
+
+    pub(crate) fn doubled(&self) -> &Pattern {
+        self.doubled.get_or_init(|| self.with_components(self.layout().components().saturating_mul(2)))
+    }
+
+    fn expect(&self, values: usize) {
+        self.desk.expect_scatter(world::is_heavy(&self.terms, self.layout(), values));
+    }
+
+    /// Like [`World::scatter`](crate::World::scatter), with this pattern's layout and indices. Collective.
+    ///
+    /// # Errors
+    /// The same. A bad index of the pattern fails every round that uses it.
+    pub fn scatter<T: Element>(&self, op: Op, values: &[T]) -> Result<Scattered<T>> {
+        self.scatter_with(op, values, Options::new())
+    }
+
+    /// Like [`scatter`](Self::scatter), with a tag, a fill or a deadline. The first index is the pattern's own. Collective.
+    pub fn scatter_with<T: Element>(
+        &self,
+        op: Op,
+        values: &[T],
+        options: Options<T>,
+    ) -> Result<Scattered<T>> {
+        self.expect(values.len());
+        let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
+        let answer = input::lend::<u32, T, _>(&[], values, pattern.first_index(), |input| {
+            let call = Call::Patterned { spec, pattern, input };
+            self.desk.ask(options.deadline, |ticket| Request::Begin(ticket, call))
+        })?;
+        Scattered::new(&self.desk, self.rank, self.layout(), answer)
+    }
+
+    /// Like [`World::refuse`](crate::World::refuse), for a caller that has only the pattern at hand. Collective.
+    pub fn refuse(&self, why: &str) -> Error {
+        self.desk.refuse(why)
+    }
+
+    /// The layout that it was made for.
+    pub fn layout(&self) -> &Layout {
+        self.prepared.layout()
+    }
+
+    /// The memory that it holds between rounds.
+    ///
+    /// The indices take a little over 4 bytes for each value, and up to 28 if they lie so far apart that few share a tile.
+    /// Its rounds add 2 bytes for each position that this rank sends to another host or receives from one. That part is
+    /// at most 8 bytes for each of its values and for each of the largest block's, or 64 KiB if that is more.
+    /// The sample and the plan take up to about 64 KiB, and 24 bytes for each range that the plan moves.
+    pub fn bytes(&self) -> usize {
+        self.prepared.bytes() + self.doubled.get().map_or(0, Pattern::bytes)
+    }
+}
+
+impl fmt::Debug for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Pattern").field("bytes", &self.bytes()).finish_non_exhaustive()
+    }
+}

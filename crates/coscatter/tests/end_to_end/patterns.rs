@@ -1,0 +1,133 @@
+//! A pattern gives the bits of a scatter that is given its indices, and from its second round on moves only values.
+
+use crate::harness::reference::{Value, assert_same, bits, masses, noise, skewed_cells};
+use crate::harness::threads::{job, job_with};
+use coscatter::{
+    BadInput, Config, Durability, Fault, Layout, Max, Min, Op, Options, Or, Pattern, Rank, Stats, Sum, World,
+};
+
+fn bare(config: &mut Config) {
+    config.durability = Durability::Bare;
+}
+
+fn cells_of(world: &World, seed: u64, count: usize, layout: &Layout) -> Vec<u64> {
+    skewed_cells(noise((seed, world.rank())), count, layout.cells())
+}
+
+/// One round of `pattern`, and one that is given its `cells`.
+fn compare<T: Value>(world: &World, (pattern, cells): (&Pattern, &[u64]), op: Op, values: &[T]) -> Stats {
+    let found = pattern.scatter(op, values).unwrap();
+    let expected = world.scatter(pattern.layout(), op, cells, values).unwrap();
+    assert_same(&bits(found.local()), &bits(expected.local()), &format!("{op:?} of {:?}", T::TYPE));
+    assert!(found.touched().map(|(cell, _)| cell).eq(expected.touched().map(|(cell, _)| cell)));
+    found.stats().clone()
+}
+
+fn compare_awkward<T: Value>(world: &World, (pattern, cells): (&Pattern, &[u64]), op: Op) {
+    let count = cells.len() * pattern.layout().components() as usize;
+    let values = Vec::from_iter((0..count).map(|at| T::awkward(noise((world.rank(), op, at)))));
+    compare(world, (pattern, cells), op, &values);
+}
+
+#[test]
+fn one_pattern_serves_every_operation_and_type_with_the_bits_of_a_plain_scatter() {
+    job(&[2, 1, 2], |world| {
+        let uneven = Layout::ranges([0..0, 0..70_000, 70_000..70_001, 70_001..90_000, 0..0]).unwrap();
+        for layout in [Layout::blocks(9001, 5).with_components(3), uneven] {
+            let cells = cells_of(world, 1, [9000, 0, 70_000, 1, 9000][world.rank()], &layout);
+            let it = (&world.pattern(&layout, &cells).unwrap(), &cells[..]);
+            compare_awkward::<f64>(world, it, Sum);
+            compare_awkward::<f32>(world, it, Sum);
+            compare_awkward::<i32>(world, it, Min);
+            compare_awkward::<f64>(world, it, Max);
+            compare_awkward::<u64>(world, it, Or);
+            compare_awkward::<i64>(world, it, Sum);
+            let pairs = (&it.0.with_components(2), it.1);
+            (0..2).for_each(|_| compare_awkward::<f32>(world, pairs, Op::MinLoc));
+        }
+    });
+}
+
+#[test]
+fn a_pattern_far_beyond_the_budget_or_in_a_vast_array_gives_the_same_bits() {
+    let least = |config: &mut Config| (config.budget_bytes, config.durability) = (9 << 20, Durability::Bare);
+    job_with(&[2, 1], least, |world| {
+        let layout = Layout::blocks(600_000, 3);
+        let cells = cells_of(world, 2, 700_000, &layout);
+        let pattern = world.pattern(&layout, &cells).unwrap();
+        for step in 0..2 {
+            let stats = compare(world, (&pattern, &cells), Sum, &masses(step, cells.len()));
+            assert!(stats.entries_streamed > 0, "the hot sweep is larger than a lot");
+            compare_awkward::<u32>(world, (&pattern, &cells), Max);
+        }
+
+        let layout = Layout::blocks(1 << 40, 3);
+        let cells = cells_of(world, 3, 20_000, &layout);
+        let (pattern, values) = (world.pattern(&layout, &cells).unwrap(), masses(0, cells.len()));
+        let expected = world.scatter(&layout, Sum, &cells, &values).unwrap();
+        for _ in 0..2 {
+            assert!(pattern.scatter(Sum, &values).unwrap().touched().eq(expected.touched()));
+            assert!(pattern.bytes() <= (28 + 8) * cells.len() + (64 << 10), "{pattern:?}");
+        }
+    });
+}
+
+/// What crosses a real link depends on how fast that seems, so the simulator's `scale::patterns` counts the positions.
+#[test]
+fn the_second_round_of_a_pattern_sends_no_sample_and_no_plan_and_its_size_is_as_stated() {
+    const WRITES: usize = 600_000;
+    let plan_bytes = job_with(&[1, 1, 1], bare, |world| {
+        let layout = Layout::blocks(3 << 20, 3);
+        let (cells, values) = (cells_of(world, 6, WRITES, &layout), vec![1_u64; WRITES]);
+        let pattern = world.pattern(&layout, &cells).unwrap();
+        let before = pattern.bytes();
+        assert!((4 * WRITES..4 * WRITES + (100 << 10)).contains(&before), "{before}");
+        let plan_bytes = [(); 2].map(|()| pattern.scatter(Or, &values).unwrap().stats().plan_bytes);
+        assert!((before + 1..=before + 8 * (WRITES + (1 << 20))).contains(&pattern.bytes()), "{pattern:?}");
+        plan_bytes
+    });
+    // What is left says who called what, and how soon the host finished the round before.
+    assert!(plan_bytes[1..].iter().all(|&[first, second]| first > 600 && second < 200), "{plan_bytes:?}");
+}
+
+#[test]
+fn ranks_that_use_other_patterns_or_none_and_failed_rounds_change_no_answer() {
+    job_with(&[2, 2], bare, |world| {
+        let layout = Layout::blocks(100_000, 4);
+        let cells = [4, 5].map(|seed| cells_of(world, seed, 270_000, &layout));
+        let mut patterns = cells.each_ref().map(|cells| world.pattern(&layout, cells).unwrap());
+        let is_odd_one = world.rank() == 2;
+        for (step, usual) in [0, 1, 0, 1, 0, 0, 0, 0, 0, 0, 1, 1].into_iter().enumerate() {
+            let (values, mut which) = (masses(noise((step, world.rank())), 270_000), usual);
+            match step {
+                4 if is_odd_one => which = 1,
+                6 if is_odd_one => patterns[0] = world.pattern(&layout, &cells[0]).unwrap(),
+                8 => _ = patterns[0].scatter(Sum, &values[usize::from(is_odd_one)..]).unwrap_err(),
+                10 if is_odd_one => {
+                    (0..2).for_each(|_| _ = world.scatter(&layout, Sum, &cells[1], &values).unwrap());
+                    continue;
+                }
+                _ => {}
+            }
+            compare(world, (&patterns[which], &cells[which]), Sum, &values);
+        }
+    });
+}
+
+#[test]
+fn a_bad_index_fails_every_round_of_its_pattern_everywhere_and_names_the_rank() {
+    job(&[2, 1], |world| {
+        let layout = Layout::blocks(10, 3);
+        let bad = world.pattern_with(&layout, &[1, if world.rank() == 1 { 0 } else { 10 }], 1).unwrap();
+        let what = BadInput::IndexOutOfRange { position: 1, index: 0, cells: 10 };
+        for _ in 0..2 {
+            let error = bad.scatter(Sum, &[1.0, 2.0]).unwrap_err();
+            assert_eq!(error.fault(), Some(&Fault::BadInput { rank: Rank(1), what: what.clone() }));
+        }
+        let good = world.pattern_with(&layout, &[1, 10], 1).unwrap();
+        let error = good.scatter(Sum, &[1.0, 2.0][usize::from(world.rank() == 2)..]).unwrap_err();
+        assert_eq!(error.fault().unwrap().ranks(), [Rank(2)]);
+        let sum = good.scatter_with(Sum, &[1.0, 2.0], Options::new().fill(-1.0)).unwrap();
+        assert_eq!(sum.read(&[1, 2, 10]).unwrap(), [3.0, -1.0, 6.0]);
+    });
+}
