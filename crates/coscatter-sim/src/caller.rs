@@ -3,15 +3,16 @@
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::gathering::{GatherLoan, Output};
 use crate::judge::{Judge, Question, Submission};
+use crate::on_demand::{Alarm, OnDemand};
 use crate::patterns::Patterns;
 use crate::scenario::{Habits, Scenario, Weather};
 use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
-use coscatter_core::model::{BadInput, Ledger, Outcome, Rank, Record, Round, Spec, Time, mix};
+use coscatter_core::model::{BadInput, Layout, Ledger, Outcome, Rank, Record, Round, Spec, Time, mix};
 use coscatter_core::node::{Answer, Call, Request, Ticket};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// What a caller works with.
@@ -59,6 +60,7 @@ pub struct Caller {
     /// Its close ended in doubt, though it had set no deadline.
     pub is_abandoned: bool,
     pub requests: Vec<Request>,
+    pub alarm: Arc<Mutex<Alarm>>,
 }
 
 impl Caller {
@@ -166,10 +168,15 @@ impl Caller {
                 None => {}
             }
             let lent = Loan::new(rng, batch, (&shape.layout, spec.ty), receipt.clone());
-            let (call, batch) = self.patterns.call(around.scenario, (&shape, spec, self.rank), lent);
-            let is_bad = matches!(blunder, Some(1 | 2));
-            let submission = if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) };
-            (call, submission)
+            let (mut is_bad, layout) = (matches!(blunder, Some(1 | 2)), shape.layout.clone());
+            let (call, batch) = if around.scenario.on_demand && !rng.one_in(4) {
+                let input = Box::new(self.make_on_demand(around, lent.0, &layout));
+                is_bad |= input.fails;
+                (Call::Scatter { spec, layout, input }, lent.1)
+            } else {
+                self.patterns.call(around.scenario, (&shape, spec, self.rank), lent)
+            };
+            (call, if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) })
         };
         around.judge.called(self.pid, self.rank, round, submission);
         let ticket = self.ticket();
@@ -184,6 +191,14 @@ impl Caller {
             behind: None,
         });
         self.next = round.next();
+    }
+
+    fn make_on_demand(&self, around: &mut Surroundings, loan: Loan, layout: &Layout) -> OnDemand {
+        let (rng, habits, rarely) =
+            (&mut around.agenda.rng, around.habits, 8 * around.scenario.size() as u32);
+        let (fails, is_blocked) = (habits.blunder && rng.one_in(rarely), habits.dawdle && rng.one_in(rarely));
+        let blocked = if is_blocked { rng.up_to(3 * around.scenario.timeout) } else { Duration::ZERO };
+        OnDemand::new(rng, (loan, layout), (fails, blocked), self.alarm.clone())
     }
 
     fn gather(

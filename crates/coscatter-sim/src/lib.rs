@@ -14,6 +14,7 @@ mod judge;
 mod mangle;
 mod nemesis;
 mod net;
+mod on_demand;
 mod patterns;
 pub mod scale;
 mod scenario;

@@ -53,6 +53,9 @@ struct Args {
     /// Has callers keep their indices in patterns
     #[arg(long)]
     patterns: bool,
+    /// Has most callers make their writes on demand, with delays
+    #[arg(long)]
+    on_demand: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -109,6 +112,7 @@ fn seeds(args: &Args) -> ExitCode {
         grids,
         more_operations,
         patterns,
+        on_demand: args.on_demand,
         planted: None,
         trace,
     };

@@ -59,6 +59,8 @@ pub struct Options {
     pub more_operations: bool,
     /// Whether callers keep their indices in patterns. No seed chooses this itself.
     pub patterns: bool,
+    /// Whether most scatters make their writes on demand. No seed chooses this itself.
+    pub on_demand: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -132,6 +134,7 @@ pub struct Scenario {
     pub grids: bool,
     pub more_operations: bool,
     pub has_patterns: bool,
+    pub on_demand: bool,
     pub planted: Option<Bug>,
 }
 
@@ -174,6 +177,7 @@ impl Scenario {
             grids: options.grids,
             more_operations: options.more_operations,
             has_patterns: options.patterns,
+            on_demand: options.on_demand,
             planted: options.planted,
             places,
             seeds,

@@ -22,8 +22,11 @@ impl Job {
         self.carry_out(pid)?;
         let (process, most) = (&mut self.processes[pid], self.scenario.hardware.turn);
         let Some(node) = process.node.as_mut().filter(|_| process.exit.is_none()) else { return Ok(()) };
+        let alarm = || process.caller.alarm.lock().expect("a job has one thread");
+        alarm().now = now;
         let busy = node.work(now);
-        let wake_at = if busy { Time::ZERO } else { born + node.wake_at() };
+        let chunk_at = alarm().ready_at.filter(|&at| at > now).unwrap_or(Time::MAX);
+        let wake_at = if busy { Time::ZERO } else { born + node.wake_at().min(chunk_at) };
         let fixed = self.net.machines[self.net.ends[pid].machine].turn.filter(|_| busy);
         let takes = fixed.unwrap_or_else(|| self.agenda.rng.up_to(if busy { most } else { most / 8 }));
         node.note_work(if busy { takes } else { Time::ZERO });

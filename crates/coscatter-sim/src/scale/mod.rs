@@ -65,6 +65,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         gather_percent: 0,
         grids: false,
         more_operations: false,
+        on_demand: false,
         planted: None,
         places,
     }
