@@ -21,6 +21,9 @@
 !>     Collective. Contiguous arrays are not copied. For coscatter_begin they must be contiguous targets,
 !>     and stay as they are until coscatter_wait. They are read in place, and nothing can guard them:
 !>     after a change the round may fail, or commit wrong values.
+!> coscatter_scatter_from(world, layout, op, type, items, callback, result [, tag, fill, deadline, first_index, stat])
+!>     Collective. callback(first, last, out, stat) makes the writes of the items first to last, which count from 1 and
+!>     have 64 bits, and gives them to coscatter_chunk_add(out, cells, values [, stat]). `type` is the values', such as COSCATTER_F64.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released. A block too large for memory gives COSCATTER_NO_MEMORY.
@@ -44,6 +47,7 @@ module coscatter
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
   use coscatter_mpi
+  use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_local_f32
   use coscatter_local_f64
   use coscatter_local_i32

@@ -1,7 +1,9 @@
 ! The body of a module for one VALUE_TYPE and one INDEX_KIND. coscatter_typed.F90 includes it for each pair.
   use coscatter_base
+  use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
   implicit none
   private
+  public :: coscatter_chunk_add
   public :: coscatter_scatter, coscatter_begin, coscatter_read
 
   integer(c_int32_t), parameter :: INDEX_CODE = merge(COSCATTER_I32, COSCATTER_I64, INDEX_KIND == c_int32_t)
@@ -12,6 +14,9 @@
   end interface
   interface coscatter_begin
     module procedure begin
+  end interface
+  interface coscatter_chunk_add
+    module procedure chunk_add
   end interface
   interface coscatter_read
     module procedure read_cells
@@ -80,6 +85,20 @@ contains
       status = c_refuse(world%handle, c_text('coscatter_begin needs contiguous arrays'))
     end if
     call finish(status, stat)
+  end subroutine
+
+  subroutine chunk_add(out, cells, values, stat)
+    type(coscatter_chunk), intent(in) :: out
+    integer(INDEX_KIND), intent(in), contiguous, target :: cells(..)
+    VALUE_TYPE, intent(in), contiguous, target :: values(..)
+    integer, intent(out), optional :: stat
+    type(c_array) :: given
+    given = array_of(values, VALUE_CODE)
+    ! The library makes bad input of too few values.
+    if (rank(cells) > 0) then
+      if (is_transposed(values, size(cells, rank(cells), c_size_t))) given%count = 0
+    end if
+    call finish(c_chunk_add(out%handle, array_of(cells, INDEX_CODE), given), stat)
   end subroutine
 
   subroutine read_cells(result, cells, values, stat)

@@ -6,8 +6,14 @@ use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
 /// In the order in which they use each other.
-const FORTRAN_SOURCES: [&str; 5] =
-    ["coscatter_c.f90", "coscatter_base.f90", "coscatter_typed.F90", "coscatter_mpi.f90", "coscatter.f90"];
+const FORTRAN_SOURCES: [&str; 6] = [
+    "coscatter_c.f90",
+    "coscatter_base.f90",
+    "coscatter_on_demand.f90",
+    "coscatter_typed.F90",
+    "coscatter_mpi.f90",
+    "coscatter.f90",
+];
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -27,6 +27,9 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// Takes the writes of a callback. It is valid until that call of the callback returns, for one thread at a time.
+typedef struct coscatter_chunk coscatter_chunk;
+
 // The settings with which a rank joins.
 typedef struct coscatter_config coscatter_config;
 
@@ -112,6 +115,9 @@ typedef struct coscatter_commit {
 // Gives every rank the `bytes` bytes at `mine` of each rank, in rank order, in `all`.
 // `bytes` is a multiple of 4. Returns 0 if it worked.
 typedef int (*coscatter_allgather)(void *context, const void *mine, void *all, size_t bytes);
+
+// Gives `out` the writes of the items from `start` up to but not including `end`. Anything but 0 fails the round.
+typedef int (*coscatter_callback)(void *context, size_t start, size_t end, struct coscatter_chunk *out);
 
 // This rank's part of a result.
 typedef struct coscatter_block {
@@ -413,6 +419,26 @@ coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern
 
 // Releases a pattern.
 void coscatter_pattern_free(struct coscatter_pattern *pattern);
+// Collective: like coscatter_scatter, but `callback` makes the writes, for a range of the `items` at a time.
+// An item may give any number of writes, with values of `type`, and they need no array. `context` is passed on, and may be NULL.
+// The callback runs on this thread alone, in its floating-point mode. It must return, and not throw or jump.
+// If it calls the world it gets COSCATTER_USAGE. Writes that don't fit the pool are asked for several times:
+// a range must then give the same ones in the same order, or the round fails as bad input.
+coscatter_status coscatter_scatter_from(const struct coscatter_world *world,
+                                        const struct coscatter_layout *layout,
+                                        coscatter_op op,
+                                        coscatter_type type,
+                                        size_t items,
+                                        coscatter_callback callback,
+                                        void *context,
+                                        const struct coscatter_options *options,
+                                        struct coscatter_result **result);
+
+// Adds one write or many to a callback's chunk, from arrays like those of coscatter_scatter, which it copies.
+// A few dozen at a time cost much less than one. After an error the round fails, whatever the callback returns.
+coscatter_status coscatter_chunk_add(struct coscatter_chunk *out,
+                                     struct coscatter_array cells,
+                                     struct coscatter_array values);
 
 // Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
 // If few cells were touched, the first call makes that array, or returns COSCATTER_NO_MEMORY.

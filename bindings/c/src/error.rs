@@ -144,7 +144,12 @@ fn fault_code(fault: &Fault) -> FaultCode {
 
 /// Runs the body of an exported function with default floats, and turns its error or panic into a status.
 pub(crate) fn guard(body: impl FnOnce() -> Result<(), Trouble>) -> Code {
-    let trouble = match catch_unwind(AssertUnwindSafe(|| with_default_floats(body))) {
+    guard_in_callers_floats(|| with_default_floats(body))
+}
+
+/// Like [`guard`], for a body that runs the caller's code or is run by it, and itself computes with no floats.
+pub(crate) fn guard_in_callers_floats(body: impl FnOnce() -> Result<(), Trouble>) -> Code {
+    let trouble = match catch_unwind(AssertUnwindSafe(body)) {
         Ok(Ok(())) => return COSCATTER_OK,
         Ok(Err(trouble)) => trouble,
         Err(panic) => {

@@ -13,6 +13,7 @@ mod gather;
 mod history;
 mod join;
 mod layout;
+mod on_demand;
 mod pattern;
 mod result;
 mod scatter;

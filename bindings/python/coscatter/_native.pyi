@@ -1,10 +1,10 @@
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from os import PathLike
 from types import TracebackType
 from typing import Any, Literal, NoReturn, TypeAlias, final
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 __all__ = ["Commit", "Layout", "Pending", "Scattered", "World", "join"]
 
@@ -47,6 +47,19 @@ class World:
         cells: ArrayLike,
         values: ArrayLike,
         *,
+        tag: int | None = None,
+        fill: complex | None = None,
+        deadline: float | None = None,
+        first_index: int | None = None,
+    ) -> Scattered: ...
+    def scatter_from(
+        self,
+        layout: Layout,
+        op: _Op,
+        items: int,
+        callback: Callable[[int, int], tuple[ArrayLike, ArrayLike]],
+        *,
+        dtype: DTypeLike | None = None,
         tag: int | None = None,
         fill: complex | None = None,
         deadline: float | None = None,

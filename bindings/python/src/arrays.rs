@@ -62,6 +62,26 @@ impl<'py> Array<'py> {
         Ok(cells)
     }
 
+    /// The library checks lengths. Only the shape can tell values of (k, n) from (n, k).
+    pub fn check_rows(&self, rows: usize, layout: &coscatter::Layout) -> PyResult<()> {
+        let (found, components) = (self.shape(), layout.components() as usize);
+        if matches!(found, [_]) || found == [rows, components] {
+            return Ok(());
+        }
+        Err(usage(format!("values has shape {found:?}, not [{rows}, {components}]")))
+    }
+
+    /// The same numbers as `ty`s, which is a copy unless they are.
+    pub fn cast(self, ty: Type) -> PyResult<Array<'py>> {
+        if self.ty == ty {
+            return Ok(self);
+        }
+        Array::new(
+            &self.array.call_method1("astype", (dtype_of(self.given.py(), Item::Plain(ty)),))?,
+            "an array",
+        )
+    }
+
     pub fn shape(&self) -> &[usize] {
         &self.shape
     }

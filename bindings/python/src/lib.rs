@@ -8,6 +8,7 @@ mod errors;
 mod join;
 mod layout;
 mod locking;
+mod on_demand;
 mod pending;
 mod read_only;
 mod results;

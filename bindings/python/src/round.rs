@@ -27,19 +27,14 @@ pub(crate) struct Call<'a, 'py> {
 type Begun = PyResult<coscatter::Result<Pending>>;
 
 /// A value that both NumPy and the library know.
-trait Value: Element + numpy::Element + for<'py> FromPyObjectOwned<'py> {}
+pub(crate) trait Value: Element + numpy::Element + for<'py> FromPyObjectOwned<'py> {}
 impl<T: Element + numpy::Element + for<'py> FromPyObjectOwned<'py>> Value for T {}
 
 impl Call<'_, '_> {
     pub fn begin(&self, world: &World, default_deadline: Option<Duration>) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
         let (cells, values) = (Array::of_cells(self.cells)?, Array::new(self.values, "values")?);
-        // The library checks lengths. Only the shape can tell (k, n) from (n, k).
-        let components = layout.components() as usize;
-        if !matches!(*values.shape(), [_]) && values.shape() != [cells.shape()[0], components] {
-            let (found, rows) = (values.shape(), cells.shape()[0]);
-            return Err(usage(format!("values has shape {found:?}, not [{rows}, {components}]")));
-        }
+        values.check_rows(cells.shape()[0], layout)?;
         let deadline = extract(self.deadline, "deadline")?.map(convert::duration).transpose()?;
         let checked =
             Checked { call: self, world, layout, cells, values, deadline: deadline.or(default_deadline) };
@@ -81,14 +76,14 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
 }
 
 /// That of located values is a value alone.
-fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
+pub(crate) fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
     let (Some(given), Item::Complex(_)) = (given, item) else { return extract(given, "fill") };
     let part = |name| extract::<T>(Some(&given.getattr(name)?), "fill");
     let parts = Vec::from_iter(part("real")?.into_iter().chain(part("imag")?));
     item.fill(&parts).map(Some).map_err(usage)
 }
 
-fn extract<'py, T: FromPyObjectOwned<'py>>(
+pub(crate) fn extract<'py, T: FromPyObjectOwned<'py>>(
     given: Option<Argument<'_, 'py>>,
     name: &str,
 ) -> PyResult<Option<T>> {

@@ -33,6 +33,7 @@ pub(crate) fn aside<T: Send + 'static>(
     py: Python<'_>,
     call: impl FnOnce() -> coscatter::Result<T> + Send + 'static,
 ) -> PyResult<T> {
+    coscatter::check_not_in_callback().map_err(raise)?;
     let (sender, mut receiver) = mpsc::channel();
     std::thread::Builder::new().name("coscatter-call".into()).spawn(move || drop(sender.send(call())))?;
     loop {

@@ -4,6 +4,7 @@ use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
 use crate::locking::lock;
+use crate::on_demand::OnDemand;
 use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call};
@@ -47,9 +48,12 @@ impl World {
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
     fn begin_call(&self, call: Call) -> PyResult<Pending> {
-        let py = call.layout.py();
-        match call.begin(&*self.joined()?, self.deadline) {
-            Ok(begun) => begun.map_err(raise),
+        self.unless_refused(call.layout.py(), call.begin(&*self.joined()?, self.deadline))?.map_err(raise)
+    }
+
+    fn unless_refused<T: Send + 'static>(&self, py: Python<'_>, checked: PyResult<T>) -> PyResult<T> {
+        match checked {
+            Ok(begun) => Ok(begun),
             Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
                 let world = self.joined()?;
                 let why = complaint.value(py).to_string();
@@ -113,6 +117,29 @@ impl World {
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
         self.begin_call(Call { layout, op, cells, values, tag, fill, deadline, first_index })
+    }
+
+    /// Collective: like `scatter`, but `callback(start, stop)` makes the writes of those of the `items`, and returns
+    /// them as the pair (cells, values). Values have `dtype`, by default float64. An item may give any number of writes.
+    ///
+    /// Ranges grow until each gives about 250,000 values. The callback runs on this thread, and may not call the world.
+    /// Writes that don't fit the pool are asked for several times: a range must then give the same ones in the same order.
+    /// If it does not, or raises an exception, all ranks raise RoundFailed, here with that exception as its cause.
+    #[pyo3(signature = (layout, op, items, callback, *, dtype = None, tag = None, fill = None, deadline = None, first_index = None))]
+    fn scatter_from<'py>(
+        &self,
+        layout: Argument<'_, 'py>,
+        op: Argument<'_, 'py>,
+        items: Argument<'_, 'py>,
+        callback: Argument<'_, 'py>,
+        dtype: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        fill: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+        first_index: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<Scattered>> {
+        let call = OnDemand { layout, op, items, callback, dtype, tag, fill, deadline, first_index };
+        self.unless_refused(layout.py(), call.run(&*self.joined()?, self.deadline))?
     }
 
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.
