@@ -397,6 +397,27 @@ coscatter_status coscatter_memory_bound(const struct coscatter_world *world,
 // Releases a layout. Rounds and results that use it are not affected.
 void coscatter_layout_free(struct coscatter_layout *layout);
 
+// Collective: like coscatter_scatter, but `callback` makes the writes, for a range of the `items` at a time.
+// An item may give any number of writes, with values of `type`, and they need no array. `context` is passed on, and may be NULL.
+// The callback runs on this thread alone, in its floating-point mode. It must return, and not throw or jump.
+// If it calls the world it gets COSCATTER_USAGE. Writes that don't fit the pool are asked for several times:
+// a range must then give the same ones in the same order, or the round fails as bad input.
+coscatter_status coscatter_scatter_from(const struct coscatter_world *world,
+                                        const struct coscatter_layout *layout,
+                                        coscatter_op op,
+                                        coscatter_type type,
+                                        size_t items,
+                                        coscatter_callback callback,
+                                        void *context,
+                                        const struct coscatter_options *options,
+                                        struct coscatter_result **result);
+
+// Adds one write or many to a callback's chunk, from arrays like those of coscatter_scatter, which it copies.
+// A few dozen at a time cost much less than one. After an error the round fails, whatever the callback returns.
+coscatter_status coscatter_chunk_add(struct coscatter_chunk *out,
+                                     struct coscatter_array cells,
+                                     struct coscatter_array values);
+
 // Prepares `cells`, which count from `first_index` and are not needed afterwards. Not collective.
 // An index outside the layout fails, on all ranks, every round that uses the pattern.
 // The pattern is the caller's memory, outside the budget. A restarted rank makes it again.
@@ -419,26 +440,6 @@ coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern
 
 // Releases a pattern.
 void coscatter_pattern_free(struct coscatter_pattern *pattern);
-// Collective: like coscatter_scatter, but `callback` makes the writes, for a range of the `items` at a time.
-// An item may give any number of writes, with values of `type`, and they need no array. `context` is passed on, and may be NULL.
-// The callback runs on this thread alone, in its floating-point mode. It must return, and not throw or jump.
-// If it calls the world it gets COSCATTER_USAGE. Writes that don't fit the pool are asked for several times:
-// a range must then give the same ones in the same order, or the round fails as bad input.
-coscatter_status coscatter_scatter_from(const struct coscatter_world *world,
-                                        const struct coscatter_layout *layout,
-                                        coscatter_op op,
-                                        coscatter_type type,
-                                        size_t items,
-                                        coscatter_callback callback,
-                                        void *context,
-                                        const struct coscatter_options *options,
-                                        struct coscatter_result **result);
-
-// Adds one write or many to a callback's chunk, from arrays like those of coscatter_scatter, which it copies.
-// A few dozen at a time cost much less than one. After an error the round fails, whatever the callback returns.
-coscatter_status coscatter_chunk_add(struct coscatter_chunk *out,
-                                     struct coscatter_array cells,
-                                     struct coscatter_array values);
 
 // Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
 // If few cells were touched, the first call makes that array, or returns COSCATTER_NO_MEMORY.
