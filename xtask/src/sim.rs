@@ -30,6 +30,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --weather=blight", 40 * cores),
         format!("--seeds={} --grids", 20 * cores),
         format!("--seeds={} --more-operations", 20 * cores),
+        format!("--seeds={} --more-operations --patterns", 5 * cores),
         "--seeds=3 --more-operations --beyond-budget".into(),
         format!("--seeds={} --gathers", 30 * cores),
         format!("--seeds={} --gathers --weather=blight", 5 * cores),

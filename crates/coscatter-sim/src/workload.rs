@@ -99,7 +99,9 @@ impl Shape {
         let op =
             rng.pick(&[Op::Sum, Op::Sum, Op::Max, Op::Min, if ty.is_float() { Op::Sum } else { Op::Or }]);
         let op = if scenario.more_operations { another_operation(rng, ty) } else { op };
-        let layout = if op.takes_pairs() { layout.with_components(2) } else { layout };
+        // A pattern's layout serves later rounds too, whatever their operations.
+        let needs_pairs = op.takes_pairs() || (scenario.more_operations && scenario.has_patterns);
+        let layout = if needs_pairs { layout.with_components(2) } else { layout };
         // Below 2^20 in either width, so never a NaN, whose bits need not survive.
         let fill = if rng.bool() { 0 } else { rng.u64(..1 << 20) };
         let start = rng.u64(..cells);

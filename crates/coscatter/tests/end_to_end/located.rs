@@ -34,6 +34,7 @@ struct Case<T: Value> {
     pairs: Vec<Located<T>>,
     /// By the number of the pair in the array.
     winners: BTreeMap<u64, [u64; 2]>,
+    pattern_rounds: usize,
 }
 
 impl<T: Value<Payload: Ord>> Case<T> {
@@ -45,7 +46,7 @@ impl<T: Value<Payload: Ord>> Case<T> {
             aimed.entry(cells[at / k] * k as u64 + (at % k) as u64).or_default().push(pair);
         }
         let winners = aimed.into_iter().map(|(at, pairs)| (at, winner(op, &pairs))).collect();
-        Case { op, layout, cells, pairs, winners }
+        Case { op, layout, cells, pairs, winners, pattern_rounds: 2 }
     }
 
     fn scatter(&self, world: &World) -> Stats {
@@ -55,6 +56,9 @@ impl<T: Value<Payload: Ord>> Case<T> {
         let values = Located::flat(&self.pairs[k * start..k * end]);
         let result = world.scatter(&self.layout, self.op, &self.cells[start..end], values).unwrap();
         self.check(&result);
+        // A pattern's first round fills its dictionary, and the second sends values alone.
+        let pattern = world.pattern(&self.layout, &self.cells[start..end]).unwrap();
+        (0..self.pattern_rounds).for_each(|_| self.check(&pattern.scatter(self.op, values).unwrap()));
         result.stats().clone()
     }
 
@@ -179,6 +183,7 @@ fn pairs_can_be_opened_after_a_restart_with_an_empty_disk() {
     let adjust = |config: &mut Config| config.store = Some(store.path().into());
     let (wide, narrow) =
         (skewed::<f64>(MinLoc, layout.clone(), 50_001), skewed::<f32>(MaxLoc, layout.clone(), 301));
+    let (wide, narrow) = (Case { pattern_rounds: 0, ..wide }, Case { pattern_rounds: 0, ..narrow });
     job_with(&[1, 1, 1], adjust, |world| (wide.scatter(world), narrow.scatter(world)));
     std::fs::remove_dir_all(store.path().join("rank-1")).unwrap();
     job_with(&[1, 1, 1], adjust, |world| {
