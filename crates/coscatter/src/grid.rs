@@ -1,10 +1,94 @@
-//! A result in the terms of its grid.
+//! Grids: learning the boxes of all ranks, and a result in the terms of its grid.
 
 use crate::error::{Error, Result};
 use crate::scattered::Scattered;
+use crate::world::World;
 use coscatter_core::combine::Element;
-use coscatter_core::model::Cells;
+use coscatter_core::model::{Cells, GridError, Layout, Order};
 use std::ops::Range;
+
+/// What a rank says of one axis: its extent, whether it wraps, and where the rank's box starts and ends.
+type Axis = [u64; 4];
+
+/// What a rank says of a grid: the number of dimensions and the order, and then each axis.
+type Claim = [Axis; 4];
+
+/// Grids.
+impl World {
+    /// The layout of a grid of `shape` in which this rank owns `my_box`, a range along each axis from 0. Collective.
+    ///
+    /// It is [`Layout::grid`] with the boxes of all ranks, which it learns in one [gather](World::gather), and then
+    /// [`Layout::periodic`]. A rank that is restarted alone cannot call it, since the others don't. Either all ranks call it
+    /// again after a restart, or each makes the layout by itself, with [`Layout::grid`] or [`Layout::even_grid`].
+    ///
+    /// # Errors
+    /// Those of a gather. It is bad input, on every rank, if boxes overlap, leave a gap or stick out, or if ranks
+    /// differ in the other arguments. It is a second round that then fails.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Order, World};
+    /// # let world = World::join(Config::from_env()?)?;
+    /// let (rows, rank) = (10 * world.size() as u64, world.rank() as u64);
+    /// let slabs = world.grid([rows, 64], [10 * rank..10 * (rank + 1), 0..64], Order::C, [true, false])?;
+    /// assert_eq!(slabs.box_of(0), [0..10, 0..64]);
+    /// # world.close()?;
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn grid(
+        &self,
+        shape: impl AsRef<[u64]>,
+        my_box: impl AsRef<[Range<u64>]>,
+        order: Order,
+        periodic: impl AsRef<[bool]>,
+    ) -> Result<Layout> {
+        let (shape, mine, periodic) = (shape.as_ref(), my_box.as_ref(), periodic.as_ref());
+        if !(1..=3).contains(&shape.len()) || mine.len() != shape.len() || periodic.len() != shape.len() {
+            return Err(self.refuse(&format!(
+                "the shape {shape:?}, the box {mine:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
+            )));
+        }
+        let mut claim: Claim = [[shape.len() as u64, order as u64, 0, 0], [0; 4], [0; 4], [0; 4]];
+        for (axis, range) in mine.iter().enumerate() {
+            claim[1 + axis] = [shape[axis], periodic[axis].into(), range.start, range.end];
+        }
+        let (claim, ranks) = (claim.as_flattened(), Vec::from_iter(0..self.size()));
+        let table = Layout::blocks(ranks.len() as u64, ranks.len()).with_components(claim.len() as u32);
+        let claims = self.gather(&table, claim, &ranks)?;
+        // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
+        judge(bytemuck::cast_slice(&claims)).map_err(|(culprit, why)| {
+            let failure = (culprit != self.rank()).then(|| self.gather(&table, claim, &ranks[..0]).err());
+            failure.map_or_else(|| self.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
+        })
+    }
+}
+
+/// The grid of all ranks' claims, or the rank to blame, and why.
+fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
+    fn axes(claim: &Claim) -> impl Iterator<Item = &Axis> {
+        claim[1..].iter().take(claim[0][0] as usize)
+    }
+    let terms = |claim: &Claim| {
+        let order = if claim[0][1] == Order::C as u64 { Order::C } else { Order::Fortran };
+        let (shape, periodic): (Vec<u64>, Vec<bool>) =
+            axes(claim).map(|axis| (axis[0], axis[1] != 0)).unzip();
+        (shape, order, periodic)
+    };
+    let agreed = terms(&claims[0]);
+    if let Some((rank, its)) = claims.iter().map(terms).enumerate().find(|(_, its)| *its != agreed) {
+        return Err((
+            rank,
+            format!("its grid's shape, order and periods are {its:?}, but rank 0's are {agreed:?}"),
+        ));
+    }
+    let (shape, order, periodic) = agreed;
+    let boxes = claims.iter().map(|claim| Vec::from_iter(axes(claim).map(|axis| axis[2]..axis[3])));
+    Layout::grid(shape, boxes, order).map(|grid| grid.periodic(periodic)).map_err(|error| match error {
+        GridError::Outside { rank, .. }
+        | GridError::Overlap { other: rank, .. }
+        | GridError::Gap { nearest: Some(rank), .. } => (rank, error.to_string()),
+        _ => (0, error.to_string()),
+    })
+}
 
 /// Grids. Indices count from the [first index](Scattered::first_index) along every axis.
 ///
@@ -23,7 +107,7 @@ use std::ops::Range;
 impl<T: Element> Scattered<T> {
     /// The box that [`local`](Self::local) holds, as a range of indices along each axis.
     pub fn local_box(&self) -> Vec<Range<i64>> {
-        let ranges = self.layout().box_of(self.rank.index()).into_iter();
+        let ranges = self.layout().box_of(self.rank()).into_iter();
         ranges.map(|range| self.index(range.start)..self.index(range.end)).collect()
     }
 
@@ -36,7 +120,7 @@ impl<T: Element> Scattered<T> {
             return None;
         }
         layout.number(Cells::I64(&indices), self.first_index(), 0, &mut cell).ok()?;
-        let block = layout.block(self.rank.index());
+        let block = layout.block(self.rank());
         let cells_before = cell[0].checked_sub(block.start).filter(|_| cell[0] < block.end)?;
         usize::try_from(cells_before.checked_mul(layout.components().into())?).ok()
     }

@@ -56,7 +56,7 @@ impl Commit {
 #[derive(Clone)]
 pub struct Scattered<T> {
     desk: Arc<Desk>,
-    pub(crate) rank: Rank,
+    rank: Rank,
     record: Record,
     layout: Layout,
     block: Arc<Block>,
@@ -245,6 +245,11 @@ impl<T: Element> Scattered<T> {
     /// That round's operation.
     pub fn op(&self) -> Op {
         self.record.spec.op
+    }
+
+    /// The rank whose block it holds.
+    pub fn rank(&self) -> usize {
+        self.rank.index()
     }
 
     /// The tag that the callers gave it.

@@ -127,3 +127,71 @@ fn a_grid_that_differs_only_in_its_order_or_periods_is_a_mismatch_and_opens_noth
         assert_eq!(world.open::<f64>(round, &grid(Order::C)).unwrap().read(&[31, 2, -8]).unwrap(), [1.0]);
     });
 }
+
+#[test]
+fn ranks_that_name_only_their_own_boxes_get_the_same_grid_and_store_nothing() {
+    job(&[2, 3, 1], |world| {
+        let learnt = world.grid(SHAPE, &BOXES[world.rank()], Order::Fortran, PERIODIC).unwrap();
+        assert_eq!((learnt, world.last_committed()), (grid(Order::Fortran), None));
+    });
+}
+
+#[test]
+fn a_bad_box_on_one_rank_fails_the_grid_everywhere_and_names_the_rank() {
+    type Case<'a> = (&'a [u64], &'a [Range<u64>], Order, &'a [bool], &'a str);
+    let cases: [Case; 7] = [
+        (&SHAPE, &[16..30, 0..8, 0..11], Order::C, &PERIODIC, "ranks 1 and 3 overlap at [16, 0, 0]"),
+        (&SHAPE, &[17..30, 0..13, 0..10], Order::C, &PERIODIC, "gap at [17, 0, 10]"),
+        (&SHAPE, &[17..31, 0..13, 0..11], Order::C, &PERIODIC, "rank 3 is [17..31, 0..13, 0..11]"),
+        (&SHAPE, &BOXES[3][..2], Order::C, &PERIODIC, "dimensions"),
+        (&[30, 20], &BOXES[3][..2], Order::C, &PERIODIC[..2], "are ([30, 20], C"),
+        (&SHAPE, &BOXES[3], Order::Fortran, &PERIODIC, "Fortran"),
+        (&SHAPE, &BOXES[3], Order::C, &[true; 3], "[true, true, true]"),
+    ];
+    let heard = job(&[3, 3], |world| {
+        let good = || world.grid(SHAPE, &BOXES[world.rank()], Order::C, PERIODIC);
+        cases.map(|(shape, its, order, periodic, words)| {
+            let error =
+                if world.rank() == 3 { world.grid(shape, its, order, periodic) } else { good() }.unwrap_err();
+            assert!(matches!(error.fault(), Some(Fault::BadInput { rank: Rank(3), .. })), "{error}");
+            assert!(error.to_string().contains(words), "{error}");
+            assert_eq!(good(), Ok(grid(Order::C)));
+            error
+        })
+    });
+    assert_eq!(heard, vec![heard[0].clone(); 6]);
+}
+
+/// Two values that tell one cell from any other.
+fn label([i, j, k]: [i64; 3]) -> [i64; 2] {
+    [10_000 * i + 100 * j + k, -i]
+}
+
+#[test]
+fn a_gather_takes_global_indices_and_blocks_in_either_order() {
+    job(&[2, 3, 1], |world| {
+        let points = points(world.rank());
+        for order in [Order::C, Order::Fortran] {
+            let block = Vec::from_iter(cells_of(world.rank(), order).into_iter().flat_map(label));
+            let values =
+                world.gather(&grid(order).with_components(2), &block, points.as_flattened()).unwrap();
+            assert_eq!(values, Vec::from_iter(points.iter().flat_map(|&point| label(wrapped(point)))));
+        }
+    });
+}
+
+#[test]
+fn writes_on_demand_take_global_indices() {
+    let counts = counts();
+    job(&[2, 3, 1], |world| {
+        let (grid, points) = (grid(Order::Fortran), points(world.rank()));
+        let result = world.scatter_from(&grid, Sum, points.len(), |range, out| {
+            points[range].iter().for_each(|point| out.extend(point, &[1_i64]));
+        });
+        let mine = cells_of(world.rank(), Order::Fortran);
+        assert_eq!(
+            result.unwrap().local(),
+            Vec::from_iter(mine.iter().map(|cell| *counts.get(cell).unwrap_or(&0)))
+        );
+    });
+}
