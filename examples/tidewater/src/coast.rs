@@ -20,18 +20,15 @@ impl Coast {
         Coast { columns, rows, heights: heights.collect() }
     }
 
-    pub fn cells(&self) -> u64 {
-        self.heights.len() as u64
-    }
-
-    /// The cell at a place, or the nearest one on the map.
-    pub fn cell_at(&self, x: f32, y: f32) -> u32 {
+    /// The row and the column of the cell at a place, or of the nearest one on the map.
+    pub fn cell_at(&self, x: f32, y: f32) -> [u32; 2] {
         let [column, row] = [x, y].map(|along| (along * self.columns as f32) as u32);
-        row.min(self.rows - 1) * self.columns + column.min(self.columns - 1)
+        [row.min(self.rows - 1), column.min(self.columns - 1)]
     }
 
     pub fn height_at(&self, x: f32, y: f32) -> f32 {
-        self.heights[self.cell_at(x, y) as usize]
+        let [row, column] = self.cell_at(x, y);
+        self.heights[(row * self.columns + column) as usize]
     }
 
     /// How steeply the ground rises eastward and southward, over `reach` to either side.

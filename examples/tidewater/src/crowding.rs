@@ -6,13 +6,14 @@ use std::cmp::Reverse;
 /// The hot cells are the most crowded, and just under one in so many.
 const HOT_RATIO: usize = 1000;
 
-pub fn print(crowds: &[u32], grid: &Layout, ranks: usize) {
-    let mut cells: Vec<u32> = (0..crowds.len() as u32).collect();
-    let hot = (crowds.len() - 1) / HOT_RATIO;
+pub fn print(crowds: &[u32], grid: &Layout) {
+    let mut cells: Vec<i64> = (0..crowds.len() as i64).collect();
+    let (hot, ranks, columns) = ((crowds.len() - 1) / HOT_RATIO, grid.ranks(), grid.shape()[1] as i64);
     cells.select_nth_unstable_by_key(hot, |&cell| Reverse(crowds[cell as usize]));
     let mut by_owner = vec![0; ranks];
     for &cell in &cells[..hot] {
-        by_owner[grid.owner(cell.into()).expect("a cell of the grid")] += u64::from(crowds[cell as usize]);
+        let owner = grid.cell_at([cell / columns, cell % columns]).and_then(|cell| grid.owner(cell));
+        by_owner[owner.expect("a cell of the grid")] += u64::from(crowds[cell as usize]);
     }
     by_owner.sort_unstable_by_key(|&writes| Reverse(writes));
     let (on_hot, on_all) =

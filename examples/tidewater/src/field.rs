@@ -1,10 +1,11 @@
-//! A distributed array that gathers deposits step after step, and survives crashes.
+//! A distributed array that takes deposits step after step, and survives crashes.
 //!
 //! Each round takes the field's last result in among its writes. The newest committed round is therefore
 //! the whole field: it is its own checkpoint, and its tag says how far it has come.
 
-use coscatter::{Commit, Element, Layout, Op, Options, Pending, Result, Scattered, World};
-use std::time::Duration;
+use crate::particles::Particle;
+use coscatter::{Chunk, Commit, Element, Layout, Op, Options, Result, Scattered, World};
+use std::ops::Range;
 
 /// The number of fields. A round's tag is `step * FIELDS + field`.
 pub const FIELDS: u32 = 5;
@@ -29,39 +30,38 @@ impl<'a, T: Element> Field<'a, T> {
         self.latest.as_ref().map_or(0, |latest| (latest.tag() / u64::from(FIELDS)) as u32 + 1)
     }
 
-    /// Collective: starts to deposit one step, unless that committed before a later field failed.
-    pub fn begin(&self, step: u32, cells: &[u32], mut values: Vec<T>) -> Result<Option<Pending<T>>> {
+    /// Collective: deposits `value(n)` under the nth particle, unless this step committed before a later round failed.
+    pub fn deposit(&mut self, step: u32, particles: &[Particle], value: impl Fn(usize) -> T) -> Result<()> {
         if step < self.steps_done() {
-            return Ok(None);
+            return Ok(());
         }
-        let mut cells = cells.to_vec();
-        if let Some(latest) = &self.latest {
-            for (cell, value) in latest.touched() {
-                cells.push(cell as u32);
-                values.push(value);
+        let Field { world, grid, op, number, .. } = *self;
+        let writes = |items: Range<usize>, out: &mut Chunk<i64, T>| {
+            for n in items {
+                match (particles.get(n), &self.latest) {
+                    (Some(particle), _) => out.extend(&particle.cell, &[value(n)]),
+                    // The item after the last particle is the field so far.
+                    (_, Some(old)) => old.touched_points::<2>()?.for_each(|(at, it)| out.extend(&at, &[it])),
+                    _ => {}
+                }
             }
-        }
-        let tag = u64::from(step) * u64::from(FIELDS) + self.number;
-        self.world.begin(self.grid, self.op, cells, values, Options::new().tag(tag)).map(Some)
-    }
-
-    /// Takes in what `begin` started. If that failed, it did on every rank, and the field is as it was.
-    pub fn wait(&mut self, round: Option<Pending<T>>) -> Result<()> {
-        if let Some(round) = round {
-            self.latest = Some(round.wait()?);
-        }
+            Result::<()>::Ok(())
+        };
+        let options = Options::new().tag(u64::from(step) * u64::from(FIELDS) + number);
+        self.latest = Some(world.scatter_from_with(grid, op, particles.len() + 1, writes, options)?);
         Ok(())
     }
 
-    /// How long its last round ran, once those before it had been decided.
-    pub fn round_time(&self) -> Duration {
-        let Some(stats) = self.latest.as_ref().map(Scattered::stats) else { return Duration::ZERO };
-        stats.sampling + stats.waiting + stats.exchanging + stats.storing + stats.committing
+    /// Collective: its value under each particle, whichever rank owns that.
+    pub fn gather(&self, particles: &[Particle]) -> Result<Vec<T>> {
+        let cells = Vec::from_iter(particles.iter().flat_map(|particle| particle.cell));
+        self.world.gather(self.grid, self.latest.as_ref().map_or(&[], Scattered::local), &cells)
     }
 
-    /// Every cell, whichever rank owns it. Not collective.
+    /// Every cell, row after row. Not collective.
     pub fn read_all(&self) -> Result<Vec<T>> {
-        let all: Vec<u64> = (0..self.grid.cells()).collect();
+        let columns = self.grid.shape()[1];
+        let all = Vec::from_iter((0..self.grid.cells()).flat_map(|cell| [cell / columns, cell % columns]));
         self.latest.as_ref().map_or(Ok(Vec::new()), |latest| latest.read(&all))
     }
 }

@@ -1,7 +1,7 @@
 //! Tidewater: a storm surge drives silty water onto a coast, where it piles up.
 //!
-//! This file and `field.rs` show all that a simulation needs of coscatter: rounds that overlap with
-//! computing, retries, and resuming after a crash. The rest is physics and drawing.
+//! This file and `field.rs` show all that a simulation needs of coscatter: a grid, writes made on
+//! demand, a gather, retries, and resuming after a crash. The rest is physics and drawing.
 
 mod coast;
 mod crowding;
@@ -14,10 +14,10 @@ mod timing;
 
 use clap::Parser;
 use coast::Coast;
-use coscatter::{Config, Durability, Error, Fault, Layout, Max, Min, Or, Sum, World};
+use coscatter::{Config, Durability, Error, Fault, Layout, Max, Min, Or, Order, Sum, World};
 use field::{FIELDS, Field};
 use flood::Flood;
-use particles::{Particle, Particles};
+use particles::Particles;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use timing::StepTime;
@@ -47,7 +47,10 @@ fn main() -> anyhow::Result<()> {
     let world = World::join(config)?;
 
     let coast = Coast::new(args.width);
-    let grid = Layout::blocks(coast.cells(), world.size());
+    // Each rank cuts the grid by itself, so that one that is restarted needs nothing from the others.
+    let across = (1..=world.size().isqrt()).rfind(|&parts| world.size() % parts == 0).unwrap_or(1);
+    let (shape, parts) = ([coast.rows.into(), coast.columns.into()], [world.size() / across, across]);
+    let grid = Layout::even_grid(shape, parts, Order::C)?;
     // Bare results die with their rank, so after a restart those runs begin again.
     let resume = || Fields::open(&world, &grid, &if stored { world.kept() } else { Vec::new() });
     let mut fields = resume()?;
@@ -77,39 +80,33 @@ fn run(args: &Args, world: &World, coast: &Coast, grid: &Layout, fields: &mut Fi
     let mine = Layout::blocks(args.particles, world.size()).block(world.rank());
     let mut particles = Particles::new(coast, mine, args.steps);
     let (first, last, mut times) = (fields.flags.steps_done(), args.steps - 1, Vec::new());
-    particles.advance_to(first.min(last));
 
     for step in first..=last {
         let began = Instant::now();
-        let cells = particles.map(|particle| particle.cell);
-        let mass = fields.mass.begin(step, &cells, particles.map(Particle::mass_dropped))?;
-        let depth = fields.depth.begin(step, &cells, particles.map(|particle| particle.depth))?;
-        let arrival = fields.arrival.begin(step, &cells, particles.map(|_| step))?;
-        let flags = fields.flags.begin(step, &cells, particles.map(|particle| particle.flags))?;
-
-        particles.advance_to((step + 1).min(last)); // Meanwhile, the four rounds run.
-
-        fields.mass.wait(mass)?;
-        fields.depth.wait(depth)?;
-        fields.arrival.wait(arrival)?;
-        fields.flags.wait(flags)?;
+        particles.advance_to(step);
+        let (all, moved) = (&particles.all, Instant::now());
+        fields.mass.deposit(step, all, |n| all[n].mass_dropped())?;
+        fields.depth.deposit(step, all, |n| all[n].wave_depth())?;
+        fields.arrival.deposit(step, all, |_| step)?;
+        let peaks = fields.depth.gather(all)?;
+        fields.flags.deposit(step, all, |n| all[n].flags(coast, peaks[n]))?;
         if timing::is_timed(step, args.steps) {
-            times.push(StepTime { whole: began.elapsed(), scatter: fields.scatter_time() });
+            times.push(StepTime { whole: began.elapsed(), rounds: moved.elapsed() });
         }
         if world.rank() == 0 {
             progress::show(step + 1, args.steps);
         }
     }
 
-    let crowds = fields.crowds.begin(0, &particles.map(|particle| particle.cell), particles.map(|_| 1))?;
-    fields.crowds.wait(crowds)?;
+    particles.advance_to(last);
+    fields.crowds.deposit(0, &particles.all, |_| 1)?;
 
     if world.rank() == 0 {
         let (flood, crowds) = (fields.read_all()?, fields.crowds.read_all()?);
         flood.check_mass(particles::mass_dropped_by_all(args.particles, args.steps))?;
         picture::write(&args.picture, coast, &flood)?;
         flood.print_summary(coast);
-        crowding::print(&crowds, grid, world.size());
+        crowding::print(&crowds, grid);
         timing::print(&times);
         println!("picture: {}", args.picture.display());
     }
@@ -135,10 +132,6 @@ impl<'a> Fields<'a> {
             flags: Field::open(world, grid, kept, 3, Or)?,
             crowds: Field::open(world, grid, kept, 4, Sum)?,
         })
-    }
-
-    fn scatter_time(&self) -> Duration {
-        self.mass.round_time() + self.depth.round_time() + self.arrival.round_time() + self.flags.round_time()
     }
 
     fn read_all(&self) -> Result<Flood, Error> {

@@ -16,6 +16,8 @@ pub const BREAKING: u32 = 2;
 const SURGE: f32 = 5.0;
 /// How far the wind carries a particle in the whole storm, in map widths.
 const FETCH: f32 = 0.95;
+/// Land counts as flooded once a wave has stood this deep on it, in metres.
+const FLOOD_DEPTH: f32 = 0.1;
 /// Where the river's outflow balances the current along the bed.
 const SALT_LIMIT: f32 = 0.66;
 /// A step is several short moves, so that particles don't jump over islands.
@@ -26,17 +28,16 @@ pub struct Particle {
     x: f32,
     y: f32,
     /// The cell that it is over.
-    pub cell: u32,
-    /// The depth of the water there, in metres.
-    pub depth: f32,
-    /// What it is doing there.
-    pub flags: u32,
+    pub cell: [i64; 2],
+    /// The mean depth of the water there, in metres.
+    depth: f32,
+    is_breaking: bool,
 }
 
 /// One rank's share of the particles.
 pub struct Particles<'a> {
     coast: &'a Coast,
-    all: Vec<Particle>,
+    pub all: Vec<Particle>,
     moves_made: u32,
     moves_in_all: u32,
 }
@@ -45,6 +46,17 @@ impl Particle {
     /// The kilograms of silt that it drops in each step.
     pub fn mass_dropped(&self) -> f64 {
         mass_dropped(self.number)
+    }
+
+    /// The depth under the wave that it rides.
+    pub fn wave_depth(&self) -> f32 {
+        self.depth * (1.0 + 0.3 * random(11, self.number))
+    }
+
+    /// What it is doing to a cell on which the deepest wave of all was `peak`.
+    pub fn flags(&self, coast: &Coast, peak: f32) -> u32 {
+        let floods = coast.height_at(self.x, self.y) > 0.0 && peak > FLOOD_DEPTH;
+        (u32::from(floods) * FLOODED) | (u32::from(self.is_breaking) * BREAKING)
     }
 
     /// Moves on by `time`, which counts in whole storms.
@@ -64,20 +76,16 @@ impl Particle {
         let to_x = x + FETCH * time * current[0] + jostle[0];
         let to_y = y + FETCH * time * current[1] + jostle[1] * (1.0 - 0.65 * sunk);
         let (to_x, to_y) = (to_x.clamp(0.0, 1.0), SOUTH - (SOUTH - to_y.abs()).abs());
-        self.flags = 0;
-        if coast.height_at(to_x, to_y) < sea_level {
+        self.is_breaking = coast.height_at(to_x, to_y) >= sea_level;
+        if !self.is_breaking {
             (self.x, self.y) = (to_x, to_y);
-        } else {
-            self.flags |= BREAKING;
         }
         self.sound(coast, sea_level);
     }
 
     fn sound(&mut self, coast: &Coast, sea_level: f32) {
-        self.cell = coast.cell_at(self.x, self.y);
-        let ground = coast.heights[self.cell as usize];
-        self.depth = (sea_level - ground).max(0.0);
-        self.flags |= if ground > 0.0 && self.depth > 0.0 { FLOODED } else { 0 };
+        self.cell = coast.cell_at(self.x, self.y).map(i64::from);
+        self.depth = (sea_level - coast.height_at(self.x, self.y)).max(0.0);
     }
 }
 
@@ -86,7 +94,7 @@ impl<'a> Particles<'a> {
     pub fn new(coast: &'a Coast, numbers: Range<u64>, steps: u32) -> Particles<'a> {
         let launch = |number| {
             let (x, y) = (0.11 * (1.0 + random(8, number)), SOUTH / 2.0 * (1.0 + random(9, number)));
-            let mut particle = Particle { number, x, y, cell: 0, depth: 0.0, flags: 0 };
+            let mut particle = Particle { number, x, y, cell: [0; 2], depth: 0.0, is_breaking: false };
             particle.sound(coast, 0.0);
             particle
         };
@@ -102,11 +110,6 @@ impl<'a> Particles<'a> {
             let dice = 100 + 2 * u64::from(self.moves_made);
             self.all.iter_mut().for_each(|particle| particle.drift(self.coast, sea_level, time, dice));
         }
-    }
-
-    /// One value for each particle.
-    pub fn map<T>(&self, value: impl Fn(&Particle) -> T) -> Vec<T> {
-        self.all.iter().map(value).collect()
     }
 }
 

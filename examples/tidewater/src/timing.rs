@@ -4,8 +4,8 @@ use std::time::Duration;
 
 pub struct StepTime {
     pub whole: Duration,
-    /// Its rounds, one after another. They run while the particles move.
-    pub scatter: Duration,
+    /// Its four scatters and its gather.
+    pub rounds: Duration,
 }
 
 /// The height of the storm is its last quarter.
@@ -23,5 +23,5 @@ pub fn print(times: &[StepTime]) {
         }
     };
     show("a whole time step", |time| time.whole);
-    show("its scatter", |time| time.scatter);
+    show("its rounds", |time| time.rounds);
 }
