@@ -46,3 +46,5 @@ integer(c_int32_t), parameter, public :: COSCATTER_FAULT_DISK = 307
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_OUT_OF_MEMORY = 308
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_OTHER = 309
 integer(c_int32_t), parameter, public :: COSCATTER_FAULT_FORGOTTEN = 310
+integer(c_int32_t), parameter, public :: COSCATTER_ORDER_C = 501
+integer(c_int32_t), parameter, public :: COSCATTER_ORDER_FORTRAN = 502

@@ -34,6 +34,9 @@
 !> coscatter_read(result, cells, values [, stat])
 !>     Reads any rank's cells. Not collective.
 !>
+!> With a grid of D dimensions, from coscatter_grids.f90, cells are (D, n) in every call. coscatter_local then points
+!> values(i1:i2, j1:j2 [, k1:k2]) at this rank's box, or values(1:k, i1:i2, ...) if there are components.
+!>
 !> coscatter_base.f90 describes the other calls.
 module coscatter
   use, intrinsic :: iso_c_binding, only: c_int32_t
@@ -46,6 +49,8 @@ module coscatter
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
+  use coscatter_grids, only: coscatter_layout_grid, coscatter_layout_boxes, coscatter_layout_even_grid, &
+                             coscatter_layout_box
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_local_f32

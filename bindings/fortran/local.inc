@@ -1,14 +1,14 @@
 ! The body of a module for one VALUE_TYPE. coscatter_typed.F90 includes it for each.
-  use coscatter_base
+  use coscatter_grids
   implicit none
   private
   public :: coscatter_local, coscatter_touched, coscatter_merge_into
 
   interface coscatter_local
-    module procedure local_values, local_cells
+    module procedure local_values, local_2, local_3, local_4
   end interface
   interface coscatter_touched
-    module procedure touched_values, touched_cells
+    module procedure touched_values, touched_cells, touched_points, touched_points_cells
   end interface
   interface coscatter_merge_into
     module procedure merge_into
@@ -29,17 +29,52 @@ contains
     values((block%start - block%first_index)*block%components + block%first_index:) => from_one
   end subroutine
 
-  subroutine local_cells(result, values, stat)
+  subroutine local_2(result, values, stat)
     type(coscatter_result), intent(in) :: result
     VALUE_TYPE, pointer, intent(out) :: values(:, :)
     integer, intent(out), optional :: stat
-    type(c_block) :: block
-    VALUE_TYPE, pointer :: from_one(:, :)
-    call finish(c_local(result%handle, VALUE_CODE, block), stat)
+    VALUE_TYPE, pointer :: row(:)
+    integer(c_int64_t) :: l(2), u(2)
     nullify (values)
-    if (.not. c_associated(block%values)) return
-    call c_f_pointer(block%values, from_one, [int(block%components, c_int64_t), block%end - block%start])
-    values(1:, block%start:) => from_one
+    call local_row(result, row, l, u, stat)
+    if (associated(row)) values(l(1):u(1), l(2):u(2)) => row
+  end subroutine
+
+  subroutine local_3(result, values, stat)
+    type(coscatter_result), intent(in) :: result
+    VALUE_TYPE, pointer, intent(out) :: values(:, :, :)
+    integer, intent(out), optional :: stat
+    VALUE_TYPE, pointer :: row(:)
+    integer(c_int64_t) :: l(3), u(3)
+    nullify (values)
+    call local_row(result, row, l, u, stat)
+    if (associated(row)) values(l(1):u(1), l(2):u(2), l(3):u(3)) => row
+  end subroutine
+
+  subroutine local_4(result, values, stat)
+    type(coscatter_result), intent(in) :: result
+    VALUE_TYPE, pointer, intent(out) :: values(:, :, :, :)
+    integer, intent(out), optional :: stat
+    VALUE_TYPE, pointer :: row(:)
+    integer(c_int64_t) :: l(4), u(4)
+    nullify (values)
+    call local_row(result, row, l, u, stat)
+    if (associated(row)) values(l(1):u(1), l(2):u(2), l(3):u(3), l(4):u(4)) => row
+  end subroutine
+
+  !> The block as one row, and its bounds as an array of size(lower) dimensions.
+  subroutine local_row(result, row, lower, upper, stat)
+    type(coscatter_result), intent(in) :: result
+    VALUE_TYPE, pointer, intent(out) :: row(:)
+    integer(c_int64_t), intent(out), contiguous :: lower(:), upper(:)
+    integer, intent(out), optional :: stat
+    type(c_block) :: block
+    integer(c_int32_t) :: status
+    nullify (row)
+    status = c_local_bounds(result%handle, size(lower, kind=c_size_t), lower, upper)
+    if (status == COSCATTER_OK) status = c_local(result%handle, VALUE_CODE, block)
+    if (status == COSCATTER_OK) call c_f_pointer(block%values, row, [block%count])
+    call finish(status, stat)
   end subroutine
 
   subroutine touched_values(result, cells, values, stat)
@@ -49,8 +84,8 @@ contains
     integer, intent(out), optional :: stat
     integer(c_size_t) :: count, components
     call count_touched(result, count, components)
-    allocate (cells(count), values(components*count))
-    call finish(copy_touched(result, cells, array_of(values, VALUE_CODE)), stat)
+    allocate (cells(dimensions_of(result=result)*count), values(components*count))
+    call finish(copy_touched(result, count, cells, array_of(values, VALUE_CODE)), stat)
   end subroutine
 
   subroutine touched_cells(result, cells, values, stat)
@@ -60,8 +95,30 @@ contains
     integer, intent(out), optional :: stat
     integer(c_size_t) :: count, components
     call count_touched(result, count, components)
-    allocate (cells(count), values(components, count))
-    call finish(copy_touched(result, cells, array_of(values, VALUE_CODE)), stat)
+    allocate (cells(dimensions_of(result=result)*count), values(components, count))
+    call finish(copy_touched(result, count, cells, array_of(values, VALUE_CODE)), stat)
+  end subroutine
+
+  subroutine touched_points(result, cells, values, stat)
+    type(coscatter_result), intent(in) :: result
+    integer(c_int64_t), allocatable, intent(out) :: cells(:, :)
+    VALUE_TYPE, allocatable, target, intent(out) :: values(:)
+    integer, intent(out), optional :: stat
+    integer(c_size_t) :: count, components
+    call count_touched(result, count, components)
+    allocate (cells(dimensions_of(result=result), count), values(components*count))
+    call finish(copy_touched(result, count, cells, array_of(values, VALUE_CODE)), stat)
+  end subroutine
+
+  subroutine touched_points_cells(result, cells, values, stat)
+    type(coscatter_result), intent(in) :: result
+    integer(c_int64_t), allocatable, intent(out) :: cells(:, :)
+    VALUE_TYPE, allocatable, target, intent(out) :: values(:, :)
+    integer, intent(out), optional :: stat
+    integer(c_size_t) :: count, components
+    call count_touched(result, count, components)
+    allocate (cells(dimensions_of(result=result), count), values(components, count))
+    call finish(copy_touched(result, count, cells, array_of(values, VALUE_CODE)), stat)
   end subroutine
 
   !> Both are 0 for a handle that is no result. The copy then reports it.
@@ -74,14 +131,15 @@ contains
     components = block%components
   end subroutine
 
-  integer(c_int32_t) function copy_touched(result, cells, room) result(status)
+  integer(c_int32_t) function copy_touched(result, capacity, cells, room) result(status)
     type(coscatter_result), intent(in) :: result
-    integer(c_int64_t), intent(out), contiguous :: cells(:)
+    integer(c_size_t), intent(in) :: capacity
+    integer(c_int64_t), intent(out) :: cells(*)
     type(c_array), intent(in) :: room
     integer(c_int64_t) :: cursor
     integer(c_size_t) :: count
     cursor = 0
-    status = c_touched(result%handle, cursor, cells, room%type, room%data, size(cells, kind=c_size_t), count)
+    status = c_touched(result%handle, cursor, cells, room%type, room%data, capacity, count)
   end function
 
   subroutine merge_into(result, values, stat)

@@ -1,5 +1,5 @@
 ! The body of a module for one VALUE_TYPE and one INDEX_KIND. coscatter_typed.F90 includes it for each pair.
-  use coscatter_base
+  use coscatter_grids
   use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
   implicit none
   private
@@ -7,7 +7,7 @@
   public :: coscatter_scatter, coscatter_begin, coscatter_read
 
   integer(c_int32_t), parameter :: INDEX_CODE = merge(COSCATTER_I32, COSCATTER_I64, INDEX_KIND == c_int32_t)
-  character(*), parameter :: TRANSPOSED = 'values has the shape (n, k), but must be (k, n) for n cells'
+  character(*), parameter :: TRANSPOSED = 'a table has the shape (n, k), but must be (k, n) for n cells'
 
   interface coscatter_scatter
     module procedure scatter
@@ -28,7 +28,7 @@ contains
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op
-    integer(INDEX_KIND), intent(in), target :: cells(:)
+    integer(INDEX_KIND), intent(in), target :: cells(..)
     VALUE_TYPE, intent(in), target :: values(..)
     type(coscatter_result), intent(out) :: result
     integer(c_int64_t), intent(in), optional :: tag
@@ -37,15 +37,15 @@ contains
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
-    if (is_transposed(values, size(cells, kind=c_size_t))) then
+    if (is_misshapen(dimensions_of(layout), cells, values)) then
       status = c_refuse(world%handle, c_text(TRANSPOSED))
     else if (is_contiguous(cells) .and. is_contiguous(values)) then
       ! Declaring the arrays contiguous would be shorter, but gfortran then copies some that already are.
       call submit(cells, values)
     else
       select rank (values)
-      rank (1); call submit(pack(cells, .true.), pack(values, .true.))
-      rank (2); call submit(pack(cells, .true.), pack(values, .true.))
+      rank (1); call submit(row_of(cells), pack(values, .true.))
+      rank (2); call submit(row_of(cells), pack(values, .true.))
       rank default; status = c_refuse(world%handle, c_text('only arrays of rank 1 or 2 may have strides'))
       end select
     end if
@@ -54,7 +54,7 @@ contains
   contains
 
     subroutine submit(cells, values)
-      integer(INDEX_KIND), intent(in), target :: cells(:)
+      integer(INDEX_KIND), intent(in), target :: cells(..)
       VALUE_TYPE, intent(in), target :: values(..)
       status = c_scatter(world%handle, layout%handle, op, array_of(cells, INDEX_CODE), &
                          array_of(values, VALUE_CODE), options_of(tag, fill, deadline, first_index), result%handle)
@@ -67,7 +67,7 @@ contains
     type(coscatter_world), intent(in) :: world
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op
-    integer(INDEX_KIND), intent(in), pointer :: cells(:)
+    integer(INDEX_KIND), intent(in), pointer :: cells(..)
     VALUE_TYPE, intent(in), pointer :: values(..)
     type(coscatter_pending), intent(out) :: pending
     integer(c_int64_t), intent(in), optional :: tag
@@ -76,7 +76,7 @@ contains
     integer, intent(in), optional :: first_index
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
-    if (is_transposed(values, size(cells, kind=c_size_t))) then
+    if (is_misshapen(dimensions_of(layout), cells, values)) then
       status = c_refuse(world%handle, c_text(TRANSPOSED))
     else if (is_contiguous(cells) .and. is_contiguous(values)) then
       status = c_begin(world%handle, layout%handle, op, array_of(cells, INDEX_CODE), &
@@ -103,12 +103,25 @@ contains
 
   subroutine read_cells(result, cells, values, stat)
     type(coscatter_result), intent(in) :: result
-    integer(INDEX_KIND), intent(in) :: cells(:)
+    integer(INDEX_KIND), intent(in) :: cells(..)
     VALUE_TYPE, intent(out), contiguous, target :: values(..)
     integer, intent(out), optional :: stat
     type(c_array) :: room
+    integer(c_int64_t), allocatable :: indices(:)
     room = array_of(values, VALUE_CODE)
-    if (is_transposed(values, size(cells, kind=c_size_t))) room%count = 0 ! The library makes an error of that.
-    call finish(c_read(result%handle, int(cells, c_int64_t), size(cells, kind=c_size_t), VALUE_CODE, &
-                       room%data, room%count), stat)
+    if (is_misshapen(dimensions_of(result=result), cells, values)) room%count = 0 ! The library makes an error of that.
+    indices = row_of(cells)
+    call finish(c_read(result%handle, indices, size(indices, kind=c_size_t), VALUE_CODE, room%data, room%count), stat)
   end subroutine
+
+  !> A copy of all indices, in the order of the array's elements.
+  function row_of(cells) result(row)
+    integer(INDEX_KIND), intent(in) :: cells(..)
+    integer(INDEX_KIND), allocatable :: row(:)
+    select rank (cells)
+    rank (1); row = cells
+    rank (2); row = pack(cells, .true.)
+    rank (3); row = pack(cells, .true.)
+    rank default; allocate (row(1), source=-huge(row)) ! They are misshapen.
+    end select
+  end function

@@ -93,6 +93,46 @@ typedef struct coscatter_options {
     double deadline_s;
 } coscatter_options;
 
+// How the cells of a box follow each other in memory: COSCATTER_ORDER_C or _FORTRAN.
+typedef int32_t coscatter_order;
+
+// What all ranks say alike about a grid. With its layout, every call takes `dimensions` indices for each cell, next
+// to each other. Here and in boxes, the entries beyond the grid's dimensions are not read.
+typedef struct coscatter_grid {
+    // 1, 2 or 3.
+    int32_t dimensions;
+    // The number of cells along each axis.
+    int64_t shape[3];
+    // How a block holds its box. A cell's components are innermost in either order.
+    coscatter_order order;
+    // The number of values in a cell. 0 means 1.
+    uint32_t components;
+    // Whether indices wrap around along each axis, by any number of periods.
+    bool periodic[3];
+} coscatter_grid;
+
+// The cells from `start` to just before `end` along each axis, counted from 0. It may be empty.
+typedef struct coscatter_box {
+    // The first cell.
+    int64_t start[3];
+    // The cell after the last.
+    int64_t end[3];
+} coscatter_box;
+
+// A rank's box, and how its block holds that: see coscatter_position. A linear layout has one dimension.
+typedef struct coscatter_view {
+    // The number of indices that name a cell.
+    int32_t dimensions;
+    // The layout's order.
+    coscatter_order order;
+    // The first cell along each axis. Beyond the dimensions it is 0.
+    int64_t start[3];
+    // The cell after the last. Beyond the dimensions it is 1, so three loops suit any grid.
+    int64_t end[3];
+    // How many values apart two neighbours are along each axis.
+    int64_t strides[3];
+} coscatter_view;
+
 // How values aimed at one cell are merged: COSCATTER_SUM, _MAX, _MIN, _OR, _AND, _XOR, _MINLOC or _MAXLOC.
 typedef int32_t coscatter_op;
 
@@ -125,7 +165,7 @@ typedef struct coscatter_block {
     const void *values;
     // The number of values: (end - start) * components.
     size_t count;
-    // The first cell, counted from `first_index`.
+    // The first cell, counted from `first_index`. For the box of a grid, see coscatter_local_view.
     uint64_t start;
     // The cell after the last.
     uint64_t end;
@@ -292,6 +332,12 @@ typedef struct coscatter_world_info {
 // It failed too long ago for the reason to be kept. Retry.
 #define COSCATTER_FAULT_FORGOTTEN 310
 
+// The last index varies fastest.
+#define COSCATTER_ORDER_C 501
+
+// The first index varies fastest, as in PETSc's DMDA.
+#define COSCATTER_ORDER_FORTRAN 502
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -315,6 +361,42 @@ coscatter_status coscatter_gather(const struct coscatter_world *world,
                                   void *values,
                                   size_t count,
                                   const struct coscatter_options *options);
+
+// Collective: makes the layout of a grid in which this rank owns the box `mine`. Any boxes will do that have each
+// cell once. If they overlap, leave a gap or stick out, it fails on all ranks as bad input, and names those at fault.
+// A rank that is restarted alone cannot call it, since the others don't: use one of the next two.
+coscatter_status coscatter_layout_grid(const struct coscatter_world *world,
+                                       const struct coscatter_grid *grid,
+                                       const struct coscatter_box *mine,
+                                       struct coscatter_layout **layout);
+
+// Makes the layout of a grid from the boxes of all ranks. Not collective.
+coscatter_status coscatter_layout_boxes(const struct coscatter_grid *grid,
+                                        const struct coscatter_box *boxes,
+                                        int32_t ranks,
+                                        struct coscatter_layout **layout);
+
+// Makes the layout of a grid that is cut evenly into parts[d] parts along each axis d. The first parts take what is
+// left over, and the ranks follow each other in the grid's order: as in a DMDA in Fortran order, and as in
+// MPI_Cart_create in C order. Not collective.
+coscatter_status coscatter_layout_even_grid(const struct coscatter_grid *grid,
+                                            const int32_t *parts,
+                                            struct coscatter_layout **layout);
+
+// Gives a rank's box, counted from 0.
+coscatter_status coscatter_layout_view(const struct coscatter_layout *layout,
+                                       int32_t rank,
+                                       struct coscatter_view *view);
+
+// Gives the box that coscatter_local holds, counted as in the scatter.
+coscatter_status coscatter_local_view(const struct coscatter_result *result, struct coscatter_view *view);
+
+// Gives the bounds of coscatter_local as a Fortran array of `dimensions` dimensions, the fastest first: the components,
+// which may be left out if there is one, and then the box. `lower` and `upper` have room for so many, and are inclusive.
+coscatter_status coscatter_local_bounds(const struct coscatter_result *result,
+                                        size_t dimensions,
+                                        int64_t *lower,
+                                        int64_t *upper);
 
 // Waits for a round's outcome, and returns COSCATTER_OK if it committed. This ends a doubt: the round is in
 // coscatter_last_failure. `deadline_s` is as in coscatter_options. Not collective.
@@ -456,6 +538,7 @@ coscatter_status coscatter_touched_count(const struct coscatter_result *result, 
 // Walks this rank's cells that any rank wrote to, in order, and counted as in the scatter. Not collective.
 // Set `cursor` to 0, and call until `count` is 0. Each call gives the next `count` cells, at most `capacity`.
 // `values` has room for all components of `capacity` cells, of `type`, which must be the result's.
+// For a grid of D dimensions, `cells` has room for D * `capacity` indices.
 coscatter_status coscatter_touched(const struct coscatter_result *result,
                                    uint64_t *cursor,
                                    uint64_t *cells,
@@ -474,6 +557,7 @@ coscatter_status coscatter_merge_into(const struct coscatter_result *result,
 // Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
 // result's, and gets all components of each of the `count` cells. Not collective.
 // Cells count from the `first_index` that this rank gave to the round, also after coscatter_open.
+// For a grid, `count` is the number of all indices, and each is taken as an int64_t.
 coscatter_status coscatter_read(const struct coscatter_result *result,
                                 const uint64_t *cells,
                                 size_t count,

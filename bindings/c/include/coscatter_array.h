@@ -14,6 +14,12 @@ typedef struct { int64_t value; int64_t payload; } coscatter_located_i64;
 typedef struct { uint32_t value; int32_t payload; } coscatter_located_u32;
 typedef struct { uint64_t value; int64_t payload; } coscatter_located_u64;
 
+/* Where a block holds the first component of the cell (i, j, k), which lies in the box of `view`. */
+static inline size_t coscatter_position(const coscatter_view *view, int64_t i, int64_t j, int64_t k) {
+    return (size_t)((i - view->start[0]) * view->strides[0] + (j - view->start[1]) * view->strides[1] +
+                    (k - view->start[2]) * view->strides[2]);
+}
+
 #ifdef __cplusplus
 #include <complex>
 #include <type_traits>

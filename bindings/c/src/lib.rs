@@ -10,6 +10,7 @@ mod args;
 mod codes;
 mod error;
 mod gather;
+mod grid;
 mod history;
 mod join;
 mod layout;

@@ -3,8 +3,9 @@
 use crate::args::{self, Checked, given};
 use crate::codes::{TypeCode, item_of};
 use crate::error::{Code, Trouble, free, guard};
+use crate::grid::View;
 use crate::world::write_json;
-use coscatter::{Element, Item, Scattered, Stats};
+use coscatter::{Element, Item, Layout, Scattered, Stats};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ops::Range;
@@ -19,7 +20,7 @@ pub struct Block {
     pub values: *const c_void,
     /// The number of values: (end - start) * components.
     pub count: usize,
-    /// The first cell, counted from `first_index`.
+    /// The first cell, counted from `first_index`. For the box of a grid, see coscatter_local_view.
     pub start: u64,
     /// The cell after the last.
     pub end: u64,
@@ -46,9 +47,14 @@ impl ResultHandle {
     }
 
     /// Without its values.
-    fn block(&self) -> Block {
+    pub(crate) fn block(&self) -> Block {
         let flat = self.0.block();
         Block { count: flat.count / self.1.parts(), components: self.1.components(flat.components), ..flat }
+    }
+
+    pub(crate) fn view(&self) -> View {
+        let (Block { components, first_index, .. }, (layout, rank)) = (self.block(), self.0.place());
+        View::new(&layout.clone().with_components(components), rank, first_index)
     }
 
     /// The numbers in so many items.
@@ -72,12 +78,14 @@ impl ResultHandle {
 trait AnyResult: Send + Sync {
     /// Without its values.
     fn block(&self) -> Block;
+    /// Its layout, and the rank whose block it holds.
+    fn place(&self) -> (&Layout, usize);
     fn local(&self) -> Result<*const c_void, Trouble>;
     fn touched_count(&self) -> usize;
     /// Fills `cells` and `values` from the front, and gives the number of cells.
     ///
     /// # Safety
-    /// `values` has room for all components of as many cells as `cells` has, of this result's type.
+    /// `values` has room for all components of as many cells as `cells` can name, of this result's type.
     unsafe fn touched(
         &self,
         cursor: &mut u64,
@@ -108,6 +116,10 @@ impl<T: Element> AnyResult for Scattered<T> {
         }
     }
 
+    fn place(&self) -> (&Layout, usize) {
+        (self.layout(), self.rank())
+    }
+
     fn local(&self) -> Result<*const c_void, Trouble> {
         Ok(self.try_local()?.as_ptr().cast())
     }
@@ -123,8 +135,9 @@ impl<T: Element> AnyResult for Scattered<T> {
         values: *mut c_void,
     ) -> Checked<usize> {
         let (width, start) = (self.layout().components() as usize, self.local_cells().start);
-        let mut values =
-            args::items(values.cast::<MaybeUninit<T>>(), cells.len().saturating_mul(width), "values")?;
+        let dimensions = self.layout().dimensions();
+        let room = (cells.len() / dimensions).saturating_mul(width);
+        let mut values = args::items(values.cast::<MaybeUninit<T>>(), room, "values")?;
         // SAFETY: the caller has that much room.
         let values = unsafe { values.as_mut() };
         let (mut count, mut component) = (0, 0);
@@ -132,7 +145,8 @@ impl<T: Element> AnyResult for Scattered<T> {
             place.write(value);
             component += 1;
             if component == width {
-                cells[count].write(cell);
+                let indices = cells[count * dimensions..][..dimensions].iter_mut().zip(self.indices_of(cell));
+                indices.for_each(|(place, index)| _ = place.write(index as u64));
                 (count, component, *cursor) = (count + 1, 0, cell.wrapping_sub(start) + 1);
             }
         }
@@ -152,7 +166,9 @@ impl<T: Element> AnyResult for Scattered<T> {
 
     unsafe fn read_into(&self, cells: &[u64], values: *mut c_void, capacity: usize) -> Result<(), Trouble> {
         let room = args::items(values.cast::<T>(), capacity, "values")?;
-        let read = self.read(cells)?;
+        // SAFETY: the two types differ only in their sign.
+        let signed = unsafe { std::slice::from_raw_parts(cells.as_ptr().cast::<i64>(), cells.len()) };
+        let read = if self.layout().is_grid() { self.read(signed) } else { self.read(cells) }?;
         if read.len() > capacity {
             return Err(format!("`values` has room for {capacity}, but {} are needed", read.len()).into());
         }
@@ -204,6 +220,7 @@ pub extern "C" fn coscatter_touched_count(
 /// Walks this rank's cells that any rank wrote to, in order, and counted as in the scatter. Not collective.
 /// Set `cursor` to 0, and call until `count` is 0. Each call gives the next `count` cells, at most `capacity`.
 /// `values` has room for all components of `capacity` cells, of `type`, which must be the result's.
+/// For a grid of D dimensions, `cells` has room for D * `capacity` indices.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_touched(
     result: Option<&ResultHandle>,
@@ -217,10 +234,10 @@ pub unsafe extern "C" fn coscatter_touched(
     guard(|| {
         let count = given(count, "count")?.write(0);
         let (result, cursor) = (given(result, "result")?.holding(r#type)?, given(cursor, "cursor")?);
+        let indices = capacity.saturating_mul(result.place().0.dimensions());
         // SAFETY: the caller has room for `capacity` cells, and for their values of the type just checked.
-        *count = unsafe {
-            result.touched(cursor, args::items(cells.cast(), capacity, "cells")?.as_mut(), values)?
-        };
+        *count =
+            unsafe { result.touched(cursor, args::items(cells.cast(), indices, "cells")?.as_mut(), values)? };
         Ok(())
     })
 }
@@ -244,6 +261,7 @@ pub unsafe extern "C" fn coscatter_merge_into(
 /// Reads any rank's cells of a result. `values` has room for `capacity` values of `type`, which must be the
 /// result's, and gets all components of each of the `count` cells. Not collective.
 /// Cells count from the `first_index` that this rank gave to the round, also after coscatter_open.
+/// For a grid, `count` is the number of all indices, and each is taken as an int64_t.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_read(
     result: Option<&ResultHandle>,

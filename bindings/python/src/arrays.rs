@@ -2,7 +2,7 @@
 
 use crate::errors::usage;
 use crate::read_only::ReadOnly;
-use coscatter::{Item, Type, with_element};
+use coscatter::{Item, Layout, Type, with_element};
 use numpy::prelude::*;
 use numpy::{Complex32, Complex64, PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
 use pyo3::prelude::*;
@@ -42,8 +42,8 @@ impl<'py> Array<'py> {
         Ok(Array { array, given: given.clone(), shape, item, ty: item.ty() })
     }
 
-    /// Like `new`, for a row of integers.
-    pub fn of_cells(given: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
+    /// Like `new`, for a row of integers, or for a table with a row for each cell of a grid.
+    pub fn of_cells(given: &Bound<'py, PyAny>, layout: &Layout) -> PyResult<Array<'py>> {
         let cells = Array::new(given, "cells")?;
         if cells.item != Item::Plain(cells.ty) {
             let found = dtype_of(given.py(), cells.item);
@@ -51,15 +51,17 @@ impl<'py> Array<'py> {
         }
         if cells.ty.is_float() && cells.array.is_empty() {
             // NumPy takes an empty list for floats, but a rank may well have no writes.
-            return Array::of_cells(&cells.array.call_method1("astype", ("u8",))?);
+            return Array::of_cells(&cells.array.call_method1("astype", ("u8",))?, layout);
         }
         if cells.ty.is_float() {
             return Err(usage(format!("cells has dtype {}, but indices are integers", cells.array.dtype())));
         }
-        if cells.shape().len() != 1 {
-            return Err(usage(format!("cells has shape {:?}, but must have one dimension", cells.shape())));
+        match (cells.shape(), layout.dimensions()) {
+            ([_], 1) | ([0], _) => Ok(cells),
+            (&[_, indices], dimensions) if layout.is_grid() && indices == dimensions => Ok(cells),
+            (found, 1) => Err(usage(format!("cells has shape {found:?}, but must have one dimension"))),
+            (found, dimensions) => Err(usage(format!("cells has shape {found:?}, not [n, {dimensions}]"))),
         }
-        Ok(cells)
     }
 
     /// The library checks lengths. Only the shape can tell values of (k, n) from (n, k).

@@ -2,7 +2,9 @@
 
 use crate::convert;
 use crate::errors::usage;
+use crate::grid;
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 
 /// More ranks than any job has: a number over it is a mistake, and would be a huge allocation.
 const MAX_RANKS: usize = 1 << 24;
@@ -11,6 +13,18 @@ const MAX_RANKS: usize = 1 << 24;
 #[pyclass(frozen, eq, module = "coscatter")]
 #[derive(PartialEq)]
 pub(crate) struct Layout(pub coscatter::Layout);
+
+impl Layout {
+    fn finish(
+        made: Result<coscatter::Layout, coscatter::GridError>,
+        periodic: Option<&Bound<'_, PyAny>>,
+        components: u32,
+    ) -> PyResult<Layout> {
+        let layout = made.map_err(|error| usage(error.to_string()))?;
+        let periodic = grid::periodic(periodic, layout.dimensions())?;
+        Ok(Layout(layout.periodic(periodic).with_components(components)))
+    }
+}
 
 #[pymethods]
 impl Layout {
@@ -37,6 +51,71 @@ impl Layout {
         let blocks: Vec<_> = blocks.try_iter()?.map(|block| bounds(block?)).collect::<PyResult<_>>()?;
         let layout = coscatter::Layout::ranges(blocks).map_err(|error| usage(error.to_string()))?;
         Ok(Layout(layout.with_components(components)))
+    }
+
+    /// A grid of up to three dimensions, with one box for each rank: a slice, range or pair for each axis, from 0.
+    ///
+    /// Any boxes will do that have each cell once. A block holds its box in `order`, "C" or "F". `periodic` says, for
+    /// all axes or for each, whether indices wrap around. Calls then take cells as an array of shape (n, dimensions).
+    #[staticmethod]
+    #[pyo3(signature = (shape, boxes, *, order = "C", periodic = None, components = 1))]
+    fn grid(
+        shape: Vec<u64>,
+        boxes: &Bound<'_, PyAny>,
+        order: &str,
+        periodic: Option<&Bound<'_, PyAny>>,
+        components: u32,
+    ) -> PyResult<Layout> {
+        let boxes: Vec<_> =
+            boxes.try_iter()?.map(|its| grid::ranges(&its?, &shape)).collect::<PyResult<_>>()?;
+        Layout::finish(coscatter::Layout::grid(shape, boxes, grid::order(order)?), periodic, components)
+    }
+
+    /// A grid that is cut evenly into so many `parts` along each axis, as mpi4py-fft cuts it, or in order "F" a DMDA.
+    #[staticmethod]
+    #[pyo3(signature = (shape, parts, *, order = "C", periodic = None, components = 1))]
+    fn even_grid(
+        shape: Vec<u64>,
+        parts: Vec<usize>,
+        order: &str,
+        periodic: Option<&Bound<'_, PyAny>>,
+        components: u32,
+    ) -> PyResult<Layout> {
+        if parts.iter().fold(1, |ranks: usize, &count| ranks.saturating_mul(count)) > MAX_RANKS {
+            return Err(usage(format!(
+                "a job cannot have {parts:?} ranks; the shape comes first, then the parts"
+            )));
+        }
+        Layout::finish(coscatter::Layout::even_grid(shape, parts, grid::order(order)?), periodic, components)
+    }
+
+    /// The number of cells along each axis.
+    #[getter]
+    fn shape<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.shape())
+    }
+
+    /// How a block holds its box: "C" or "F".
+    #[getter]
+    fn order(&self) -> &'static str {
+        if self.0.order() == coscatter::Order::C { "C" } else { "F" }
+    }
+
+    /// For each axis, whether indices wrap around.
+    #[getter]
+    fn periodic<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.periods())
+    }
+
+    /// The box that a rank owns, as a slice for each axis.
+    #[pyo3(name = "box")]
+    fn box_of<'py>(&self, py: Python<'py>, rank: usize) -> PyResult<Bound<'py, PyTuple>> {
+        grid::slices(py, &self.0, rank, 0)
+    }
+
+    /// The number of the cell that these indices name, as `owner` takes it, or None if there is no such cell.
+    fn cell_at(&self, indices: Vec<i64>) -> Option<u64> {
+        self.0.cell_at(indices)
     }
 
     /// The number of cells in the array.

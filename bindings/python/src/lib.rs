@@ -5,6 +5,7 @@
 mod arrays;
 mod convert;
 mod errors;
+mod grid;
 mod join;
 mod layout;
 mod locking;

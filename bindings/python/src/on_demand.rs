@@ -97,7 +97,8 @@ fn make<T: Value>(
         let made = callback.bind(py).call1((range.start, range.end))?;
         let (cells, values): (Bound<PyAny>, Bound<PyAny>) =
             made.extract().map_err(|_| usage("the callback must return the pair (cells, values)"))?;
-        let (cells, values) = (Array::of_cells(&cells)?.cast(Type::I64)?, Array::new(&values, "values")?);
+        let (cells, values) =
+            (Array::of_cells(&cells, layout)?.cast(Type::I64)?, Array::new(&values, "values")?);
         // NumPy takes an empty list for floats, but a range may well have no writes.
         if values.item != item && !values.shape().contains(&0) {
             let (found, wanted) = (dtype_of(py, values.item), dtype_of(py, item));

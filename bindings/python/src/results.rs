@@ -3,6 +3,7 @@
 use crate::arrays::{Array, dtype_of, flat_view, item_of, item_view};
 use crate::convert;
 use crate::errors::{raise, usage};
+use crate::grid;
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::waiting;
@@ -11,6 +12,7 @@ use numpy::ndarray::ArrayView1;
 use numpy::prelude::*;
 use numpy::{PyArray1, PyArrayDescr, PyArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 use std::ops::Range;
 use std::sync::Mutex;
 
@@ -24,6 +26,7 @@ pub(crate) struct Scattered {
     layout: coscatter::Layout,
     item: Item,
     local_cells: Range<u64>,
+    rank: usize,
     /// The round that made it.
     #[pyo3(get)]
     round: u64,
@@ -44,7 +47,7 @@ struct Memory {
 /// A result of any type.
 trait Values: Send + Sync {
     fn local<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>>;
-    fn touched<'py>(&self, py: Python<'py>) -> (Bound<'py, PyAny>, Bound<'py, PyAny>);
+    fn touched<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyAny>)>;
     fn merge_into(&self, block: &Bound<'_, PyAny>, item: Item) -> PyResult<()>;
     fn read<'py>(&self, py: Python<'py>, cells: Vec<u64>) -> PyResult<Bound<'py, PyAny>>;
     fn stats(&self) -> &Stats;
@@ -62,7 +65,7 @@ impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
         Ok(array.into_any())
     }
 
-    fn touched<'py>(&self, py: Python<'py>) -> (Bound<'py, PyAny>, Bound<'py, PyAny>) {
+    fn touched<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyAny>)> {
         let (cells, values) = py.detach(|| {
             let (count, width) = (self.touched_count(), self.layout().components() as usize);
             let (mut cells, mut values) = (Vec::with_capacity(count), Vec::with_capacity(count * width));
@@ -74,15 +77,22 @@ impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
             });
             (cells, values)
         });
-        (PyArray1::from_vec(py, cells).into_any(), PyArray1::from_vec(py, values).into_any())
+        let (values, dimensions) = (PyArray1::from_vec(py, values).into_any(), self.layout().dimensions());
+        if !self.layout().is_grid() {
+            return Ok((PyArray1::from_vec(py, cells).into_any(), values));
+        }
+        let indices = py.detach(|| {
+            cells.iter().flat_map(|&cell| self.indices_of(cell).into_iter().take(dimensions)).collect()
+        });
+        Ok((PyArray1::from_vec(py, indices).reshape([cells.len(), dimensions])?.into_any(), values))
     }
 
     fn merge_into(&self, block: &Bound<'_, PyAny>, item: Item) -> PyResult<()> {
         let (py, width) = (block.py(), item.components(self.layout().components()) as usize);
         // A copy would take the merge and then be dropped, so nothing is converted.
         let unfit = || {
-            let dtype = dtype_of(py, item);
-            usage(format!("block must be a writeable, aligned, unmasked array of {dtype} in C order"))
+            let (dtype, order) = (dtype_of(py, item), self.layout().order());
+            usage(format!("block must be a writeable, aligned, unmasked array of {dtype} in {order:?} order"))
         };
         let array = block.cast::<PyUntypedArray>().map_err(|_| unfit())?;
         if item_of(&array.dtype()) != Some(item) || !array.is_c_contiguous() || block.hasattr("mask")? {
@@ -99,7 +109,12 @@ impl<T: Element + numpy::Element> Values for coscatter::Scattered<T> {
 
     fn read<'py>(&self, py: Python<'py>, cells: Vec<u64>) -> PyResult<Bound<'py, PyAny>> {
         let result = self.clone();
-        let values = waiting::aside(py, move || coscatter::Scattered::read(&result, &cells))?;
+        let values = waiting::aside(py, move || match result.layout().is_grid() {
+            true => {
+                coscatter::Scattered::read(&result, &Vec::from_iter(cells.into_iter().map(u64::cast_signed)))
+            }
+            false => coscatter::Scattered::read(&result, &cells),
+        })?;
         Ok(PyArray1::from_vec(py, values).into_any())
     }
 
@@ -115,6 +130,7 @@ impl Scattered {
             layout: flat.clone().with_components(item.components(flat.components())),
             item,
             local_cells,
+            rank: result.rank(),
             round: result.round().0,
             tag: result.tag(),
             first_index: result.first_index(),
@@ -131,6 +147,7 @@ impl Scattered {
 #[pymethods]
 impl Scattered {
     /// This rank's block, read-only. With k components, its shape is (cells, k).
+    /// That of a grid has its box's shape and the layout's order, and then k components, which lie next to each other.
     ///
     /// The first use makes the array, or raises NoMemory. It is a copy-on-write view: what ignores the flag, as
     /// `np.add.at` does, changes this array alone, and not the round.
@@ -142,28 +159,34 @@ impl Scattered {
         }
         let flat = lock(&self.local).as_ref().expect("it has been made").bind(py).clone();
         // Each use gets a view of its own, whose shape and dtype the program may change.
-        self.with_a_row_a_cell(flat)
+        grid::shaped(&self.with_a_row_a_cell(flat)?, &self.layout, self.rank)
     }
 
     /// This rank's cells that any rank wrote to, in order and counted as in the scatter, and their values.
     ///
-    /// Both are new arrays. It needs no dense block, however large that would be.
+    /// The cells of a grid have a row of indices each. Both are new arrays. It needs no dense block, however large that would be.
     fn touched<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyAny>)> {
-        let (cells, values) = self.values.touched(py);
+        let (cells, values) = self.values.touched(py)?;
         Ok((cells, self.with_a_row_a_cell(values)?))
     }
 
     /// Folds the touched cells into `block` in place, with the round's operation. Not collective.
     ///
-    /// `block` is in C order, with the dtype and size of `local`. Its other cells stay as they are.
+    /// `block` is laid out as `local` is, like `np.zeros_like(local)`, or is one row of its values. Its other cells stay as they are.
     fn merge_into(&self, block: &Bound<'_, PyAny>) -> PyResult<()> {
-        self.values.merge_into(block, self.item)
+        self.values.merge_into(&grid::as_stored(block, &self.layout, self.rank)?, self.item)
     }
 
     /// The cells of this rank's block.
     #[getter]
     fn local_cells<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         convert::range(py, self.local_cells.clone())
+    }
+
+    /// The box that `local` holds, as a slice for each axis, counted as in the scatter.
+    #[getter]
+    fn local_box<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        grid::slices(py, &self.layout, self.rank, self.first_index)
     }
 
     /// The round's layout.
@@ -180,7 +203,8 @@ impl Scattered {
 
     /// Any rank's cells, counted as in the scatter, as a new array. Not collective.
     fn read<'py>(&self, cells: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        self.with_a_row_a_cell(self.values.read(cells.py(), unsigned(&Array::of_cells(cells)?)?)?)
+        let indices = widened(&Array::of_cells(cells, &self.layout)?, self.layout.is_grid())?;
+        self.with_a_row_a_cell(self.values.read(cells.py(), indices)?)
     }
 
     fn __repr__(&self) -> String {
@@ -188,16 +212,24 @@ impl Scattered {
     }
 }
 
-fn unsigned(cells: &Array<'_>) -> PyResult<Vec<u64>> {
-    fn widen<I: numpy::Element + Copy + TryInto<u64>>(cells: &Array<'_>) -> PyResult<Vec<u64>> {
-        let widened: Result<_, _> = cells.lend::<I>()?.as_ref().iter().map(|&cell| cell.try_into()).collect();
-        widened.map_err(|_| usage("a cell is negative; they do not count from the end here"))
+/// The bits of 64-bit indices.
+fn widened(cells: &Array<'_>, are_signed: bool) -> PyResult<Vec<u64>> {
+    fn widen<I: numpy::Element + Copy + Into<i128>>(
+        cells: &Array<'_>,
+        are_signed: bool,
+    ) -> PyResult<Vec<u64>> {
+        let bits = |&cell: &I| match are_signed {
+            true => i64::try_from(cell.into()).map(i64::cast_unsigned).map_err(|_| "an index is over 2^63"),
+            false => u64::try_from(cell.into())
+                .map_err(|_| "a cell is negative; they do not count from the end here"),
+        };
+        cells.lend::<I>()?.as_ref().iter().map(bits).collect::<Result<_, _>>().map_err(usage)
     }
     match cells.ty {
-        coscatter::Type::I32 => widen::<i32>(cells),
-        coscatter::Type::U32 => widen::<u32>(cells),
-        coscatter::Type::I64 => widen::<i64>(cells),
-        _ => widen::<u64>(cells),
+        coscatter::Type::I32 => widen::<i32>(cells, are_signed),
+        coscatter::Type::U32 => widen::<u32>(cells, are_signed),
+        coscatter::Type::I64 => widen::<i64>(cells, are_signed),
+        _ => widen::<u64>(cells, are_signed),
     }
 }
 

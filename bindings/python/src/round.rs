@@ -33,7 +33,7 @@ impl<T: Element + numpy::Element + for<'py> FromPyObjectOwned<'py>> Value for T 
 impl Call<'_, '_> {
     pub fn begin(&self, world: &World, default_deadline: Option<Duration>) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
-        let (cells, values) = (Array::of_cells(self.cells)?, Array::new(self.values, "values")?);
+        let (cells, values) = (Array::of_cells(self.cells, layout)?, Array::new(self.values, "values")?);
         values.check_rows(cells.shape()[0], layout)?;
         let deadline = extract(self.deadline, "deadline")?.map(convert::duration).transpose()?;
         let checked =

@@ -2,6 +2,7 @@
 
 use crate::convert;
 use crate::errors::{raise, usage};
+use crate::grid;
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::on_demand::OnDemand;
@@ -72,7 +73,7 @@ impl World {
     ///
     /// Values are floats or integers, and cells integers, of 32 or 64 bits. With k components, values
     /// has the shape (n, k). Contiguous arrays are not copied, and are read-only meanwhile: see `begin`.
-    /// A negative index is out of range: it does not count from the end.
+    /// A negative index is out of range: it does not count from the end. For a grid, cells has the shape (n, dimensions).
     ///
     /// A sum also takes complex values, whose fill must have equal parts. "minloc" and "maxloc" take and give
     /// values with payloads: see `located`. Among equal values the least payload wins. An untouched cell has
@@ -140,6 +141,32 @@ impl World {
     ) -> PyResult<Py<Scattered>> {
         let call = OnDemand { layout, op, items, callback, dtype, tag, fill, deadline, first_index };
         self.unless_refused(layout.py(), call.run(&*self.joined()?, self.deadline))?
+    }
+
+    /// Collective: `Layout.grid`, in which this rank names only its own `box`. It fails on all ranks if boxes overlap,
+    /// leave a gap or stick out. A rank that is restarted alone cannot call it, since the others don't.
+    #[pyo3(signature = (shape, r#box, *, order = None, periodic = None, components = None))]
+    fn grid<'py>(
+        &self,
+        shape: Argument<'_, 'py>,
+        r#box: Argument<'_, 'py>,
+        order: Option<Argument<'_, 'py>>,
+        periodic: Option<Argument<'_, 'py>>,
+        components: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Layout> {
+        let (py, world) = (shape.py(), self.joined()?);
+        let checked = || {
+            let shape: Vec<u64> = shape.extract()?;
+            let order =
+                order.map_or(Ok(coscatter::Order::C), |name| grid::order(&name.str()?.to_string()))?;
+            let (mine, periodic) = (grid::ranges(r#box, &shape)?, grid::periodic(periodic, shape.len())?);
+            PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
+        };
+        let checked = checked().map_err(|complaint| complaint.value(py).to_string());
+        waiting::aside(py, move || {
+            let (shape, mine, order, periodic, components) = checked.map_err(|why| world.refuse(&why))?;
+            Ok(Layout(world.grid(shape, mine, order, periodic)?.with_components(components)))
+        })
     }
 
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.

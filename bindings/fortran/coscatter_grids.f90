@@ -1,0 +1,154 @@
+! Grids: layouts whose blocks are boxes. A box runs from its `first` cell to its `last`, counted from 1.
+module coscatter_grids
+  use coscatter_base
+  implicit none
+
+  type, bind(C) :: c_grid
+    integer(c_int32_t) :: dimensions = 0
+    integer(c_int64_t) :: shape(3) = 0
+    integer(c_int32_t) :: order = COSCATTER_ORDER_FORTRAN, components = 1
+    logical(c_bool) :: periodic(3) = .false.
+  end type
+
+  type, bind(C) :: c_box
+    integer(c_int64_t) :: start(3) = -1, end(3) = -1 ! The library refuses an axis that is left so.
+  end type
+
+  type, bind(C) :: c_view
+    integer(c_int32_t) :: dimensions = 1, order = 0
+    integer(c_int64_t) :: start(3) = 0, end(3) = 0, strides(3) = 0
+  end type
+
+  interface
+    integer(c_int32_t) function c_layout_grid(world, grid, mine, layout) bind(C, name='coscatter_layout_grid')
+      import
+      type(c_ptr), value :: world
+      type(c_grid), intent(in) :: grid
+      type(c_box), intent(in) :: mine
+      type(c_ptr), intent(out) :: layout
+    end function
+
+    integer(c_int32_t) function c_layout_boxes(grid, boxes, ranks, layout) bind(C, name='coscatter_layout_boxes')
+      import
+      type(c_grid), intent(in) :: grid
+      type(c_box), intent(in) :: boxes(*)
+      integer(c_int32_t), value :: ranks
+      type(c_ptr), intent(out) :: layout
+    end function
+
+    integer(c_int32_t) function c_layout_even_grid(grid, parts, layout) bind(C, name='coscatter_layout_even_grid')
+      import
+      type(c_grid), intent(in) :: grid
+      integer(c_int32_t), intent(in) :: parts(*)
+      type(c_ptr), intent(out) :: layout
+    end function
+
+    integer(c_int32_t) function c_layout_view(layout, rank, view) bind(C, name='coscatter_layout_view')
+      import
+      type(c_ptr), value :: layout
+      integer(c_int32_t), value :: rank
+      type(c_view), intent(inout) :: view
+    end function
+
+    integer(c_int32_t) function c_local_view(result, view) bind(C, name='coscatter_local_view')
+      import
+      type(c_ptr), value :: result
+      type(c_view), intent(inout) :: view
+    end function
+
+    integer(c_int32_t) function c_local_bounds(result, dimensions, lower, upper) bind(C, name='coscatter_local_bounds')
+      import
+      type(c_ptr), value :: result
+      integer(c_size_t), value :: dimensions
+      integer(c_int64_t), intent(out) :: lower(*), upper(*)
+    end function
+  end interface
+
+contains
+
+  !> Collective: the grid in which this rank owns the box from `first` to `last`. Its order is Fortran's by default.
+  subroutine coscatter_layout_grid(world, shape, first, last, layout, periodic, components, order, stat)
+    type(coscatter_world), intent(in) :: world
+    integer, intent(in) :: shape(:), first(:), last(:)
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: components, order
+    integer, intent(out), optional :: stat
+    call finish(c_layout_grid(world%handle, grid_of(shape, periodic, components, order), box_of(first, last), &
+                              layout%handle), stat)
+  end subroutine
+
+  !> The grid in which rank r owns the box from firsts(:, r + 1) to lasts(:, r + 1). Not collective.
+  subroutine coscatter_layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat)
+    integer, intent(in) :: shape(:), firsts(:, :), lasts(:, :)
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: components, order
+    integer, intent(out), optional :: stat
+    type(c_box) :: boxes(max(size(firsts, 2), size(lasts, 2)))
+    integer :: r
+    do r = 1, min(size(firsts, 2), size(lasts, 2))
+      boxes(r) = box_of(firsts(:, r), lasts(:, r))
+    end do
+    call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, size(boxes), layout%handle), stat)
+  end subroutine
+
+  !> The grid that is cut evenly into so many `parts` along each axis, as a DMDA is. Not collective.
+  subroutine coscatter_layout_even_grid(shape, parts, layout, periodic, components, order, stat)
+    integer, intent(in) :: shape(:), parts(:)
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: components, order
+    integer, intent(out), optional :: stat
+    call finish(c_layout_even_grid(grid_of(shape, periodic, components, order), [parts, 0, 0, 0], layout%handle), stat)
+  end subroutine
+
+  !> The first and the last cell of a rank's box, as far as the arrays have room.
+  subroutine coscatter_layout_box(layout, rank, first, last, stat)
+    type(coscatter_layout), intent(in) :: layout
+    integer, intent(in) :: rank
+    integer, intent(out) :: first(:), last(:)
+    integer, intent(out), optional :: stat
+    type(c_view) :: view
+    call finish(c_layout_view(layout%handle, rank, view), stat)
+    first = reshape(int(view%start) + 1, [size(first)], pad=[1])
+    last = reshape(int(view%end), [size(last)], pad=[1])
+  end subroutine
+
+  type(c_grid) function grid_of(shape, periodic, components, order) result(grid)
+    integer, intent(in) :: shape(:)
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: components, order
+    grid = c_grid(dimensions=size(shape), shape=reshape(shape, [3], pad=[0]), components=components_or_one(components))
+    if (present(periodic)) grid%periodic = reshape(periodic, [3], pad=[.false.])
+    if (present(order)) grid%order = order
+  end function
+
+  type(c_box) function box_of(first, last) result(box)
+    integer, intent(in) :: first(:), last(:)
+    integer :: axes
+    box = c_box()
+    axes = min(size(first), size(last), 3)
+    box%start(:axes) = first(:axes) - 1_c_int64_t
+    box%end(:axes) = max(int(last(:axes), c_int64_t), box%start(:axes))
+  end function
+
+  !> The number of indices that name a cell of a layout, or else of a result. It is 1 for a handle that is neither.
+  integer function dimensions_of(layout, result) result(dimensions)
+    type(coscatter_layout), intent(in), optional :: layout
+    type(coscatter_result), intent(in), optional :: result
+    type(c_view) :: view
+    integer(c_int32_t) :: ignored
+    if (present(layout)) ignored = c_layout_view(layout%handle, 0, view)
+    if (present(result)) ignored = c_local_view(result%handle, view)
+    dimensions = view%dimensions
+  end function
+
+  !> Whether the indices of a grid, or the values for them, are a table that has the cells first. Indices have rank 1 to 3.
+  logical function is_misshapen(dimensions, cells, values)
+    integer, intent(in) :: dimensions
+    type(*), intent(in) :: cells(..), values(..)
+    is_misshapen = is_transposed(values, size(cells, kind=c_size_t)/dimensions) .or. rank(cells) < 1 .or. rank(cells) > 3
+    if (dimensions > 1 .and. rank(cells) > 1) is_misshapen = is_misshapen .or. size(cells, 1) /= dimensions
+  end function
+end module
