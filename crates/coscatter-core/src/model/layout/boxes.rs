@@ -85,7 +85,7 @@ impl Cuboid {
     }
 
     /// The number of steps along the axes from `point` to the nearest cell.
-    pub fn distance(&self, point: [u64; AXES]) -> u64 {
+    fn distance(&self, point: [u64; AXES]) -> u64 {
         let steps =
             |axis: usize| point[axis].abs_diff(point[axis].clamp(self.start[axis], self.end[axis] - 1));
         (0..AXES).map(steps).sum()
@@ -106,4 +106,20 @@ impl Cuboid {
         }
         Some(self.start)
     }
+}
+
+/// The rank whose box is nearest to a `gap`. Of several, it is one that could grow over it, as a box that falls short could.
+pub(super) fn nearest(boxes: &[Cuboid], gap: [u64; AXES]) -> Option<usize> {
+    let filled = || boxes.iter().enumerate().filter(|(_, its)| its.volume() > 0);
+    let least = filled().map(|(_, its)| its.distance(gap)).min()?;
+    let is_hemmed_in = |its: &Cuboid| {
+        let grown = Cuboid {
+            start: from_fn(|axis| its.start[axis].min(gap[axis])),
+            end: from_fn(|axis| its.end[axis].max(gap[axis] + 1)),
+        };
+        filled().filter(|(_, other)| other.intersection(&grown).volume() > 0).count() > 1
+    };
+    let (rank, _) =
+        filled().filter(|(_, its)| its.distance(gap) == least).min_by_key(|(_, its)| is_hemmed_in(its))?;
+    Some(rank)
 }

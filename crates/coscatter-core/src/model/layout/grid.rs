@@ -2,7 +2,7 @@
 //!
 //! So a block is a range of numbers, as in any layout, and nothing after the reading of the indices knows of grids.
 
-use super::boxes::{AXES, Cuboid, GridError, Order};
+use super::boxes::{AXES, Cuboid, GridError, Order, nearest};
 use super::lattice::Lattice;
 use crate::model::{BadInput, cpu};
 use std::array::from_fn;
@@ -61,9 +61,7 @@ impl Grid {
             GridError::Overlap { rank, other, cell }
         })?;
         if let Some(cell) = (Cuboid { start: [0; AXES], end: shape }).gap(&boxes) {
-            let filled = (0..boxes.len()).filter(|&rank| boxes[rank].volume() > 0);
-            let nearest = filled.min_by_key(|&rank| boxes[rank].distance(cell));
-            return Err(GridError::Gap { cell: cell[..dimensions].into(), nearest });
+            return Err(GridError::Gap { cell: cell[..dimensions].into(), nearest: nearest(&boxes, cell) });
         }
         let mut next = 0;
         let numberings = boxes.iter().map(|its| {
