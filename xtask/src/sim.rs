@@ -36,6 +36,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --gathers --weather=blight", 5 * cores),
         format!("--seeds={} --gathers --weather=disaster", 5 * cores),
         format!("--seeds={} --patterns", 10 * cores),
+        format!("--seeds={} --patterns --gathers --grids", 5 * cores),
         format!("--seeds={} --patterns --beyond-budget", cores.div_ceil(4).max(3)),
         format!("--seeds={} --on-demand", 20 * cores),
         format!("--seeds={} --on-demand --beyond-budget", cores.div_ceil(4)),

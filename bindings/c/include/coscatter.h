@@ -517,6 +517,13 @@ coscatter_status coscatter_pattern_scatter(const struct coscatter_pattern *patte
                                            const struct coscatter_options *options,
                                            struct coscatter_result **result);
 
+// Collective: like coscatter_gather, with the pattern's layout, indices and first index.
+coscatter_status coscatter_pattern_gather(const struct coscatter_pattern *pattern,
+                                          struct coscatter_array block,
+                                          void *values,
+                                          size_t count,
+                                          const struct coscatter_options *options);
+
 // Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
 coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern, size_t *bytes);
 

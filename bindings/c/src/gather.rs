@@ -79,7 +79,7 @@ fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
     Ok(call.world.gather_into(call.layout, block, cells, values, options).map(drop))
 }
 
-fn overlap<A, B>(one: NonNull<[A]>, other: NonNull<[B]>) -> bool {
+pub(crate) fn overlap<A, B>(one: NonNull<[A]>, other: NonNull<[B]>) -> bool {
     let (start, other_start) = (one.addr().get(), other.addr().get());
     let end = start.saturating_add(one.len() * size_of::<A>());
     start.max(other_start) < end.min(other_start.saturating_add(other.len() * size_of::<B>()))

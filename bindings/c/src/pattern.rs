@@ -3,11 +3,13 @@
 use crate::args::{self, Checked, cleared, given};
 use crate::codes::{OpCode, op_of, type_of};
 use crate::error::{Code, free, guard};
+use crate::gather::overlap;
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Item, Layout, Op, Pattern, Type, World, with_element};
+use std::ffi::c_void;
 use std::mem::MaybeUninit;
 
 /// One rank's indices, prepared for any number of rounds of any operation and type.
@@ -68,6 +70,28 @@ pub unsafe extern "C" fn coscatter_pattern_scatter(
     })
 }
 
+/// Collective: like coscatter_gather, with the pattern's layout, indices and first index.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_gather(
+    pattern: Option<&PatternHandle>,
+    block: Array,
+    values: *mut c_void,
+    count: usize,
+    options: Option<&Options>,
+) -> Code {
+    guard(|| {
+        let pattern = &given(pattern, "pattern")?.0;
+        let checked = || {
+            let (item, block) = block.flat()?;
+            let options = Options { fill: std::ptr::null(), ..options.copied().unwrap_or_default() };
+            let out = (values, count.saturating_mul(item.parts()));
+            // SAFETY: the arrays outlive this call, which waits for the round.
+            unsafe { with_element!(item.ty(), gather(pattern, (item, block), out, options)) }
+        };
+        Ok(checked().unwrap_or_else(|why| Err(pattern.refuse(&why)))?)
+    })
+}
+
 /// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_pattern_bytes(
@@ -113,4 +137,22 @@ unsafe fn scatter<T: Element>(
         .flat_pattern(pattern)
         .scatter_with(op, values, options)
         .map(|it| ResultHandle::new(it).of_items(item)))
+}
+
+/// # Safety
+/// `block` holds `T`s, and `values` has room for `count` of them.
+unsafe fn gather<T: Element>(
+    pattern: &Pattern,
+    (item, block): (Item, Array),
+    (values, count): (*mut c_void, usize),
+    options: Options,
+) -> Checked<coscatter::Result<()>> {
+    let block = args::items(block.data.cast::<T>(), block.count, "block")?;
+    let mut values = args::items(values.cast::<T>(), count, "values")?;
+    if overlap(values, block) {
+        return Err("`values` overlaps `block`".to_owned());
+    }
+    // SAFETY: the caller vouches for both arrays, which do not overlap, and there is no fill.
+    let (block, values, options) = unsafe { (block.as_ref(), values.as_mut(), options.typed(item)?) };
+    Ok(item.flat_pattern(pattern).gather_into(block, values, options).map(drop))
 }

@@ -153,7 +153,7 @@ impl Caller {
             (Call::Refuse(BadInput::Refused { why: "a null pointer".into() }), Submission::BadInput)
         } else if is_gather && !scatters_instead {
             let lent = (receipt.clone(), output.insert(Output::default()).clone());
-            self.gather(&around.judge.shape(round), rng, blunder, lent)
+            self.gather((around.scenario, &around.judge.shape(round), round), rng, blunder, lent)
         } else {
             let shape = around.judge.shape(round);
             let (mut batch, mut spec) =
@@ -174,7 +174,13 @@ impl Caller {
                 is_bad |= input.fails;
                 (Call::Scatter { spec, layout, input }, lent.1)
             } else {
-                self.patterns.call(around.scenario, (&shape, spec, self.rank), lent)
+                let (pattern, batch) =
+                    self.patterns.prepare(around.scenario, (&shape, self.rank), (&lent.0, lent.1));
+                let input = Box::new(lent.0);
+                match pattern {
+                    Some(pattern) => (Call::Patterned { spec, pattern, input }, batch),
+                    None => (Call::Scatter { spec, layout, input }, batch),
+                }
             };
             (call, if is_bad { Submission::BadInput } else { Submission::Scatter(spec, batch) })
         };
@@ -202,13 +208,14 @@ impl Caller {
     }
 
     fn gather(
-        &self,
-        shape: &Shape,
+        &mut self,
+        (scenario, shape, round): (&Scenario, &Shape, Round),
         rng: &mut Rng,
         blunder: Option<u32>,
         (receipt, output): (Arc<()>, Output),
     ) -> (Call, Submission) {
-        let (mut batch, mut spec, mut spare_room) = (shape.draw(self.rank, rng), shape.spec, 0);
+        let (mut batch, mut spec, mut spare_room) =
+            (self.patterns.draw(scenario, (shape, round, self.rank), rng), shape.spec, 0);
         batch.bits = shape.draw_block(self.rank, rng);
         match blunder {
             Some(1) if rng.bool() => batch.bits.push(0),
@@ -219,10 +226,14 @@ impl Caller {
         }
         let values = batch.cells.len() * spec.components as usize + spare_room;
         let (loan, batch) = Loan::new(rng, batch, (&shape.layout, spec.ty), receipt);
+        let (pattern, batch) = self.patterns.prepare(scenario, (shape, self.rank), (&loan, batch));
         let is_bad = matches!(blunder, Some(1 | 2));
         let input = Box::new(GatherLoan::new(loan, spec.ty, values, output));
         let submission = if is_bad { Submission::BadInput } else { Submission::Gather(spec, batch) };
-        (Call::Gather { spec, layout: shape.layout.clone(), input }, submission)
+        match pattern {
+            Some(pattern) => (Call::PatternedGather { spec, pattern, input }, submission),
+            None => (Call::Gather { spec, layout: shape.layout.clone(), input }, submission),
+        }
     }
 
     /// Takes the answer of an open call if it has come, or gives up at the deadline.

@@ -5,8 +5,7 @@ use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
 use crate::workload::{Batch, Loan, Shape};
 use coscatter_core::Pattern;
-use coscatter_core::model::{Host, Input, Rank, Round, Spec, mix};
-use coscatter_core::node::Call;
+use coscatter_core::model::{Host, Input, Rank, Round, mix};
 use fastrand::Rng;
 use std::sync::Arc;
 
@@ -53,22 +52,20 @@ impl Patterns {
         }
     }
 
-    /// The call for those writes, which a blunder may have changed. Gives them as the judge should see them.
-    pub fn call(
+    /// The pattern for those cells, which a blunder may have changed, if the call has one. Gives the writes as the judge should see them.
+    pub fn prepare(
         &mut self,
         scenario: &Scenario,
-        (shape, spec, rank): (&Shape, Spec, Rank),
-        (loan, batch): (Loan, Arc<Batch>),
-    ) -> (Call, Arc<Batch>) {
-        let Some(held) = self.chosen.map(|which| &mut self.held[which]) else {
-            return (Call::Scatter { spec, layout: shape.layout.clone(), input: Box::new(loan) }, batch);
-        };
+        (shape, rank): (&Shape, Rank),
+        (loan, batch): (&Loan, Arc<Batch>),
+    ) -> (Option<Arc<Pattern>>, Arc<Batch>) {
+        let Some(held) = self.chosen.map(|which| &mut self.held[which]) else { return (None, batch) };
         let (job, writes) = ((&scenario.terms, Host(scenario.places[rank.index()] as u32)), loan.writes());
         let pattern = match held.as_ref().filter(|held| held.cells == batch.cells) {
             Some(held) => held.pattern.clone(),
             None => Arc::new(Pattern::new(job, &shape.layout, writes.cells, writes.first_index)),
         };
-        if batch.cells.iter().all(|&cell| cell < spec.cells) {
+        if batch.cells.iter().all(|&cell| cell < shape.spec.cells) {
             *held = Some(Held { pattern: pattern.clone(), cells: batch.cells.clone() });
         }
         let seen = Batch {
@@ -76,6 +73,6 @@ impl Patterns {
             bits: batch.bits.clone(),
             first_index: pattern.first_index(),
         };
-        (Call::Patterned { spec, pattern, input: Box::new(loan) }, Arc::new(seen))
+        (Some(pattern), Arc::new(seen))
     }
 }

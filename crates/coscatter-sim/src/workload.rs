@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// A caller holds its block of a gather as a dense array.
+const MOST_GATHERED_CELLS: u64 = 1 << 22;
+
 /// Where the writes of a prescribed round land.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Pattern {
@@ -71,7 +74,14 @@ impl Shape {
         // Indices stay for some rounds, whose operations and values differ.
         let (lasting, Spec { op, ty, tag, fill, .. }) =
             (Shape::of_round(scenario, Round(round.0 / 10)), own.spec);
-        Shape { spec: Spec::new(&lasting.layout, op, ty, tag, fill), binades: own.binades, ..lasting }
+        let spec = match own.is_gather {
+            true if lasting.spec.cells <= MOST_GATHERED_CELLS => Spec::of_gather(&lasting.layout, ty, tag),
+            false if !op.takes_pairs() || lasting.spec.components == 2 => {
+                Spec::new(&lasting.layout, op, ty, tag, fill)
+            }
+            _ => return lasting,
+        };
+        Shape { spec, is_gather: own.is_gather, binades: own.binades, ..lasting }
     }
 
     fn of_round(scenario: &Scenario, round: Round) -> Shape {
@@ -86,8 +96,7 @@ impl Shape {
         let is_brief = scenario.inputs == Inputs::BeyondBudget && !rng.one_in(large_one_in);
         let (most_cells, writes) = if is_brief { (1000, 60) } else { (scenario.cells, writes) };
         let is_gather = mix(mix(!scenario.seed) ^ round.0) % 100 < scenario.gather_percent;
-        // A caller holds its block of a gather as a dense array.
-        let most_cells = if is_gather { most_cells.min(1 << 22) } else { most_cells };
+        let most_cells = if is_gather { most_cells.min(MOST_GATHERED_CELLS) } else { most_cells };
         let is_large = matches!(scenario.inputs, Inputs::ManyBuckets | Inputs::BeyondBudget) && !is_brief;
         let cells = rng.u64(if is_large { most_cells * 3 / 4 } else { 1 }..=most_cells);
         let is_uneven = !is_large && rng.one_in(3);

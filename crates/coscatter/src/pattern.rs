@@ -7,8 +7,8 @@ use crate::options::Options;
 use crate::scattered::Scattered;
 use crate::world;
 use coscatter_core::combine::Element;
-use coscatter_core::model::{Layout, Op, Rank, Terms};
-use coscatter_core::node::{Call, Request};
+use coscatter_core::model::{Layout, Op, Rank, Stats, Terms};
+use coscatter_core::node::{Answer, Call, Request};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
@@ -79,13 +79,84 @@ impl Pattern {
         values: &[T],
         options: Options<T>,
     ) -> Result<Scattered<T>> {
+        self.scatter_while(op, values, options, None)
+    }
+
+    /// See [`gather_while`](Self::gather_while).
+    #[doc(hidden)]
+    pub fn scatter_while<T: Element>(
+        &self,
+        op: Op,
+        values: &[T],
+        options: Options<T>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Scattered<T>> {
         self.expect(values.len());
         let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
         let answer = input::lend::<u32, T, _>(&[], values, pattern.first_index(), |input| {
-            let call = Call::Patterned { spec, pattern, input };
-            self.desk.ask(options.deadline, |ticket| Request::Begin(ticket, call))
+            self.ask(Call::Patterned { spec, pattern, input }, options, go_on)
         })?;
         Scattered::new(&self.desk, self.rank, self.layout(), answer)
+    }
+
+    /// Like [`World::gather`](crate::World::gather), with this pattern's layout and indices. Collective.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, World};
+    /// # let world = World::join(Config::from_env()?)?;
+    /// let mesh = world.pattern(&Layout::blocks(3, world.size()), &[2_u32, 0, 2])?;
+    /// assert_eq!(mesh.gather(&[0.5, 1.5, 2.5])?, [2.5, 0.5, 2.5]);
+    /// # world.close()?;
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn gather<T: Element>(&self, block: &[T]) -> Result<Vec<T>> {
+        let values = self.indices() * self.layout().components() as usize;
+        let Ok(mut out) = bytemuck::allocation::try_zeroed_vec(values) else {
+            return Err(self.refuse(&format!("there is no memory for the {values} values asked for")));
+        };
+        self.gather_into(block, &mut out, Options::new()).map(|_| out)
+    }
+
+    /// Like [`World::gather_into`](crate::World::gather_into). The first index is the pattern's own. Collective.
+    pub fn gather_into<T: Element>(&self, block: &[T], out: &mut [T], options: Options<T>) -> Result<Stats> {
+        self.gather_while(block, out, options, None)
+    }
+
+    /// For a binding whose waits can be interrupted. It asks `go_on` now and then, and gives up if that says no.
+    #[doc(hidden)]
+    pub fn gather_while<T: Element>(
+        &self,
+        block: &[T],
+        out: &mut [T],
+        options: Options<T>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Stats> {
+        self.expect(out.len());
+        let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
+        let answer = input::lend_to_gather::<u32, T, _>((&[], 0), block, out, |input| {
+            self.ask(Call::PatternedGather { spec, pattern, input }, options, go_on)
+        })?;
+        match answer {
+            Answer::Gathered(_, stats) => Ok(*stats),
+            other => Err(self.desk.hand_over(other)),
+        }
+    }
+
+    fn ask<T>(
+        &self,
+        call: Call,
+        options: Options<T>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Answer> {
+        match go_on {
+            Some(go_on) => self.desk.ask_while(options.deadline, go_on, |it| Request::Begin(it, call)),
+            None => self.desk.ask(options.deadline, |it| Request::Begin(it, call)),
+        }
+    }
+
+    /// How many cells it names, with their repeats. None if any is bad.
+    pub fn indices(&self) -> usize {
+        self.prepared.indices()
     }
 
     /// Like [`World::refuse`](crate::World::refuse), for a caller that has only the pattern at hand. Collective.

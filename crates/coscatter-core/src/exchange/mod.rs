@@ -176,12 +176,10 @@ impl Exchange {
         let context = Context::new(settings, roster, deposit.spec, &deposit.layout)?;
         workspace.accumulators.begin_round(&context);
         let mut routed = Routed::new(&context, name, workspace.messages.clone());
-        let (mut visit, mut order) = (None, None);
-        if let Some(pattern) = deposit.pattern {
-            let (begun, dictionary) = Visit::begin(&context, name, pattern.clone());
-            order = Some((pattern.order()?.clone(), begun.recall == Recall::Blank));
-            (visit, routed.outbox.dictionary) = (Some(begun), dictionary);
-        }
+        let (visit, dictionary) =
+            deposit.pattern.map(|pattern| Visit::begin(&context, name, pattern)).unzip();
+        routed.outbox.dictionary = dictionary.unwrap_or_default();
+        let order = visit.as_ref().map(Visit::order).transpose()?;
         let memory = (workspace.pool.clone(), &mut workspace.source);
         Ok(Exchange {
             source: Source::new(&context, (name.1, deposit.input, may_start_early), order, memory),

@@ -41,14 +41,14 @@ pub trait Gathering: Send {
 }
 
 impl dyn Gathering {
-    /// Whether the block and the output have the lengths that `layout` and the indices ask of `rank`.
+    /// Whether the block and the output have the lengths that `layout` and so many `indices` ask of `rank`.
     pub(crate) fn check_lengths(
         &mut self,
-        layout: &Layout,
+        (layout, indices): (&Layout, usize),
         (rank, ranks): (Rank, u32),
     ) -> Result<(), BadInput> {
-        let (cells, block, output) = self.parts();
-        let (indices, components) = (layout.checked_count(cells)? as u64, layout.components());
+        let (_, block, output) = self.parts();
+        let (indices, components) = (indices as u64, layout.components());
         let (values, room) = (block.shape().1 as u64, output.shape().1 as u64);
         if layout.ranks() != ranks as usize {
             Err(BadInput::LayoutRanks { blocks: layout.ranks() as u64, ranks })

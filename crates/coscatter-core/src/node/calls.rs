@@ -99,9 +99,7 @@ impl Calls {
         }
         let open = self.open.iter_mut().find(|open| open.ticket == Some(ticket))?;
         open.ticket = None;
-        open.call.take_if(|call| {
-            matches!(call, Call::Scatter { .. } | Call::Patterned { .. } | Call::Gather { .. })
-        });
+        open.call.take_if(|call| call.has_arrays());
         self.answers.push_back((ticket, Answer::InDoubt(open.round, waiting_for)));
         Some(open.round)
     }

@@ -109,10 +109,26 @@ pub enum Call {
         /// This rank's block, its indices and its output.
         input: Box<dyn Gathering>,
     },
+    /// A gather whose indices are a pattern's.
+    PatternedGather {
+        /// What all ranks must agree on.
+        spec: Spec,
+        /// From which cells.
+        pattern: Arc<crate::Pattern>,
+        /// This rank's block and its output. Its indices are not read.
+        input: Box<dyn Gathering>,
+    },
     /// A call whose arguments were no good: it fails the round everywhere.
     Refuse(BadInput),
     /// The end of the job.
     Close,
+}
+
+impl Call {
+    /// Whether it holds anything of the caller's.
+    pub(super) fn has_arrays(&self) -> bool {
+        !matches!(self, Call::Refuse(_) | Call::Close)
+    }
 }
 
 /// What a caller can ask, once it has joined. Each ticket gets exactly one [`Answer`], unless the node stops.

@@ -3,7 +3,8 @@
 use crate::harness::reference::{Value, assert_same, bits, masses, noise, skewed_cells};
 use crate::harness::threads::{job, job_with};
 use coscatter::{
-    BadInput, Config, Durability, Fault, Layout, Max, Min, Op, Options, Or, Pattern, Rank, Stats, Sum, World,
+    BadInput, Config, Durability, Fault, Layout, Max, Min, Op, Options, Or, Order, Pattern, Rank, Stats, Sum,
+    World,
 };
 
 fn bare(config: &mut Config) {
@@ -21,6 +22,15 @@ fn compare<T: Value>(world: &World, (pattern, cells): (&Pattern, &[u64]), op: Op
     assert_same(&bits(found.local()), &bits(expected.local()), &format!("{op:?} of {:?}", T::TYPE));
     assert!(found.touched().map(|(cell, _)| cell).eq(expected.touched().map(|(cell, _)| cell)));
     found.stats().clone()
+}
+
+/// A gather of `pattern`, from an array in which every value differs.
+fn check_gather<T: Value>(world: &World, (pattern, cells): (&Pattern, &[u64]), seed: u64) {
+    let k = u64::from(pattern.layout().components());
+    let values = |cell: u64| (0..k).map(move |nth| T::awkward(noise((seed, cell, nth))));
+    let block = Vec::from_iter(pattern.layout().block(world.rank()).flat_map(values));
+    let expected = Vec::from_iter(cells.iter().copied().flat_map(values));
+    assert_same(&bits(&pattern.gather(&block).unwrap()), &bits(&expected), "a gather");
 }
 
 fn compare_awkward<T: Value>(world: &World, (pattern, cells): (&Pattern, &[u64]), op: Op) {
@@ -42,6 +52,8 @@ fn one_pattern_serves_every_operation_and_type_with_the_bits_of_a_plain_scatter(
             compare_awkward::<f64>(world, it, Max);
             compare_awkward::<u64>(world, it, Or);
             compare_awkward::<i64>(world, it, Sum);
+            (0..2).for_each(|seed| check_gather::<f64>(world, it, seed));
+            check_gather::<i32>(world, it, 2);
             let pairs = (&it.0.with_components(2), it.1);
             (0..2).for_each(|_| compare_awkward::<f32>(world, pairs, Op::MinLoc));
         }
@@ -59,6 +71,7 @@ fn a_pattern_far_beyond_the_budget_or_in_a_vast_array_gives_the_same_bits() {
             let stats = compare(world, (&pattern, &cells), Sum, &masses(step, cells.len()));
             assert!(stats.entries_streamed > 0, "the hot sweep is larger than a lot");
             compare_awkward::<u32>(world, (&pattern, &cells), Max);
+            check_gather::<f64>(world, (&pattern, &cells), step);
         }
 
         let layout = Layout::blocks(1 << 40, 3);
@@ -105,11 +118,17 @@ fn ranks_that_use_other_patterns_or_none_and_failed_rounds_change_no_answer() {
                 8 => _ = patterns[0].scatter(Sum, &values[usize::from(is_odd_one)..]).unwrap_err(),
                 10 if is_odd_one => {
                     (0..2).for_each(|_| _ = world.scatter(&layout, Sum, &cells[1], &values).unwrap());
+                    check_gather::<u32>(world, (&patterns[0], &cells[0]), 0);
                     continue;
                 }
                 _ => {}
             }
             compare(world, (&patterns[which], &cells[which]), Sum, &values);
+            check_gather::<u32>(
+                world,
+                (&patterns[which], &cells[which]),
+                if step == 10 { 0 } else { step as u64 },
+            );
         }
     });
 }
@@ -123,11 +142,27 @@ fn a_bad_index_fails_every_round_of_its_pattern_everywhere_and_names_the_rank() 
         for _ in 0..2 {
             let error = bad.scatter(Sum, &[1.0, 2.0]).unwrap_err();
             assert_eq!(error.fault(), Some(&Fault::BadInput { rank: Rank(1), what: what.clone() }));
+            assert_eq!(
+                bad.gather(&vec![0.0; layout.block(world.rank()).count()]).unwrap_err().fault(),
+                error.fault()
+            );
         }
         let good = world.pattern_with(&layout, &[1, 10], 1).unwrap();
         let error = good.scatter(Sum, &[1.0, 2.0][usize::from(world.rank() == 2)..]).unwrap_err();
         assert_eq!(error.fault().unwrap().ranks(), [Rank(2)]);
         let sum = good.scatter_with(Sum, &[1.0, 2.0], Options::new().fill(-1.0)).unwrap();
         assert_eq!(sum.read(&[1, 2, 10]).unwrap(), [3.0, -1.0, 6.0]);
+    });
+}
+
+#[test]
+fn a_pattern_on_a_periodic_grid_takes_an_index_for_each_axis() {
+    job(&[1, 1], |world| {
+        let grid =
+            Layout::grid([4, 3], [[0..2, 0..3], [2..4, 0..3]], Order::C).unwrap().periodic([true, false]);
+        let pattern = world.pattern(&grid, &[-1, 2, 0, 1, 3, 2]).unwrap();
+        let sum = pattern.scatter(Sum, &[1, 10, 100]).unwrap();
+        assert_eq!(sum.local(), [[0, 20, 0, 0, 0, 0], [0, 0, 0, 0, 0, 202]][world.rank()]);
+        assert_eq!(pattern.gather(sum.local()).unwrap(), [202, 20, 202]);
     });
 }

@@ -89,9 +89,19 @@ impl Aggregator {
             }
             let (slots, is_far) = (wire::count(&self.bits), !context.is_near(answerer));
             tools.outbox.stats.entries_sent += if is_far { slots as u64 } else { 0 };
-            let set = tools.sets.encode(&self.bits, is_far && !tools.outbox.link.is_fast);
-            let request = Record::Request(Ticket::Aggregator(self.requests), part);
-            request.send(&mut tools.outbox, (answerer, Kind::Requests), set);
+            let (number, is_coded) = (self.requests, is_far && !tools.outbox.link.is_fast);
+            let (set, key) = (
+                tools.sets.encode(&self.bits, is_coded),
+                (part.position, [context.me(), answerer], is_coded),
+            );
+            let (request, data) = match is_far.then(|| tools.outbox.dictionary.offer_set(key, set)).flatten()
+            {
+                Some(is_new) => {
+                    (Record::Tagged { number, part, is_coded, is_new }, if is_new { set } else { &[] })
+                }
+                None => (Record::Request(Ticket::Aggregator(number), part), set),
+            };
+            request.send(&mut tools.outbox, (answerer, Kind::Requests), data);
             effort += 256 * wishes.len() + slots;
             self.held_bytes += size_of::<Open>() + set.len();
             self.open.insert(self.requests, Open { part, set: set.into(), wishes });

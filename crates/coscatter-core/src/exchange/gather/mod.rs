@@ -21,6 +21,7 @@ use super::credit::WAITING_RECORD_BYTES;
 use super::inbox::Turn;
 use super::message::{Message, take_record};
 use super::outbox::Outbox;
+use super::pattern::{Pattern, Recall, Visit};
 use super::source::{Findings, MOST_COMPONENTS, Stager};
 use super::trouble::Trouble;
 use super::{Conditions, Workspace};
@@ -54,6 +55,7 @@ pub(crate) struct Gather {
     aggregator: Aggregator,
     answerer: Answerer,
     tools: Tools,
+    visit: Option<Visit>,
 }
 
 /// The turn of the tile that holds a position. It is the same under any plan.
@@ -76,9 +78,14 @@ impl Gather {
         (settings, roster): (&Settings, Arc<Roster>),
         (epoch, round): (EpochId, Round),
         ((spec, layout, mut arrays), may_start_early): ((Spec, &Layout, Box<dyn Gathering>), bool),
+        pattern: Option<Arc<Pattern>>,
         workspace: &mut Workspace,
     ) -> Result<Gather, Trouble> {
-        arrays.check_lengths(layout, (settings.rank, settings.terms.size))?;
+        let indices = match &pattern {
+            Some(pattern) => pattern.order()?.indices,
+            None => layout.checked_count(arrays.cells())?,
+        };
+        arrays.check_lengths((layout, indices), (settings.rank, settings.terms.size))?;
         if !(1..=MOST_COMPONENTS).contains(&(layout.components() as usize)) {
             return Err(BadInput::Components { components: layout.components() }.into());
         }
@@ -88,9 +95,12 @@ impl Gather {
         let topic = Topic::Exchange(epoch, round, (spec.digest() ^ 2).to_le_bytes());
         let mut outbox = Outbox::new(&context, encode(&topic), workspace.messages.clone());
         (outbox.stats.sweeps, outbox.stats.weight) = (context.sweeps().into(), 1.0);
+        let (visit, dictionary) = pattern.map(|it| Visit::begin(&context, (epoch, round), it)).unzip();
+        outbox.dictionary = dictionary.unwrap_or_default();
+        let order = visit.as_ref().map(Visit::order).transpose()?;
         let memory = (workspace.pool.clone(), &mut workspace.source);
         Ok(Gather {
-            stager: Stager::new(&context, (round, &mut *arrays, may_start_early), memory),
+            stager: Stager::new(&context, (round, &mut *arrays, may_start_early), order, memory),
             asker: Asker::new(&context, window),
             aggregator: Aggregator::new(&context),
             answerer: Answerer::default(),
@@ -98,16 +108,33 @@ impl Gather {
             context,
             topic,
             arrays: Some(arrays),
+            visit,
         })
     }
 
     /// What the first pass over the indices found, once it has ended.
     pub fn take_findings(&mut self) -> Option<Findings> {
-        self.stager.findings.take()
+        let recall = self.visit.as_ref().map_or(Recall::Mixed, |visit| visit.recall);
+        self.stager.findings.take().map(|findings| Findings { recall, ..findings })
+    }
+
+    /// The plan that this rank's pattern remembers.
+    pub fn kept_plan(&self) -> Option<&Plan> {
+        self.visit.as_ref()?.kept_plan()
+    }
+
+    /// The round has committed, so its pattern may remember it.
+    pub fn commit(&mut self) {
+        if let Some(visit) = self.visit.take() {
+            visit.commit(std::mem::take(&mut self.tools.outbox.dictionary));
+        }
     }
 
     /// The plan has come.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Trouble> {
+        let recalled =
+            self.visit.as_mut().map(|it| it.follow(plan, &mut self.tools.outbox.dictionary)).transpose()?;
+        let plan = recalled.as_ref().unwrap_or(plan);
         self.context.follow(plan)?;
         plan.fan_in.inspect(|&fan_in| self.stager.adopt_neighbours(fan_in));
         let stats = &mut self.tools.outbox.stats;
@@ -147,7 +174,16 @@ impl Gather {
             _ => return Err(Malformed("a scatter's message in a gather").into()),
         }
         while !records.is_empty() {
-            let (record, data, bytes) = take_record::<Record>(&mut records)?;
+            let (mut record, mut data, bytes) = take_record::<Record>(&mut records)?;
+            if let Record::Tagged { number, part, is_coded, is_new } = record {
+                let (key, dictionary) =
+                    ((part.position, [from, context.me()], is_coded), &mut tools.outbox.dictionary);
+                match is_new {
+                    true => _ = dictionary.keep_set(key, &data),
+                    false => data = dictionary.known_set(key)?,
+                }
+                record = Record::Request(Ticket::Aggregator(number), part);
+            }
             match record {
                 Record::Wish { number, part, answerer, is_streamed } if is_near => {
                     let asked = (checked(tiling, part)?, answerer, is_streamed);

@@ -78,6 +78,8 @@ pub(super) enum Record {
     Request(Ticket, Part),
     /// Their values follow.
     Answer(Ticket),
+    /// An aggregator's request, by way of a pattern's dictionary. Its slots follow only if it `is_new`.
+    Tagged { number: u64, part: Part, is_coded: bool, is_new: bool },
 }
 
 impl Record {

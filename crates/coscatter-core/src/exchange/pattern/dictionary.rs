@@ -3,12 +3,15 @@
 //! A record whose slots are the next of a kept list names them with a [`Tag`], and carries only values. The sender
 //! compares them first, so whatever differs from round to round, such as a sum's remainders, travels as it would anyway.
 //!
+//! A gather's requests are kept in the same way, as whole sets in the form in which they travel.
+//!
 //! Invariant: a tag refers only to lists of earlier rounds, which have committed. So the order of records does not matter.
 
 use crate::combine::{Entry, Run};
 use crate::exchange::message::{Form, Header, entries};
 use crate::model::codec::decode_prefix;
 use crate::model::{Allowance, Malformed, Rank, Type};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -24,6 +27,9 @@ pub(in crate::exchange) struct Name {
 
 /// A list's bucket, by its position and its merger, and its name. Wider values can send a bucket of the same plan to another merger.
 type Key = ((u64, Rank), Name);
+
+/// A request's position, its aggregator and its answerer, and whether its set is coded for a slow link.
+pub(in crate::exchange) type SetKey = (u64, [Rank; 2], bool);
 
 /// Where a record's slots lie in a list.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -53,6 +59,8 @@ pub(in crate::exchange) struct Dictionary {
     /// The lists of earlier rounds, and those that this one makes.
     known: BTreeMap<Key, List>,
     new: BTreeMap<Key, List>,
+    known_sets: BTreeMap<SetKey, Bytes>,
+    new_sets: BTreeMap<SetKey, Bytes>,
     bytes: usize,
     limit_bytes: u64,
     has_overflowed: bool,
@@ -67,7 +75,8 @@ impl Dictionary {
     /// Forgets the earlier rounds. Records of this one may have come already.
     pub fn forget(&mut self) {
         self.known.clear();
-        self.bytes = bytes_of(&self.new);
+        self.known_sets.clear();
+        self.bytes = bytes_of(&self.new, &self.new_sets);
     }
 
     /// Some rank had no room, so nobody keeps anything.
@@ -78,7 +87,8 @@ impl Dictionary {
     pub fn end_round(&mut self) {
         self.new.values_mut().for_each(|list| list.slots.shrink_to_fit());
         self.known.append(&mut self.new);
-        self.bytes = bytes_of(&self.known);
+        self.known_sets.append(&mut self.new_sets);
+        self.bytes = bytes_of(&self.known, &self.known_sets);
     }
 
     /// Whether it has all that the other ends have.
@@ -138,6 +148,31 @@ impl Dictionary {
         }
     }
 
+    /// For an aggregator that is about to ask for `set`: whether it is new and to be kept, or else known. None if it just travels.
+    pub fn offer_set(&mut self, key: SetKey, set: &[u8]) -> Option<bool> {
+        match self.known_sets.get(&key) {
+            _ if !self.is_in_use || self.new_sets.contains_key(&key) => None,
+            Some(known) => (known == set).then_some(false),
+            None => self.keep_set(key, set).then_some(true),
+        }
+    }
+
+    /// Says whether there was room.
+    pub fn keep_set(&mut self, key: SetKey, set: &[u8]) -> bool {
+        self.has_overflowed |= (self.bytes + LIST_BYTES + set.len()) as u64 > self.limit_bytes
+            || Allowance::take(set.len()).is_none();
+        if !self.has_overflowed {
+            self.bytes += LIST_BYTES + set.len();
+            self.new_sets.insert(key, Bytes::copy_from_slice(set));
+        }
+        self.is_whole()
+    }
+
+    /// For an answerer: the set of a request that came without one.
+    pub fn known_set(&self, key: SetKey) -> Result<Bytes, Malformed> {
+        self.known_sets.get(&key).cloned().ok_or(Malformed("a request for no known slots"))
+    }
+
     /// For a merger: the entries of a tagged record. `run` and `decoded` are scratch.
     pub fn read<'a>(
         &mut self,
@@ -176,6 +211,7 @@ impl Dictionary {
     }
 }
 
-fn bytes_of(lists: &BTreeMap<Key, List>) -> usize {
-    lists.values().map(|list| LIST_BYTES + 2 * list.slots.capacity()).sum()
+fn bytes_of(lists: &BTreeMap<Key, List>, sets: &BTreeMap<SetKey, Bytes>) -> usize {
+    let lists = lists.values().map(|list| 2 * list.slots.capacity());
+    lists.chain(sets.values().map(Bytes::len)).map(|bytes| LIST_BYTES + bytes).sum()
 }

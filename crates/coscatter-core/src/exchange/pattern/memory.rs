@@ -7,6 +7,8 @@
 
 use super::{Dictionary, Pattern};
 use crate::exchange::context::Context;
+use crate::exchange::source::Order;
+use crate::exchange::trouble::Trouble;
 use crate::model::{Bug, EpochId, Malformed, Round};
 use crate::plan::{Plan, Reuse};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,9 @@ use std::sync::{Arc, PoisonError};
 /// What dictionaries may take for each of a rank's values, and for each of the largest block's. A balanced plan needs about half.
 const DICTIONARY_BYTES_A_VALUE: u64 = 8;
 const LEAST_DICTIONARY_BYTES: u64 = 64 << 10;
+
+/// Rounds share a memory if all are gathers or none is, and their tiles are of one size.
+pub(super) type Kind = (bool, u32);
 
 pub(super) struct Memory {
     generation: (EpochId, Round),
@@ -53,7 +58,7 @@ impl Recall {
 /// One round's use of a pattern.
 pub(in crate::exchange) struct Visit {
     pattern: Arc<Pattern>,
-    shift: u32,
+    kind: Kind,
     pub recall: Recall,
     /// The generation and the plan that a commit leaves in the pattern.
     kept: Option<((EpochId, Round), Plan)>,
@@ -62,10 +67,10 @@ pub(in crate::exchange) struct Visit {
 
 impl Visit {
     pub fn begin(context: &Context, name: (EpochId, Round), pattern: Arc<Pattern>) -> (Visit, Dictionary) {
-        let (shift, layout) = (context.routes.tiling.shift(), &pattern.layout);
+        let (kind, layout) = ((context.is_gather, context.routes.tiling.shift()), &pattern.layout);
         let (memory, other_bytes) = pattern.remember(|memories| {
             memories.retain(|_, memory| memory.generation.0 == name.0);
-            memories.remove(&shift)
+            memories.remove(&kind)
         });
         let (kept, mut dictionary) = match memory {
             Some(Memory { generation, plan, dictionary }) => (Some((generation, plan)), dictionary),
@@ -79,7 +84,12 @@ impl Visit {
             round: if context.settings.has(Bug::StalePattern) { Round(0) } else { round },
             is_whole: dictionary.is_whole(),
         });
-        (Visit { pattern, shift, recall, kept, name }, dictionary)
+        (Visit { pattern, kind, recall, kept, name }, dictionary)
+    }
+
+    /// The order for the round's source, and whether the planner needs its sample.
+    pub fn order(&self) -> Result<(Arc<Order>, bool), Trouble> {
+        Ok((self.pattern.order()?.clone(), self.recall == Recall::Blank))
     }
 
     pub fn kept_plan(&self) -> Option<&Plan> {
@@ -112,14 +122,14 @@ impl Visit {
     pub fn commit(self, mut dictionary: Dictionary) {
         if let Some((generation, plan)) = self.kept {
             dictionary.end_round();
-            self.pattern.remember(|all| all.insert(self.shift, Memory { generation, plan, dictionary }));
+            self.pattern.remember(|all| all.insert(self.kind, Memory { generation, plan, dictionary }));
         }
     }
 }
 
 impl Pattern {
     /// Changes the memories, and also gives the bytes that they then take.
-    fn remember<T>(&self, change: impl FnOnce(&mut BTreeMap<u32, Memory>) -> T) -> (T, usize) {
+    fn remember<T>(&self, change: impl FnOnce(&mut BTreeMap<Kind, Memory>) -> T) -> (T, usize) {
         let mut memories = self.memories.lock().unwrap_or_else(PoisonError::into_inner);
         let changed = change(&mut memories);
         let bytes = memories.values().map(|it| it.dictionary.bytes() + it.plan.bytes()).sum();

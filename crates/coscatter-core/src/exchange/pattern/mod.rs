@@ -14,7 +14,7 @@ pub(super) use memory::Visit;
 use super::source::{MOST_COMPONENTS, Order};
 use super::trouble::Trouble;
 use crate::model::{BadInput, Cells, Host, Layout, Terms};
-use memory::Memory;
+use memory::{Kind, Memory};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -27,8 +27,8 @@ pub struct Pattern {
     first_index: u64,
     /// What is wrong with the indices fails each round that uses them.
     order: Result<Arc<Order>, Trouble>,
-    /// By the size of tiles, which depends on the operation. Only the node locks it.
-    memories: Mutex<BTreeMap<u32, Memory>>,
+    /// Only the node locks it.
+    memories: Mutex<BTreeMap<Kind, Memory>>,
     remembered_bytes: AtomicUsize,
 }
 
@@ -77,6 +77,11 @@ impl Pattern {
     /// The memory that it holds, as of the last round that used it.
     pub fn bytes(&self) -> usize {
         self.order.as_ref().map_or(0, |order| order.bytes()) + self.remembered_bytes.load(Relaxed)
+    }
+
+    /// How many cells it names. None if they are bad.
+    pub fn indices(&self) -> usize {
+        self.order.as_ref().map_or(0, |order| order.indices)
     }
 
     pub(super) fn order(&self) -> Result<&Arc<Order>, Trouble> {

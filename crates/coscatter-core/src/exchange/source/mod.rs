@@ -11,6 +11,7 @@ mod input;
 mod lender;
 mod order;
 mod output;
+mod partitioner;
 mod passes;
 mod pool;
 mod radix;
@@ -21,6 +22,7 @@ mod stager;
 mod stripes;
 #[cfg(test)]
 mod tests;
+mod words;
 
 pub(super) use input::MOST_COMPONENTS;
 pub(super) use order::Order;
@@ -43,10 +45,9 @@ use buckets::Cutter;
 use early::Neighbourhood;
 use input::Observer;
 use lender::Lender;
-use passes::Passes;
+use partitioner::Partitioner;
 use pool::Pool;
 use radix::Buffer;
-use replay::Replay;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use stripes::Claims;
@@ -88,18 +89,6 @@ struct Lot {
     has_left: bool,
 }
 
-/// What makes the lots.
-enum Partitioner {
-    Passes(Box<Passes>),
-    Replay(Box<Replay>),
-}
-
-impl Partitioner {
-    fn passes(&self) -> Option<&Passes> {
-        if let Partitioner::Passes(passes) = self { Some(passes) } else { None }
-    }
-}
-
 pub(super) struct Source {
     input: Option<Box<dyn Input>>,
     round: Round,
@@ -121,7 +110,6 @@ pub(super) struct Source {
 }
 
 impl Source {
-    /// A `pattern` stands for the input's indices. It comes with whether the planner needs its sample.
     pub fn new(
         context: &Context,
         (round, input, may_start_early): (Round, Box<dyn Input>, bool),
@@ -135,14 +123,8 @@ impl Source {
         let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
         let (is_sampled, pool_entries) =
             (pattern.is_none() && (!is_early || expected.is_some()), Pool::capacity(pool_bytes));
-        let (partitioner, page_entries) = if let Some(pattern) = pattern {
-            let (replay, page_entries) = Replay::new(context, pattern, pool_entries);
-            (Partitioner::Replay(Box::new(replay)), page_entries)
-        } else {
-            let (passes, page_entries) =
-                Passes::new(context, (values, expected.is_some()), pool_entries, buffers);
-            (Partitioner::Passes(Box::new(passes)), page_entries)
-        };
+        let (partitioner, page_entries) =
+            Partitioner::new(context, (values, expected.is_some()), pattern, pool_entries, buffers);
         let observer = Observer {
             // A rank that may need no plan samples only once it knows that it does, unless that would run a callback again.
             sampler: if is_sampled { sampler(context, round, values) } else { None },
@@ -187,7 +169,7 @@ impl Source {
                 Partitioner::Passes(it) => {
                     it.work((context, outbox.link.is_fast), (input, observer, None), to)?
                 }
-                Partitioner::Replay(it) => it.work(
+                Partitioner::Replay(it, _) => it.scatter(
                     context,
                     (input.writes().values, observer.and_then(|it| it.exponents.as_mut())),
                     to,
@@ -242,7 +224,7 @@ impl Source {
             let mut sample = match &self.partitioner {
                 _ if self.is_early => None,
                 Partitioner::Passes(_) => taken.map(Sampler::finish),
-                Partitioner::Replay(replay) => replay.sample(),
+                Partitioner::Replay(replay, _) => replay.sample(),
             };
             if let Some(sample) = &mut sample {
                 sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
@@ -402,10 +384,7 @@ impl Source {
     }
 
     pub fn end(self, kept: &mut Kept) {
-        if let Partitioner::Passes(passes) = self.partitioner {
-            kept.buffers = passes.into_buffers();
-        }
-        kept.neighbourhood = self.neighbourhood;
+        (kept.buffers, kept.neighbourhood) = (self.partitioner.into_buffers(), self.neighbourhood);
         (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Stretch {
 }
 
 pub(in crate::exchange) struct Order {
-    /// That of a float sum, whose tiles are the smallest. Those of any other round are made of whole ones.
+    /// That of a float sum. The tiles of any other scatter are made of whole ones.
     pub(super) tiling: Tiling,
     pub indices: usize,
     /// The position of each tile that has values, in order, and how many.

@@ -5,15 +5,16 @@
 //!
 //! Invariant: lots take the tiles in order, and a tile's values in the order of their chunks. So a lot leaves at most one sweep open.
 
-use super::order::{CHUNK_VALUES, Order, Pick};
+use super::buckets::Cutter;
+use super::order::{CHUNK_VALUES, Order};
 use super::passes::{SPAN_BYTES, Staged};
 use super::pool::Pool;
 use super::radix::BUFFER_ENTRIES;
-use crate::combine::{Element, Entry};
+use super::words::{Deposit, Places, Words};
 use crate::exchange::context::{Context, QUANTUM};
 use crate::exchange::message::{Extent, Span};
 use crate::model::{Stats, Values, cpu};
-use crate::plan::{Exponents, Sample};
+use crate::plan::{Bucket, Exponents, Sample};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,6 +34,8 @@ struct Cursor {
 /// What a lot takes of one tile.
 struct Share {
     position: u64,
+    /// Its values need no pages.
+    is_own: bool,
     /// The entries that have yet to be put. They go into `room`, and then into the spans from `next` on.
     left: usize,
     room: Extent,
@@ -50,6 +53,8 @@ struct Lot {
     pages: Vec<Extent>,
     /// The chunks that have been put.
     chunks: usize,
+    /// The spans that have been cut into smaller tiles.
+    split: Vec<Span>,
 }
 
 pub(super) struct Replay {
@@ -63,6 +68,7 @@ pub(super) struct Replay {
     next: (usize, usize),
     cursors: Vec<Cursor>,
     lot: Option<Lot>,
+    cutter: Cutter,
 }
 
 impl Replay {
@@ -80,7 +86,16 @@ impl Replay {
         let page_entries = pool_entries / (PAGES_A_READER * context.neighbours().len());
         let page_entries = page_entries.min(order.values() / 4).clamp(BUFFER_ENTRIES, MOST_PAGE_ENTRIES);
         let cursors = order.firsts.iter().map(|&stretch| Cursor { stretch, taken: 0, pick: 0 }).collect();
-        let replay = Replay { order, is_sampled, most_entries, most_tiles, next: (0, 0), cursors, lot: None };
+        let replay = Replay {
+            order,
+            is_sampled,
+            most_entries,
+            most_tiles,
+            next: (0, 0),
+            cursors,
+            lot: None,
+            cutter: Cutter::default(),
+        };
         (replay, 1 << page_entries.ilog2())
     }
 
@@ -88,10 +103,9 @@ impl Replay {
         self.order.sample.as_ref().filter(|_| self.is_sampled).cloned()
     }
 
-    /// The position of the round's tile that holds one of the order's.
+    /// The position of the round's tile in which one of the order's begins.
     fn position(&self, context: &Context, tile: usize) -> u64 {
         let (tiling, (owner, offset)) = (&context.routes.tiling, self.order.place(tile));
-        debug_assert!(tiling.shift() >= self.order.tiling.shift(), "no tiles are smaller than a float sum's");
         tiling.position(owner, offset & !(tiling.slots() as u64 - 1))
     }
 
@@ -103,16 +117,23 @@ impl Replay {
         }
     }
 
-    fn begin(&mut self, context: &Context) -> Lot {
+    fn begin(&mut self, context: &Context, answers_own: bool) -> Lot {
         let (first_tile, mut shares, mut room) = (self.next.0, Vec::new(), self.most_entries);
         while let Some(&(_, values)) = self.order.tiles.get(self.next.0)
             && room > 0
             && shares.len() < self.most_tiles
         {
             let (tile, taken) = self.next;
-            let left = room.min(values - taken);
-            shares.push(Share { position: self.position(context, tile), left, room: Extent::EMPTY, next: 0 });
-            room -= left;
+            let is_own = answers_own && self.order.place(tile).0 == context.me();
+            let left = if is_own { values } else { room.min(values - taken) };
+            shares.push(Share {
+                position: self.position(context, tile),
+                is_own,
+                left,
+                room: Extent::EMPTY,
+                next: 0,
+            });
+            room -= if is_own { 0 } else { left };
             self.next = if taken + left == values { (tile + 1, 0) } else { (tile, taken + left) };
         }
         // A host merges its ranks' entries only in sweeps that they have handed over whole.
@@ -123,43 +144,64 @@ impl Replay {
             self.next = (first_tile + closed, 0);
         }
         let pages = vec![Extent::EMPTY; context.neighbours().len()];
-        Lot { first_tile, shares, spans: Vec::new(), placed: (0, 0), pages, chunks: 0 }
+        Lot { first_tile, shares, spans: Vec::new(), placed: (0, 0), pages, chunks: 0, split: Vec::new() }
     }
 
-    /// Does one quantum. Says whether it could, and gives pages if any are ready. The first lot shows `exponents` all values.
-    pub fn work(
+    /// Does one quantum of a scatter. Says whether it could, and gives pages if any are ready. The first lot shows `exponents` all values.
+    pub fn scatter(
         &mut self,
         context: &Context,
-        (values, mut exponents): (Values, Option<&mut Exponents>),
+        (values, exponents): (Values, Option<&mut Exponents>),
+        to: (&mut Pool, &mut Stats),
+    ) -> (bool, Option<Staged>) {
+        match if context.spec.op.takes_pairs() { values.bits() } else { values } {
+            Values::F32(all) => self.work(context, Deposit { all, exponents }, to),
+            Values::F64(all) => self.work(context, Deposit { all, exponents }, to),
+            Values::I32(all) => self.work(context, Deposit { all, exponents }, to),
+            Values::I64(all) => self.work(context, Deposit { all, exponents }, to),
+            Values::U32(all) => self.work(context, Deposit { all, exponents }, to),
+            Values::U64(all) => self.work(context, Deposit { all, exponents }, to),
+        }
+    }
+
+    /// The same for a gather, whose words are places in the `output`. Cells of the rank's own `block` are answered at once.
+    pub fn gather(
+        &mut self,
+        context: &Context,
+        (block, output): (&[u8], &mut [u8]),
+        to: (&mut Pool, &mut Stats),
+    ) -> (bool, Option<Staged>) {
+        match context.spec.ty.bytes() {
+            8 => self.work(context, Places::<8>::new(block, output), to),
+            _ => self.work(context, Places::<4>::new(block, output), to),
+        }
+    }
+
+    fn work<W: Words>(
+        &mut self,
+        context: &Context,
+        mut words: W,
         (pool, stats): (&mut Pool, &mut Stats),
     ) -> (bool, Option<Staged>) {
         if self.lot.is_none() && pool.lent_extents() > self.most_tiles {
             return (false, None);
         }
-        let mut lot = self.lot.take().unwrap_or_else(|| self.begin(context));
+        let mut lot = self.lot.take().unwrap_or_else(|| self.begin(context, W::ANSWERS_OWN));
         (stats.writes, stats.passes) = (self.order.values() as u64, 1);
         let (has_pages, mut effort) = (lot.place(context, pool), 0);
         debug_assert!(has_pages || pool.lent_extents() > 0, "a lot fits the pool");
-        let values = if context.spec.op.takes_pairs() { values.bits() } else { values };
-        let mask = (context.routes.tiling.slots() - 1) as u16;
+        let mask = (context.routes.tiling.slots().max(self.order.tiling.slots()) - 1) as u16;
         while has_pages && effort < 2 * QUANTUM && lot.chunks < self.cursors.len() {
-            let (to, exponents) = ((&mut lot, &mut *pool, mask), exponents.as_deref_mut());
-            effort += match values {
-                Values::F32(all) => self.put_chunk(all, exponents, to),
-                Values::F64(all) => self.put_chunk(all, exponents, to),
-                Values::I32(all) => self.put_chunk(all, exponents, to),
-                Values::I64(all) => self.put_chunk(all, exponents, to),
-                Values::U32(all) => self.put_chunk(all, exponents, to),
-                Values::U64(all) => self.put_chunk(all, exponents, to),
-            };
+            effort += self.put_chunk(&mut words, (&mut lot, pool, mask));
         }
-        if !has_pages || lot.chunks < self.cursors.len() {
+        if !has_pages || lot.chunks < self.cursors.len() || !self.split(context, pool, &mut lot) {
             self.lot = Some(lot);
             return (has_pages, None);
         }
         debug_assert!(lot.shares.iter().all(|share| share.left == 0), "the chunks fill their lot");
         lot.pages.into_iter().for_each(|rest| pool.release(rest));
         let (mut spans, until) = (lot.spans, self.sweep(context, self.next.0));
+        spans.append(&mut lot.split);
         spans.sort_by_key(|span| span.position);
         let streamed = spans.iter().filter(|span| context.routes.tiling.sweep(span.position) >= until);
         stats.entries_streamed += streamed.map(|span| u64::from(span.extent.len)).sum::<u64>();
@@ -167,36 +209,30 @@ impl Replay {
     }
 
     /// Puts what the lot takes of its next chunk, and gives the effort.
-    fn put_chunk<T: Element>(
-        &mut self,
-        all: &[T],
-        exponents: Option<&mut Exponents>,
-        (lot, pool, mask): (&mut Lot, &mut Pool, u16),
-    ) -> usize {
+    fn put_chunk(&mut self, words: &mut impl Words, (lot, pool, mask): (&mut Lot, &mut Pool, u16)) -> usize {
         let (order, cursor) = (&*self.order, &mut self.cursors[lot.chunks]);
-        let chunk = lot.chunks * CHUNK_VALUES..all.len().min((lot.chunks + 1) * CHUNK_VALUES);
+        let chunk = lot.chunks * CHUNK_VALUES..order.values().min((lot.chunks + 1) * CHUNK_VALUES);
         let end = order.firsts.get(lot.chunks + 1).copied().unwrap_or(order.stretches.len());
-        let (values, picks, stretches) = (&all[chunk.clone()], &order.picks[chunk], &order.stretches[..end]);
+        let (picks, stretches) = (&order.picks[chunk.clone()], &order.stretches[..end]);
         lot.chunks += 1;
         let tiles = lot.first_tile..lot.first_tile + lot.shares.len();
         let share_at = move |at: usize| number_in(&tiles, stretches.get(at)?.tile);
-        let takes_all = cursor.pick == 0 && share_at(end - 1).is_some();
-        let before = (cursor.pick, exponents.is_some());
+        let (before, takes_all) = (cursor.pick, cursor.pick == 0 && share_at(end - 1).is_some());
         cpu::at_full_speed(
             #[inline(always)]
             || {
-                if takes_all || exponents.is_some() {
-                    look_over(values, exponents);
-                }
+                let effort = words.look_over(chunk.clone(), takes_all);
                 while let Some(number) = share_at(cursor.stretch).filter(|&it| lot.shares[it].left > 0) {
                     let (share, stretch) = (&mut lot.shares[number], stretches[cursor.stretch]);
-                    if share.room.len == 0 {
+                    if share.room.len == 0 && !share.is_own {
                         (share.room, share.next) = (lot.spans[share.next].extent, share.next + 1);
                     }
-                    let extent = share.room.split_off(share.room.len.min(stretch.picks - cursor.taken));
-                    share.left -= extent.len as usize;
-                    let picks = &picks[cursor.pick as usize..][..extent.len as usize];
-                    (cursor.pick, cursor.taken) = (cursor.pick + extent.len, cursor.taken + extent.len);
+                    let count = stretch.picks - cursor.taken;
+                    let extent = share.room.split_off(share.room.len.min(count));
+                    let count = if share.is_own { count } else { extent.len };
+                    let (picks, is_own) = (&picks[cursor.pick as usize..][..count as usize], share.is_own);
+                    share.left -= picks.len();
+                    (cursor.pick, cursor.taken) = (cursor.pick + count, cursor.taken + count);
                     if cursor.taken == stretch.picks {
                         (cursor.stretch, cursor.taken) = (cursor.stretch + 1, 0);
                     }
@@ -204,38 +240,45 @@ impl Replay {
                         let Extent { start, len } = lot.shares[next].room;
                         pool.prefetch_all(Extent { start, len: len.min(stretches[cursor.stretch].picks) });
                     }
-                    pick_out(values, (picks, mask), pool.entries(extent));
+                    match is_own {
+                        true => words.answer(chunk.clone(), picks, order.place(stretch.tile as usize).1),
+                        false => words.put(chunk.clone(), (picks, mask), pool.entries(extent)),
+                    }
                 }
+                effort + 64 + (cursor.pick - before) as usize
             },
-        );
-        64 + (cursor.pick - before.0) as usize + if before.1 { values.len() / 4 } else { 0 }
+        )
+    }
+
+    /// A gather on a crowded host has smaller tiles than the order. Cuts one quantum of spans into those, and says whether all are.
+    fn split(&mut self, context: &Context, pool: &mut Pool, lot: &mut Lot) -> bool {
+        let (tiling, mut effort) = (&context.routes.tiling, 0);
+        let (width, parts) = (tiling.slots(), self.order.tiling.slots() / tiling.slots());
+        while parts > 1
+            && let Some(&Span { position, .. }) = lot.spans.last()
+        {
+            if effort >= QUANTUM {
+                return false;
+            }
+            let same = lot.spans.iter().rev().take(QUANTUM / pool.page_entries() as usize);
+            let spans =
+                lot.spans.split_off(lot.spans.len() - same.take_while(|it| it.position == position).count());
+            let ((owner, offset), done) = (tiling.place(position), lot.split.len());
+            let part =
+                |nth: usize| Bucket { position: (nth * width) as u64, width, owner, offset, merger: owner };
+            self.cutter.cut(context, pool, &Vec::from_iter((0..parts).map(part)), &spans, &mut lot.split);
+            lot.split[done..]
+                .iter_mut()
+                .for_each(|span| span.position = tiling.position(owner, offset + span.position));
+            effort += self.order.tiling.slots() / 8
+                + spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
+        }
+        true
     }
 }
 
 fn number_in(tiles: &Range<usize>, tile: u32) -> Option<usize> {
     tiles.contains(&(tile as usize)).then(|| tile as usize - tiles.start)
-}
-
-/// Reads a chunk from front to back, which is the quickest way into the cache.
-#[inline(always)]
-fn look_over<T: Element>(values: &[T], mut exponents: Option<&mut Exponents>) {
-    const BATCH: usize = 128;
-    const AHEAD: usize = 4 * BATCH;
-    let mut words = [0; BATCH];
-    for batch in values.chunks(BATCH) {
-        (0..BATCH).step_by(64 / size_of::<T>()).for_each(|at| cpu::prefetch(batch.as_ptr(), AHEAD + at));
-        if let Some(exponents) = exponents.as_deref_mut() {
-            words.iter_mut().zip(batch).for_each(|(word, value)| *word = value.to_word());
-            exponents.add_all(&words[..batch.len()]);
-        }
-    }
-}
-
-#[inline(always)]
-fn pick_out<T: Element>(values: &[T], (picks, mask): (&[Pick], u16), entries: &mut [Entry]) {
-    for (entry, &Pick { place, offset }) in entries.iter_mut().zip(picks) {
-        *entry = Entry { slot: offset & mask, word: values[usize::from(place)].to_word() };
-    }
 }
 
 impl Lot {
@@ -246,7 +289,7 @@ impl Lot {
             if self.placed.1 == 0 {
                 share.next = self.spans.len();
             }
-            while self.placed.1 < share.left {
+            while self.placed.1 < share.left && !share.is_own {
                 let page = &mut self.pages[seat];
                 if page.len == 0 {
                     let Some(fresh) = pool.allocate(seat, 0) else { return false };

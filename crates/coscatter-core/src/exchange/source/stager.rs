@@ -6,11 +6,12 @@
 
 use super::early::{self, Neighbourhood};
 use super::input::{self, Observer};
+use super::order::Order;
 use super::output::Output;
-use super::passes::{Passes, Staged};
+use super::passes::Staged;
 use super::pool::Pool;
 use super::sieve::Sieve;
-use super::{Findings, Kept};
+use super::{Findings, Kept, Partitioner};
 use crate::combine::{Accumulator, Entry};
 use crate::exchange::Conditions;
 use crate::exchange::context::Context;
@@ -28,7 +29,7 @@ pub(in crate::exchange) struct Stager {
     may_start_early: bool,
     pub is_early: bool,
     neighbourhood: Neighbourhood,
-    passes: Passes,
+    partitioner: Partitioner,
     has_read_all: bool,
     output: Output,
     pool: Pool,
@@ -48,15 +49,23 @@ impl Stager {
     pub fn new(
         context: &Context,
         (round, arrays, may_start_early): (Round, &mut dyn Gathering, bool),
+        pattern: Option<(Arc<Order>, bool)>,
         (region, kept): (Arc<Region>, &mut Kept),
     ) -> Stager {
         let (terms, values) = (&context.settings.terms, arrays.output().shape().1);
         let may_start_early =
             may_start_early && terms.policy == Policy::Adaptive && values <= early::MOST_VALUES;
         let pool_bytes = terms.pool_bytes(context.topology().hosts()).min(region.bytes());
-        let (passes, page_entries) =
-            Passes::new(context, (values, false), Pool::capacity(pool_bytes), &mut kept.buffers);
-        let sampler = if may_start_early { None } else { sampler(context, round, values) };
+        let sampler =
+            if may_start_early || pattern.is_some() { None } else { sampler(context, round, values) };
+        let pattern = pattern.map(|(order, is_sampled)| (order, is_sampled && is_planned_for(context)));
+        let (partitioner, page_entries) = Partitioner::new(
+            context,
+            (values, false),
+            pattern,
+            Pool::capacity(pool_bytes),
+            &mut kept.buffers,
+        );
         Stager {
             round,
             observer: Some(Observer { sampler, exponents: None }),
@@ -64,7 +73,7 @@ impl Stager {
             may_start_early,
             is_early: false,
             neighbourhood: kept.gather_neighbourhood.next_round(),
-            passes,
+            partitioner,
             has_read_all: false,
             output: Output::default(),
             pool: Pool::new((region, pool_bytes), (page_entries, values), (kept.gather_claims.clone(), 1)),
@@ -95,19 +104,21 @@ impl Stager {
         let components = context.spec.components as usize;
         let own = context.routes.tiling.layout().block(context.me().index());
         let values = output.shape().1;
-        let output = self.observer.is_some().then(|| output.bytes());
-        let mut sieve =
-            Sieve { own, block: block.bytes(), output, components, value_bytes: self.value_bytes };
-        let (worked, staged) = self.passes.work(
-            (context, conditions.link_is_fast),
-            (&mut Indices(writes), self.observer.as_mut(), Some(&mut sieve)),
-            (&mut self.pool, stats),
-        )?;
+        let (block, output, to) = (block.bytes(), output.bytes(), (&mut self.pool, stats));
+        let (worked, staged) = match &mut self.partitioner {
+            Partitioner::Passes(passes) => {
+                let output = self.observer.is_some().then_some(output);
+                let mut sieve = Sieve { own, block, output, components, value_bytes: self.value_bytes };
+                let from = (&mut Indices(writes) as _, self.observer.as_mut(), Some(&mut sieve));
+                passes.work((context, conditions.link_is_fast), from, to)?
+            }
+            Partitioner::Replay(replay, _) => replay.gather(context, (block, output), to),
+        };
         let Some(staged) = staged else { return Ok((worked, None)) };
         self.has_read_all = staged.until == context.sweeps();
         if self.has_read_all {
             let entries = staged.spans.iter().map(|span| span.extent.len as usize).sum();
-            self.output = Output::new(context, self.passes.swap_buffers(Vec::new()), [entries, values]);
+            self.output = Output::new(context, self.partitioner.swap_buffers(Vec::new()), [entries, values]);
         }
         staged.spans.iter().for_each(|span| self.pool.lend(span.extent));
         if let Some(Observer { sampler: mut taken, .. }) = self.observer.take() {
@@ -116,13 +127,15 @@ impl Stager {
                 let routed = Vec::from_iter(staged.spans.iter().map(|&it| (it, tiling.place(it.position).0)));
                 !self.neighbourhood.needs_plan(context, &routed, conditions.is_known_fast)
             };
-            if let Some(empty) =
-                sampler(context, self.round, values).filter(|_| taken.is_none() && !self.is_early)
-            {
+            let lacks_sample = taken.is_none() && !self.is_early && self.partitioner.passes().is_some();
+            if let Some(empty) = sampler(context, self.round, values).filter(|_| lacks_sample) {
                 taken = Some(input::sample(&writes, tiling, empty)?);
             }
             self.findings = Some(Findings {
-                sample: taken.map(Sampler::finish),
+                sample: match &self.partitioner {
+                    Partitioner::Replay(replay, _) if !self.is_early => replay.sample(),
+                    _ => taken.map(Sampler::finish),
+                },
                 needs_plan: !self.is_early,
                 neighbours: self.neighbourhood.named.clone(),
                 ..Findings::default()
@@ -163,15 +176,19 @@ impl Stager {
 
     pub fn end(mut self, kept: &mut Kept) {
         if self.has_read_all {
-            self.passes.swap_buffers(self.output.buffers);
+            self.partitioner.swap_buffers(self.output.buffers);
         }
-        (kept.buffers, kept.gather_neighbourhood) = (self.passes.into_buffers(), self.neighbourhood);
+        (kept.buffers, kept.gather_neighbourhood) = (self.partitioner.into_buffers(), self.neighbourhood);
         kept.gather_claims = self.pool.into_claims();
     }
 }
 
-/// An empty sampler, if a plan has any use for one. Among two hosts, only one asks for a cell.
+/// Whether a plan has any use for a sample. Among two hosts, only one asks for a cell.
+fn is_planned_for(context: &Context) -> bool {
+    context.settings.terms.policy == Policy::Adaptive && context.topology().hosts() > 2
+}
+
 fn sampler(context: &Context, round: Round, values: usize) -> Option<Sampler> {
-    let is_used = context.settings.terms.policy == Policy::Adaptive && context.topology().hosts() > 2;
-    is_used.then(|| Sampler::new(context.host, round, values / context.spec.components as usize))
+    is_planned_for(context)
+        .then(|| Sampler::new(context.host, round, values / context.spec.components as usize))
 }

@@ -9,8 +9,13 @@ mod transfer;
 use super::io::Call;
 use crate::channel::{Mail, Topic};
 use crate::commit::Commit;
-use crate::exchange::{Conditions, Deposit, Exchange, Findings, Gather, Intent, Report, Trouble, Workspace};
-use crate::model::{BlockId, EpochId, Fault, Ledger, Rank, Region, Roster, Round, Settings, Stats, Time};
+use crate::exchange::{
+    Conditions, Deposit, Exchange, Findings, Gather, Intent, Pattern, Report, Trouble, Workspace,
+};
+use crate::model::{
+    BlockId, EpochId, Fault, Gathering, Layout, Ledger, Rank, Region, Roster, Round, Settings, Spec, Stats,
+    Time,
+};
 use crate::plan::Balancer;
 use crate::results::Shelf;
 use bytes::Bytes;
@@ -166,18 +171,10 @@ impl Current {
             None => self.refuse(parts, Fault::GaveUp { rank }),
             Some(Call::Close) => self.report_own(Report::called(rank, Intent::Close, Findings::default())),
             Some(Call::Refuse(what)) => self.trouble(parts, what.into()),
-            Some(Call::Scatter { .. } | Call::Patterned { .. } | Call::Gather { .. })
-                if let Some(bytes) = denied_bytes =>
-            {
-                self.trouble(parts, Trouble::NoMemory(bytes))
-            }
-            Some(Call::Gather { spec, layout, input }) => {
-                let (job, call) =
-                    ((&self.settings, self.roster.clone()), ((spec, &layout, input), self.may_start_early));
-                match Gather::new(job, (self.epoch, self.round), call, parts.workspace) {
-                    Ok(gather) => self.stage = Stage::Exchanging(Transfer::Gather(Box::new(gather))),
-                    Err(trouble) => self.trouble(parts, trouble),
-                }
+            Some(_) if let Some(bytes) = denied_bytes => self.trouble(parts, Trouble::NoMemory(bytes)),
+            Some(Call::Gather { spec, layout, input }) => self.gather(parts, (spec, &layout, input), None),
+            Some(Call::PatternedGather { spec, pattern, input }) => {
+                self.gather(parts, (spec, pattern.layout(), input), Some(pattern.clone()))
             }
             Some(Call::Scatter { spec, layout, input }) => {
                 self.count_from(parts, input.writes().first_index);
@@ -198,6 +195,19 @@ impl Current {
         let (job, name) = ((&self.settings, self.roster.clone()), (self.epoch, self.round));
         match Exchange::new(job, name, (deposit, self.may_start_early), parts.workspace) {
             Ok(exchange) => self.stage = Stage::Exchanging(Transfer::Scatter(Box::new(exchange))),
+            Err(trouble) => self.trouble(parts, trouble),
+        }
+    }
+
+    fn gather(
+        &mut self,
+        parts: &mut Parts,
+        call: (Spec, &Layout, Box<dyn Gathering>),
+        pattern: Option<Arc<Pattern>>,
+    ) {
+        let (job, name) = ((&self.settings, self.roster.clone()), (self.epoch, self.round));
+        match Gather::new(job, name, (call, self.may_start_early), pattern, parts.workspace) {
+            Ok(gather) => self.stage = Stage::Exchanging(Transfer::Gather(Box::new(gather))),
             Err(trouble) => self.trouble(parts, trouble),
         }
     }

@@ -48,13 +48,11 @@ impl Transfer {
     }
 
     pub fn kept_plan(&self) -> Option<&Plan> {
-        if let Transfer::Scatter(it) = self { it.kept_plan() } else { None }
+        either!(self, it => it.kept_plan())
     }
 
     pub fn commit(&mut self) {
-        if let Transfer::Scatter(it) = self {
-            it.commit();
-        }
+        either!(self, it => it.commit())
     }
 
     pub fn take_findings(&mut self) -> Option<Findings> {

@@ -151,7 +151,7 @@ impl Job {
             let mut workspace = Workspace::new(pool, Buffers::new(&terms));
             let call = (Spec::of_gather(&layout, self.ty, 0), &layout, Box::new(self.arrays(rank)) as _);
             let (job, name) = ((&settings, roster.clone()), (EpochId(1), ROUND));
-            let gather = Gather::new(job, name, (call, self.may_start_early), &mut workspace).unwrap();
+            let gather = Gather::new(job, name, (call, self.may_start_early), None, &mut workspace).unwrap();
             Member { gather, workspace, report: None, inbox: BTreeMap::new(), is_idle: false }
         };
         Running {
