@@ -3,7 +3,7 @@
 **Problem.** One machine can hold 2,048 ranks only with [tiny inputs](scale.md), and its times mean nothing. Whether a step
 of 82 billion writes keeps to its floor and its memory bound has to be seen on real machines.
 [docs/performance.md](../docs/performance.md#on-real-machines) has the commands and figures of the latest run. This page has the choices, the earlier runs, and what is open.
-**[The latest run](#the-seventh-run-cores-and-then-the-slowest-host) took 1.33 times the floor, where the aim is 1.25.**
+**[The best run](#the-seventh-run-cores-and-then-the-slowest-host) took 1.33 times the floor, and [the latest](#the-eighth-run-slower-machines) 1.76 on slower machines. The aim is 1.25.**
 
 ## The first run: 64 hosts, not 256
 
@@ -197,14 +197,32 @@ Its senders have 254 others to serve meanwhile. At first this held only beyond 6
 
 **Why neither 64 machines nor the scale model showed these.** At 64 hosts credit is 384 kB. The model has cores to spare, equal hosts, and no tunnel that charges by the packet.
 
+## The eighth run: slower machines
+
+It was to show that resends are gone, and that two changes tuned on one machine hold at this size. The first steps took 2.0 to 2.2 floors. So the seventh run's build ran next, and took 2.42 and 1.68:
+these machines were slower, and one of the changes was wrong. [Every step](../docs/performance.md#on-slower-machines-measured) is listed.
+
+| build | steps after the first | resends in them | verdict |
+|---|---|---|---|
+| 5bacaa3, the seventh run's | 1.68 | 49 | |
+| [weights](weights.md) only for the very last hosts, and [the whole window widened](pacing.md#late-acknowledgements) (7bb1bb0) | 2.20, 2.00 | 2,994, 1,840 | The weights were wrong. |
+| weights for every late host again | 1.78, 1.79, 1.78 | 8, 7, 15 | |
+| and no widening | 1.72, 1.70 | 0, 0 | It costs the scale model a tenth. |
+| **and only the window's fixed part widened** (c166b17) | 1.68, 1.73, 1.79 | 4, 0, 0 | Kept. |
+
+![With weights for three hosts at most](../docs/plots/256-few-weights.svg)
+
+**Without its weight a slow host falls into receive livelock.** It takes in 90% of its link, which the kernel and the tunnel do before any program runs, and sends 3 to 10%. Credit lets that go on for
+a third of a step. Then all others stop until it has caught up. Nearly all resends were to or from two such hosts. No run on one machine shows it, since there the cores are pooled.
+
+**With weights, the limit is the cores of every host.** The median host needs 70 core-seconds for a step, and the bar allows its two cores 71. The slowest needs 94.
+
 ## What is left
 
-- The median host ends at 1.1 floors, and the slowest 6 s later, held by its cores. [Weights](weights.md) spare 25 to 40 hosts, but none can shed its own passes and encoding.
-- A job's first step has no weights, and opens 260,000 connections in its first 5 s.
-- A step without faults still has 60 to 120 resends and as many detours, where it had thousands.
-- Short rounds [gained little](thin-traffic.md#what-is-left). The refusal after a power loss came after 2.4 s, where the aim is 2.
-- **The three changes may cost the scale model something.** With them, one run on a busy machine took (1.39) 1.25, 1.34, with 8 passes and hundreds of resends. Before them it took (1.26) 1.13 there,
-  and (1.46) 1.25, 1.22 on a quiet machine with slower cores. They were not raced on the model, nor run on 64 machines, and none has a test of its own.
+- Only less work for each byte can meet the bar on such machines. Where we profiled it, the tunnel took as much as coscatter, and [four packets in five](#the-seventh-run-cores-and-then-the-slowest-host) carried no data.
+- A job's first step has no weights, and opens 260,000 connections in its first 5 s. A host that withheld credit while its own sending lags would need no weight to escape the livelock. That was not built.
+- Short rounds [gained little](thin-traffic.md#what-is-left), and in the eighth run 1,000 writes took longer than at 4922cfc. The refusal after a power loss came after 2.4 s, where the aim is 2.
+- On 64 of the slower machines the newest build took as long as 5bacaa3 on one set, and 7% longer on another. One job each can't tell whether that is real.
 - A request for 1,000 hosts was not met. There credit will be 57 kB a host even with the pool's quarter, so packets are the first thing to count.
 - Each job ran once, so the spread between runs is unknown.
 

@@ -200,8 +200,11 @@ was full for most of the step. Its acknowledgements waited or were dropped there
 | the window | each step over the floor, in one run on a busy machine |
 |---|---|
 | takes the rate of the inflow for its second part, if that is higher (9f449b6) | 1.42, 1.16, 1.30 |
-| **is multiplied, up to three times, until the rank sends 95% of what it receives** (bc5f4fa) | 1.22, 1.12, 1.08 |
+| is multiplied, up to three times, until the rank sends 95% of what it receives (bc5f4fa) | 1.22, 1.12, 1.08 |
 | and TCP's timeouts grow linearly (`TCP_THIN_LINEAR_TIMEOUTS`) | 1.21, 1.15, 1.08 |
+| **the first rule, and only the fixed amount is multiplied** (c166b17) | 1.22, 1.14, 1.17 |
+
+The last was chosen [on 256 machines](full-size.md#the-eighth-run-slower-machines), where the whole window's widening gained nothing and brought resends back.
 
 The first rule was right about the evidence, but too weak: the fixed amount is three quarters of the model's window, and it left that alone. We had blamed the smaller pool and its eight passes.
 Only each laggard's own counters showed that its link was half idle while it had plenty to send; the plot's median hid that.
