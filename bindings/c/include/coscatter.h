@@ -351,7 +351,8 @@ coscatter_status coscatter_last_failure(struct coscatter_failure *failure);
 
 // Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
 // `block`. `values` has room for exactly `count` items of the block's type: all components of each index in turn.
-// It must not overlap the other arrays, and after an error it may hold anything. The fill of `options` is ignored.
+// It must not overlap the other arrays, and after an error it may hold anything; but it is whole if a round in doubt
+// turns out to have committed. The fill of `options` is ignored.
 // The round commits on all ranks or fails on all, and stores nothing. No other thread may use `values` meanwhile,
 // or change the other arrays.
 coscatter_status coscatter_gather(const struct coscatter_world *world,

@@ -30,7 +30,7 @@ struct Open {
     ticket: Option<Ticket>,
     answer: Option<Answer>,
     receipt: Arc<()>,
-    /// That of a gather, until the call is in doubt.
+    /// That of a gather. It must be right if the round commits, also after the call was in doubt.
     output: Option<Output>,
     is_close: bool,
     /// The failed round that it is behind.
@@ -264,7 +264,7 @@ impl Caller {
         self.compute(around.agenda, Duration::ZERO);
         match answer {
             Answer::InDoubt(its, _) => {
-                (self.open[at].ticket, self.open[at].output) = (None, None);
+                self.open[at].ticket = None;
                 self.is_abandoned |= !gave_up;
                 ensure!(its == round, "promise 6: rank {rank}'s call for round {round} became round {its}");
                 ensure!(

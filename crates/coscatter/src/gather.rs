@@ -41,8 +41,8 @@ impl World {
 
     /// Like [`gather`](World::gather), into `out`, and with a tag, a deadline or a first index. Collective.
     ///
-    /// A fill means nothing here. After any error, also [`InDoubt`](crate::Error::InDoubt), `out` may hold anything;
-    /// but it is the caller's again, and so are the block and the indices.
+    /// A fill means nothing here. After an error `out` may hold anything, with one exception: if the call was
+    /// [in doubt](crate::Error::InDoubt), and [`outcome`](World::outcome) then says that it committed, `out` is whole.
     pub fn gather_into<I: Index, T: Element>(
         &self,
         layout: &Layout,

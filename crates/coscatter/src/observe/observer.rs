@@ -43,11 +43,11 @@ impl Observer {
             Notice::Answer(_, Answer::Committed { record, block: Some(block), stats })
                 if **stats != Stats::default() =>
             {
-                log(self.rank, record, stats);
+                log(self.rank, record.round, format_args!("tag {}", record.spec.tag), stats);
                 self.record(|| Line::Committed(Box::new(committed(record, block, stats))));
             }
             Notice::Answer(_, Answer::Gathered(round, stats)) if **stats != Stats::default() => {
-                tell(self.rank, format_args!("round {round} gathered"));
+                log(self.rank, *round, format_args!("a gather"), stats);
             }
             Notice::Answer(_, Answer::Failed(round, fault)) if *round != self.last_failed => {
                 self.last_failed = *round;
@@ -70,13 +70,12 @@ fn tell(rank: Rank, what: std::fmt::Arguments<'_>) {
     if rank == Rank(0) { tracing::info!("{what}") } else { tracing::debug!("{what}") }
 }
 
-fn log(rank: Rank, record: &Record, stats: &Stats) {
-    let (round, tag) = (record.round, record.spec.tag);
+fn log(rank: Rank, round: Round, what: std::fmt::Arguments<'_>, stats: &Stats) {
     let Stats { queued, sampling, waiting, exchanging, storing, committing, .. } = *stats;
     tell(
         rank,
         format_args!(
-            "round {round} (tag {tag}) committed in {:.1?}: queued {queued:.1?}, sampling {sampling:.1?}, \
+            "round {round} ({what}) committed in {:.1?}: queued {queued:.1?}, sampling {sampling:.1?}, \
              waiting {waiting:.1?}, exchanging {exchanging:.1?}, storing {storing:.1?}, committing {committing:.1?}",
             stats.total()
         ),
