@@ -24,6 +24,9 @@
 !> coscatter_scatter_from(world, layout, op, type, items, callback, result [, tag, fill, deadline, first_index, stat])
 !>     Collective. callback(first, last, out, stat) makes the writes of the items first to last, which count from 1 and
 !>     have 64 bits, and gives them to coscatter_chunk_add(out, cells, values [, stat]). `type` is the values', such as COSCATTER_F64.
+!> coscatter_gather(world, layout, block, cells, values [, tag, deadline, first_index, stat])
+!>     Collective. Fills values(n), or values(k, n), with those cells of the array of which each rank gives its block.
+!>     That has the shape of coscatter_local's. Contiguous arrays are not copied.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released. A block too large for memory gives COSCATTER_NO_MEMORY.

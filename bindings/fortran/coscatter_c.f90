@@ -82,6 +82,15 @@ module coscatter_c
       type(c_ptr), value :: text
     end function
 
+    integer(c_int32_t) function c_gather(world, layout, block, cells, values, count, options) &
+      bind(C, name='coscatter_gather')
+      import
+      type(c_ptr), value :: world, layout, values
+      type(c_array), value :: block, cells
+      integer(c_size_t), value :: count
+      type(c_options), intent(in) :: options
+    end function
+
     type(c_ptr) function c_last_error() bind(C, name='coscatter_last_error')
       import
     end function

@@ -144,6 +144,23 @@ contains
     dimensions = view%dimensions
   end function
 
+  !> Whether an array has not the shape of `owner`'s block. The library sees only its size, which is all that a row has.
+  logical function is_other_box(layout, owner, block)
+    type(coscatter_layout), intent(in) :: layout
+    integer, intent(in) :: owner
+    type(*), intent(in) :: block(..)
+    type(c_view) :: view
+    integer(c_int64_t), allocatable :: extents(:), found(:)
+    is_other_box = .false.
+    if (rank(block) < 2 .or. size(block) <= 0) return
+    if (c_layout_view(layout%handle, owner, view) /= COSCATTER_OK) return
+    extents = view%end(:view%dimensions) - view%start(:view%dimensions)
+    if (view%order /= COSCATTER_ORDER_FORTRAN) extents = extents(size(extents):1:-1)
+    found = shape(block, c_int64_t)
+    ! The components come first.
+    if (size(found) >= size(extents)) is_other_box = any(found(size(found) - size(extents) + 1:) /= extents)
+  end function
+
   !> Whether the indices of a grid, or the values for them, are a table that has the cells first. Indices have rank 1 to 3.
   logical function is_misshapen(dimensions, cells, values)
     integer, intent(in) :: dimensions

@@ -3,7 +3,7 @@
   use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
   implicit none
   private
-  public :: coscatter_chunk_add
+  public :: coscatter_chunk_add, coscatter_gather
   public :: coscatter_scatter, coscatter_begin, coscatter_read
 
   integer(c_int32_t), parameter :: INDEX_CODE = merge(COSCATTER_I32, COSCATTER_I64, INDEX_KIND == c_int32_t)
@@ -17,6 +17,9 @@
   end interface
   interface coscatter_chunk_add
     module procedure chunk_add
+  end interface
+  interface coscatter_gather
+    module procedure gather
   end interface
   interface coscatter_read
     module procedure read_cells
@@ -100,6 +103,8 @@ contains
     end if
     call finish(c_chunk_add(out%handle, array_of(cells, INDEX_CODE), given), stat)
   end subroutine
+
+#include "gather.inc"
 
   subroutine read_cells(result, cells, values, stat)
     type(coscatter_result), intent(in) :: result

@@ -105,6 +105,17 @@ class World:
         periodic: _Periodic = None,
         components: int | None = None,
     ) -> Layout: ...
+    def gather(
+        self,
+        layout: Layout,
+        block: ArrayLike,
+        cells: ArrayLike,
+        *,
+        out: NDArray[Any] | None = None,
+        tag: int | None = None,
+        deadline: float | None = None,
+        first_index: int | None = None,
+    ) -> NDArray[Any]: ...
     def refuse(self, why: str) -> NoReturn: ...
     def outcome(self, round: int, deadline: float | None = None) -> Commit | None: ...
     def last_committed(self) -> Commit | None: ...

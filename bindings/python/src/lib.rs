@@ -5,6 +5,7 @@
 mod arrays;
 mod convert;
 mod errors;
+mod gather;
 mod grid;
 mod join;
 mod layout;

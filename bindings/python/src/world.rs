@@ -2,6 +2,7 @@
 
 use crate::convert;
 use crate::errors::{raise, usage};
+use crate::gather;
 use crate::grid;
 use crate::layout::Layout;
 use crate::locking::lock;
@@ -169,6 +170,29 @@ impl World {
         })
     }
 
+    /// Collective: the values of `cells`, from the array of which each rank gives its `block`. It is a round
+    /// that stores nothing: it commits on all ranks, or raises RoundFailed on all.
+    ///
+    /// `block` has the shape of a result's `local`. With k components, the values have the shape (n, k).
+    /// Contiguous arrays are not copied, and are read-only meanwhile. The other arguments are as for `scatter`.
+    ///
+    /// The values are put in `out`, if it is given. After an error it may hold anything; but it is whole
+    /// if a round that was in doubt turns out to have committed.
+    #[pyo3(signature = (layout, block, cells, *, out = None, tag = None, deadline = None, first_index = None))]
+    fn gather<'py>(
+        &self,
+        layout: Argument<'_, 'py>,
+        block: Argument<'_, 'py>,
+        cells: Argument<'_, 'py>,
+        out: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+        first_index: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let call = gather::Call { layout, block, cells, out, tag, deadline, first_index };
+        self.unless_refused(layout.py(), call.gather(&*self.joined()?))?
+    }
+
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.
     fn refuse(&self, py: Python<'_>, why: String) -> PyResult<()> {
         let world = self.joined()?;
@@ -176,7 +200,7 @@ impl World {
     }
 
     /// Waits for the outcome of a round, such as one in doubt. Raises RoundFailed if it failed.
-    /// A `close` that went through is given as None: it commits no array.
+    /// A gather or a `close` that went through is given as None: it commits no array.
     #[pyo3(signature = (round, deadline = None))]
     fn outcome(&self, py: Python<'_>, round: u64, deadline: Option<f64>) -> PyResult<Option<Commit>> {
         let (world, deadline) = (self.joined()?, deadline.map(convert::duration).transpose()?);
