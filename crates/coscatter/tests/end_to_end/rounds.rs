@@ -166,7 +166,7 @@ fn a_kept_round_opens_only_as_what_it_is() {
         assert!(is_usage(world.open::<i64>(Round(1), &grid(world)), "U64"));
         assert!(is_usage(world.open::<u64>(Round(1), &Layout::ranges([0..1, 1..12]).unwrap()), "layout"));
         assert!(is_usage(world.open::<u64>(Round(7), &grid(world)), "no outcome"));
-        assert!(is_usage(made.read(&[0, 12]), "cell 12, at position 1"));
+        assert!(is_usage(made.read(&[0, 12]), "index 12 at position 1"));
     });
 }
 
