@@ -207,6 +207,11 @@ impl Channels {
         if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
     }
 
+    /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
+    pub fn window_bytes(&self) -> usize {
+        self.pacer.window_bytes()
+    }
+
     /// A round's data begins to flow, of which this rank has about so many `bytes`.
     pub fn begin_round(&mut self, now: Time, bytes: usize) {
         self.pacer.round = (now, bytes);

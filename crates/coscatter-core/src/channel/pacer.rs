@@ -99,6 +99,10 @@ impl Pacer {
         self.window = self.floor;
     }
 
+    pub fn window_bytes(&self) -> usize {
+        self.window
+    }
+
     pub fn room_bytes(&self) -> usize {
         self.window.saturating_sub(self.in_flight)
     }

@@ -179,7 +179,7 @@ impl Outbox {
             self.waiting_for_more.push(key);
         }
         // Were each to wait for its own length, all hosts would send to the heaviest mergers first, and flood them.
-        if !self.link.is_fast && self.backlog().is_worth_sending() {
+        if !self.link.is_fast && self.backlog(ENTRIES).is_worth_sending() {
             self.flush();
         }
         written
@@ -239,16 +239,16 @@ impl Outbox {
 
     /// Requests that wait for credit take none of this room, or two ranks could each wait for the other's answers.
     pub fn has_room_for_answers(&self) -> bool {
-        self.held_bytes[ANSWERS] < self.limit_bytes.min(self.link.most_answer_bytes())
+        self.link.has_room_for_answers(&self.backlog(ANSWERS))
     }
 
     pub fn pace(&self) -> Pace {
-        self.link.pace(&self.backlog())
+        self.link.pace(&self.backlog(ENTRIES))
     }
 
-    fn backlog(&self) -> Backlog {
-        let ready = &self.ready[ENTRIES];
-        let (bytes, limit_bytes) = (self.held_bytes[ENTRIES], self.limit_bytes);
+    fn backlog(&self, queue: usize) -> Backlog {
+        let ready = &self.ready[queue];
+        let (bytes, limit_bytes) = (self.held_bytes[queue], self.limit_bytes);
         Backlog { bytes, limit_bytes, ready: ready.len(), short: self.waiting_for_more.len() }
     }
 

@@ -47,9 +47,13 @@ impl Link {
         MOST_MESSAGE_BYTES[usize::from(self.is_fast)]
     }
 
-    /// What may wait of a gather's answers, beside the outbox's own limit.
-    pub fn most_answer_bytes(&self) -> usize {
-        if self.is_fast { 4 * FAST_BACKLOG_BYTES } else { usize::MAX }
+    /// Whether to make more of a gather's answers. Those that wait can no longer be overtaken by more urgent ones.
+    pub fn has_room_for_answers(&self, backlog: &Backlog) -> bool {
+        let has_enough = match self.is_fast {
+            true => backlog.bytes >= 4 * FAST_BACKLOG_BYTES,
+            false => backlog.bytes >= 2 * self.most_message_bytes() && backlog.is_worth_sending(),
+        };
+        !has_enough && backlog.bytes < backlog.limit_bytes
     }
 
     pub fn pace(&self, backlog: &Backlog) -> Pace {

@@ -2,7 +2,10 @@
 //!
 //! Sources go through their tiles in the same order, and say how far they have come. A part is asked for when all have passed it.
 //!
-//! Invariant: all wishes of the source that is furthest behind have been asked for. So its window opens again, and nobody waits for ever.
+//! The receiver paces the link, as in Homa (Montazeri et al., SIGCOMM 2018): it asks for a window of answers at a time. With all its
+//! requests out at once, everyone would answer the earliest host first, overflow its queue, and leave the other hosts idle.
+//!
+//! Invariant: all wishes of the source that is furthest behind are due. So its window opens again, and nobody waits for ever.
 
 use super::wire::{self, Part, Record, Ticket};
 use super::{Tools, turn_of};
@@ -24,6 +27,8 @@ struct Open {
     part: Part,
     set: Box<[u8]>,
     wishes: Vec<Wish>,
+    /// Those of its answer, if that crosses the link.
+    bytes: usize,
 }
 
 pub(super) struct Aggregator {
@@ -36,6 +41,7 @@ pub(super) struct Aggregator {
     bits: Vec<u64>,
     table: Vec<u8>,
     held_bytes: usize,
+    pub(super) awaited_bytes: usize,
 }
 
 impl Aggregator {
@@ -48,6 +54,7 @@ impl Aggregator {
             bits: Vec::new(),
             table: Vec::new(),
             held_bytes: 0,
+            awaited_bytes: 0,
         }
     }
 
@@ -75,10 +82,19 @@ impl Aggregator {
         self.closed[context.topology().seat(source)] = until;
     }
 
-    /// Makes one quantum of requests. True if there were any.
-    pub fn work(&mut self, context: &Context, tools: &mut Tools) -> Result<bool, Malformed> {
+    /// Makes one quantum of requests, while their answers fit the window. True if there were any.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        window_bytes: usize,
+    ) -> Result<bool, Malformed> {
         let (until, mut effort) = (self.closed.iter().copied().min(), 0);
-        while effort < 8 * QUANTUM
+        // Waiting for a quarter of the window keeps the messages long.
+        let has_room = self.awaited_bytes <= window_bytes / 4 * 3;
+        while has_room
+            && self.awaited_bytes < window_bytes
+            && effort < 8 * QUANTUM
             && let Some(first) = self.waiting.first_entry().filter(|first| first.key().0 < until)
         {
             let ((_, part, answerer), wishes) = first.remove_entry();
@@ -104,7 +120,9 @@ impl Aggregator {
             request.send(&mut tools.outbox, (answerer, Kind::Requests), data);
             effort += 256 * wishes.len() + slots;
             self.held_bytes += size_of::<Open>() + set.len();
-            self.open.insert(self.requests, Open { part, set: set.into(), wishes });
+            let bytes = if is_far { slots * context.spec.ty.bytes() } else { 0 };
+            self.awaited_bytes += bytes;
+            self.open.insert(self.requests, Open { part, set: set.into(), wishes, bytes });
             self.requests += 1;
         }
         Ok(effort > 0)
@@ -118,9 +136,10 @@ impl Aggregator {
         number: u64,
         values: &[u8],
     ) -> Result<(), Malformed> {
-        let Open { part, set, wishes } =
+        let Open { part, set, wishes, bytes } =
             self.open.remove(&number).ok_or(Malformed("an answer to no request"))?;
         self.held_bytes -= size_of::<Open>() + set.len();
+        self.awaited_bytes -= bytes;
         if wishes.len() > 1 {
             self.table.resize(self.table.len().max(part.slots().end * context.spec.ty.bytes()), 0);
             tools.answers.spread(values, tools.sets.decode(part, &set)?, &mut self.table)?;

@@ -8,6 +8,7 @@
 use super::Tools;
 use super::wire::{self, Part, Record, Ticket};
 use crate::exchange::context::{Context, QUANTUM};
+use crate::exchange::inbox::Turn;
 use crate::exchange::outbox::Kind;
 use crate::exchange::trouble::Trouble;
 use crate::model::{Bug, Malformed, Rank};
@@ -36,9 +37,22 @@ struct Cached {
     awaited: VecDeque<(Box<[u8]>, Vec<Request>)>,
 }
 
+/// The requests that can be answered: by sweep, and then from the next host on, as a scatter's buckets are sent.
+///
+/// In the order of their arrival all would answer the earliest host first, flood its link, and leave the others' idle.
+#[derive(Default)]
+struct Due(BTreeMap<(Turn, u64), Request>, u64);
+
+impl Due {
+    fn push(&mut self, context: &Context, request: Request) {
+        self.1 += 1;
+        self.0.insert((Turn::of(context, request.part.position, request.from), self.1), request);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Answerer {
-    due: VecDeque<Request>,
+    due: Due,
     cache: Vec<Cached>,
     numbers: BTreeMap<Part, usize>,
     cached_values: u64,
@@ -57,7 +71,7 @@ impl Answerer {
         let (owner, _) = context.routes.tiling.place(request.part.position);
         match (owner == context.me(), request.ticket) {
             (true, Ticket::Intermediate(_)) => _ = self.answer(context, (tools, block), request)?,
-            (true, _) => self.due.push_back(request),
+            (true, _) => self.due.push(context, request),
             (false, Ticket::Aggregator(_)) => {
                 let number = self.number(context, request.part)?;
                 self.fetch(context, tools, (owner, number), &request.set)?;
@@ -71,7 +85,7 @@ impl Answerer {
                         request.set = Bytes::copy_from_slice(&request.set);
                         waiting.push(request)
                     }
-                    None => self.due.push_back(request),
+                    None => self.due.push(context, request),
                 }
             }
             (false, _) => return Err(Malformed("a request that only the owner may answer").into()),
@@ -140,11 +154,17 @@ impl Answerer {
     }
 
     /// An owner has answered.
-    pub fn fetched(&mut self, tools: &mut Tools, number: u64, values: &[u8]) -> Result<(), Malformed> {
+    pub fn fetched(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        number: u64,
+        values: &[u8],
+    ) -> Result<(), Malformed> {
         let unasked = Malformed("an answer to no request");
         let cached = self.cache.get_mut(number as usize).ok_or(unasked)?;
         let (set, waiting) = cached.awaited.pop_front().ok_or(unasked)?;
-        self.due.extend(waiting);
+        waiting.into_iter().for_each(|request| self.due.push(context, request));
         tools.answers.spread(values, tools.sets.decode(cached.part, &set)?, &mut cached.table)
     }
 
@@ -157,7 +177,7 @@ impl Answerer {
         let mut effort = 0;
         while effort < 2 * QUANTUM
             && tools.outbox.has_room_for_answers()
-            && let Some(request) = self.due.pop_front()
+            && let Some((_, request)) = self.due.0.pop_first()
         {
             effort += 64 + self.answer(context, (tools, block), request)?;
         }
@@ -178,13 +198,14 @@ impl Answerer {
             _ => &self.cache[self.numbers[&part]].table,
         };
         let (slots, outbox) = (tools.sets.decode(part, &set)?, &mut tools.outbox);
-        let values = tools.answers.pick(table, slots, !context.is_near(from) && !outbox.link.is_fast);
+        let is_slow = !context.is_near(from) && !outbox.link.is_fast;
+        let values = tools.answers.pick(table, slots, is_slow);
         let (kind, count) = match ticket {
             Ticket::Intermediate(_) => (Kind::Prompt, &mut outbox.stats.entries_forwarded),
             _ => (Kind::Answers, &mut outbox.stats.entries_merged),
         };
         *count += slots.len() as u64;
-        Record::Answer(ticket).send(outbox, (from, kind), values);
+        wire::send_answer(outbox, (from, kind), (ticket, is_slow), values);
         if cost > 0 {
             outbox.give_credit(from, cost);
             self.held_bytes -= cost;

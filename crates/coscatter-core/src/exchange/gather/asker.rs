@@ -14,6 +14,7 @@ use crate::exchange::message::Extent;
 use crate::exchange::outbox::Kind;
 use crate::exchange::source::{Staged, Stager};
 use crate::model::Malformed;
+use crate::model::cpu::prefetch;
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -113,11 +114,11 @@ impl Asker {
             }
         }
         let next = |tile: &Tile| tile.turn.min(Turn::first_of(tile.until));
-        let closed = self.staged.front().map_or(Turn::first_of(self.until), next);
-        let has_closed_more = std::mem::replace(&mut self.closed, closed) != closed;
+        let until = self.staged.front().map_or(Turn::first_of(self.until), next);
+        let has_closed_more = std::mem::replace(&mut self.closed, until) != until;
         if has_closed_more && context.topology().hosts() > 1 {
             for &aggregator in context.neighbours() {
-                Record::Closed(closed).send(&mut tools.outbox, (aggregator, Kind::Prompt), &[]);
+                Record::Closed(until).send(&mut tools.outbox, (aggregator, Kind::Prompt), &[]);
             }
         }
         effort > 0 || has_closed_more
@@ -135,7 +136,7 @@ impl Asker {
         let ranges = buckets.map(|it| (it.position..it.position + it.width as u64, it.merger));
         let (first, mut parts, mut cost) = (self.parts, Vec::new(), 0);
         for (positions, answerer) in ranges.chain(is_near.then_some((whole, owner))) {
-            for part in Part::all(positions) {
+            for part in Part::all(context, positions) {
                 self.part_bits.clear();
                 self.part_bits
                     .extend_from_slice(&self.bits[(part.base() - start) as usize / 64..][..part.words()]);
@@ -243,7 +244,11 @@ impl Asker {
 /// Sets the bits of the entries' slots. Shared memory is never trusted with an index, not even our own.
 fn mark(bits: &mut [u64], entries: &[Entry]) {
     let mask = bits.len() - 1;
-    for &Entry { slot, .. } in entries {
-        bits[usize::from(slot / 64) & mask] |= 1 << (slot % 64);
+    let mut set = |&Entry { slot, .. }: &Entry| bits[usize::from(slot / 64) & mask] |= 1 << (slot % 64);
+    let (lines, rest) = entries.as_chunks::<6>();
+    for line in lines {
+        prefetch(line.as_ptr(), 192);
+        line.iter().for_each(&mut set);
     }
+    rest.iter().for_each(set);
 }

@@ -30,13 +30,13 @@ use crate::model::codec::encode;
 use crate::model::{
     BadInput, EpochId, Gathering, Layout, Malformed, Rank, Roster, Round, Settings, Spec, Stats,
 };
-use crate::plan::{Plan, Tiling};
+use crate::plan::Plan;
 use aggregator::Aggregator;
 use answerer::{Answerer, Request};
 use asker::Asker;
 use bytes::Bytes;
 use std::sync::Arc;
-use wire::{Answers, PART_SLOTS, Part, Record, Sets, Ticket};
+use wire::{Answers, Pieces, Record, Sets, Ticket};
 
 /// What all stages work with.
 struct Tools {
@@ -54,6 +54,7 @@ pub(crate) struct Gather {
     asker: Asker,
     aggregator: Aggregator,
     answerer: Answerer,
+    pieces: Pieces,
     tools: Tools,
     visit: Option<Visit>,
 }
@@ -62,14 +63,6 @@ pub(crate) struct Gather {
 fn turn_of(context: &Context, position: u64) -> Turn {
     let tiling = &context.routes.tiling;
     Turn::of(context, position >> tiling.shift() << tiling.shift(), tiling.place(position).0)
-}
-
-/// A part that a peer has named, if it lies in one tile of one block.
-fn checked(tiling: &Tiling, part: Part) -> Result<Part, Malformed> {
-    let ((owner, offset), width) = (tiling.place(part.position), u64::from(part.width));
-    let most = PART_SLOTS.min(tiling.slots() as u64);
-    let room = tiling.layout().values_of(owner).saturating_sub(offset).min(most - offset % most);
-    if (1..=room).contains(&width) { Ok(part) } else { Err(Malformed("a request for no part of a block")) }
 }
 
 impl Gather {
@@ -104,6 +97,7 @@ impl Gather {
             asker: Asker::new(&context, window),
             aggregator: Aggregator::new(&context),
             answerer: Answerer::default(),
+            pieces: Pieces::default(),
             tools: Tools { outbox, sets: Sets::default(), answers: Answers::new(spec.ty) },
             context,
             topic,
@@ -165,7 +159,7 @@ impl Gather {
     pub fn handle(&mut self, from: Rank, bytes: &Bytes) -> Result<(), Trouble> {
         let (context, tools, (message, mut records)) =
             (&self.context, &mut self.tools, Message::read(bytes)?);
-        let (is_near, tiling) = (context.is_near(from), &context.routes.tiling);
+        let is_near = context.is_near(from);
         let is_under_credit = matches!(message, Message::Requests(_));
         match message {
             Message::Credit(bytes) => tools.outbox.take_credit(from, bytes),
@@ -186,7 +180,7 @@ impl Gather {
             }
             match record {
                 Record::Wish { number, part, answerer, is_streamed } if is_near => {
-                    let asked = (checked(tiling, part)?, answerer, is_streamed);
+                    let asked = (part.checked(context)?, answerer, is_streamed);
                     self.aggregator.wish(context, (from, number), asked, &data)?
                 }
                 Record::Closed(until) if is_near => self.aggregator.close(context, from, until),
@@ -194,17 +188,20 @@ impl Gather {
                     if is_under_credit != matches!(ticket, Ticket::Intermediate(_)) =>
                 {
                     let cost = if is_under_credit { bytes + WAITING_RECORD_BYTES } else { 0 };
-                    let request = Request { from, ticket, part: checked(tiling, part)?, set: data, cost };
+                    let request = Request { from, ticket, part: part.checked(context)?, set: data, cost };
                     let block = self.arrays.as_ref().map(|arrays| arrays.block().bytes());
                     self.answerer.requested(context, (tools, block), request)?
                 }
-                Record::Answer(Ticket::Source(number)) if is_near => self.asker.answered(number, data)?,
-                Record::Answer(Ticket::Aggregator(number)) => {
-                    self.aggregator.answered(context, tools, number, &data)?
-                }
-                Record::Answer(Ticket::Intermediate(number)) => {
-                    self.answerer.fetched(tools, number, &data)?
-                }
+                Record::Begun(ticket) => self.pieces.add((from, ticket), &data)?,
+                Record::Answer(ticket) => match (ticket, self.pieces.end((from, ticket), data)) {
+                    (Ticket::Source(number), values) => self.asker.answered(number, values)?,
+                    (Ticket::Aggregator(number), values) => {
+                        self.aggregator.answered(context, tools, number, &values)?
+                    }
+                    (Ticket::Intermediate(number), values) => {
+                        self.answerer.fetched(context, tools, number, &values)?
+                    }
+                },
                 _ => return Err(Malformed("a message from the wrong rank").into()),
             }
         }
@@ -228,7 +225,8 @@ impl Gather {
         if context.is_planned || stager.is_early {
             worked |= asker.ask(context, stager, tools);
         }
-        worked |= aggregator.work(context, tools)?;
+        let window_bytes = if conditions.link_is_fast { usize::MAX } else { conditions.window_bytes };
+        worked |= aggregator.work(context, tools, window_bytes)?;
         tools.outbox.flush();
         if worked {
             let stages = stager.bytes() + asker.bytes() + aggregator.bytes() + answerer.bytes();

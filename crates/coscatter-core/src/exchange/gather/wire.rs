@@ -4,15 +4,19 @@
 //! both are coded as runs are. The first byte of a record's data names its form.
 
 use crate::combine::{Run, list_slots};
+use crate::exchange::context::Context;
+use crate::exchange::inbox::Turn;
 use crate::exchange::message::begin_record;
 use crate::exchange::outbox::{Kind, Outbox};
 use crate::model::cpu::at_full_speed;
 use crate::model::{Malformed, Rank, Type};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// The values of so many slots make the longest message that a slow link should carry.
-pub(super) const PART_SLOTS: u64 = 8 << 10;
+/// The values of so many slots make the longest message that a fast link should carry.
+const MOST_PART_SLOTS: usize = 32 << 10;
 /// Fewer slots or values are shorter as they are.
 const FEWEST_CODED: usize = 12;
 
@@ -20,7 +24,7 @@ const PLAIN: u8 = 0;
 const BITMAP: u8 = 1;
 const CODED: u8 = 2;
 
-/// What one request is about: the positions of a bucket between two multiples of [`PART_SLOTS`].
+/// What one request is about: the positions of a bucket between two multiples of [`Part::most_slots`].
 ///
 /// Its slots count from a multiple of 64, so that its bitmap is some words of its tile's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,11 +34,29 @@ pub(super) struct Part {
 }
 
 impl Part {
+    /// The same on all ranks. A request for so many slots takes at most a quarter of its credit.
+    fn most_slots(context: &Context) -> u64 {
+        let credit_bytes = context.settings.terms.credit_bytes(context.topology().hosts());
+        1 << MOST_PART_SLOTS.min(2 * credit_bytes).min(context.routes.tiling.slots()).ilog2()
+    }
+
+    /// Itself, if it lies in one block and could be a part.
+    pub fn checked(self, context: &Context) -> Result<Part, Malformed> {
+        let (tiling, most) = (&context.routes.tiling, Part::most_slots(context));
+        let (owner, offset) = tiling.place(self.position);
+        let room = tiling.layout().values_of(owner).saturating_sub(offset).min(most - offset % most);
+        (1..=room)
+            .contains(&self.width.into())
+            .then_some(self)
+            .ok_or(Malformed("a request for no part of a block"))
+    }
+
     /// The parts of some positions.
-    pub fn all(positions: Range<u64>) -> impl Iterator<Item = Part> {
-        (positions.start / PART_SLOTS..positions.end.div_ceil(PART_SLOTS)).map(move |nth| {
-            let position = positions.start.max(nth * PART_SLOTS);
-            Part { position, width: (positions.end.min((nth + 1) * PART_SLOTS) - position) as u16 }
+    pub fn all(context: &Context, positions: Range<u64>) -> impl Iterator<Item = Part> + use<> {
+        let most = Part::most_slots(context);
+        (positions.start / most..positions.end.div_ceil(most)).map(move |nth| {
+            let position = positions.start.max(nth * most);
+            Part { position, width: (positions.end.min((nth + 1) * most) - position) as u16 }
         })
     }
 
@@ -61,7 +83,7 @@ impl Part {
 }
 
 /// Which stage of the asking rank awaits an answer, and its number for that.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Ticket {
     Source(u64),
     Aggregator(u64),
@@ -72,14 +94,16 @@ pub(super) enum Ticket {
 pub(super) enum Record {
     /// Source to aggregator: its slots of a part follow. Unless it `is_streamed`, it waits for those of the other sources.
     Wish { number: u64, part: Part, answerer: Rank, is_streamed: bool },
-    /// Source to aggregator: it has sent all wishes for the tiles whose turns come before this one's.
-    Closed(crate::exchange::inbox::Turn),
+    /// Source to aggregator: it has sent all wishes for the tiles whose turns come before this one.
+    Closed(Turn),
     /// To an owner or an intermediate: slots follow.
     Request(Ticket, Part),
     /// Their values follow.
     Answer(Ticket),
     /// An aggregator's request, by way of a pattern's dictionary. Its slots follow only if it `is_new`.
     Tagged { number: u64, part: Part, is_coded: bool, is_new: bool },
+    /// The next bytes of an answer that is too long for one message.
+    Begun(Ticket),
 }
 
 impl Record {
@@ -91,6 +115,43 @@ impl Record {
             begin_record(out, self, data.len());
             out.extend_from_slice(data);
         });
+    }
+}
+
+/// Sends an answer. On a slow link control would wait behind a long one, so that goes in pieces.
+pub(super) fn send_answer(
+    outbox: &mut Outbox,
+    to: (Rank, Kind),
+    (ticket, is_for_slow_link): (Ticket, bool),
+    mut values: &[u8],
+) {
+    let most = outbox.link.most_message_bytes() - Record::MOST_BYTES;
+    while is_for_slow_link && values.len() > most {
+        Record::Begun(ticket).send(outbox, to, values.split_off(..most).expect("they are longer"));
+    }
+    Record::Answer(ticket).send(outbox, to, values);
+}
+
+/// Puts the pieces of long answers together. The asker has kept room for them.
+#[derive(Default)]
+pub(super) struct Pieces(BTreeMap<(Rank, Ticket), Vec<u8>>);
+
+impl Pieces {
+    pub fn add(&mut self, key: (Rank, Ticket), piece: &[u8]) -> Result<(), Malformed> {
+        let earlier = self.0.entry(key).or_default();
+        earlier.extend_from_slice(piece);
+        if earlier.len() <= 8 * MOST_PART_SLOTS {
+            Ok(())
+        } else {
+            Err(Malformed("an answer longer than any part"))
+        }
+    }
+
+    pub fn end(&mut self, key: (Rank, Ticket), last: Bytes) -> Bytes {
+        match self.0.remove(&key) {
+            Some(earlier) => [&earlier[..], &last].concat().into(),
+            None => last,
+        }
     }
 }
 

@@ -245,8 +245,15 @@ impl Running {
             link => matches!(link, Link::Fast),
         };
         let Member { exchange, workspace, .. } = &mut self.members[me.index()];
-        is_busy |= exchange
-            .work(workspace, Conditions { link_is_fast, is_known_fast: link_is_fast, can_report: true })?;
+        is_busy |= exchange.work(
+            workspace,
+            Conditions {
+                link_is_fast,
+                is_known_fast: link_is_fast,
+                window_bytes: 32 << 10,
+                can_report: true,
+            },
+        )?;
         while exchange.poll_store().is_some() {}
         if let Some(findings) = exchange.take_findings() {
             (self.awaited, self.needs_plan) = (self.awaited - 1, self.needs_plan | findings.needs_plan);

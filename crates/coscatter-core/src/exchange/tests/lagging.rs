@@ -198,7 +198,10 @@ fn merged_ahead(link_is_fast: bool) -> [u64; 2] {
     let mut running = Running::new(job, job.workspaces(), |rank| Box::new(input(firsts[rank as usize])));
     let turn = |Member { exchange, workspace, .. }: &mut Member, link_is_fast| {
         exchange
-            .work(workspace, Conditions { link_is_fast, is_known_fast: false, can_report: true })
+            .work(
+                workspace,
+                Conditions { link_is_fast, is_known_fast: false, window_bytes: 32 << 10, can_report: true },
+            )
             .unwrap();
         exchange.routed.outbox.stats.clone()
     };

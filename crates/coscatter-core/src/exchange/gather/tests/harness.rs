@@ -161,6 +161,7 @@ impl Job {
             roster,
             plan: None,
             random: mix(self.seed),
+            longest_on_a_link: 0,
             pairs: BTreeSet::new(),
         }
     }
@@ -190,6 +191,7 @@ pub struct Running {
     random: u64,
     /// By host: the bytes of the frames that it has sent and received.
     pub link_bytes: Vec<[u64; 2]>,
+    pub longest_on_a_link: usize,
     /// The senders and receivers of messages between hosts.
     pub pairs: BTreeSet<(Rank, Rank)>,
 }
@@ -235,8 +237,15 @@ impl Running {
         }
         let link_is_fast = self.job.link_is_fast.unwrap_or(toss);
         let Member { gather, workspace, report, .. } = &mut self.members[me.index()];
-        is_busy |= gather
-            .work(workspace, Conditions { link_is_fast, is_known_fast: link_is_fast, can_report: true })?;
+        is_busy |= gather.work(
+            workspace,
+            Conditions {
+                link_is_fast,
+                is_known_fast: link_is_fast,
+                window_bytes: self.job.terms().flight_bytes().min(300_000),
+                can_report: true,
+            },
+        )?;
         if let Some(findings) = gather.take_findings() {
             *report = Some(Report::called(me, Intent::Gather(gather.call().0), findings));
             if self.members.iter().all(|member| member.report.is_some()) {
@@ -251,6 +260,7 @@ impl Running {
             if from_host != to_host {
                 self.link_bytes[from_host][0] += (HEADER_BYTES + message.len()) as u64;
                 self.link_bytes[to_host][1] += (HEADER_BYTES + message.len()) as u64;
+                self.longest_on_a_link = self.longest_on_a_link.max(message.len());
                 self.pairs.insert((me, to));
             }
             let (_, mut body) = Topic::read(&message)?;

@@ -109,6 +109,29 @@ fn a_host_asks_once_for_each_distinct_cell_of_other_hosts_however_many_passes_th
 }
 
 #[test]
+fn on_a_slow_link_a_rank_awaits_only_a_window_of_answers_and_no_message_is_long() {
+    let job = Job {
+        ranks: 4,
+        host: |rank| rank,
+        reads: |_| 400_000,
+        cells: 1 << 19,
+        budget_bytes: 256 << 20,
+        ..USUAL
+    };
+    let mut running = Job { link_is_fast: Some(false), ..job }.start();
+    let (mut longest, mut awaited) = (0, 0);
+    let watch = &mut |running: &mut harness::Running, _: &mut Bytes| {
+        longest = running.longest_on_a_link;
+        awaited =
+            running.members.iter().map(|it| it.gather.aggregator.awaited_bytes).fold(awaited, usize::max);
+    };
+    running.settle(watch).unwrap();
+    assert!((60_000..66_000).contains(&longest), "{longest} bytes");
+    assert!((300_000..300_000 + (256 << 10)).contains(&awaited), "{awaited} bytes");
+    running.finish();
+}
+
+#[test]
 fn a_rank_stages_none_of_its_own_cells_where_they_are_many() {
     let stats = Job { aim: halo, cells: 9_000_000, ..USUAL }.run();
     assert!(total(&stats, |it| it.entries_combined) < 8 * 30_000 / 19);
