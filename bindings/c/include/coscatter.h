@@ -566,6 +566,7 @@ coscatter_status coscatter_merge_into(const struct coscatter_result *result,
 // result's, and gets all components of each of the `count` cells. Not collective.
 // Cells count from the `first_index` that this rank gave to the round, also after coscatter_open.
 // For a grid, `count` is the number of all indices, and each is taken as an int64_t.
+// After an error, `values` may hold anything.
 coscatter_status coscatter_read(const struct coscatter_result *result,
                                 const uint64_t *cells,
                                 size_t count,

@@ -168,13 +168,25 @@ impl<T: Element> AnyResult for Scattered<T> {
         let room = args::items(values.cast::<T>(), capacity, "values")?;
         // SAFETY: the two types differ only in their sign.
         let signed = unsafe { std::slice::from_raw_parts(cells.as_ptr().cast::<i64>(), cells.len()) };
-        let read = if self.layout().is_grid() { self.read(signed) } else { self.read(cells) }?;
-        if read.len() > capacity {
-            return Err(format!("`values` has room for {capacity}, but {} are needed", read.len()).into());
+        let (layout, is_grid) = (self.layout(), self.layout().is_grid());
+        let count = cells.len() / layout.dimensions() * layout.components() as usize;
+        if count > capacity {
+            return Err(format!("`values` has room for {capacity}, but {count} are needed").into());
         }
-        // SAFETY: there is room, and `read` is ours alone.
-        unsafe { room.cast::<T>().as_ptr().copy_from_nonoverlapping(read.as_ptr(), read.len()) };
-        Ok(())
+        let (start, asked) = (room.cast::<T>().as_ptr(), cells.as_ptr_range());
+        if start.addr() < asked.end.addr() && asked.start.addr() < start.addr() + count * size_of::<T>() {
+            let read = if is_grid { self.read(signed) } else { self.read(cells) }?;
+            // SAFETY: there is room, `read` is ours alone, and the cells are no longer needed.
+            unsafe { start.copy_from_nonoverlapping(read.as_ptr(), count) };
+            return Ok(());
+        }
+        // SAFETY: there is room, apart from the cells, and it is only written.
+        let out = unsafe { std::slice::from_raw_parts_mut(start, count) };
+        Ok(if is_grid {
+            Scattered::read_into(self, signed, out)
+        } else {
+            Scattered::read_into(self, cells, out)
+        }?)
     }
 }
 
@@ -262,6 +274,7 @@ pub unsafe extern "C" fn coscatter_merge_into(
 /// result's, and gets all components of each of the `count` cells. Not collective.
 /// Cells count from the `first_index` that this rank gave to the round, also after coscatter_open.
 /// For a grid, `count` is the number of all indices, and each is taken as an int64_t.
+/// After an error, `values` may hold anything.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_read(
     result: Option<&ResultHandle>,

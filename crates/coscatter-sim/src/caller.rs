@@ -349,12 +349,12 @@ impl Caller {
     pub fn read(&mut self, rng: &mut Rng, judge: &mut Judge, record: Record, must_reach: bool) {
         let layout = judge.shape(record.round).layout.clone();
         let count = rng.pick(&[0, 1, 4, 4, 4, 40]);
-        let cells: Vec<u64> = (0..count).map(|_| rng.u64(..layout.cells())).collect();
+        let mut cells: Vec<u64> = (0..count).map(|_| rng.u64(..layout.cells())).collect();
+        cells.sort_by_key(|&cell| layout.owner(cell));
+        let runs = cells.chunk_by(|&a, &b| layout.owner(a) == layout.owner(b)).map(Vec::from).collect();
         let [open, read] = [self.ticket(), self.ticket()];
-        self.requests.extend([
-            Request::Outcome(open, record.round),
-            Request::Read(read, record, layout, cells.clone()),
-        ]);
+        self.requests
+            .extend([Request::Outcome(open, record.round), Request::Read(read, record, layout, runs)]);
         self.errands.extend([
             (open, Errand::Open(record)),
             (read, Errand::Read(Question { record, cells, must_reach })),

@@ -50,6 +50,7 @@ mod on_demand;
 mod options;
 mod pattern;
 mod pending;
+mod read;
 mod scattered;
 mod store;
 mod threads;

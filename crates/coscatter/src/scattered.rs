@@ -3,18 +3,13 @@
 use crate::desk::Desk;
 use crate::error::{Error, Result};
 use crate::floats::with_default_floats;
-use crate::input::Index;
 use coscatter_core::combine::{Block, BlockError, Element, LocalCopy};
 use coscatter_core::model::{Layout, Op, Rank, Record, Round, Stats, Type};
-use coscatter_core::node::{Answer, Request};
+use coscatter_core::node::Answer;
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
-
-/// A batch of a long read takes its cells from so many places, so that as many owners can answer at once.
-const SPANS_A_BATCH: usize = 16;
 
 /// What the log holds about a committed round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,11 +50,11 @@ impl Commit {
 /// gone. A block that is held beyond its round's expiry is outside the memory bound.
 #[derive(Clone)]
 pub struct Scattered<T> {
-    desk: Arc<Desk>,
-    rank: Rank,
-    record: Record,
+    pub(crate) desk: Arc<Desk>,
+    pub(crate) rank: Rank,
+    pub(crate) record: Record,
     layout: Layout,
-    block: Arc<Block>,
+    pub(crate) block: Arc<Block>,
     stats: Arc<Stats>,
     element: PhantomData<T>,
 }
@@ -201,42 +196,6 @@ impl<T: Element> Scattered<T> {
         self.block.first_index
     }
 
-    /// The values that this round gave to any cells, in the order asked. Not collective.
-    ///
-    /// Cells are named as in the scatter, so those of a grid by several indices each. While an owner is down, its cells come from the copy.
-    ///
-    /// # Errors
-    /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
-    /// passes), or [`Error::Usage`] for a cell that the array does not have.
-    pub fn read<I: Index>(&self, cells: &[I]) -> Result<Vec<T>> {
-        let (round, first, cells) = (self.round(), self.first_index(), I::as_cells(cells));
-        let unfit = |what| {
-            Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
-        };
-        let count = self.layout.checked_count(cells).map_err(unfit)?;
-        let (began, width) = (Instant::now(), self.layout.components() as usize);
-        // In a forked child there is no roster, and the first request fails.
-        let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values()) / width;
-        let mut values = vec![T::from_raw(0); count * width];
-        for spans in batches(count, most) {
-            let mut asked = Vec::with_capacity(spans.iter().map(Range::len).sum());
-            for span in &spans {
-                let before = asked.len();
-                asked.resize(before + span.len(), 0);
-                self.layout.number(cells, first, span.start, &mut asked[before..]).map_err(unfit)?;
-            }
-            let deadline = self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
-            let request = |ticket| Request::Read(ticket, self.record, self.layout.clone(), asked);
-            let bits = match self.desk.ask(deadline, request)? {
-                Answer::Values(bits) => bits,
-                other => return Err(self.desk.error_for(round, other)),
-            };
-            let places = spans.into_iter().flat_map(|span| span.start * width..span.end * width);
-            places.zip(bits).for_each(|(place, bits)| values[place] = T::from_raw(bits));
-        }
-        Ok(values)
-    }
-
     /// The round that made this result.
     pub fn round(&self) -> Round {
         self.record.round
@@ -268,39 +227,10 @@ impl<T: Element> Scattered<T> {
     }
 }
 
-/// Cuts the positions of a read into one batch or more, of about `most` each.
-///
-/// The engine takes in a request at one go, and in memory of its own. A long one would make its rank seem dead.
-fn batches(cells: usize, most: usize) -> impl Iterator<Item = Vec<Range<usize>>> {
-    let (part, step) = (cells.div_ceil(SPANS_A_BATCH).max(1), (most / SPANS_A_BATCH).max(1));
-    (0..part).step_by(step).map(move |offset| {
-        let span = |start: usize| (start + offset).min(cells)..(start + part.min(offset + step)).min(cells);
-        (0..cells).step_by(part).map(span).collect()
-    })
-}
-
 impl<T: Element> fmt::Debug for Scattered<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut out = f.debug_struct("Scattered");
         out.field("commit", &Commit::of(&self.record)).field("local_cells", &self.local_cells());
         out.finish_non_exhaustive()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_batches_of_a_read_are_small_and_hold_each_position_once() {
-        for (cells, most) in (0..200).flat_map(|cells| [0, 16, 40, 1000].map(|most| (cells, most))) {
-            let all: Vec<Vec<usize>> =
-                batches(cells, most).map(|it| it.into_iter().flatten().collect()).collect();
-            assert!(!all.is_empty() && all.iter().all(|batch| batch.len() <= most.max(SPANS_A_BATCH)));
-            assert!(all.len() == 1 || cells > most / 2);
-            let mut positions = all.concat();
-            positions.sort();
-            assert!(positions.into_iter().eq(0..cells));
-        }
     }
 }

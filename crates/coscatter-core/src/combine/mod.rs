@@ -20,7 +20,7 @@ mod writes;
 
 pub use accumulator::{Accumulator, slot_bytes};
 pub(crate) use block::REMEMBERED_ROUNDS;
-pub use block::{Block, BlockError, LocalCopy, OpenRound, Recycler};
+pub use block::{Block, BlockError, LocalCopy, Lookup, OpenRound, Recycler};
 pub use element::{Element, identity};
 pub(crate) use filter::{FILTER_SLACK, filter};
 pub use located::Located;

@@ -269,9 +269,9 @@ impl Terms {
         (self.share(1) / self.size.max(1) as usize / 32).clamp(8, 16 << 10)
     }
 
-    /// The most values that a reader has in hand at once. A longer read is made in batches.
+    /// The most values in a batch of a read. Two are in hand at once, of 12 bytes a value, with room to grow.
     pub fn read_batch_values(&self) -> usize {
-        self.share(1) / 32
+        (self.share(1) / 40).min(1 << 20)
     }
 
     /// The most memory that a rank with `wards` wards uses, if no round has blocks larger than `layout`'s.

@@ -137,8 +137,8 @@ pub enum Request {
     Begin(Ticket, Call),
     /// Wait for the outcome of a round, and give this rank's block if it committed.
     Outcome(Ticket, Round),
-    /// Read these cells, which are in range, of a committed round with this layout.
-    Read(Ticket, Record, Layout, Vec<u64>),
+    /// Read these cells, which are in range, of a committed round with this layout. Each run has cells of one owner.
+    Read(Ticket, Record, Layout, Vec<Vec<u64>>),
     /// The caller's deadline has passed: answer this ticket now, if it has not been answered.
     GiveUp(Ticket),
     /// The caller has now been given a `Failed` or `Cancelled` that names this round.
@@ -171,7 +171,7 @@ pub enum Answer {
     /// The job is closed, and nobody needs this rank any more. The node can be dropped.
     Closed,
     /// The bits of the values that were read, a cell's components next to each other.
-    Values(Vec<u64>),
+    Values(Vec<Vec<u64>>),
     /// This rank's block of the round that was read no longer exists anywhere.
     Lost(Rank),
     /// This rank's block of the round that was read is out of reach, and so is its copy.

@@ -14,9 +14,9 @@ pub(super) enum Message {
         nonce: Nonce,
         block: BlockId,
         components: u32,
-        places: Vec<u64>,
+        places: Words,
     },
-    Values(Nonce, Vec<u64>),
+    Values(Nonce, Words),
     /// Says nothing, but must be acknowledged.
     Nudge,
     /// Asks for a batch of a stored block's records, from the one with this number on. They come back, then `End`.
@@ -33,6 +33,41 @@ pub(super) enum Message {
     /// The census: up the tree for a subtree, and down it for all ranks.
     CaughtUp(Count),
     AllCaughtUp(Count),
+}
+
+/// Numbers of 32 bits each if they all fit, or else of 64. Unlike varints, they are copied at the speed of memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Words {
+    is_wide: bool,
+    bytes: Bytes,
+}
+
+impl Words {
+    /// Each number less `base`.
+    pub fn new(numbers: &[u64], base: u64) -> Words {
+        let numbers = numbers.iter().map(|number| number.wrapping_sub(base));
+        let is_wide = numbers.clone().fold(0, |all, number| all | number) > u32::MAX.into();
+        let bytes = match is_wide {
+            true => Vec::from_iter(numbers.map(u64::to_le_bytes)).into_flattened(),
+            false => Vec::from_iter(numbers.map(|number| (number as u32).to_le_bytes())).into_flattened(),
+        };
+        Words { is_wide, bytes: bytes.into() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len() / if self.is_wide { 8 } else { 4 }
+    }
+
+    /// Fills the front of `out`.
+    pub fn copy_to(&self, out: &mut [u64]) {
+        let out = out.iter_mut();
+        match self.is_wide {
+            true => out.zip(self.bytes.as_chunks().0).for_each(|(out, &it)| *out = u64::from_le_bytes(it)),
+            false => {
+                out.zip(self.bytes.as_chunks().0).for_each(|(out, &it)| *out = u32::from_le_bytes(it).into())
+            }
+        }
+    }
 }
 
 /// Why a rank can't give what it was asked for.

@@ -28,7 +28,7 @@ use assembly::Quantum;
 use census::Census;
 use deaths::Deaths;
 use loads::{Load, Loads, Purpose};
-use message::{Message, Nonce, Refusal};
+use message::{Message, Nonce, Refusal, Words};
 use reader::Reader;
 use repair::Repair;
 use shortage::Shortage;
@@ -128,7 +128,7 @@ impl Results {
         }
     }
 
-    pub fn read(&mut self, mail: &mut Mail, id: u64, record: Record, layout: &Layout, cells: Vec<u64>) {
+    pub fn read(&mut self, mail: &mut Mail, id: u64, record: Record, layout: &Layout, cells: Vec<Vec<u64>>) {
         // The record came from a peer or a disk, and the read takes its sizes from it.
         let is_kept = self.ledger.kept().contains(&record) && record.spec.components == layout.components();
         match self.holders.as_ref().filter(|_| is_kept) {
@@ -251,11 +251,17 @@ impl Results {
     }
 }
 
-fn values(block: &Block, nonce: Nonce, components: u32, places: &[u64]) -> Message {
-    let width = u64::from(components);
-    let first = |place: u64| place.checked_mul(width);
-    let raw =
-        places.iter().flat_map(|&place| (0..width).map(move |at| block.raw(first(place)?.checked_add(at)?)));
-    let raw = raw.take(1 << 20).collect::<Option<Vec<u64>>>();
-    raw.map_or(Message::Refusal(nonce, Refusal::Missing), |raw| Message::Values(nonce, raw))
+fn values(block: &Block, nonce: Nonce, components: u32, places: &Words) -> Message {
+    let (count, width) = (places.len(), components as usize);
+    let mut raw = vec![0; count.saturating_mul(width).min(1 << 20)];
+    places.copy_to(&mut raw);
+    if width > 1 {
+        for at in (0..raw.len()).rev() {
+            raw[at] = raw[at / width].saturating_mul(width as u64).saturating_add((at % width) as u64);
+        }
+    }
+    match block.look_up(&mut raw) {
+        true => Message::Values(nonce, Words::new(&raw, 0)),
+        false => Message::Refusal(nonce, Refusal::Missing),
+    }
 }

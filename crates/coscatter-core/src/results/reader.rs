@@ -3,14 +3,15 @@
 use super::deaths::Deaths;
 use super::debts::Debts;
 use super::holders::Holders;
-use super::message::{Message, Nonce, Refusal};
+use super::message::{Message, Nonce, Refusal, Words};
 use crate::channel::{Health, Mail};
 use crate::model::{Durability, Layout, Rank, Record, Round, Settings, Time, mix};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 /// How many owners one read asks at a time.
-const OWNERS_AT_ONCE: usize = 16;
+const OWNERS_AT_ONCE: usize = 64;
 /// How long a holder has before the others are asked too, and before one that was not ready is asked again.
 const HEDGE: Duration = Duration::from_millis(200);
 const REPEAT: Duration = Duration::from_millis(500);
@@ -19,7 +20,7 @@ const INQUEST: Duration = Duration::from_millis(1500);
 
 /// How a read ended.
 pub(crate) enum Reading {
-    Values(Vec<u64>),
+    Values(Vec<Vec<u64>>),
     Expired(Round),
     Lost(Rank),
     Unavailable(Rank),
@@ -27,11 +28,12 @@ pub(crate) enum Reading {
 
 struct Read {
     record: Record,
-    /// For each cell: its place in its owner's block.
-    places: Vec<u64>,
-    values: Vec<u64>,
-    /// The owners that have not been asked yet, each with its positions in the read.
-    waiting: Vec<(Rank, Vec<usize>)>,
+    layout: Layout,
+    /// Each has cells of one owner, until their values take their place.
+    runs: Vec<Vec<u64>>,
+    /// The runs that have not been asked for yet, and the number of those that are under way.
+    waiting: VecDeque<(Rank, usize)>,
+    open: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,12 +43,13 @@ enum Asked {
     Missing,
 }
 
-/// The next chunk of one owner's cells.
+/// The next chunk of a run of one owner's cells.
 struct Question {
     read: u64,
+    run: usize,
     owner: Rank,
     /// The positions that are left. The chunk is their tail.
-    positions: Vec<usize>,
+    positions: Range<usize>,
     holders: Vec<(Rank, Asked)>,
     began: Time,
     /// When the owner's neighbours were first asked about it.
@@ -78,30 +81,41 @@ impl Reader {
         id: u64,
         record: Record,
         layout: &Layout,
-        mut cells: Vec<u64>,
+        runs: Vec<Vec<u64>>,
     ) {
         if self.next_nonce == 0 {
             self.next_nonce = mix(holders.roster.cards()[mail.me.index()].incarnation.0) / 2;
         }
-        let mut owners = BTreeMap::<Rank, Vec<usize>>::new();
-        for (position, cell) in cells.iter_mut().enumerate() {
-            let owner = layout.owner(*cell).unwrap_or(0).min(self.settings.terms.size as usize - 1);
-            *cell = cell.saturating_sub(layout.block(owner).start);
-            owners.entry(Rank(owner as u32)).or_default().push(position);
-        }
-        let values = vec![0; cells.len() * record.spec.components as usize];
-        self.reads.insert(id, Read { record, places: cells, values, waiting: owners.into_iter().collect() });
-        (0..OWNERS_AT_ONCE).for_each(|_| self.next_owner(mail, holders, id));
+        let last_rank = self.settings.terms.size as usize - 1;
+        let owner =
+            |run: &Vec<u64>| Some(Rank(layout.owner(*run.first()?).unwrap_or(0).min(last_rank) as u32));
+        let mut waiting =
+            VecDeque::from_iter(runs.iter().enumerate().filter_map(|(at, run)| Some((owner(run)?, at))));
+        // Each rank begins with the owners after itself, so that not all ask the same one first.
+        waiting.rotate_left(waiting.iter().take_while(|(owner, _)| *owner <= mail.me).count());
+        self.reads.insert(id, Read { record, layout: layout.clone(), runs, waiting, open: 0 });
+        self.ask_more(mail, holders, id);
     }
 
-    fn next_owner(&mut self, mail: &mut Mail, holders: &Holders, id: u64) {
-        let Some(read) = self.reads.get_mut(&id) else { return };
-        if let Some((owner, positions)) = read.waiting.pop() {
+    /// Asks for more runs, or ends a read that has all its values.
+    fn ask_more(&mut self, mail: &mut Mail, holders: &Holders, id: u64) {
+        while let Some(read) = self.reads.get_mut(&id).filter(|read| read.open < OWNERS_AT_ONCE) {
+            let Some((owner, run)) = read.waiting.pop_front() else {
+                if read.open == 0 {
+                    let values = std::mem::take(&mut read.runs);
+                    self.end(id, Reading::Values(values));
+                }
+                return;
+            };
+            // Values are taken from the tail on, so none overwrites a cell that is still to be asked for.
+            let positions = 0..read.runs[run].len();
+            read.runs[run].resize(positions.len() * read.record.spec.components as usize, 0);
+            read.open += 1;
             let holders = holders.of(owner).into_iter().map(|holder| (holder, Asked::No)).collect();
-            self.pose(mail, Question { read: id, owner, positions, holders, began: mail.now, inquest: None });
-        } else if !self.questions.values().any(|question| question.read == id) {
-            let values = std::mem::take(&mut read.values);
-            self.end(id, Reading::Values(values));
+            self.pose(
+                mail,
+                Question { read: id, run, owner, positions, holders, began: mail.now, inquest: None },
+            );
         }
     }
 
@@ -111,23 +125,24 @@ impl Reader {
         self.pursue(mail, self.next_nonce);
     }
 
-    fn chunk(&self, question: &Question, record: &Record) -> usize {
+    fn chunk(&self, question: &Question, record: &Record) -> Range<usize> {
         let cells = (self.settings.terms.read_values() / record.spec.components.max(1) as usize).max(1);
-        question.positions.len().saturating_sub(cells)
+        question.positions.end - cells.min(question.positions.len())..question.positions.end
     }
 
     /// Asks whoever should be asked now, or ends the read if nobody can answer.
     fn pursue(&mut self, mail: &mut Mail, nonce: Nonce) {
         let Some(mut question) = self.questions.remove(&nonce) else { return };
         let Some(read) = self.reads.get(&question.read) else { return };
-        let chunk = &question.positions[self.chunk(&question, &read.record)..];
+        let (chunk, owner) =
+            (&read.runs[question.run][self.chunk(&question, &read.record)], question.owner.index());
         let (block, components, now) =
             (read.record.block(question.owner), read.record.spec.components, mail.now);
         let mut best = None;
         for (holder, asked) in question.holders.iter_mut().filter(|(_, asked)| *asked != Asked::Missing) {
             let health = mail.channels.health(now, *holder);
             best = Some(best.map_or(health, |best: Health| best.min(health)));
-            let places = || chunk.iter().map(|&position| read.places[position]).collect();
+            let places = || Words::new(chunk, read.layout.block(owner).start);
             let message = || Message::Read { nonce, block, components, places: places() };
             let is_due = !matches!(*asked, Asked::At(at) if now < at + REPEAT);
             if is_due && self.debts.ask(mail, *holder, nonce, message) {
@@ -169,21 +184,21 @@ impl Reader {
         }
     }
 
-    pub fn values(&mut self, mail: &mut Mail, holders: &Holders, from: Rank, nonce: Nonce, values: &[u64]) {
+    pub fn values(&mut self, mail: &mut Mail, holders: &Holders, from: Rank, nonce: Nonce, values: &Words) {
         self.note_reply(mail.now, from, nonce);
         let Some(mut question) = self.questions.remove(&nonce) else { return };
         let Some(record) = self.reads.get(&question.read).map(|read| read.record) else { return };
-        let (start, components) = (self.chunk(&question, &record), record.spec.components as usize);
-        if values.len() != (question.positions.len() - start) * components {
+        let (chunk, components) = (self.chunk(&question, &record), record.spec.components as usize);
+        if values.len() != chunk.len() * components {
             self.questions.insert(nonce, question);
             return self.refusal(mail, from, nonce, Refusal::Missing);
         }
         let Some(read) = self.reads.get_mut(&question.read) else { return };
-        for (position, cell) in question.positions.drain(start..).zip(values.chunks(components)) {
-            read.values[position * components..][..components].copy_from_slice(cell);
-        }
+        values.copy_to(&mut read.runs[question.run][chunk.start * components..]);
+        question.positions.end = chunk.start;
         if question.positions.is_empty() {
-            return self.next_owner(mail, holders, question.read);
+            read.open -= 1;
+            return self.ask_more(mail, holders, question.read);
         }
         question.holders.sort_by_key(|(holder, _)| *holder != from);
         question.holders.iter_mut().for_each(|(_, asked)| *asked = Asked::No);

@@ -86,6 +86,11 @@ fn assert_reads<T: Element>(dice: &mut Dice, block: &Block, model: &BTreeMap<u64
     for at in model.keys().step_by(7).flat_map(|&at| [at.saturating_sub(1), at, at + 1, at + 65_536]) {
         assert_eq!(block.raw(at), (at < len).then(|| model.get(&at).map_or(fill, |it| it.to_raw())));
     }
+    let near = model.keys().step_by(7).flat_map(|&at| [at.saturating_sub(1), at, at + 1, at + 65_536]);
+    let places = Vec::from_iter(near.filter(|&at| at < len));
+    let mut found = places.clone();
+    assert!(block.look_up(&mut found) && !block.look_up(&mut [len]));
+    assert!(places.iter().zip(found).all(|(&at, bits)| block.raw(at) == Some(bits)));
 }
 
 fn check_against_a_map<T: Element>() {

@@ -18,7 +18,8 @@ impl Judge {
     pub fn read(&self, question: &Question, answer: &Answer) -> Result<()> {
         let (record, round) = (&question.record, question.record.round);
         match answer {
-            Answer::Values(values) => {
+            Answer::Values(runs) => {
+                let values = &runs.concat();
                 let (result, width) = (&self.result(record)?.1, u64::from(record.spec.components));
                 let expected =
                     question.cells.iter().flat_map(|&cell| result.bits(cell * width..(cell + 1) * width));

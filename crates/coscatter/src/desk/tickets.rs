@@ -31,7 +31,7 @@ impl Desk {
         self.submit(Some(most_open), Wake::Now, request)
     }
 
-    /// Makes the request of a caller who is in its callback, and will take the answer once it has left that.
+    /// Makes a request whose answer is taken later. Until then, only [`wake_engine`](Desk::wake_engine) sets it going.
     pub fn open(&self, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
         self.submit(None, Wake::WhenWaiting, request)
     }

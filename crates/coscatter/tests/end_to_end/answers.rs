@@ -207,6 +207,29 @@ fn a_read_of_many_batches_gives_each_cell_in_its_place() {
 }
 
 #[test]
+fn a_long_read_in_any_order_from_uneven_blocks_gives_each_cell_and_a_failed_one_leaves_nothing_behind() {
+    job_with(
+        &[2, 2],
+        |config| config.budget_bytes = 9 << 20,
+        |world| {
+            let layout = Layout::ranges([0..7, 7..7, 7..200_000, 200_000..300_000]).unwrap();
+            // Thick spans, thin ones and gaps, with values of over 32 bits and of fewer.
+            let is_written = |cell: &u64| (cell / 40_000).is_multiple_of(2) || cell.is_multiple_of(100);
+            let value = |cell: u64| if is_written(&cell) { cell * cell } else { 0 };
+            let own = Vec::from_iter(layout.block(world.rank()).filter(is_written));
+            let result = world.scatter(&layout, Sum, &own, &Vec::from_iter(own.iter().map(|&it| value(it))));
+            let (result, mut cells) = (result.unwrap(), skewed_cells(world.rank() as u64, 100_000, 300_000));
+            cells.push(300_000);
+            assert!(matches!(result.read(&cells), Err(coscatter::Error::Usage(_))));
+            cells.pop();
+            assert!(result.read_into(&cells, &mut [0]).is_err());
+            assert!(result.read(&cells).unwrap().into_iter().eq(cells.into_iter().map(value)));
+            world.scatter(&layout, Sum, &[0], &[0]).unwrap();
+        },
+    );
+}
+
+#[test]
 fn values_spread_over_all_binades_are_summed_exactly() {
     let cells = skewed_cells(3, 200_000, 5000);
     let wide = |at| Some(f64::from_bits(noise(at))).filter(|value| value.abs() < 1e300).unwrap_or(1.0);

@@ -144,6 +144,22 @@ impl Block {
         Ok(dense.complete().expect("it has just been completed"))
     }
 
+    /// The stretches of the dense array that can be read as they are, each with its start. None, if it would take over `effort` steps to find them.
+    pub(super) fn stretches<T: Element>(&self, effort: usize) -> Vec<(u64, &[T])> {
+        let Some(dense) = self.dense.get() else { return Vec::new() };
+        if let Some(values) = dense.complete() {
+            return vec![(0, values)];
+        }
+        let mut stretches = Vec::<Range<usize>>::new();
+        for (&start, span) in self.spans.iter().take(if self.spans.len() <= effort { effort } else { 0 }) {
+            let (start, &Span::Thick { width, .. }) = (start as usize, span) else { continue };
+            let joined = stretches.pop_if(|last| last.end == start).map_or(start, |last| last.start);
+            stretches.push(joined..start + width as usize);
+        }
+        // SAFETY: a thick span is in no gap.
+        stretches.into_iter().map(|it| (it.start as u64, unsafe { dense.range(it).as_ref() })).collect()
+    }
+
     /// Calls `look` with the span that begins at `start`.
     #[inline(always)]
     pub(super) fn view<T: Element, R>(&self, start: u64, span: Span, look: impl FnOnce(View<T>) -> R) -> R {

@@ -17,6 +17,7 @@ mod read;
 mod recycler;
 
 pub use copy::LocalCopy;
+pub use read::Lookup;
 pub(crate) use recycler::REMEMBERED_ROUNDS;
 pub use recycler::{OpenRound, Recycler};
 

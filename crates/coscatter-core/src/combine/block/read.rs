@@ -5,13 +5,72 @@ use super::{Block, SPAN_VALUES, Span, with_element};
 use crate::combine::element::Element;
 use crate::combine::run::Run;
 use crate::combine::touched::{count_ones, list_ones};
-use crate::model::cpu::{at_full_speed, with_simd};
+use crate::model::cpu::{at_full_speed, prefetch, with_simd};
+use std::cell::Cell;
 use std::ops::Range;
 
 /// A walk copies so many values of a thick span at a time, so that a short walk is cheap and a long one in cache.
 const WALK_VALUES: usize = 1024;
 
+/// Reads many values of a block, at any places, without a search of its spans for each.
+pub struct Lookup<'a, T> {
+    block: &'a Block,
+    /// Some plain parts of the block, in order, each with its start. The longest is tried first.
+    stretches: Vec<(u64, &'a [T])>,
+    longest: (u64, &'a [T]),
+}
+
+impl<T: Element> Lookup<'_, T> {
+    /// Gives `take` each number below `count` with the value at its `place`, which lies in the block.
+    #[inline(always)]
+    pub fn for_each(&self, count: usize, place: impl Fn(usize) -> u64, mut take: impl FnMut(usize, T)) {
+        /// Nearly every value is a cache miss, and the processor looks only a few ahead by itself.
+        const AHEAD: usize = 48;
+        // All stretches lie in one array.
+        let array = self.longest.1.as_ptr().wrapping_sub(self.longest.0 as usize);
+        (0..AHEAD.min(count)).for_each(|nth| prefetch(array, place(nth) as usize));
+        for nth in 0..count {
+            prefetch(array, place((nth + AHEAD).min(count - 1)) as usize);
+            take(nth, self.get(place(nth)));
+        }
+    }
+
+    #[inline(always)]
+    fn get(&self, at: u64) -> T {
+        let inside = |&(start, values): &(u64, &[T])| values.get(at.wrapping_sub(start) as usize).copied();
+        inside(&self.longest).unwrap_or_else(|| {
+            let last = self.stretches.partition_point(|&(start, _)| start <= at).wrapping_sub(1);
+            self.stretches.get(last).and_then(inside).unwrap_or_else(|| self.search(at))
+        })
+    }
+
+    #[cold]
+    fn search(&self, at: u64) -> T {
+        T::from_raw(self.block.raw(at).unwrap_or(0))
+    }
+}
+
 impl Block {
+    /// For about so many `values`, of the block's type.
+    pub fn lookup<T: Element>(&self, values: usize) -> Lookup<'_, T> {
+        let stretches = self.stretches(values);
+        let longest = stretches.iter().copied().max_by_key(|(_, values)| values.len()).unwrap_or((0, &[]));
+        Lookup { block: self, stretches, longest }
+    }
+
+    /// Replaces each place with the bits of its value, unless one lies outside the block.
+    pub fn look_up(&self, places: &mut [u64]) -> bool {
+        let is_inside = places.iter().fold(true, |all, &at| all & (at < self.len));
+        if is_inside {
+            with_element!(self.ty, T => {
+                let (count, places) = (places.len(), Cell::from_mut(places).as_slice_of_cells());
+                let put = |nth: usize, value: T| places[nth].set(value.to_raw());
+                self.lookup(count).for_each(count, |nth| places[nth].get(), put)
+            });
+        }
+        is_inside
+    }
+
     /// The bits of the value at `at`, if there is one.
     pub fn raw(&self, at: u64) -> Option<u64> {
         let fill = self.fill[at as usize % 2];

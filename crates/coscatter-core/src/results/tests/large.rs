@@ -103,7 +103,7 @@ fn a_copy_is_built_for_a_read_in_as_many_turns_as_it_has_quanta() {
     let mut asker = Asker::start(1, Durability::Stored);
     let (all, first, copy) = (records(&asker), asker.fetches(), asker.record.block(Rank(1)));
     asker.serve_all(first);
-    asker.hear(Message::Read { nonce: 7, block: copy, components: 1, places: vec![5] });
+    asker.hear(Message::Read { nonce: 7, block: copy, components: 1, places: super::Words::new(&[5], 0) });
     let turn = |_: &u64| {
         while let Some(DiskRequest::Load(id, first)) = asker.results.shelf.disk.pop_front() {
             asker.results.loaded(&mut asker.mail, id, Ok(batch(&all, first)));

@@ -71,7 +71,7 @@ impl Asker {
     }
 
     fn read(&mut self, cell: u64) -> Nonce {
-        self.results.read(&mut self.mail, 1, self.record, &layout(), vec![cell]);
+        self.results.read(&mut self.mail, 1, self.record, &layout(), vec![vec![cell]]);
         let Message::Read { nonce, .. } = self.sent() else { panic!("no read") };
         nonce
     }
@@ -160,9 +160,9 @@ impl Asker {
 fn the_values_that_a_predecessor_asked_for_answer_no_read() {
     let [mut first, mut second] = [1, 2].map(|name| Asker::start(name, Durability::Bare));
     let [stale, own] = [first.read(5), second.read(6)];
-    second.hear(Message::Values(stale, vec![55]));
-    second.hear(Message::Values(own, vec![66]));
-    assert!(matches!(second.results.poll(), Some((_, Reading::Values(values))) if values == [66]));
+    second.hear(Message::Values(stale, Words::new(&[55], 0)));
+    second.hear(Message::Values(own, Words::new(&[66], 0)));
+    assert!(matches!(second.results.poll(), Some((_, Reading::Values(values))) if values == [[66]]));
 }
 
 #[test]

@@ -1,0 +1,207 @@
+//! Reads any rank's cells of a result. The caller's thread looks up its own, and radix-partitions the others by owner, a batch at a time.
+//!
+//! The engine fetches one batch while the caller makes the next. It takes in a batch at one go, so a long one would make its rank seem dead.
+
+use crate::desk::{Desk, InCallback};
+use crate::error::{Error, Result};
+use crate::input::Index;
+use crate::scattered::Scattered;
+use coscatter_core::combine::{Element, Lookup};
+use coscatter_core::model::cpu::prefetch;
+use coscatter_core::model::{BadInput, Cells, Layout};
+use coscatter_core::node::{Answer, Request, Ticket};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+/// A batch of a long read takes its cells from so many places, so that as many owners can answer at once if they are in order.
+const SPANS: usize = 16;
+/// So many cells are numbered at a time, in the first-level cache.
+const PIECE: usize = 1024;
+/// How far ahead each owner's run is fetched. They are too many for the processor to follow by itself.
+const AHEAD: usize = 16;
+
+impl<T: Element> Scattered<T> {
+    /// The values that this round gave to any cells, in the order asked. Not collective.
+    ///
+    /// Cells are named as in the scatter, so those of a grid by several indices each. While an owner is down, its cells come from the copy.
+    ///
+    /// # Errors
+    /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
+    /// passes), or [`Error::Usage`] for a cell that the array does not have.
+    pub fn read<I: Index>(&self, cells: &[I]) -> Result<Vec<T>> {
+        let count = self.layout().count(I::as_cells(cells));
+        let mut values = bytemuck::zeroed_vec(count * self.layout().components() as usize);
+        self.read_into(cells, &mut values).map(|()| values)
+    }
+
+    /// Like [`read`](Self::read), into a slice of exactly the right length. After an error that holds no promise.
+    pub fn read_into<I: Index>(&self, cells: &[I], out: &mut [T]) -> Result<()> {
+        let (layout, cells, began) = (self.layout(), I::as_cells(cells), Instant::now());
+        let (count, width) = (layout.checked_count(cells).map_err(|it| self.unfit(it))?, layout.components());
+        if out.len() != count * width as usize {
+            return Err(Error::Usage(format!(
+                "there is room for {} values, not {count} x {width}",
+                out.len()
+            )));
+        }
+        InCallback::check()?;
+        // In a forked child there is no roster, and the first request fails.
+        let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values());
+        let most = (most / width as usize).max(1);
+        let time_left = || self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
+        let (own, mut pieces) = (self.block.lookup(out.len()), pieces(count, PIECE.min(most)).peekable());
+        let [mut batch, mut earlier] = [(); 2].map(|()| Batch::new(&self.desk));
+        loop {
+            batch.runs.resize_with(layout.ranks(), Vec::new);
+            while let Some(piece) = pieces.next_if(|piece| batch.len() + piece.len() <= most) {
+                self.sift((cells, piece), (&own, out), &mut batch)?;
+            }
+            // Even if all cells are this rank's, only the engine knows whether the round has expired.
+            let asked = std::mem::take(&mut batch.runs);
+            batch.ticket =
+                Some(self.desk.open(|ticket| Request::Read(ticket, self.record, layout.clone(), asked))?);
+            if pieces.peek().is_none() {
+                self.receive(&mut earlier, time_left(), out)?;
+                return self.receive(&mut batch, time_left(), out);
+            }
+            self.desk.wake_engine();
+            self.receive(&mut earlier, time_left(), out)?;
+            std::mem::swap(&mut batch, &mut earlier);
+        }
+    }
+
+    fn unfit(&self, what: BadInput) -> Error {
+        let (round, first) = (self.round(), self.first_index());
+        Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
+    }
+
+    /// Reads those cells of a piece that are this rank's, and adds the others to the batch.
+    fn sift(
+        &self,
+        (cells, piece): (Cells, Range<usize>),
+        (own, out): (&Lookup<T>, &mut [T]),
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let (block, width) = (self.layout().block(self.rank.index()), self.layout().components() as usize);
+        let numbers = &mut [0; PIECE][..piece.len()];
+        self.layout().number(cells, self.first_index(), piece.start, numbers).map_err(|it| self.unfit(it))?;
+        // Whose a cell is can be a coin toss, so there is no branch: this rank's are listed from the front, and others from the back.
+        let (order, mut front, mut back) = (&mut [0_u16; PIECE][..piece.len()], 0, piece.len());
+        for (nth, &cell) in numbers.iter().enumerate() {
+            let is_own = cell.wrapping_sub(block.start) < block.end - block.start;
+            (order[front], order[back - 1]) = (nth as u16, nth as u16);
+            (front, back) = (front + usize::from(is_own), back - usize::from(!is_own));
+        }
+        let (mine, others) = order.split_at(front);
+        batch.add(self.layout(), (piece.start, numbers), others);
+        for component in 0..width {
+            let place =
+                |at: usize| (numbers[usize::from(mine[at])] - block.start) * width as u64 + component as u64;
+            let out = &mut out[piece.start * width + component..];
+            own.for_each(mine.len(), place, |at, value| out[usize::from(mine[at]) * width] = value);
+        }
+        Ok(())
+    }
+
+    /// Waits for a batch, if it has been asked for, and puts its values in their places.
+    fn receive(&self, batch: &mut Batch, deadline: Option<Duration>, out: &mut [T]) -> Result<()> {
+        let Some(ticket) = batch.ticket.take() else { return Ok(()) };
+        batch.runs = match self.desk.take(ticket, deadline)? {
+            Answer::Values(runs) => runs,
+            other => return Err(self.desk.error_for(self.round(), other)),
+        };
+        let (width, mut tags) = (self.layout().components() as usize, &batch.tags[..]);
+        let mut runs = Vec::from_iter(batch.runs.iter().map(Vec::as_slice));
+        for (start, count) in batch.pieces.drain(..) {
+            let out = &mut out[start * width..];
+            for &tag in tags.split_off(..count).unwrap_or_default() {
+                let (run, nth) = (&mut runs[tag as usize / PIECE], tag as usize % PIECE);
+                prefetch(run.as_ptr(), AHEAD);
+                if width == 1 {
+                    out[nth] = T::from_raw(run[0]);
+                } else {
+                    let values = out[nth * width..][..width].iter_mut();
+                    values.zip(*run).for_each(|(value, &bits)| *value = T::from_raw(bits));
+                }
+                *run = &run[width..];
+            }
+        }
+        batch.tags.clear();
+        for run in &mut batch.runs {
+            // The next batch may be for other owners, and the memory of both must not add up.
+            run.shrink_to(2 * run.len());
+            run.clear();
+        }
+        Ok(())
+    }
+}
+
+/// Some cells of other ranks. Its memory serves batch after batch.
+struct Batch<'a> {
+    /// By owner: the cells, in order. The engine puts their values in their place.
+    runs: Vec<Vec<u64>>,
+    /// For each cell, in the same order: its owner and its place in its piece.
+    tags: Vec<u32>,
+    /// The start of each piece, and the number of its tags.
+    pieces: Vec<(usize, usize)>,
+    ticket: Option<Ticket>,
+    desk: &'a Desk,
+}
+
+impl Batch<'_> {
+    fn new(desk: &Desk) -> Batch<'_> {
+        Batch { runs: Vec::new(), tags: Vec::new(), pieces: Vec::new(), ticket: None, desk }
+    }
+
+    fn len(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// Adds some of the `cells` of the piece that begins at `start`. They are listed from the last to the first.
+    fn add(&mut self, layout: &Layout, (start, cells): (usize, &[u64]), chosen: &[u16]) {
+        assert!(layout.ranks() <= u32::MAX as usize / PIECE, "a tag has room for any rank");
+        // Blocks are usually of one size, so a multiplication guesses the owner, and a search is rare.
+        let reciprocal = u64::MAX / layout.cells().div_ceil(layout.ranks() as u64).max(1);
+        self.tags.extend(chosen.iter().rev().map(|&nth| {
+            let cell = cells[usize::from(nth)];
+            let guess = ((u128::from(cell) * u128::from(reciprocal)) >> 64) as usize;
+            let owner =
+                if layout.block(guess).contains(&cell) { guess } else { layout.owner(cell).unwrap_or(0) };
+            let run = &mut self.runs[owner];
+            prefetch(run.as_ptr(), run.len() + AHEAD);
+            run.push(cell);
+            (owner * PIECE) as u32 + u32::from(nth)
+        }));
+        self.pieces.extend((!chosen.is_empty()).then_some((start, chosen.len())));
+    }
+}
+
+/// A read that has failed leaves nothing behind in the engine.
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        self.ticket.inspect(|&ticket| drop(self.desk.take(ticket, Some(Duration::ZERO))));
+    }
+}
+
+/// Cuts the positions of a read into pieces of at most `most`, which come from each of its spans in turn.
+fn pieces(cells: usize, most: usize) -> impl Iterator<Item = Range<usize>> {
+    let span = cells.div_ceil(SPANS).max(most);
+    let starts = (0..span).step_by(most).flat_map(move |offset| (offset..cells).step_by(span));
+    starts.map(move |start| start..cells.min(start + most.min(span - start % span)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pieces_of_a_read_are_small_and_hold_each_position_once() {
+        for (cells, most) in (0..400).flat_map(|cells| [1, 3, 16, 1000].map(|most| (cells, most))) {
+            assert!(pieces(cells, most).all(|piece| (1..=most).contains(&piece.len())));
+            assert!(pieces(cells, most).count() <= cells / most + SPANS);
+            let mut positions = Vec::from_iter(pieces(cells, most).flatten());
+            positions.sort();
+            assert!(positions.into_iter().eq(0..cells));
+        }
+    }
+}
