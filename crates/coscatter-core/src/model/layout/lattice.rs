@@ -8,8 +8,8 @@
 use super::boxes::{AXES, Cuboid};
 use std::array::from_fn;
 
-/// An axis's table may always have so many entries, which fit the first-level cache.
-const TABLE_ENTRIES: u64 = 4096;
+/// An axis's table may always have so many entries, which fit the second-level cache: one for each cell of most grids.
+const TABLE_ENTRIES: u64 = 1 << 16;
 /// With many planes it has so many for each, so that few points fall in an entry that a plane crosses.
 const ENTRIES_A_PLANE: u64 = 32;
 /// Rounding doubles the planes of an axis, so a product decomposition has at most so many patches for each box.
