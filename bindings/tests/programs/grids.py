@@ -46,6 +46,8 @@ def a_result_is_its_box_of_the_whole(world, parts, order, components):
     field = np.ones_like(result.local)
     result.merge_into(field)
     assert (field == whole[mine] + 1).all()
+    for block in [result.local, whole[mine], np.ascontiguousarray(whole[mine])]:
+        np.testing.assert_array_equal(world.gather(grid, block, cells), result.read(cells), strict=True)
     made = world.scatter_from(grid, "sum", len(cells), lambda a, b: (cells[a:b], values[a:b]), dtype=np.int64)
     np.testing.assert_array_equal(made.local, whole[mine], strict=True)
 

@@ -197,14 +197,17 @@ fn writes_on_demand_take_global_indices() {
 }
 
 #[test]
-fn a_pattern_takes_global_indices() {
+fn a_pattern_scatters_and_gathers_by_global_indices() {
     let counts = counts();
     job(&[2, 3, 1], |world| {
         let (points, mine) = (points(world.rank()), cells_of(world.rank(), Order::C));
         let pattern = world.pattern(&grid(Order::C), points.as_flattened()).unwrap();
         for value in 1..=3_i64 {
             let sums = mine.iter().map(|cell| value * counts.get(cell).unwrap_or(&0));
-            assert_eq!(pattern.scatter(Sum, &[value; 1500]).unwrap().local(), Vec::from_iter(sums));
+            let result = pattern.scatter(Sum, &[value; 1500]).unwrap();
+            assert_eq!(result.local(), Vec::from_iter(sums));
+            let theirs = points.iter().map(|&point| value * counts[&wrapped(point)]);
+            assert_eq!(pattern.gather(result.local()).unwrap(), Vec::from_iter(theirs));
         }
     });
 }
