@@ -8,6 +8,7 @@ import pytest
 from tools import DEPOSIT, ROOT, Mpi, build, digests, exact_digest, launch, leave_out, need, run
 
 PORTING = ROOT / "examples/porting"
+STEPS = ROOT / "examples/steps"
 
 
 def test_every_language_gives_the_same_exact_bits_at_its_own_rank_count(mpi, programs):
@@ -32,6 +33,18 @@ def test_cmake_finds_the_package_for_three_languages_and_both_libraries(tmp_path
     assert f"{prefix}/lib/libcoscatter.so" in run("ldd", tmp_path / "deposit_cpp")
     for program in ["deposit_c", "deposit_cpp", "deposit_fortran"]:
         assert digests(mpi.run(2, tmp_path / program)) == [exact_digest()]
+
+
+@pytest.mark.parametrize("ranks", [1, 5])
+def test_the_particle_mesh_step_agrees_with_numpy(ranks):
+    assert launch(ranks, sys.executable, STEPS / "particle_mesh.py").count("agree") == ranks
+
+
+def test_the_finite_elements_pass_the_patch_test_with_the_same_bits_for_any_ranks():
+    program = build("cc", STEPS / "finite_elements.c")
+    outputs = [run(program), launch(4, "env", "COSCATTER_DURABILITY=bare", program)]
+    [alone], [four] = (re.findall("the patch test passes.*", output) for output in outputs)
+    assert alone == four
 
 
 def test_the_ported_alltoallv_deposit_agrees_with_the_old(mpi):

@@ -67,7 +67,7 @@ def build(compiler, source, *packages):
     """Compiles one file as the documents say to, and with warnings as errors."""
     need(compiler, "pkg-config")
     strict = {".c": ["-std=gnu11", "-Wextra"], ".cpp": ["-std=c++20"], ".f90": ["-std=f2018", "-fcheck=all"]}
-    flags = run("pkg-config", "--cflags", "--libs", "coscatter", *packages).split()
+    flags = run("pkg-config", "--cflags", "--libs", "coscatter", *packages).split() + ["-lm"]
     program = Path.cwd() / f"{source.name}-{compiler}"
     run(compiler, "-O2", "-Wall", "-Werror", *strict[source.suffix], source, *flags, "-o", program)
     return program
