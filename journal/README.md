@@ -99,6 +99,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [joining](joining.md) | How do ranks find each other with nothing configured? |
 | [launcher](launcher.md) | How does a job leave nothing behind? |
 | [bindings](bindings.md) | How do four languages offer one contract? |
+| [grids](grids.md) | How is a global (i, j, k) turned into an owner and a place, for any boxes? |
 | [callers-process](callers-process.md) | What may the program around the library do, and why had no check tried it? |
 | [address-space](address-space.md) | How does a rank with no address space left still say so? |
 | [observing](observing.md) | How does a user learn whom a job waits for? |

@@ -15,6 +15,18 @@ between steps, where no step is half done.
 **Particles** are a function of their number and the step, and are recomputed. That costs all steps so far at each
 retry, which a real code with coupled particles would replace with a checkpoint.
 
+## A gather that needs no checkpoint
+
+**Decision.** Each particle rides a wave of its own height. The depth field keeps the deepest, a gather brings that back to the particles, and they flag land as flooded by it.
+
+| the gathered depth decides | after a restart |
+|---|---|
+| how particles move | They would depend on every earlier step's field, of which only the last is kept. They would need a checkpoint. |
+| **what they deposit next** | The depth of this step is the last that committed until the flags have too, so the gather is simply made again. |
+
+The writes are made on demand, with the field so far as one more item after the particles. That ended the overlap of rounds with computing, of which the sections below still speak:
+`scatter_from` needs the caller's thread. The grid is `Layout::even_grid`, which a restarted rank makes alone. The program went from 598 lines to 592, with the gather added.
+
 ## Its skew comes from an estuary
 
 **Decision.** Coarse silt sinks into a current along the bed, which runs into the river's channel and up it until the river's outflow
