@@ -58,6 +58,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
 | [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
+| [patterns](patterns.md) | How do rounds with fixed indices move only values, and never give a stale answer? |
 | [on-demand](on-demand.md) | How are writes partitioned that a callback makes, when nobody knows their number and each reading is dear? |
 | [local-input](local-input.md) | Can writes that stay in their own block skip the pool, how much may wait at a merger, and when may it add out of turn? |
 | [rivals](rivals.md) | Does merging within a host pay, and should the merger be the second copy? |

@@ -27,6 +27,12 @@
 !> coscatter_gather(world, layout, block, cells, values [, tag, deadline, first_index, stat])
 !>     Collective. Fills values(n), or values(k, n), with those cells of the array of which each rank gives its block.
 !>     That has the shape of coscatter_local's. Contiguous arrays are not copied.
+!> coscatter_pattern_new(world, layout, cells, pattern [, first_index, stat])
+!>     Prepares indices that stay, and are not needed afterwards. Not collective. coscatter_free releases the pattern,
+!>     and coscatter_pattern_bytes(pattern) is its size.
+!> coscatter_pattern_scatter(pattern, op, values, result [, tag, fill, deadline, stat])
+!> coscatter_pattern_gather(pattern, block, values [, tag, deadline, stat])
+!>     Collective. A scatter and a gather with the pattern's layout, cells and first index.
 !> coscatter_local(result, values [, stat])
 !>     Points values(first:last), or values(1:k, first:last), at this rank's block. It is read-only,
 !>     and valid until the result is released. A block too large for memory gives COSCATTER_NO_MEMORY.
@@ -56,6 +62,7 @@ module coscatter
                              coscatter_layout_box
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
+  use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_new, coscatter_pattern_bytes, coscatter_free
   use coscatter_local_f32
   use coscatter_local_f64
   use coscatter_local_i32

@@ -1,9 +1,18 @@
 ! The body of a module for one VALUE_TYPE. coscatter_typed.F90 includes it for each.
-  use coscatter_grids
+  use coscatter_patterns
   implicit none
   private
   public :: coscatter_local, coscatter_touched, coscatter_merge_into
+  public :: coscatter_pattern_scatter, coscatter_pattern_gather
 
+  character(*), parameter :: TRANSPOSED = 'a table has the shape (n, k), but must be (k, n) for n cells'
+
+  interface coscatter_pattern_scatter
+    module procedure pattern_scatter
+  end interface
+  interface coscatter_pattern_gather
+    module procedure pattern_gather
+  end interface
   interface coscatter_local
     module procedure local_values, local_2, local_3, local_4
   end interface
@@ -15,6 +24,8 @@
   end interface
 
 contains
+
+#include "patterns.inc"
 
   subroutine local_values(result, values, stat)
     type(coscatter_result), intent(in) :: result

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
 /// In the order in which they use each other.
-const FORTRAN_SOURCES: [&str; 7] = [
+const FORTRAN_SOURCES: [&str; 8] = [
     "coscatter_c.f90",
     "coscatter_base.f90",
     "coscatter_on_demand.f90",
     "coscatter_grids.f90",
+    "coscatter_patterns.f90",
     "coscatter_typed.F90",
     "coscatter_mpi.f90",
     "coscatter.f90",

@@ -525,6 +525,9 @@ coscatter_status coscatter_pattern_gather(const struct coscatter_pattern *patter
                                           size_t count,
                                           const struct coscatter_options *options);
 
+// Collective: coscatter_refuse, for a caller that has only the pattern at hand.
+coscatter_status coscatter_pattern_refuse(const struct coscatter_pattern *pattern, const char *why);
+
 // Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.
 coscatter_status coscatter_pattern_bytes(const struct coscatter_pattern *pattern, size_t *bytes);
 

@@ -9,7 +9,7 @@ use crate::result::ResultHandle;
 use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Item, Layout, Op, Pattern, Type, World, with_element};
-use std::ffi::c_void;
+use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 
 /// One rank's indices, prepared for any number of rounds of any operation and type.
@@ -90,6 +90,17 @@ pub unsafe extern "C" fn coscatter_pattern_gather(
         };
         Ok(checked().unwrap_or_else(|why| Err(pattern.refuse(&why)))?)
     })
+}
+
+/// Collective: coscatter_refuse, for a caller that has only the pattern at hand.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_pattern_refuse(
+    pattern: Option<&PatternHandle>,
+    why: *const c_char,
+) -> Code {
+    // SAFETY: it is the caller's C string, used only during this call.
+    let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
+    guard(|| Err(given(pattern, "pattern")?.0.refuse(why).into()))
 }
 
 /// Gives the memory that a pattern holds between rounds. docs/guarantees.md says how much that can be.

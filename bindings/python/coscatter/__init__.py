@@ -25,7 +25,7 @@ from ._errors import (
     UsageError,
 )
 from ._located import located
-from ._native import Commit, Layout, Pending, Scattered, World, join
+from ._native import Commit, Layout, Pattern, Pending, Scattered, World, join
 
 __all__ = [
     "Cancelled",
@@ -38,6 +38,7 @@ __all__ = [
     "Layout",
     "Lost",
     "NoMemory",
+    "Pattern",
     "Pending",
     "RoundFailed",
     "Scattered",

@@ -71,6 +71,7 @@ class World:
         deadline: float | None = None,
         first_index: int | None = None,
     ) -> Scattered: ...
+    def pattern(self, layout: Layout, cells: ArrayLike, *, first_index: int = 0) -> Pattern: ...
     def scatter_from(
         self,
         layout: Layout,
@@ -126,6 +127,30 @@ class World:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None, /
     ) -> None: ...
+
+@final
+class Pattern:
+    @property
+    def layout(self) -> Layout: ...
+    @property
+    def bytes(self) -> int: ...
+    def scatter(
+        self,
+        op: _Op,
+        values: ArrayLike,
+        *,
+        tag: int | None = None,
+        fill: complex | None = None,
+        deadline: float | None = None,
+    ) -> Scattered: ...
+    def gather(
+        self,
+        block: ArrayLike,
+        *,
+        out: NDArray[Any] | None = None,
+        tag: int | None = None,
+        deadline: float | None = None,
+    ) -> NDArray[Any]: ...
 
 @final
 class Pending:

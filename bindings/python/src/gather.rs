@@ -1,11 +1,11 @@
 //! From the arguments of `gather` to its values.
 
 use crate::arrays::{Array, dtype_of, flat_view, item_of};
-use crate::errors::{raise, usage};
+use crate::errors::usage;
 use crate::layout::Layout;
 use crate::round::{Argument, extract};
-use crate::{convert, grid};
-use coscatter::{Element, Index, Options, Type, World, with_element};
+use crate::{convert, grid, waiting};
+use coscatter::{Element, Index, Options, Stats, Type, World, with_element};
 use numpy::prelude::*;
 use numpy::{PyArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
@@ -26,38 +26,47 @@ type Gathered<T> = PyResult<PyResult<T>>;
 
 impl Call<'_, '_> {
     pub fn gather(&self, world: &World) -> Gathered<Py<PyAny>> {
-        let (py, layout) = (self.layout.py(), &self.layout.cast::<Layout>()?.get().0);
-        let block = Array::new(&grid::as_stored(self.block, layout, world.rank())?, "block")?;
-        let (cells, components) = (Array::of_cells(self.cells, layout)?, layout.components() as usize);
-        // The library checks lengths. Only the shape can tell (k, n) from (n, k).
-        if !layout.is_grid()
-            && !matches!(*block.shape(), [_])
-            && block.shape().get(1..) != Some(&[components])
-        {
-            return Err(usage(format!("block has shape {:?}, not [n, {components}]", block.shape())));
-        }
-        let (shape, dtype) =
-            (&[cells.shape()[0], components][..1 + usize::from(components != 1)], dtype_of(py, block.item));
-        let numpy = py.import("numpy")?;
-        let out = self.out.cloned().map_or_else(|| numpy.call_method1("empty", (shape, &dtype)), Ok)?;
-        // A copy would take the values and then be dropped, so nothing is converted.
-        let fits = |it: &Bound<'_, PyUntypedArray>| {
-            item_of(&it.dtype()) == Some(block.item) && it.is_c_contiguous() && it.shape() == shape
-        };
-        if !out.cast::<PyUntypedArray>().is_ok_and(fits) || out.hasattr("mask")? {
-            return Err(usage(format!(
-                "out must be an unmasked array of {dtype} in C order, of shape {shape:?}"
-            )));
-        }
-        for given in [self.block, self.cells].into_iter().filter(|_| self.out.is_some()) {
-            if numpy.call_method1("may_share_memory", (&out, given))?.is_truthy()? {
-                return Err(usage("out overlaps block or cells"));
-            }
-        }
+        let layout = &self.layout.cast::<Layout>()?.get().0;
+        let cells = Array::of_cells(self.cells, layout)?;
+        let (block, out) =
+            arrays((layout, world.rank()), &[self.block, self.cells], cells.shape()[0], self.out)?;
         let (layout, flat_out) = (block.item.flat_layout(layout), flat_view(&out, block.item)?);
         let checked = Checked { call: self, world, layout, block, cells, flat_out };
         Ok(with_element!(checked.block.ty, gather_with_values(&checked))?.map(|()| out.unbind()))
     }
+}
+
+/// The block, which is the first of a call's `inputs`, and the output for so many `rows` of cells: the `wanted` one, or a new one.
+pub(crate) fn arrays<'py>(
+    (layout, rank): (&coscatter::Layout, usize),
+    inputs: &[Argument<'_, 'py>],
+    rows: usize,
+    wanted: Option<Argument<'_, 'py>>,
+) -> PyResult<(Array<'py>, Bound<'py, PyAny>)> {
+    let (py, components) = (inputs[0].py(), layout.components() as usize);
+    let block = Array::new(&grid::as_stored(inputs[0], layout, rank)?, "block")?;
+    // The library checks lengths. Only the shape can tell (k, n) from (n, k).
+    if !layout.is_grid() && !matches!(*block.shape(), [_]) && block.shape().get(1..) != Some(&[components]) {
+        return Err(usage(format!("block has shape {:?}, not [n, {components}]", block.shape())));
+    }
+    let (shape, dtype) = (&[rows, components][..1 + usize::from(components != 1)], dtype_of(py, block.item));
+    let numpy = py.import("numpy")?;
+    let out = wanted.cloned().map_or_else(|| numpy.call_method1("empty", (shape, &dtype)), Ok)?;
+    // A copy would take the values and then be dropped, so nothing is converted.
+    let fits = |it: &Bound<'_, PyUntypedArray>| {
+        item_of(&it.dtype()) == Some(block.item) && it.is_c_contiguous() && it.shape() == shape
+    };
+    if !out.cast::<PyUntypedArray>().is_ok_and(fits) || out.hasattr("mask")? {
+        return Err(usage(format!(
+            "out must be an unmasked array of {dtype} in C order, of shape {shape:?}"
+        )));
+    }
+    for given in inputs.iter().filter(|_| wanted.is_some()) {
+        if numpy.call_method1("may_share_memory", (&out, given))?.is_truthy()? {
+            return Err(usage("out overlaps block or cells"));
+        }
+    }
+    Ok((block, out))
 }
 
 struct Checked<'a, 'py> {
@@ -86,18 +95,18 @@ fn gather_typed<I: Index + numpy::Element, T: Element + numpy::Element>(checked:
     if let Some(seconds) = extract(call.deadline, "deadline")? {
         options = options.deadline(convert::duration(seconds)?);
     }
+    let (block, cells) = (block.lend::<T>()?, cells.lend::<I>()?);
+    let arrays = (block.as_ref(), cells.as_ref());
+    fill(flat_out, |out, go_on| world.gather_while(layout, arrays, out, options, Some(go_on)))
+}
+
+/// Has `gather` write to the numbers of an output, without the GIL.
+pub(crate) fn fill<T: Element + numpy::Element>(
+    flat_out: &Bound<'_, PyAny>,
+    gather: impl FnOnce(&mut [T], &mut dyn FnMut() -> bool) -> coscatter::Result<Stats> + Send,
+) -> Gathered<()> {
     let unfit = || usage("out must be writeable and aligned");
     let mut out = flat_out.cast::<PyArrayDyn<T>>()?.try_readwrite().map_err(|_| unfit())?;
     let out = out.as_slice_mut().map_err(|_| unfit())?;
-    let (block, cells, mut interrupt) = (block.lend::<T>()?, cells.lend::<I>()?, None);
-    let arrays = (block.as_ref(), cells.as_ref());
-    let gathered = flat_out.py().detach(|| {
-        // Python runs signal handlers only on its main thread, while that holds the GIL.
-        let mut go_on = || {
-            interrupt = Python::attach(|py| py.check_signals()).err();
-            interrupt.is_none()
-        };
-        world.gather_while(layout, arrays, out, options, Some(&mut go_on))
-    });
-    Ok(interrupt.map_or_else(|| gathered.map(drop).map_err(raise), Err))
+    Ok(waiting::interruptibly(flat_out.py(), |go_on| gather(out, go_on).map(drop)))
 }

@@ -11,6 +11,7 @@ mod join;
 mod layout;
 mod locking;
 mod on_demand;
+mod pattern;
 mod pending;
 mod read_only;
 mod results;
@@ -24,6 +25,7 @@ mod _native {
     use crate::{
         join::join,
         layout::Layout,
+        pattern::Pattern,
         pending::Pending,
         results::{Commit, Scattered},
         world::World,

@@ -47,3 +47,18 @@ pub(crate) fn aside<T: Send + 'static>(
         }
     }
 }
+
+/// Makes a call without the GIL. The call asks its argument now and then whether to go on, which is so until Ctrl-C.
+pub(crate) fn interruptibly<T: Send>(
+    py: Python<'_>,
+    call: impl FnOnce(&mut dyn FnMut() -> bool) -> coscatter::Result<T> + Send,
+) -> PyResult<T> {
+    let mut interrupt = None;
+    let ended = py.detach(|| {
+        call(&mut || {
+            interrupt = Python::attach(|py| py.check_signals()).err();
+            interrupt.is_none()
+        })
+    });
+    interrupt.map_or_else(|| ended.map_err(raise), Err)
+}

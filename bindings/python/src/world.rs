@@ -7,6 +7,7 @@ use crate::grid;
 use crate::layout::Layout;
 use crate::locking::lock;
 use crate::on_demand::OnDemand;
+use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call};
@@ -142,6 +143,13 @@ impl World {
     ) -> PyResult<Py<Scattered>> {
         let call = OnDemand { layout, op, items, callback, dtype, tag, fill, deadline, first_index };
         self.unless_refused(layout.py(), call.run(&*self.joined()?, self.deadline))?
+    }
+
+    /// Prepares `cells` that stay the same for many rounds. They are not needed afterwards. Not collective.
+    /// An index outside the layout fails, on all ranks, every round that uses the pattern.
+    #[pyo3(signature = (layout, cells, *, first_index = 0))]
+    fn pattern(&self, layout: &Layout, cells: Argument, first_index: u64) -> PyResult<Pattern> {
+        Pattern::new(&*self.joined()?, &layout.0, cells, first_index)
     }
 
     /// Collective: `Layout.grid`, in which this rank names only its own `box`. It fails on all ranks if boxes overlap,

@@ -1,0 +1,119 @@
+! Patterns: indices that are given once, for many rounds. patterns.inc has the calls that take values.
+module coscatter_patterns
+  use coscatter_grids
+  implicit none
+
+  !> One rank's indices, prepared for any number of rounds of any operation and type.
+  type :: coscatter_pattern
+    type(c_ptr) :: handle = c_null_ptr
+    !> How many cells it names, with their repeats.
+    integer(c_size_t) :: cells = 0
+  end type
+
+  interface coscatter_pattern_new
+    module procedure pattern_new32, pattern_new64
+  end interface
+  interface coscatter_free
+    module procedure free_pattern
+  end interface
+
+  procedure(release), bind(C, name='coscatter_pattern_free') :: c_pattern_free
+
+  interface
+    integer(c_int32_t) function c_pattern_new(world, layout, cells, first_index, pattern) &
+      bind(C, name='coscatter_pattern_new')
+      import
+      type(c_ptr), value :: world, layout
+      type(c_array), value :: cells
+      integer(c_int64_t), value :: first_index
+      type(c_ptr), intent(out) :: pattern
+    end function
+
+    integer(c_int32_t) function c_pattern_scatter(pattern, op, values, options, result) &
+      bind(C, name='coscatter_pattern_scatter')
+      import
+      type(c_ptr), value :: pattern
+      integer(c_int32_t), value :: op
+      type(c_array), value :: values
+      type(c_options), intent(in) :: options
+      type(c_ptr), intent(out) :: result
+    end function
+
+    integer(c_int32_t) function c_pattern_gather(pattern, block, values, count, options) &
+      bind(C, name='coscatter_pattern_gather')
+      import
+      type(c_ptr), value :: pattern, values
+      type(c_array), value :: block
+      integer(c_size_t), value :: count
+      type(c_options), intent(in) :: options
+    end function
+
+    integer(c_int32_t) function c_pattern_refuse(pattern, why) bind(C, name='coscatter_pattern_refuse')
+      import
+      type(c_ptr), value :: pattern
+      character(kind=c_char), intent(in) :: why(*)
+    end function
+
+    integer(c_int32_t) function c_pattern_bytes(pattern, bytes) bind(C, name='coscatter_pattern_bytes')
+      import
+      type(c_ptr), value :: pattern
+      integer(c_size_t), intent(inout) :: bytes
+    end function
+  end interface
+
+contains
+
+  subroutine pattern_new32(world, layout, cells, pattern, first_index, stat)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer(c_int32_t), intent(in), contiguous, target :: cells(..)
+    type(coscatter_pattern), intent(out) :: pattern
+    integer, intent(in), optional :: first_index
+    integer, intent(out), optional :: stat
+    call prepare(world, layout, array_of(cells, COSCATTER_I32), shape(cells), pattern, first_index, stat)
+  end subroutine
+
+  subroutine pattern_new64(world, layout, cells, pattern, first_index, stat)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer(c_int64_t), intent(in), contiguous, target :: cells(..)
+    type(coscatter_pattern), intent(out) :: pattern
+    integer, intent(in), optional :: first_index
+    integer, intent(out), optional :: stat
+    call prepare(world, layout, array_of(cells, COSCATTER_I64), shape(cells), pattern, first_index, stat)
+  end subroutine
+
+  subroutine prepare(world, layout, cells, extents, pattern, first_index, stat)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    type(c_array), value :: cells
+    integer, intent(in) :: extents(:)
+    type(coscatter_pattern), intent(inout) :: pattern
+    integer, intent(in), optional :: first_index
+    integer, intent(out), optional :: stat
+    type(c_options) :: options
+    integer :: dimensions
+    options = options_of(first_index=first_index)
+    dimensions = dimensions_of(layout)
+    ! A table of (n, D) fails every round: the library finds that an index is left over.
+    if (dimensions > 1 .and. size(extents) > 1) then
+      if (extents(1) /= dimensions) cells%count = min(cells%count, 1_c_size_t)
+    end if
+    pattern%cells = cells%count/dimensions
+    call finish(c_pattern_new(world%handle, layout%handle, cells, options%first_index, pattern%handle), stat)
+  end subroutine
+
+  !> The memory that a pattern holds between rounds.
+  integer(c_size_t) function coscatter_pattern_bytes(pattern, stat) result(bytes)
+    type(coscatter_pattern), intent(in) :: pattern
+    integer, intent(out), optional :: stat
+    bytes = 0
+    call finish(c_pattern_bytes(pattern%handle, bytes), stat)
+  end function
+
+  subroutine free_pattern(pattern)
+    type(coscatter_pattern), intent(inout) :: pattern
+    call c_pattern_free(pattern%handle)
+    pattern = coscatter_pattern()
+  end subroutine
+end module

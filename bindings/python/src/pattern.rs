@@ -1,0 +1,157 @@
+//! Indices that stay the same from round to round.
+
+use crate::arrays::{Array, flat_view};
+use crate::errors::{raise, usage};
+use crate::layout::Layout;
+use crate::results::Scattered;
+use crate::round::{Argument, Value, extract, fill};
+use crate::{convert, gather, waiting};
+use coscatter::{Index, Options, Type, World, with_element};
+use pyo3::exceptions::PyException;
+use pyo3::prelude::*;
+
+/// One rank's indices, from `World.pattern`, for any number of rounds of any operation and dtype.
+///
+/// A round of a pattern gives the same bits as one that is given the indices. Other ranks may use another
+/// pattern, or none: that costs only time. A restarted rank makes its pattern again.
+#[pyclass(frozen, module = "coscatter")]
+pub(crate) struct Pattern {
+    prepared: coscatter::Pattern,
+    rank: usize,
+    /// How many cells it was given.
+    rows: usize,
+}
+
+/// A complaint about the arguments, or else how the round ended.
+type Ended<T> = PyResult<PyResult<T>>;
+
+/// The keyword arguments of a round, unchecked. Were pyo3 to refuse one, it would leave the other ranks waiting.
+struct Keywords<'a, 'py> {
+    tag: Option<Argument<'a, 'py>>,
+    fill: Option<Argument<'a, 'py>>,
+    deadline: Option<Argument<'a, 'py>>,
+}
+
+impl Keywords<'_, '_> {
+    fn options<T: Value>(&self, values: &Array) -> PyResult<Options<T>> {
+        let mut options = Options::new().tag(extract(self.tag, "tag")?.unwrap_or(0));
+        if let Some(fill) = fill(self.fill, values.item)? {
+            options = options.fill(fill);
+        }
+        if let Some(seconds) = extract(self.deadline, "deadline")? {
+            options = options.deadline(convert::duration(seconds)?);
+        }
+        Ok(options)
+    }
+}
+
+impl Pattern {
+    pub fn new(
+        world: &World,
+        layout: &coscatter::Layout,
+        cells: Argument,
+        first_index: u64,
+    ) -> PyResult<Pattern> {
+        fn prepare<I: Index + numpy::Element>(
+            (py, world, layout): (Python, &World, &coscatter::Layout),
+            cells: &Array,
+            first_index: u64,
+        ) -> PyResult<coscatter::Pattern> {
+            let lent = cells.lend::<I>()?;
+            let cells = lent.as_ref();
+            py.detach(|| world.pattern_with(layout, cells, first_index)).map_err(raise)
+        }
+        let (place, cells) = ((cells.py(), world, layout), Array::of_cells(cells, layout)?);
+        let prepared = match cells.ty {
+            Type::I32 => prepare::<i32>(place, &cells, first_index),
+            Type::U32 => prepare::<u32>(place, &cells, first_index),
+            Type::I64 => prepare::<i64>(place, &cells, first_index),
+            _ => prepare::<u64>(place, &cells, first_index),
+        };
+        Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0] })
+    }
+
+    /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
+    fn unless_refused<T: Send + 'static>(&self, py: Python<'_>, ended: Ended<T>) -> PyResult<T> {
+        match ended {
+            Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
+                let (pattern, why) = (self.prepared.clone(), complaint.value(py).to_string());
+                waiting::aside(py, move || Err(pattern.refuse(&why)))
+            }
+            ended => ended?,
+        }
+    }
+}
+
+fn scatter<T: Value>(
+    pattern: &Pattern,
+    op: Argument,
+    values: &Array,
+    keywords: &Keywords,
+) -> Ended<Scattered> {
+    let (py, item, options) = (op.py(), values.item, keywords.options::<T>(values)?);
+    let (op, lent) = (convert::op(&op.str()?.to_string())?, values.lend::<T>()?);
+    item.check(op).map_err(usage)?;
+    let values = lent.as_ref();
+    let result = waiting::interruptibly(py, |go_on| {
+        item.flat_pattern(&pattern.prepared).scatter_while(op, values, options, Some(go_on))
+    });
+    Ok(result.map(|result| Scattered::new(result, item)))
+}
+
+fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &Keywords) -> Ended<()> {
+    let (item, options, lent) = (block.item, keywords.options::<T>(block)?, block.lend::<T>()?);
+    let block = lent.as_ref();
+    gather::fill(&flat_view(out, item)?, |out, go_on| {
+        item.flat_pattern(&pattern.prepared).gather_while(block, out, options, Some(go_on))
+    })
+}
+
+#[pymethods]
+impl Pattern {
+    /// Collective: `World.scatter`, with this pattern's layout, cells and first index.
+    #[pyo3(signature = (op, values, *, tag = None, fill = None, deadline = None))]
+    fn scatter<'py>(
+        &self,
+        op: Argument<'_, 'py>,
+        values: Argument<'_, 'py>,
+        tag: Option<Argument<'_, 'py>>,
+        fill: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Scattered> {
+        let ended = Array::new(values, "values").and_then(|values| {
+            values.check_rows(self.rows, self.prepared.layout())?;
+            with_element!(values.ty, scatter(self, op, &values, &Keywords { tag, fill, deadline }))
+        });
+        self.unless_refused(op.py(), ended)
+    }
+
+    /// Collective: `World.gather`, with this pattern's layout, cells and first index.
+    #[pyo3(signature = (block, *, out = None, tag = None, deadline = None))]
+    fn gather<'py>(
+        &self,
+        block: Argument<'_, 'py>,
+        out: Option<Argument<'_, 'py>>,
+        tag: Option<Argument<'_, 'py>>,
+        deadline: Option<Argument<'_, 'py>>,
+    ) -> PyResult<Py<PyAny>> {
+        let arrays = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out);
+        let ended = arrays.and_then(|(block, out)| {
+            let keywords = Keywords { tag, fill: None, deadline };
+            Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))
+        });
+        self.unless_refused(block.py(), ended)
+    }
+
+    /// The layout that it was made for.
+    #[getter]
+    fn layout(&self) -> Layout {
+        Layout(self.prepared.layout().clone())
+    }
+
+    /// The memory that it holds between rounds. It is the program's own, outside the budget.
+    #[getter]
+    fn bytes(&self) -> usize {
+        self.prepared.bytes()
+    }
+}

@@ -1,0 +1,17 @@
+"""Patterns in each language. The cases are in programs/patterns.*."""
+
+import sys
+
+from tools import PROGRAMS, build, launch
+
+
+def test_c():
+    assert launch(3, build("cc", PROGRAMS / "patterns.c")).count("passed") == 3
+
+
+def test_fortran():
+    assert launch(3, build("gfortran", PROGRAMS / "patterns.f90")).count("passed") == 3
+
+
+def test_python():
+    assert launch(3, sys.executable, PROGRAMS / "patterns.py").count("passed") == 3

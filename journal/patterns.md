@@ -1,0 +1,70 @@
+# Patterns: a permutation for each chunk, and a cache that the survey checks
+
+**Decision.** A pattern is made locally. It holds, for each chunk of 65,536 values, the permutation that partitions them by tile, and the rank's sample.
+A round replays that into the usual pages, and all later stages are the usual ones. What depends on other ranks is a cache, under the number of the
+last round that used it: the plan, and at both ends of each link a dictionary of the slots that have crossed it.
+
+| question | chosen | others | why |
+|---|---|---|---|
+| When is it set up? | locally; its first round fills the cache | a collective set-up, as PetscSF has | a rank that restarts alone could not call it, since the others don't |
+| The permutation | one of 16 bits for each chunk | one of 32 bits for all values | not built. Each value would fetch a cache line: 64 bytes for 8 (calculated) |
+| Repeats | combined in their tile's pages, as without a pattern | one leaf for each distinct cell, as a PetscSF's user has | not built. An exact leaf takes 16 bytes or more, and is hit at random. It is what PETSc wins by on graph |
+| Positions | a dictionary, against which the sender checks each record | a fixed order of values for each pair of ranks | what a record holds depends on the values (remainders), the link (merged or not) and timing (streaming) |
+| Stale state | one generation in the survey; any doubt empties the cache | a digest of the indices | equal indices say nothing of what a failed round left in the dictionaries |
+| Small rounds | set off without a plan, and send positions | wait for the survey | they are paid by the message, and waiting costs a trip down the tree |
+
+## The problem
+
+Codes whose indices never change reuse a PetscSF, which was up to 2.6 times as fast as we were. Each of our rounds read, checked, sampled and located
+the same indices, made the same plan, and sent the same slots: 2 bytes of every 10 on a fast link, and about 6 bits of 61 on a slow one.
+
+## Why it cannot be stale
+
+A tag says "the slots at this offset of that list". The aggregator sends it only after comparing the record's real slots with its own copy of the list. So the answer
+depends on one thing alone: that the two copies are equal. It does not depend on the indices, the plan or the operation being as they were.
+
+A round takes the cache out of its pattern, and only its commit puts it back, with that round's number. Every record of a committed round has been merged, so both ends have kept
+the same. If all ranks then bring the same number, they bring what that round left. Otherwise rank 0 says "forget", and the round after starts afresh. Lists that a round makes
+are apart from those that it refers to, because an early rank may get records before it hears what to do with its cache.
+
+The price of a disagreement is one round whose plan lacks the samples of the ranks that thought they needed none. A dictionary that has no room says so
+in the next survey, and all ranks then do without. `Bug::StalePattern` makes all generations look alike, and the simulator shows a wrong cell.
+
+## What crosses the links
+
+Bits for each write that leaves its host, all frames counted, in the simulator: sums of doubles, of which a host writes one cell in 32.
+
+| link | hosts | without a pattern | with one: round 1 | later |
+|---|---|--:|--:|--:|
+| 100 Mbit/s | 4x2 | 61.7 | 61.7 | 55.2 |
+| 100 Gbit/s | 2x2 | 80.2 | as on a slow link, until it is measured | under 65 |
+
+A link that turns out to be fast changes the form of its records, and the positions cross once more. The copy of a block keeps its positions, since it is stored as it comes.
+
+## Speed
+
+`TASK=pattern bench/run 8x4 0 W 5e6 3.2e7 7 coscatter-bare petsc` at 781bb22, once, while other work kept over a hundred threads waiting for the 32 cores.
+So the seconds say little, and the processor time more. [docs/performance.md](../docs/performance.md) has the figures against the bars.
+
+| | seconds | PetscSF | ns of processor time a write | PetscSF |
+|---|--:|--:|--:|--:|
+| halo | 0.216 | 0.227 | 10.0 | 11.7 |
+| calm | 0.322 | 0.364 | 24.6 | 34.5 |
+| graph | **0.304** | 0.203 | 23.9 | 20.4 |
+
+On graph we send a third of PETSc's bytes, which a fast link does not reward. By `perf`, a hot cell is added three times (at the source, the aggregator and the merger), and its tile is searched for repeats and cut
+in every round, though the pattern could know the outcome of both.
+
+## Wrong guesses
+
+- **"The same plan gives the same routes."** Wider values leave a merger less room, and a bucket then stays with its owner. Its aggregator named a list that only the former merger had.
+  The 118th seed of `--patterns` failed a round for it. Lists are now kept by merger too.
+- **"A plan can be dropped whenever the hosts' weights change."** On a busy machine they changed after the very first round, and the pattern forgot everything. A plan now lasts for 16 rounds at a time.
+- **"A float sum has the smallest tiles."** On a host of some forty ranks or more a gather's are smaller. Its lots are then cut once more.
+
+## What is left
+
+- A pattern is made for one number of components. Complex values and pairs in the bindings therefore make a second one, when they first come.
+- An intermediate of a gather asks its owner in an order that depends on timing, so those requests keep their positions.
+- A plain scatter adds up a mesh's sums as it reads them. A pattern does not.
+- There is no `begin` for a pattern.
