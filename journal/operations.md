@@ -36,6 +36,20 @@ a dead rank may leave anything in its pages, and that must not be reported as ou
 **A payload is no float.** Words have one NaN, and as a double the payload -1 is a NaN. So pairs become words as their bits, at the source
 and in the block, and only the table knows the value's type. It makes a NaN value canonical, and lets it win, as min and max do.
 
+Each of those rules was taken out in turn, to see a test fail. At first none did for the raw record or for a thin list that splits:
+the usual budgets happen to give a message room for an even number of entries, and the sparse test's lists were too short. The simulator's
+`--more-operations` missed the first too. A test now steps through budgets, and the sparse one crowds a sweep.
+
+## What it costs
+
+| 2 hosts of 2 ranks, bare, 4e6 even writes a rank into 4e6 cells of f64 | ms a round, in two runs |
+|---|--:|
+| min | 60, 62 |
+| min of two components | 118, 114 |
+| minloc | 128, 124 |
+
+Medians of 15 rounds, taking turns, from Python, in the profile with assertions and on a very busy machine. So a pair costs about what its two entries do.
+
 ## What it leaves
 
 - A round has one number for its fill, and a second would change the format of every store. So an untouched payload is always the greatest
