@@ -13,6 +13,7 @@ RANKS = 4
     [
         "complex_values_are_summed",
         "the_winner_keeps_its_payload",
+        "patterns_and_gathers_take_items_of_two_parts",
         "an_operation_that_does_not_suit_one_ranks_values_fails_on_all",
     ],
 )
@@ -34,6 +35,7 @@ def test_fortran():
         "complex_sums_are_exact_in_each_part",
         "the_winner_keeps_its_payload_and_the_least_payload_wins_a_tie",
         "an_operation_that_does_not_suit_one_ranks_values_fails_on_all",
+        "every_call_takes_items_of_two_parts",
         "items_of_two_parts_are_lent_without_a_copy",
     ],
 )

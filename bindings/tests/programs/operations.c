@@ -67,6 +67,25 @@ static void the_winner_keeps_its_payload(void) {
     CHECK_BOTH(coscatter_located_u64);
 }
 
+static void patterns_and_gathers_take_items_of_two_parts(void) {
+    const coscatter_located_f64 pairs[] = {{2, -1 - me.rank}, {5, 40}};
+    const double complex waves[] = {I, 2 + me.rank * I};
+    coscatter_located_f64 winners[2];
+    double complex got[2];
+    coscatter_pattern *pattern;
+    coscatter_block block;
+    OK(coscatter_pattern_new(world, grid, ALL(cells), 0, &pattern));
+    OK(coscatter_pattern_scatter(pattern, COSCATTER_MINLOC, ALL(pairs), NULL, &result));
+    OK(coscatter_local(result, COSCATTER_F64_LOCATED, &block));
+    const coscatter_array local = {block.values, block.count, COSCATTER_F64_LOCATED};
+    OK(coscatter_pattern_gather(pattern, local, winners, 2, NULL));
+    EXPECT(winners[1].value == 2 && winners[1].payload == -me.size);
+    OK(coscatter_gather(world, grid, ALL(waves), ALL(asked), got, 2, NULL));
+    EXPECT(got[0] == 2 && got[1] == I);
+    coscatter_result_free(result);
+    coscatter_pattern_free(pattern);
+}
+
 /* The last rank makes this call, and the others a sound one. */
 static void refused(coscatter_op op, coscatter_array values, const void *fill, const char *words) {
     const double complex sound[] = {I, I};
@@ -98,6 +117,7 @@ int main(int argc, char **argv) {
     OK(coscatter_layout_blocks(world, 2 * me.size, 1, &grid));
     CASE(complex_values_are_summed)
     CASE(the_winner_keeps_its_payload)
+    CASE(patterns_and_gathers_take_items_of_two_parts)
     CASE(an_operation_that_does_not_suit_one_ranks_values_fails_on_all)
     OK(coscatter_close(world));
     coscatter_world_free(world);

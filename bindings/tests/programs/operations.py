@@ -80,6 +80,25 @@ def the_winner_keeps_its_payload_and_the_least_payload_wins_a_tie(world):
     assert world.scatter(layout, "maxloc", [0], shifted).read([0]).tolist() == [(0, 0)]
 
 
+def every_call_takes_items_of_two_parts(world):
+    for op, dtype, shape in [("sum", "c8", (3,)), ("sum", "c16", ()), ("minloc", "f4", (3,)), ("maxloc", "f8", ())]:
+        layout = Layout.blocks(CELLS, world.size, math.prod(shape))
+        cells, values = writes(world.rank, np.dtype(dtype), shape)
+        expected = world.scatter(layout, op, cells, values).read(range(CELLS))
+
+        def make(start, end, cells=cells, values=values):
+            return cells[start:end], values[start:end]
+
+        result = world.scatter_from(layout, op, len(cells), make, dtype=values.dtype)
+        check(world, result, layout, expected)
+        gathered = [world.gather(layout, result.local, cells)]
+        pattern = world.pattern(layout, cells)
+        for _ in range(2):
+            check(world, pattern.scatter(op, values), layout, expected)
+            gathered.append(pattern.gather(result.local))
+        assert all(it.dtype == values.dtype and np.array_equal(it, expected[cells]) for it in gathered)
+
+
 def an_operation_that_does_not_suit_one_ranks_values_fails_on_all(world):
     layout, pair = Layout.blocks(CELLS, world.size), coscatter.located([1.0], [2])
     for op, values, options, words in [
