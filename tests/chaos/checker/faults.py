@@ -112,9 +112,9 @@ def nothing_commits_that_lacks_a_vote(history):
         beside = next(it.faults for it in history.episodes if fault in it.faults)
         if fault["kind"] == "partition" and any(it.get("moved") for it in beside):
             continue  # A rank may have come back on the other side.
-        for commit in (
-            it for it in history.commits if fault["struck"] < it.heard < fault["healing"] - history.skew
-        ):
+        # A gather stores no block.
+        rounds = history.successes if fault["kind"] == "partition" else history.commits
+        for commit in (it for it in rounds if fault["struck"] < it.heard < fault["healing"] - history.skew):
             late = [call for call in commit.calls.values() if call.made["t"] > fault["struck"] + history.skew]
             if (
                 fault["kind"] == "partition"

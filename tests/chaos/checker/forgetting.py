@@ -10,7 +10,7 @@ def forgettable(history):
     """Each such case, as (whose processes, from which round on, if they were dead by when)."""
     heard = [(process, it) for process in history.processes for it in process.events["outcome"]]
     heard = [(process, it) for process, it in heard if "round" in it]
-    commits = [it for _, it in heard if "tag" in it]
+    commits = [it for _, it in heard if "tag" in it or "gathered" in it]
     faults = history.faults or []
 
     # More voters' disks were lost than are tolerated: the failures after all that a survivor vouches for.
@@ -40,7 +40,8 @@ def forgettable(history):
 def last_heard(events, before):
     """The last round of which a process had the outcome by this time."""
     told = (it for it in events if it["is"] in ("outcome", "open") and it["t"] < before)
-    return max((it["round"] for it in told if "tag" in it or it.get("error") == "Failed"), default=0)
+    decided = lambda it: "tag" in it or "gathered" in it or it.get("error") == "Failed"
+    return max((it["round"] for it in told if decided(it)), default=0)
 
 
 def without_hearing(events, first_round, last_round=math.inf):

@@ -35,6 +35,9 @@ class Call:
     wait: dict = None
     doubts: list = field(default_factory=list)
     outcome: dict = None
+    naps: list = field(default_factory=list)  # when its callback slept: [from, until]
+    misdeeds: list = field(default_factory=list)  # what its callback did that must fail the round
+    callback: dict = None
 
     def __str__(self):
         return f"call {self.made['call']} of {self.process}"
@@ -42,7 +45,17 @@ class Call:
     def waited(self, begin, end):
         """For how long between two times the caller was waiting for this."""
         until = self.outcome["t"] if self.outcome else self.process.ended
-        return max(0, min(end, until) - max(begin, self.wait["t"])) if self.wait else 0
+        if not self.wait:
+            return 0
+        return max(0, min(end, until) - max(begin, self.wait["t"])) - self.napped(begin, min(end, until))
+
+    def napped(self, begin, end):
+        """For how long between two times the caller's thread slept in its own callback."""
+        return sum(max(0, min(end, woke) - max(begin, slept)) for slept, woke in self.naps)
+
+    @property
+    def mistakes(self):
+        return [it for it in (self.made.get("bad"), *self.misdeeds) if it]
 
 
 class Process:
@@ -66,6 +79,12 @@ class Process:
             calls[event["call"]].doubts.append(event)
         for event in self.events["outcome"]:
             calls[event["call"]].outcome = event
+        for event, woke in zip(self.events["nap"], self.events["napped"] + [{"t": self.ended}]):
+            calls[event["call"]].naps.append((event["t"], woke["t"]))
+        for event in self.events["misdeed"]:
+            calls[event["call"]].misdeeds.append(event["did"])
+        for event in self.events["callback"]:
+            calls[event["call"]].callback = event
         self.calls = list(calls.values())
         self.closing = next((made["t"] for made in self.events["call"] if made.get("close")), math.inf)
         answers = self.events["answer"]
@@ -87,8 +106,12 @@ class Round:
     def settle(self):
         self.failures = [call for call in self.hearers if "error" in call.outcome]
         self.failure = self.failures[0].outcome if self.failures else None
-        self.committed = bool(self.claims) and not self.failures
+        self.committed = bool(self.claims) and not self.failures  # as a scatter
         self.tag = self.claims[0][2] if self.claims else None
+        self.gatherers = [call for call in self.hearers if call.outcome.get("gathered")]
+        self.gathered = bool(self.gatherers) and not self.failures and not self.claims
+        if self.gathered:
+            self.tag = self.gatherers[0].made["step"]
         self.heard = min([claim[1] for claim in self.claims] + [call.outcome["t"] for call in self.hearers])
 
     def called(self):
@@ -153,6 +176,8 @@ class History:
                 process.superseded = min((it.joined["t"] for it in later if it.joined), default=math.inf)
         self.rounds = self._gather_rounds()
         self.commits = [it for it in self.rounds.values() if it.committed]
+        self.gathers = [it for it in self.rounds.values() if it.gathered]
+        self.successes = [it for it in self.rounds.values() if it.committed or it.gathered]
         self._match_calls()
         self.episodes = self._group_faults()
 
@@ -174,14 +199,15 @@ class History:
         return dict(sorted(rounds.items()))
 
     def _match_calls(self):
-        """A rank that died without an outcome took part with its last call for that step."""
+        """A rank that died without an outcome took part with its last call for that step, or its gather for that round."""
         unanswered = defaultdict(list)
         for process in self.processes:
             for call in process.calls:
                 if not call.outcome and call.made["t"] < process.superseded + self.skew:
-                    unanswered[call.made.get("step")].append(call)
-        for commit in self.commits:
-            in_time = [call for call in unanswered[commit.tag] if call.made["t"] < commit.heard + self.skew]
+                    unanswered[call.made.get("step"), call.made.get("as")].append(call)
+        for commit in self.successes:
+            calls = unanswered[commit.tag, commit.number if commit.gathered else None]
+            in_time = [call for call in calls if call.made["t"] < commit.heard + self.skew]
             commit.calls = {call.process.rank: call for call in in_time + commit.hearers}
 
     def _group_faults(self):

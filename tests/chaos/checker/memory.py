@@ -8,6 +8,8 @@ LOOK_SECONDS = 1
 HELD_BLOCKS = 6
 # An input takes 12 bytes a cell and 16 a value as its call is made, and at most 8 and 8 once it has begun.
 BEGUN_SHARE = 2 / 3
+# A pattern's sample and plan take "about 64 KiB", and 24 bytes for each range that the plan moves.
+PLAN_BYTES = 128 << 10
 
 
 def most_input_bytes(process, until):
@@ -23,10 +25,18 @@ def most_input_bytes(process, until):
     return most
 
 
+def pattern_bytes(process, time):
+    """The most that its patterns have said they hold. They say so after each of their rounds."""
+    told = process.events["pattern"]
+    begun = {it.made["call"] for it in process.calls if it.made["t"] <= time}
+    return max((it["both"] for it in told if it["call"] in begun), default=0)
+
+
 def own_bytes(history, process, time):
     # A call is recorded once its input has been made.
     upcoming = min((it.made["t"] for it in process.calls if it.made["t"] > time), default=time)
-    return most_input_bytes(process, upcoming + 1e-6) + HELD_BLOCKS * 8 * history.job["cells"]
+    results = HELD_BLOCKS * 8 * history.job["cells"]
+    return most_input_bytes(process, upcoming + 1e-6) + pattern_bytes(process, time) + results
 
 
 def memory_stays_within_its_bound(history):
@@ -41,12 +51,26 @@ def memory_stays_within_its_bound(history):
 
 def memory_at_rest_is_within_its_bound(history):
     """With no call open, the caller has no input."""
-    own = HELD_BLOCKS * 8 * history.job["cells"]
+    results = HELD_BLOCKS * 8 * history.job["cells"]
     for process in (it for it in history.processes if it.events["memory at rest"]):
-        high = max(process.events["memory at rest"], key=lambda it: it["bytes"])
+        weights = [(it, results + pattern_bytes(process, it["t"])) for it in process.events["memory at rest"]]
+        high, own = max(weights, key=lambda it: it[0]["bytes"] - it[1])
         history.times["(share of the bound at rest)"].append(max(0, high["bytes"] - own) / high["bound"])
         if high["bytes"] > high["bound"] + own:
             yield 15, f"{process} had {high} at {history.at(high['t'])}, of which at most {own} were its own"
+
+
+def patterns_have_their_stated_size(history):
+    for process in history.processes:
+        restarts = [it["call"] for it in process.events["outcome"] if it.get("fault") == "Restarted"]
+        for it in process.events["pattern"]:
+            if it["committed"]:
+                kept = any(it["made in"] <= call < it["call"] for call in restarts)
+                history.counts["commits by a pattern"] += 1
+                history.counts.update(["commits by a pattern that outlived a restart"] * kept)
+            positions = max(8 * (it["values"] + it["block"]), 64 << 10)
+            if it["bytes"] > 28 * it["values"] + positions + PLAN_BYTES:
+                yield "P", f"{process} has a pattern that is larger than stated: {it}"
 
 
 def buffers_stay_within_the_budget(history):
@@ -92,6 +116,7 @@ def the_replaced_leave_no_shared_memory(history):
 CHECKS = [
     memory_stays_within_its_bound,
     memory_at_rest_is_within_its_bound,
+    patterns_have_their_stated_size,
     buffers_stay_within_the_budget,
     shared_memory_has_no_name,
     the_replaced_leave_no_shared_memory,

@@ -4,13 +4,40 @@ import bisect
 import itertools
 
 from .forgetting import VETOES
+from .gathers import spoilt_boxes
 from .stores import was_refused
+
+# For each mistake of the client's: what *bad input* must say of it.
+BAD_INPUTS = {
+    "index": "IndexOutOfRange",
+    "outside": "OutsideGrid",
+    "part": "PartOfACell",
+    "lengths": "UnequalLengths",
+    "bitwise": "BitwiseOnFloats",
+    "unpaired": "Unpaired",
+    "block": "BlockLength",
+    "output": "OutputLength",
+    "error": "Refused",
+    "panic": "Refused",
+    "change": "Changed",
+}
+# For each field that a *mismatch* may name: the mistakes that change it.
+MISMATCHES = {
+    "Call": {"call"},
+    "Operation": {"op", "bitwise", "unpaired"},
+    "Layout": {"order"},
+    "Tag": {"tag"},
+    "Fill": {"fill"},
+}
 
 
 def one_outcome_everywhere(history):
     for it in history.rounds.values():
         if it.failures and it.claims:
             yield 4, f"round {it.number} committed for {it.claims[0][0]} and failed for {it.failures[0]}"
+        if it.gatherers and not it.gathered:
+            other = f"failed for {it.failures[0]}" if it.failures else f"a scatter for {it.claims[0][0]}"
+            yield 4, f"round {it.number} was a gather that went through for {it.gatherers[0]}, and {other}"
         if len({tag for _, _, tag in it.claims}) > 1:
             yield (
                 4,
@@ -62,13 +89,14 @@ def restarted_ranks_recall_the_same(history):
                 if died_with_its_hearers(history, it, [told, *(call.outcome for call in it.failures)]):
                     history.counts["failures recalled as restarted"] += 1
                     continue
-            if not it.committed or told.get("tag") != it.tag:
+            # A gather is recalled as no commit, which the client records as tag 0.
+            if it.failure or told.get("tag") != (0 if it.gathered else it.tag):
                 yield 4, f"{process} was told {told}, but others had {it.failure or f'tag {it.tag}'}"
 
 
 def only_laggards_hear_forgotten(history):
     """Nothing commits while a rank lags, so the 24 runs of failures must come before the next commit."""
-    numbers = [commit.number for commit in history.commits] + [max(history.rounds, default=0) + 1]
+    numbers = [commit.number for commit in history.successes] + [max(history.rounds, default=0) + 1]
     ruins = [
         it for it in history.faults or [] if it.get("ruin") and not history.hosts.may_lose_log(it["ranks"])
     ]
@@ -102,19 +130,21 @@ def rounds_come_in_order(history):
 
 
 def no_commit_without_every_rank(history):
-    for commit in history.commits:
+    for commit in history.successes:
         for rank in set(range(history.size)) - set(commit.calls) - history.lost_records:
             yield 5, f"round {commit.number} committed, but rank {rank} had made no call for it"
         for call in commit.calls.values():
             if call.made.get("step") != commit.tag:
                 yield 5, f"round {commit.number} has tag {commit.tag}, which is not that of {call}"
+            if ("as" in call.made) != commit.gathered:
+                yield 5, f"round {commit.number} committed, but {call} was another kind of call"
             if call.made["t"] > commit.heard + history.skew:
                 yield (
                     5,
                     f"round {commit.number} was seen committed at {history.at(commit.heard)}, before {call}",
                 )
-            if call.made.get("bad"):
-                yield 8, f"round {commit.number} committed with the bad {call.made['bad']} of {call}"
+            if call.mistakes:
+                yield 8, f"round {commit.number} committed with the mistake {call.mistakes} of {call}"
             if call.made["t"] > call.process.superseded + history.skew:
                 yield 11, f"round {commit.number} committed with {call}, which had been superseded"
 
@@ -150,19 +180,35 @@ def doubt_needs_a_deadline(history):
         if deadline and back > began + deadline + 1:
             stalls = call.process.events["stall"]
             stalled = sum(max(0, min(back, it["ended"]) - max(began, it["began"])) for it in stalls)
+            # A deadline that passes while a callback runs takes effect when that returns.
+            stalled += call.napped(began + deadline, back)
             if back > began + deadline + 1 + stalled:
                 yield 7, f"{call} came back after {back - began:.3f} s, with the deadline {deadline}"
 
 
+def is_bad_input(call, text):
+    said = [BAD_INPUTS[it] for it in call.mistakes if it in BAD_INPUTS]
+    # Of a callback's slices it is only said that their lengths must match. With a spare index they don't.
+    said += ["UnequalLengths"] * (call.made.get("bad") == "part" and call.made.get("on demand", False))
+    return any(f"what: {what}" in text for what in said)
+
+
+def is_mismatch(call, text):
+    mistakes = {"call"} if call.made.get("close") else set(call.mistakes)
+    return any(f"field: {field}" in text and mistakes & them for field, them in MISMATCHES.items())
+
+
 def callers_are_blamed_rightly(history):
     guilty = {
-        "BadInput": (8, lambda call: call.made.get("bad") in ("index", "lengths")),
-        "Mismatch": (8, lambda call: call.made.get("bad") or call.made.get("close")),
-        "GaveUp": (7, lambda call: call.wait and call.wait.get("deadline")),
+        "BadInput": (8, is_bad_input),
+        "Mismatch": (8, is_mismatch),
+        "GaveUp": (7, lambda call, _: call.wait and call.wait.get("deadline")),
     }
     unanswered = [call for process in history.processes for call in process.calls if not call.outcome]
     for it in (it for it in history.rounds.values() if it.failure):
         fault, ranks = it.failure["fault"], set(it.failure["ranks"])
+        if fault == "BadInput" and "Refused" in it.failure["text"] and spoilt_boxes(history, it.number - 1):
+            continue  # gathers.py judges whom it names.
         if fault in guilty and not ranks & history.lost_records:
             promise, did_it = guilty[fault]
             heard = {call.process.rank for call in it.hearers}
@@ -171,7 +217,11 @@ def callers_are_blamed_rightly(history):
                 for call in unanswered
                 if call.process.rank not in heard and call.made["t"] < it.heard + history.skew
             ]
-            if not any(call.process.rank in ranks and did_it(call) for call in it.hearers + unheard):
+            named = (call for call in it.hearers + unheard if call.process.rank in ranks)
+            culprit = next((call for call in named if did_it(call, it.failure["text"])), None)
+            if culprit and promise == 8:
+                history.counts.update(f"mistakes named: {mistake}" for mistake in set(culprit.mistakes))
+            if not culprit:
                 yield promise, f"round {it.number} failed as {it.failure['text']}, but no such call was made"
         elif fault in ("Inconsistent", "OutOfMemory") or fault == "HistoryLost" and not history.bare:
             yield "F1", f"round {it.number} failed as {it.failure['text']}"
@@ -207,7 +257,7 @@ def restarted_ranks_catch_up(history):
 
 
 def survivors_are_told(history):
-    for before, after in zip(history.commits, history.commits[1:]):
+    for before, after in zip(history.successes, history.successes[1:]):
         both = set(before.calls) & set(after.calls)
         restarted = {rank for rank in both if before.calls[rank].process is not after.calls[rank].process}
         between = [history.rounds[n] for n in range(before.number + 1, after.number) if n in history.rounds]

@@ -167,6 +167,7 @@ def kills_during_a_cut_are_heard(history):
         hidden = host in fault["cut"] and set(history.hosts.ranks[host]) <= set(fault["ranks"])
         limit = (history.timeout + 2 if hidden else 1) + ELECTION * led(history, fault)
         what = "lone kill behind a cut" if hidden else "kill during a cut"
+        what = "kill just after a cut" if "after" in fault else what
         them = list(survivors(history, fault, fault["ranks"]))
         yield from only_these_are_blamed(history, fault, them, fault["ranks"], "F1")
         for process in them:

@@ -224,8 +224,11 @@ class Strike:
                 self.fault["asks"] = [stage.ask([]) for _ in range(10)]
 
     def slow_caller(self):
-        order, seconds = RECORDS / f"slow-{self.ranks[0]}", self.timeout * self.dice.uniform(0.2, 1.6)
-        with self._logged("slow-caller"):
+        """Before its call, or in the middle of the callback that makes its writes."""
+        seconds = self.timeout * self.dice.uniform(0.2, 1.6)
+        where = self.dice.choice(["slow", "slow-callback"])
+        order = RECORDS / f"{where}-{self.ranks[0]}"
+        with self._logged("slow-caller", where=where):
             order.write_text(str(seconds))
             self._hold(seconds + 1, lambda: not order.exists())
             order.unlink(missing_ok=True)

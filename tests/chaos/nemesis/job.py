@@ -28,7 +28,7 @@ class Follower:
     def __init__(self, name):
         self.name = name
         self.record, self.rest, self.calls = None, "", {}
-        self.committed_call = self.refused = 0  # when the last call that committed was made; the last refusal
+        self.committed_call = self.refused = 0  # when the last committed scatter was called; the last refusal
         self.leader, self.hot = None, 0
         self.latest, self.failures = {}, []  # the last event of each kind, and every failed round
 
@@ -45,9 +45,9 @@ class Follower:
                 self.calls[event["call"]], self.hot = event["t"], event.get("hot", 0)
             elif event["is"] == "leader":
                 self.leader = event["rank"]
-            elif event["is"] == "outcome" and "error" not in event:
+            elif event["is"] == "outcome" and "tag" in event:
                 self.committed_call = self.calls[event["call"]]
-            elif event["is"] == "outcome" and event["fault"] in ("Unreachable", "Disk"):
+            elif event["is"] == "outcome" and event.get("fault") in ("Unreachable", "Disk"):
                 self.refused = event["t"]
 
 
@@ -63,6 +63,7 @@ class Process(Follower):
         options |= {"cells": topology.cells, "writes": topology.writes}
         options |= {"spread": "true", "weigh": "true"} if topology.spread else {}
         options |= {"curious": "true"} if topology.scenes else {}
+        options |= {} if topology.gathers else {"gathers": "false"}
         options |= {"forks": "true"} if topology.forks else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 

@@ -1,6 +1,6 @@
 """The jobs that are tried. A job's seed picks one, in turn."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 
 @dataclass
@@ -20,6 +20,7 @@ class Topology:
     deadline: float = None  # of every call, read and close
     spread: bool = False  # most steps have no hot range, and memory is weighed
     forks: bool = False  # ranks have children that outlive them
+    gathers: bool = True  # come between the scatters
     kinds: tuple = ()  # of random faults, if not the usual ones
 
     def fetch_seconds(self):
@@ -86,6 +87,9 @@ DEAD_DISKS = [
     Topology("alone-disks", (1,), **LIGHT, scenes=("all_disks_die", "all_disks_die_and_then_the_job")),
     Topology("6x1-disks", (1,) * 6, **LIGHT, scenes=DEAD),
 ]
+# The same, with scatters alone.
+FIRST_SCATTERING_DISK_SEED = 5_500_000
+SCATTERING = [replace(it, name=f"{it.name}-scatters", gathers=False) for it in DEAD_DISKS]
 # What a stuck job tells its callers and its operator; kills behind a cut; voters that have forgotten.
 FIRST_WAITING_SEED = 6_000_000
 STUCK = ("ask_a_stuck_job", "join_times_out", "ask_a_stuck_job", "ask_a_stuck_job")
@@ -188,6 +192,16 @@ NEIGHBOURS = [
     Topology("3x2-tight-neighbours", (2,) * 3, mbit=200, timeout=4, **SWEPT, **AMID),
     Topology("2x4-bare-neighbours", (4, 4), mbit=100, cells=40_000, writes=40_000, durability="bare", **AMID),
 ]
+# A rank is killed 0.1 to 3 s after a cut. With the default timeout, no detour is taken that soon.
+FIRST_FRESH_CUT_SEED = 16_000_000
+FRESH = {**LIGHT, "timeout": 10, "scenes": ("kill_just_after_a_cut",)}
+FRESH_CUTS = [
+    Topology("4x2-fresh-cuts", (2,) * 4, **FRESH),
+    Topology("3x2-fresh-cuts", (2,) * 3, **FRESH),
+    Topology("6x1-fresh-cuts", (1,) * 6, **FRESH),
+    Topology("uneven-bare-fresh-cuts", (3, 1, 2, 1, 1, 1), durability="bare", **FRESH),
+    Topology("10x2-fresh-cuts", (2,) * 10, **FRESH | {"cells": 1000, "writes": 1000}),
+]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -195,6 +209,7 @@ RANGES = {
     FIRST_CLOCK_SEED: CLOCKS,
     FIRST_FOUNDING_SEED: FOUNDINGS,
     FIRST_DISK_SEED: DEAD_DISKS,
+    FIRST_SCATTERING_DISK_SEED: SCATTERING,
     FIRST_WAITING_SEED: WAITING,
     FIRST_LAUNCHER_SEED: LAUNCHED,
     FIRST_STORM_SEED: STORMS,
@@ -206,6 +221,7 @@ RANGES = {
     FIRST_REPAIR_SEED: REPAIRS,
     FIRST_FORK_SEED: FORKS,
     FIRST_NEIGHBOUR_SEED: NEIGHBOURS,
+    FIRST_FRESH_CUT_SEED: FRESH_CUTS,
 }
 
 

@@ -1,6 +1,9 @@
 //! One rank of the chaos test. It judges nothing: it records what it gave and got, for the checker.
 
+mod callback;
 mod children;
+mod mistakes;
+mod patterns;
 mod reader;
 mod record;
 mod rounds;
@@ -18,7 +21,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-/// Scatters and reads until told to close. The COSCATTER_* variables say who it is.
+/// Scatters, gathers and reads until told to close. The COSCATTER_* variables say who it is.
 #[derive(Parser)]
 struct Args {
     /// The folder for the records: one file for each process
@@ -42,6 +45,9 @@ struct Args {
     /// Spread the writes of most steps evenly; the same on all ranks
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     spread: bool,
+    /// Mix gathers in with the scatters; the same on all ranks
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
+    gathers: bool,
     /// Also record this process's memory, and what each commit took
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     weigh: bool,

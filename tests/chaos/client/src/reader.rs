@@ -59,7 +59,7 @@ pub fn read_committed(client: &Client) {
         }
         let ((round, step, view), seed) = (&held[0], dice.bits());
         client.record.put("read", json!({"asked": round, "seed": seed}));
-        let answer = view.digest_of(&step.cells_to_read(seed));
+        let answer = view.digest_of(&step.indices(step.cells_to_read(seed).into_iter(), false));
         client
             .record
             .put("answer", answer.as_ref().map_or_else(describe, |digest| json!({"digest": digest})));

@@ -1,12 +1,19 @@
 //! The collective calls. Steps are tried in order until each commits, and a round's tag is its step.
+//!
+//! A step is a scatter, after up to two gathers. Only the scatter is known to a rank that restarts, so after
+//! any failure all ranks begin their step again.
 
+use crate::callback::{self, Callback, OnPurpose};
+use crate::mistakes::{self, Kind};
+use crate::patterns::Patterns;
 use crate::record::{both, describe, now};
 use crate::typed::{self, Call, Outcome, Waiter};
 use crate::{Client, reader, watch};
-use chaos_workload::{Dice, Step};
-use coscatter::{Error, Fault, Field, Op, Result, Round};
-use serde_json::json;
+use chaos_workload::{Dice, Grid, Step};
+use coscatter::{Error, Fault, Field, Result, Round};
+use serde_json::{Value, json};
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
@@ -15,11 +22,15 @@ struct Rounds<'a> {
     client: &'a Client,
     dice: Dice,
     calls: u64,
-    /// The last step known to have committed, and the last round heard of.
+    /// The last step known to have committed.
     step: u64,
+    /// The round of the last call, as counted from the last outcome. A gather does not give its own.
     round: u64,
+    /// The gathers that have gone through for the next step to be called.
+    gathers: u64,
     retrying: bool,
     open: VecDeque<(u64, Waiter)>,
+    patterns: Patterns,
 }
 
 /// Returns once the job is closed, or with an error that ends this rank.
@@ -30,8 +41,10 @@ pub fn run(client: &Client) -> Result<()> {
         calls: 0,
         step: client.world.last_committed().map_or(0, |commit| commit.tag),
         round: client.world.status()?.decided.0,
+        gathers: 0,
         retrying: false,
         open: VecDeque::new(),
+        patterns: Patterns::default(),
     };
     while !client.closing.load(Relaxed) {
         rounds.dawdle();
@@ -43,14 +56,23 @@ pub fn run(client: &Client) -> Result<()> {
         if client.args.weigh && rounds.open.is_empty() {
             client.record.put("memory at rest", watch::weigh(client));
         }
-        if rounds.open.is_empty() && rounds.dice.one_in(2) {
-            rounds.scatter()?;
+        let (due, ordered) = (rounds.due(), callback::order(client).exists());
+        let behind = due == Some(Kind::Gather) && !over && rounds.may_gather_behind();
+        if let Some(kind) = due.filter(|_| rounds.open.is_empty() || behind) {
+            rounds.call(kind)?;
             continue;
         }
-        let depth = if over { 0 } else { 1 + rounds.dice.below(client.keep - 1) as usize };
-        while rounds.open.len() < depth {
-            let call = rounds.prepare();
-            rounds.open.push_back((rounds.calls, call.begin(&client.world)?));
+        if rounds.open.is_empty() && (ordered || rounds.dice.one_in(2)) {
+            let kind = if ordered || rounds.dice.one_in(2) { Kind::OnDemand } else { Kind::Scatter };
+            rounds.call(kind)?;
+            continue;
+        }
+        let depth = if over || ordered { 0 } else { 1 + rounds.dice.below(client.keep - 1) as usize };
+        if rounds.open.is_empty() {
+            rounds.call(Kind::Begin)?;
+        }
+        while rounds.open.len() < depth && rounds.due().is_none() {
+            rounds.call(Kind::Begin)?;
         }
         rounds.wait_for_oldest()?;
     }
@@ -73,9 +95,7 @@ impl Rounds<'_> {
         if !order.exists() {
             return Ok(());
         }
-        while !self.open.is_empty() {
-            self.wait_for_oldest()?;
-        }
+        self.wait_for_all()?;
         self.client.record.put("holding", json!({"held": true}));
         while order.exists() {
             sleep(Duration::from_millis(10));
@@ -84,48 +104,183 @@ impl Rounds<'_> {
         Ok(())
     }
 
-    /// Makes and records the next call, now and then with a mistake in it.
-    fn prepare(&mut self) -> Call {
-        let (job, rank) = (self.client.job, self.client.world.rank() as u64);
-        let ahead = 1 + self.open.len() as u64;
-        let number = self.step + ahead;
-        let step = Step::new(job, number);
-        // Few ranks vary a retry, so that the checker can try all choices of one whose record is lost.
-        let variant = if self.retrying && (rank + number).is_multiple_of(4) { self.dice.below(2) } else { 0 };
-        let apart = self.client.args.weigh;
-        let mut call = Call::new(&step, number, step.input(rank, variant, apart), apart);
-        let mistakes = ["index", "lengths", "tag", "op", "fill"];
-        // A rank that is alone has nobody to differ from.
-        let mistakes = if job.ranks == 1 { &mistakes[..2] } else { &mistakes };
-        let bad = self.dice.one_in(60 * job.ranks).then(|| self.dice.pick(mistakes));
-        match bad {
-            Some("index") => {
-                call.cells.push(step.cells());
-                call.values.extend(vec![0; step.components as usize]);
-            }
-            Some("lengths") => call.values.push(0),
-            Some("tag") => call.tag += (1 + rank) << 40,
-            Some("op") => call.op = if call.op == Op::Max { Op::Min } else { Op::Max },
-            Some(_) => call.fill = Some((1 << 30) + rank),
-            None => {}
-        }
-        let mut attempts = self.client.attempts.lock().expect("no thread panics with it");
-        attempts.insert(0, (self.round + ahead, number));
-        attempts.truncate(6);
-        self.calls += 1;
-        let owns = !step.blocks[rank as usize].is_empty();
-        // The cells and values as they were made, and once more in the types of the call.
-        let bytes = 12 * call.cells.len() + 16 * call.values.len();
-        let input = json!({"step": number, "variant": variant, "bad": bad, "hot": step.hot_owner});
-        self.client
-            .record
-            .put("call", both(json!({"call": self.calls, "owns": owns, "bytes": bytes}), input));
-        call
+    fn next_step(&self) -> u64 {
+        self.step + 1 + self.open.len() as u64
     }
 
-    fn start_waiting(&mut self, call: u64) -> Option<Duration> {
+    /// The next call, unless it is a scatter that may be made in any way.
+    fn due(&mut self) -> Option<Kind> {
+        let step = Step::new(self.client.job, self.next_step());
+        if self.client.args.gathers && self.gathers < step.gathers + u64::from(step.learns_boxes) {
+            Some(if step.learns_boxes && self.gathers == 0 { Kind::Boxes } else { Kind::Gather })
+        } else {
+            // Now and then one rank does without the pattern.
+            let by_pattern = step.pattern.is_some() && !self.dice.one_in(8 * self.client.job.ranks);
+            by_pattern.then_some(Kind::Scatter)
+        }
+    }
+
+    /// Whether to gather behind open rounds. With a deadline it could be in doubt of a round that it never becomes.
+    fn may_gather_behind(&mut self) -> bool {
+        let has_room = self.open.len() as u64 + 1 < self.client.keep;
+        has_room && self.client.deadline.is_none() && self.dice.one_in(2)
+    }
+
+    /// Makes and records the next call, now and then with a mistake in it.
+    fn call(&mut self, kind: Kind) -> Result<()> {
+        let (client, number) = (self.client, self.next_step());
+        let (job, rank) = (client.job, client.world.rank() as u64);
+        let step = Step::new(job, number);
+        if let (Kind::Boxes, Some(grid)) = (kind, &step.grid) {
+            return self.learn_boxes(&step, grid);
+        }
+        let may_panic = self.calls > 0 && client.deadline.is_none();
+        let errs = self.dice.one_in(30 * job.ranks);
+        let bad = errs.then(|| mistakes::choose(&mut self.dice, &step, kind, rank, may_panic));
+        let kind = match (bad, kind) {
+            (Some("call"), Kind::Gather) => Kind::Scatter,
+            (Some("call"), _) => Kind::Gather,
+            _ => kind,
+        };
+        let salt = (kind == Kind::Gather).then(|| self.dice.below(1 << 48));
+        // Few ranks vary a retry, so that the checker can try all choices of one whose record is lost.
+        let varies = self.retrying && (rank + number).is_multiple_of(4);
+        let variant = if varies { self.dice.below(2) } else { 0 };
+        let variant = salt.filter(|_| step.pattern.is_none()).unwrap_or(variant);
+        let mut call = Call::new(&step, number, rank, variant, salt, client.args.weigh);
+        if let Some(mistake) = bad {
+            mistakes::make(mistake, &mut call, &step, kind, rank);
+        }
+        (self.calls, self.round) = (self.calls + 1, self.round + 1);
+        self.gathers = if kind == Kind::Gather { self.gathers + 1 } else { 0 };
+        let mut attempts = client.attempts.lock().expect("no thread panics with it");
+        attempts.insert(0, (self.round, number));
+        attempts.truncate(6);
+        drop(attempts);
+        let (id, owns) = (self.calls, !step.blocks[rank as usize].is_empty());
+        // The indices and values as they were made, and once more in the types of the call.
+        let bytes = 12 * call.indices.len() + 16 * call.values.len() + 8 * call.room;
+        let input = json!({"step": number, "variant": variant, "bad": bad, "hot": step.hot_owner});
+        let input = both(
+            input,
+            json!({"call": id, "owns": owns, "bytes": bytes, "on demand": kind == Kind::OnDemand}),
+        );
+        let gather = salt.map(|salt| json!({"salt": salt, "as": self.round}));
+        client.record.put("call", both(input, gather.unwrap_or_default()));
+        // Now and then one rank gathers without the pattern, or makes it anew.
+        let uses = kind == Kind::Scatter || kind == Kind::Gather && !self.dice.one_in(8 * job.ranks);
+        let slot = step.pattern.filter(|_| uses);
+        if let Some(slot) = slot.filter(|_| self.dice.one_in(20 * job.ranks)) {
+            self.patterns.forget(slot);
+        }
+        let key = (step.cells_key, variant, bad.filter(mistakes::spoils_a_pattern));
+        let pattern = slot.map(|slot| self.patterns.get(&client.world, slot, key, id, &call)).transpose()?;
+        match kind {
+            Kind::Begin => self.open.push_back((id, call.begin(&client.world)?)),
+            Kind::Scatter => {
+                let outcome = call.scatter(&client.world, pattern.as_ref(), self.start_waiting(id, true));
+                self.note_pattern(slot, outcome.is_ok());
+                self.hear(id, outcome)?;
+            }
+            Kind::OnDemand => self.scatter_on_demand(call, bad)?,
+            Kind::Gather | Kind::Boxes => {
+                let deadline = self.start_waiting(id, self.open.is_empty());
+                let gathered = call.gather(&client.world, pattern.as_ref(), deadline);
+                self.note_pattern(slot, gathered.is_ok());
+                if let (Ok((_, stats)), true) = (&gathered, client.args.weigh) {
+                    client.record.put("usage", typed::usage(self.round, stats));
+                }
+                // Those before it have their outcomes now, and the record has all in order.
+                self.wait_for_all()?;
+                self.hear_gather(gathered.map(|(digest, _)| json!({"values": digest})))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_pattern(&self, slot: Option<usize>, committed: bool) {
+        if let Some(slot) = slot {
+            let used = json!({"call": self.calls, "committed": committed});
+            self.client.record.put("pattern", both(used, self.patterns.describe(slot)));
+        }
+    }
+
+    /// A rank may name a box that sticks out, that overlaps others, or that leaves a gap.
+    fn learn_boxes(&mut self, step: &Step, grid: &Grid) -> Result<()> {
+        let (client, number) = (self.client, self.next_step());
+        let (mut mine, layout) = (grid.boxes[client.world.rank()].clone(), typed::layout(step, false));
+        let is_some = (1..step.cells()).contains(&mine.iter().map(|it| it.end - it.start).product());
+        let errs = is_some && client.deadline.is_none() && self.dice.one_in(5 * client.job.ranks);
+        let spoilt = errs.then(|| self.dice.pick(&["sticks out", "overlaps", "gap"]));
+        match spoilt {
+            Some("sticks out") => mine[0].end = grid.shape[0] + 1,
+            Some("overlaps") => mine = grid.shape.iter().map(|&extent| 0..extent).collect(),
+            Some(_) => mine[0].end -= 1,
+            None => {}
+        }
+        (self.calls, self.round, self.gathers) = (self.calls + 1, self.round + 1, 1);
+        let made = json!({"call": self.calls, "step": number, "as": self.round, "hot": step.hot_owner});
+        client.record.put("call", both(made, json!({"box": spoilt.unwrap_or("right")})));
+        self.note_wait(self.calls, None);
+        let learnt = client.world.grid(&grid.shape, &mine, layout.order(), &grid.periodic);
+        if matches!(learnt, Err(Error::Failed { round, .. }) if round.0 == self.round + 1) {
+            // It was two rounds: the gather went through, and the boxes were refused.
+            self.hear_gather(Ok(json!({})))?;
+            self.calls += 1;
+            client.record.put("call", json!({"call": self.calls, "step": number, "hot": step.hot_owner}));
+        }
+        self.hear_gather(
+            learnt.map(|it| json!({"same layout": it.with_components(step.components) == layout})),
+        )
+    }
+
+    fn scatter_on_demand(&mut self, call: Call, bad: Option<&'static str>) -> Result<()> {
+        let (client, id) = (self.client, self.calls);
+        let mut callback = Callback::new(client, &mut self.dice, id, &call, bad);
+        let deadline = self.start_waiting(id, bad != Some("panic"));
+        let ended =
+            catch_unwind(AssertUnwindSafe(|| call.scatter_from(&client.world, deadline, &mut callback)));
+        let decided = ended.is_ok() || client.world.status()?.decided.0 >= self.round;
+        let usage = ended.iter().flatten().next().map(|view| view.usage());
+        client.record.put(
+            "callback",
+            both(callback.describe(), json!({"unwound": ended.is_err(), "decided": decided, "usage": usage})),
+        );
+        match ended {
+            Ok(outcome) => self.hear(id, outcome),
+            // The panic took the place of the error.
+            Err(panic) if panic.is::<OnPurpose>() => {
+                let known = client.world.outcome(Round(self.round), None);
+                let known = known.map(|commit| commit.map_or(0, |it| it.tag));
+                self.hear_without_block(id, Round(self.round), known)
+            }
+            Err(panic) => resume_unwind(panic),
+        }
+    }
+
+    fn hear_gather(&mut self, gathered: Result<Value>) -> Result<()> {
+        let (client, id) = (self.client, self.calls);
+        let fields = match gathered {
+            Ok(fields) => both(fields, json!({"round": self.round})),
+            Err(doubt @ Error::InDoubt { round, .. }) => match self.settle(id, round, doubt) {
+                Ok(0) => json!({"round": round.0}),
+                Ok(tag) => json!({"round": round.0, "tag": tag}),
+                Err(error) => return self.hear_failure(id, error),
+            },
+            Err(error) => return self.hear_failure(id, error),
+        };
+        let kept: Vec<_> = client.world.kept().iter().map(|commit| (commit.round.0, commit.tag)).collect();
+        let last = client.world.last_committed().map(|commit| (commit.round.0, commit.tag));
+        client
+            .record
+            .put("outcome", both(json!({"call": id, "gathered": true, "kept": kept, "last": last}), fields));
+        Ok(())
+    }
+
+    fn start_waiting(&mut self, call: u64, may_give_up: bool) -> Option<Duration> {
         let millis = self.dice.pick(&[1, 20, 100, 300, 1000]);
-        let deadline = self.dice.one_in(4 * self.client.job.ranks).then(|| Duration::from_millis(millis));
+        let hasty = may_give_up && self.dice.one_in(4 * self.client.job.ranks);
+        let deadline = hasty.then(|| Duration::from_millis(millis));
         self.note_wait(call, deadline);
         deadline
     }
@@ -135,42 +290,52 @@ impl Rounds<'_> {
         self.client.record.put("wait", json!({"call": call, "deadline": seconds}));
     }
 
-    fn scatter(&mut self) -> Result<()> {
-        let call = self.prepare();
-        let deadline = self.start_waiting(self.calls);
-        self.hear(self.calls, call.scatter(&self.client.world, deadline))
-    }
-
     fn wait_for_oldest(&mut self) -> Result<()> {
         let Some((call, waiter)) = self.open.pop_front() else { return Ok(()) };
-        let deadline = self.start_waiting(call);
+        let deadline = self.start_waiting(call, true);
         self.hear(call, waiter(deadline))
     }
 
+    fn wait_for_all(&mut self) -> Result<()> {
+        while !self.open.is_empty() {
+            self.wait_for_oldest()?;
+        }
+        Ok(())
+    }
+
     fn hear(&mut self, call: u64, outcome: Outcome) -> Result<()> {
-        let (client, id) = (self.client, json!({"call": call}));
-        if let (Ok(view), true) = (&outcome, client.args.weigh) {
-            client.record.put("usage", view.usage());
+        match outcome {
+            Ok(view) => {
+                if self.client.args.weigh {
+                    self.client.record.put("usage", view.usage());
+                }
+                let fields = view.describe();
+                drop(view);
+                self.hear_commit(call, fields);
+                Ok(())
+            }
+            Err(doubt @ Error::InDoubt { round, .. }) => self.hear_without_block(call, round, Err(doubt)),
+            Err(error) => self.hear_failure(call, error),
         }
-        let (round, fields) = match outcome {
-            Ok(view) => (view.describe()["round"].as_u64().unwrap_or(0), view.describe()),
-            Err(doubt @ Error::InDoubt { round, .. }) => match self.settle(call, round, doubt) {
-                Ok(tag) => (round.0, json!({"round": round.0, "tag": tag})),
-                Err(error) => return self.hear_failure(call, error),
-            },
-            Err(error) => return self.hear_failure(call, error),
+    }
+
+    fn hear_commit(&mut self, call: u64, fields: Value) {
+        self.client.record.put("outcome", both(json!({"call": call}), fields));
+        (self.step, self.retrying) = (self.step + 1, false);
+    }
+
+    /// Takes a scatter's tag or error from `World::outcome`, and opens it if it committed.
+    fn hear_without_block(&mut self, call: u64, round: Round, known: Result<u64>) -> Result<()> {
+        let known = match known {
+            Err(doubt @ Error::InDoubt { .. }) => self.settle(call, round, doubt),
+            known => known,
         };
-        let unseen = fields.get("block").is_none();
-        client.record.put("outcome", both(id, fields));
-        (self.round, self.step, self.retrying) = (round, self.step + 1, false);
-        if unseen {
-            reader::note_open(
-                client,
-                round,
-                now(),
-                &typed::open(&client.world, round, &Step::new(client.job, self.step)),
-            );
+        match known {
+            Ok(tag) => self.hear_commit(call, json!({"round": round.0, "tag": tag})),
+            Err(error) => return self.hear_failure(call, error),
         }
+        let (client, step) = (self.client, Step::new(self.client.job, self.step));
+        reader::note_open(client, round.0, now(), &typed::open(&client.world, round.0, &step));
         Ok(())
     }
 
@@ -193,13 +358,15 @@ impl Rounds<'_> {
         let last = client.world.last_committed().map(|commit| (commit.round.0, commit.tag));
         client.record.put("outcome", both(json!({"call": call, "last": last}), describe(&error)));
         let Error::Failed { round, fault, .. } = error else { return Ok(()) };
-        while !self.open.is_empty() {
-            self.wait_for_oldest()?;
-        }
-        (self.round, self.retrying) = (round.0, true);
+        self.wait_for_all()?;
+        (self.round, self.gathers, self.retrying) = (round.0, 0, true);
         match fault {
             // Some rank's time is up. Following it spares the ranks a common clock.
-            Fault::Mismatch { field: Field::Call, .. } => client.closing.store(true, Relaxed),
+            Fault::Mismatch { field: Field::Call, its, others, .. }
+                if format!("{its} {others}").contains("close") =>
+            {
+                client.closing.store(true, Relaxed);
+            }
             Fault::HistoryLost { .. } => self.step = last.map_or(0, |(_, tag)| tag),
             // A rank that lags must not rest, or it would hold up the others.
             Fault::Unreachable { .. } | Fault::Disk { .. } if client.world.status()?.decided == round => {

@@ -32,6 +32,17 @@ def kill_during_a_cut(stage):
             job.settle()
 
 
+def kill_just_after_a_cut(stage):
+    """Between two other hosts. No detour is taken yet, so the news may be sent into the cut."""
+    job, dice, victim = stage.job, stage.dice, stage.pick()
+    one, other = dice.sample([it for it in range(len(job.machines)) if it != job.hosts.host_of[victim]], 2)
+    ways, after = dice.choice([[(one, other)], [(one, other), (other, one)]]), 0.1 * 30 ** dice.random()
+    with dropping(stage, "cut", job.hosts.ranks[one], ways):
+        stage.hold(after)
+        with stage.killed([victim], cut=[one, other], after=after) as fault:
+            stage.hold_until_named([victim], stage.others([victim]), fault["begin"], times=2)
+
+
 def isolated(stage, ranks, **details):
     job, lifts = stage.job, []
     inside = {job.machines[job.hosts.host_of[rank]] for rank in ranks}
@@ -62,4 +73,4 @@ def a_voter_forgets(stage):
             stage.hold(stage.timeout + 3)
 
 
-SCENES = [kill_during_a_cut, a_voter_forgets]
+SCENES = [kill_during_a_cut, kill_just_after_a_cut, a_voter_forgets]

@@ -7,9 +7,10 @@ pub fn identity(op: Op, ty: Type) -> u64 {
     let infinity = ty.float_bits().map(|(fraction, exponent)| ((1 << exponent) - 1) << fraction);
     let least = if matches!(ty, Type::I32 | Type::I64) { sign_bit(ty) } else { 0 };
     match op {
-        Op::Sum | Op::Or => 0,
-        Op::Max => infinity.map_or(least, |infinity| infinity | sign_bit(ty)),
-        Op::Min => infinity.unwrap_or(least ^ ty.mask()),
+        Op::Sum | Op::Or | Op::Xor => 0,
+        Op::And => ty.mask(),
+        Op::Max | Op::MaxLoc => infinity.map_or(least, |infinity| infinity | sign_bit(ty)),
+        Op::Min | Op::MinLoc => infinity.unwrap_or(least ^ ty.mask()),
     }
 }
 
@@ -29,9 +30,22 @@ pub fn combine(op: Op, ty: Type, values: &[u64]) -> u64 {
     match op {
         Op::Sum => all.fold(0, u64::wrapping_add) & ty.mask(),
         Op::Or => all.fold(0, |a, b| a | b),
-        Op::Max => all.max_by_key(|&value| place_in_order(ty, value)).unwrap_or(identity(op, ty)),
-        Op::Min => all.min_by_key(|&value| place_in_order(ty, value)).unwrap_or(identity(op, ty)),
+        Op::And => all.fold(ty.mask(), |a, b| a & b),
+        Op::Xor => all.fold(0, |a, b| a ^ b),
+        Op::Max | Op::MaxLoc => {
+            all.max_by_key(|&value| place_in_order(ty, value)).unwrap_or(identity(op, ty))
+        }
+        Op::Min | Op::MinLoc => {
+            all.min_by_key(|&value| place_in_order(ty, value)).unwrap_or(identity(op, ty))
+        }
     }
+}
+
+/// The least payload among the pairs that have the winning value. With no pairs, it is the greatest integer.
+pub fn payload(op: Op, ty: Type, winner: u64, pairs: impl Iterator<Item = (u64, u64)>) -> u64 {
+    // Combining a value alone makes all NaNs one.
+    let tied = pairs.filter(|&(value, _)| combine(op, ty, &[value]) == winner).map(|pair| pair.1);
+    tied.min_by_key(|payload| payload ^ sign_bit(ty)).unwrap_or(ty.mask() / 2)
 }
 
 fn sign_bit(ty: Type) -> u64 {

@@ -2,6 +2,9 @@
 //!
 //! A value is carried as its bits in a `u64`, whatever its type.
 
+mod grid;
+
+pub use grid::Grid;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -49,7 +52,7 @@ pub fn digest(values: impl IntoIterator<Item = u64>) -> u64 {
 
 /// Collects an input. One that is `apart` gets so much room that malloc maps it, and keeps none of it once
 /// it is freed. Otherwise old inputs would count as the library's memory.
-pub fn gather<T>(apart: bool, items: impl Iterator<Item = T>) -> Vec<T> {
+pub fn collect<T>(apart: bool, items: impl Iterator<Item = T>) -> Vec<T> {
     let mut all = Vec::with_capacity(if apart { (33 << 20) / size_of::<T>() } else { items.size_hint().0 });
     all.extend(items);
     all
@@ -63,6 +66,17 @@ pub enum Op {
     Max,
     Min,
     Or,
+    And,
+    Xor,
+    MinLoc,
+    MaxLoc,
+}
+
+impl Op {
+    /// Whether its operands are pairs of a value and a payload.
+    pub fn takes_pairs(self) -> bool {
+        matches!(self, Op::MinLoc | Op::MaxLoc)
+    }
 }
 
 /// A type of values.
@@ -121,6 +135,16 @@ pub struct Step {
     pub components: u32,
     /// Each rank's cells.
     pub blocks: Vec<Range<u64>>,
+    /// Its grid, unless its layout is linear.
+    pub grid: Option<Grid>,
+    /// How many gathers come before its scatter.
+    pub gathers: u64,
+    /// Whether the ranks tell each other their boxes before that.
+    pub learns_boxes: bool,
+    /// Which of two patterns has its cells, if one does.
+    pub pattern: Option<usize>,
+    /// Steps that agree in this have the same layout and cells.
+    pub cells_key: u64,
     /// What an untouched cell holds, if not the identity.
     pub fill: Option<u64>,
     /// The rank that most writes go to.
@@ -134,21 +158,33 @@ pub struct Step {
 impl Step {
     /// The step of this number, counted from 1.
     pub fn new(job: Job, number: u64) -> Step {
-        let mut dice = Dice::new(&[job.seed, number]);
-        let ty = dice.pick(&[Type::F32, Type::F64, Type::F64, Type::I32, Type::I64, Type::U32, Type::U64]);
-        let last = if ty.float_bits().is_some() { Op::Sum } else { Op::Or };
-        // Mostly sums, since only they show a write that was counted twice.
-        let op = dice.pick(&[Op::Sum, Op::Sum, Op::Sum, Op::Sum, Op::Max, Op::Min, last]);
-        let components = dice.pick(&[1, 1, 1, 2, 3]);
-        // The hot owner stays for eight steps, so that a fault can be aimed at it.
-        let hot_owner = Dice::new(&[job.seed, number / 8, 1]).below(job.ranks) as usize;
+        // Six steps in sixteen have the cells of one of two patterns. In every other era those share a layout.
+        let mut own = Dice::new(&[job.seed, number, 3]);
+        let (era, pattern) = (number / 64, (number % 16 >= 10).then(|| own.below(2) as usize));
+        let key = |slot: usize| (1 << 32) + 8 * (2 * era + slot as u64);
+        let layout = pattern.map_or(number, |slot| key(if era % 2 == 0 { 0 } else { slot }));
+        let mut dice = Dice::new(&[job.seed, layout]);
+        let components = dice.pick(&[1, 1, 1, 1, 1, 1, 2, 2, 3, 3, 4]);
+        let ty = own.pick(&[Type::F32, Type::F64, Type::F64, Type::I32, Type::I64, Type::U32, Type::U64]);
+        let op = if u32::is_multiple_of(components, 2) && own.one_in(2) {
+            own.pick(&[Op::MinLoc, Op::MaxLoc])
+        } else if ty.float_bits().is_none() && own.one_in(3) {
+            own.pick(&[Op::Or, Op::And, Op::Xor])
+        } else {
+            // Mostly sums, since they show a write that was counted twice.
+            own.pick(&[Op::Sum, Op::Sum, Op::Sum, Op::Sum, Op::Sum, Op::Max, Op::Min])
+        };
+        // The hot owner stays for up to eight steps, so that a fault can be aimed at it.
+        let hot_owner = Dice::new(&[job.seed, layout / 8, 1]).below(job.ranks) as usize;
         let (even, most) = (!dice.one_in(3), (job.cells / u64::from(components)).max(2));
+        let grid = dice.one_in(4).then(|| Grid::new(&mut dice, job.ranks as usize, most, hot_owner));
         let mut start = 0;
         let blocks: Vec<_> = (0..job.ranks as usize)
             .map(|rank| {
                 let empty = !even && rank != hot_owner && dice.one_in(4);
                 let cells = if even { most } else { 1 + dice.below(most) };
-                let block = start..start + if empty { 0 } else { cells };
+                let cells = if empty { 0 } else { cells };
+                let block = start..start + grid.as_ref().map_or(cells, |it| grid::volume(&it.boxes[rank]));
                 start = block.end;
                 block
             })
@@ -156,13 +192,18 @@ impl Step {
         let home = &blocks[hot_owner];
         let width = ((home.end - home.start) / dice.pick(&[1, 2, 50, 1000])).max(1);
         let first = home.start + dice.below(home.end - home.start - width + 1);
-        let cold = job.spread && !Dice::new(&[job.seed, number, 2]).one_in(4);
+        let cold = job.spread && !Dice::new(&[job.seed, layout, 2]).one_in(4);
         Step {
-            fill: dice.one_in(4).then(|| dice.below(1 << 30)),
+            fill: own.one_in(4).then(|| own.below(1 << 30)),
             hot: first..first + width,
             hot_percent: dice.pick(&[0, 30, 30, 60, 95]) * u64::from(!cold),
-            binades: dice.pick(&[8, 60, 60, 4000]),
+            binades: own.pick(&[8, 60, 60, 4000]),
             writes: job.writes * if dice.one_in(20) { 5 } else { 1 } / u64::from(components),
+            gathers: own.pick(&[0, 0, 0, 0, 0, 1, 1, 2]),
+            learns_boxes: grid.is_some() && own.one_in(3),
+            pattern,
+            cells_key: pattern.map_or(number, key),
+            grid,
             job,
             number,
             op,
@@ -178,13 +219,48 @@ impl Step {
         self.blocks.last().map_or(0, |block| block.end)
     }
 
-    /// A rank's cells and values. Another `variant` gives others, so that a failed try that leaks shows.
-    pub fn input(&self, rank: u64, variant: u64, apart: bool) -> (Vec<u64>, Vec<u64>) {
-        let mut dice = Dice::new(&[self.job.seed, self.number, rank, variant]);
+    /// A rank's cells. Another `variant` gives others, so that a failed try that leaks shows.
+    pub fn cells_of(&self, rank: u64, variant: u64) -> impl ExactSizeIterator<Item = u64> {
+        let mut dice = Dice::new(&[self.job.seed, self.cells_key, rank, variant]);
         let count = if dice.one_in(12) { 0 } else { dice.below(2 * self.writes) };
-        let cells = gather(apart, (0..count).map(|_| self.cell(&mut dice)));
-        let values = gather(apart, (0..count * u64::from(self.components)).map(|_| self.value(&mut dice)));
-        (cells, values)
+        (0..count as usize).map(move |_| self.cell(&mut dice))
+    }
+
+    /// What it writes to those cells.
+    pub fn values_of(&self, rank: u64, variant: u64) -> impl Iterator<Item = u64> {
+        let mut dice = Dice::new(&[self.job.seed, self.number, rank, variant, 1]);
+        let count = self.cells_of(rank, variant).len() * self.components as usize;
+        (0..count).map(move |place| match (self.op.takes_pairs(), place % 2) {
+            (true, 0) => self.contender(&mut dice),
+            (true, _) => dice.bits() & self.ty.mask(),
+            (false, _) => self.value(&mut dice),
+        })
+    }
+
+    /// What a cell holds in the block that its owner gives to a gather: any bits, and others for each `salt`.
+    pub fn held(&self, cell: u64, salt: u64) -> impl Iterator<Item = u64> {
+        (0..self.components).map(move |component| digest([salt, cell, component.into()]) & self.ty.mask())
+    }
+
+    /// The rank that owns a cell.
+    pub fn owner(&self, cell: u64) -> usize {
+        self.blocks.partition_point(|block| block.end <= cell)
+    }
+
+    /// The number of indices that name a cell.
+    pub fn dimensions(&self) -> usize {
+        self.grid.as_ref().map_or(1, |grid| grid.shape.len())
+    }
+
+    /// The indices that name these cells.
+    pub fn indices(&self, cells: impl Iterator<Item = u64>, apart: bool) -> Vec<i64> {
+        let Some(grid) = &self.grid else { return collect(apart, cells.map(|cell| cell as i64)) };
+        let mut dice = Dice::new(&[self.number]);
+        let name = |cell| {
+            let owner = self.owner(cell);
+            grid.indices(owner, cell - self.blocks[owner].start, &mut dice)
+        };
+        collect(apart, cells.flat_map(name))
     }
 
     /// The cells that a read asks for: from all over, or from one owner.
@@ -207,9 +283,25 @@ impl Step {
         }
     }
 
+    /// One of few values, so that payloads have ties to break.
+    fn contender(&self, dice: &mut Dice) -> u64 {
+        let sign = dice.below(2) * (self.ty.mask() / 2 + 1);
+        match self.ty.float_bits() {
+            Some((fraction, exponent)) if dice.one_in(300) => {
+                sign | ((1 << exponent) - 1) << fraction | dice.below(3)
+            }
+            _ if dice.one_in(2) => sign | dice.below(2),
+            _ => self.value(&mut Dice::new(&[self.number, dice.below(6)])),
+        }
+    }
+
     fn value(&self, dice: &mut Dice) -> u64 {
         let Some((fraction, exponent)) = self.ty.float_bits() else {
-            let bits = if self.op == Op::Or { 1 << dice.below(64) } else { dice.bits() };
+            let bits = match self.op {
+                Op::Or => 1 << dice.below(64),
+                Op::And => !(1 << dice.below(64)),
+                _ => dice.bits(),
+            };
             return bits & self.ty.mask();
         };
         let (sign, top) = (dice.below(2) << (fraction + exponent), (1 << exponent) - 1);

@@ -13,13 +13,22 @@ struct Question {
     /// Which input each rank submitted.
     variants: Vec<u64>,
     /// The seeds of reads.
+    #[serde(default)]
     reads: Vec<u64>,
+    /// For a gather: which block each rank gave.
+    salts: Option<Vec<u64>>,
 }
 
 fn main() -> anyhow::Result<()> {
     for line in std::io::stdin().lines() {
         let question: Question = serde_json::from_str(&line?)?;
         let step = Step::new(question.job, question.step);
+        if let Some(salts) = &question.salts {
+            let held = |cell| step.held(cell, salts[step.owner(cell)]);
+            let gathered = |(rank, &variant)| digest(step.cells_of(rank, variant).flat_map(held));
+            println!("{}", json!(Vec::from_iter((0..).zip(&question.variants).map(gathered))));
+            continue;
+        }
         let array = combine(&step, &question.variants);
         let width = step.components as usize;
         let cell = |cell: u64| array[cell as usize * width..][..width].iter().copied();
@@ -32,20 +41,28 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn combine(step: &Step, variants: &[u64]) -> Vec<u64> {
-    let width = u64::from(step.components);
+    let (op, ty, width) = (step.op, step.ty, u64::from(step.components));
+    let operand = if op.takes_pairs() { 2 } else { 1 };
+    // Each write's place, value and payload.
     let mut writes = Vec::new();
     for (rank, &variant) in (0..).zip(variants) {
-        let (cells, values) = step.input(rank, variant, false);
-        writes.extend(cells.iter().flat_map(|cell| cell * width..(cell + 1) * width).zip(values));
+        let places = step.cells_of(rank, variant).flat_map(|cell| cell * width..(cell + 1) * width);
+        let values = Vec::from_iter(step.values_of(rank, variant));
+        let operands = places.step_by(operand).zip(values.chunks(operand));
+        writes.extend(operands.map(|(place, it)| (place as usize, it[0], it[operand - 1])));
     }
     writes.sort_unstable_by_key(|write| write.0);
-    let untouched = step.fill.unwrap_or(exact::identity(step.op, step.ty));
-    let mut array = vec![untouched; (step.cells() * width) as usize];
+    let untouched = [step.fill.unwrap_or(exact::identity(op, ty)), exact::payload(op, ty, 0, [].into_iter())];
+    let mut array = untouched[..operand].repeat((step.cells() * width) as usize / operand);
     let mut values = Vec::new();
     for same in writes.chunk_by(|a, b| a.0 == b.0) {
+        let place = same[0].0;
         values.clear();
         values.extend(same.iter().map(|write| write.1));
-        array[same[0].0 as usize] = exact::combine(step.op, step.ty, &values);
+        array[place] = exact::combine(op, ty, &values);
+        if op.takes_pairs() {
+            array[place + 1] = exact::payload(op, ty, array[place], same.iter().map(|it| (it.1, it.2)));
+        }
     }
     array
 }
