@@ -108,9 +108,18 @@ impl Stager {
         let (worked, staged) = match &mut self.partitioner {
             Partitioner::Passes(passes) => {
                 let output = self.observer.is_some().then_some(output);
-                let mut sieve = Sieve { own, block, output, components, value_bytes: self.value_bytes };
+                let mut sieve = Sieve {
+                    own,
+                    block,
+                    output,
+                    components,
+                    value_bytes: self.value_bytes,
+                    ..Sieve::default()
+                };
                 let from = (&mut Indices(writes) as _, self.observer.as_mut(), Some(&mut sieve));
-                passes.work((context, conditions.link_is_fast), from, to)?
+                let outcome = passes.work((context, conditions.link_is_fast), from, to)?;
+                sieve.answer(&[]);
+                outcome
             }
             Partitioner::Replay(replay, _) => replay.gather(context, (block, output), to),
         };
