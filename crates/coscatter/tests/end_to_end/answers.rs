@@ -207,7 +207,7 @@ fn a_read_of_many_batches_gives_each_cell_in_its_place() {
 }
 
 #[test]
-fn a_long_read_in_any_order_from_uneven_blocks_gives_each_cell_and_a_failed_one_leaves_nothing_behind() {
+fn a_long_read_in_any_order_from_uneven_blocks_gives_each_cell_also_after_one_that_failed() {
     job_with(
         &[2, 2],
         |config| config.budget_bytes = 9 << 20,
