@@ -6,6 +6,8 @@ import sys
 import pytest
 from tools import PROGRAMS, Mpi, build, launch, leave_out, need
 
+PYTHON = [sys.executable, PROGRAMS / "grids.py"]
+
 
 def test_c():
     assert launch(4, build("cc", PROGRAMS / "grids.c")).count("passed") == 4
@@ -17,7 +19,12 @@ def test_fortran():
 
 @pytest.mark.parametrize("ranks", [1, 6])
 def test_python(ranks):
-    assert launch(ranks, sys.executable, PROGRAMS / "grids.py").count("passed") == ranks
+    assert launch(ranks, "env", "COSCATTER_DURABILITY=bare", *PYTHON, "blocks_are_boxes").count("passed") == ranks
+
+
+def test_a_killed_rank_gets_its_grid_again_and_opens_its_box():
+    output = launch(3, *PYTHON, "a_killed_rank_gets_its_grid_again", options=["--max-restarts", 1])
+    assert output.count("passed") == 3
 
 
 def test_a_block_is_the_array_of_a_petsc_dmda():

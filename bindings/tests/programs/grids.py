@@ -1,6 +1,10 @@
 """Grids from Python, against NumPy on the whole array."""
 
 import itertools
+import os
+import signal
+import sys
+import time
 
 import numpy as np
 import pytest
@@ -75,10 +79,31 @@ def a_bad_box_on_one_rank_fails_the_grid_on_all(world):
         assert words == "gap" or f"rank {last} gave" in str(failure.value)
 
 
-with coscatter.join(durability="bare") as world:
+def blocks_are_boxes(world):
     slabs_and_pencils = [(6, 1, 1), (1, 6, 1), (3, 2, 1), (1, 2, 3)] if world.size == 6 else [(1, 1, 1)]
     for parts, order, components in itertools.product(slabs_and_pencils, "CF", [1, 3]):
         a_result_is_its_box_of_the_whole(world, parts, order, components)
     an_array_in_another_order_or_shape_is_never_misread(world)
     a_bad_box_on_one_rank_fails_the_grid_on_all(world)
+
+
+def a_killed_rank_gets_its_grid_again(world):
+    """All ranks make it at each try, as docs/grids.md says."""
+    while True:
+        try:
+            grid = world.grid(SHAPE, pencil((1, 1, world.size), world.rank), periodic=True)
+            if world.last_committed() is None:
+                world.scatter(grid, "sum", [[-1, -1, -1]], [7])
+            if world.rank == 1 and not world.restarted:
+                os.kill(os.getpid(), signal.SIGKILL)
+            kept = world.open(world.last_committed(), grid)
+            assert world.gather(grid, kept.local, [[8, 3, 13]]) == 7 * world.size
+            return
+        except RoundFailed as failure:
+            assert failure.ranks == (1,)
+            time.sleep(0.05)
+
+
+with coscatter.join() as joined:
+    globals()[sys.argv[1]](joined)
 print("passed")
