@@ -79,7 +79,14 @@ impl Asker {
         }
     }
 
-    pub fn take_lot(&mut self, context: &Context, Staged { spans, until }: Staged) {
+    pub fn take_lot(&mut self, context: &Context, Staged { spans, until }: Staged) -> Result<(), Malformed> {
+        // Coarse partitions are sorted by the positions in their pages, and shared memory is never trusted with an index.
+        let tiling = &context.routes.tiling;
+        let mut places =
+            spans.chunk_by(|a, b| a.position == b.position).map(|it| tiling.place(it[0].position));
+        if places.any(|(owner, offset)| offset >= tiling.layout().values_of(owner)) {
+            return Err(Malformed("a staged entry lies in no block"));
+        }
         let mut tiles = Vec::from_iter(spans.chunk_by(|a, b| a.position == b.position).map(|spans| {
             let extents = spans.iter().map(|span| span.extent).collect();
             Tile { turn: turn_of(context, spans[0].position), until, extents, read: 0 }
@@ -87,6 +94,7 @@ impl Asker {
         tiles.sort_unstable_by_key(|tile| tile.turn);
         self.staged.extend(tiles);
         self.until = until;
+        Ok(())
     }
 
     /// Asks for one quantum of tiles. True if it had anything to do.

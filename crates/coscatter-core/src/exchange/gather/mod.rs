@@ -219,7 +219,7 @@ impl Gather {
         if let Some(arrays) = arrays.as_deref_mut() {
             worked |= asker.write(context, (stager, arrays.output().bytes()), tools)?;
             let (has_staged, lot) = stager.work((context, conditions), arrays, &mut tools.outbox.stats)?;
-            lot.into_iter().for_each(|lot| asker.take_lot(context, lot));
+            lot.into_iter().try_for_each(|lot| asker.take_lot(context, lot))?;
             worked |= has_staged;
         }
         if context.is_planned || stager.is_early {

@@ -3,6 +3,8 @@
 mod harness;
 
 use crate::exchange::Trouble;
+use crate::exchange::message::{Extent, Span};
+use crate::exchange::source::Staged;
 use crate::exchange::tests::hostile::damage;
 use crate::model::{Policy, Rank, Stats, Type, mix};
 use bytes::Bytes;
@@ -237,4 +239,16 @@ fn no_change_to_a_gathers_message_and_none_that_stands_in_for_another_causes_a_p
     };
     let stopped = (0..2000).filter(stops).count();
     assert!((200..1900).contains(&stopped), "{stopped} rounds stopped");
+}
+
+/// Garbage in its own pool gives a source such entries, when it sorts a coarse partition.
+#[test]
+fn a_staged_entry_beyond_its_block_is_refused() {
+    let gather = &mut USUAL.start().members.remove(0).gather;
+    let (tiling, slots) = (&gather.context.routes.tiling, gather.context.routes.tiling.slots() as u64);
+    let beyond = tiling.layout().values_of(Rank(7)).next_multiple_of(slots);
+    for (offset, is_good) in [(beyond - slots, true), (beyond, false)] {
+        let spans = vec![Span { position: tiling.position(Rank(7), offset), extent: Extent::EMPTY }];
+        assert_eq!(gather.asker.take_lot(&gather.context, Staged { spans, until: 0 }).is_ok(), is_good);
+    }
 }
