@@ -55,8 +55,12 @@ So the seconds say little, and the processor time more. [docs/performance.md](..
 On graph we send a third of PETSc's bytes, which a fast link does not reward. By `perf`, a hot cell is added three times (at the source, the aggregator and the merger), and its tile is searched for repeats and cut
 in every round, though the pattern could know the outcome of both.
 
+**A mesh gains nothing.** At `4x2 0 mesh 5e6 8e6`, on the same busy machine, a pattern took 6.0 ns a write, a plain scatter 5.4 and PETSc 1.4. A plain scatter adds such sums up as it reads them,
+and a pattern sends each write through the pool. Summing a chunk's repeats before they are put is the next thing to build, for graph too.
+
 ## Wrong guesses
 
+- **"Pages should be written past the cache, as in the passes."** On 4x2 it changed halo from 53.0 to 53.6 ms and calm from 108 to 106, by turns in one run. It was left out.
 - **"The same plan gives the same routes."** Wider values leave a merger less room, and a bucket then stays with its owner. Its aggregator named a list that only the former merger had.
   The 118th seed of `--patterns` failed a round for it. Lists are now kept by merger too.
 - **"A plan can be dropped whenever the hosts' weights change."** On a busy machine they changed after the very first round, and the pattern forgot everything. A plan now lasts for 16 rounds at a time.
@@ -66,5 +70,4 @@ in every round, though the pattern could know the outcome of both.
 
 - A pattern is made for one number of components. Complex values and pairs in the bindings therefore make a second one, when they first come.
 - An intermediate of a gather asks its owner in an order that depends on timing, so those requests keep their positions.
-- A plain scatter adds up a mesh's sums as it reads them. A pattern does not.
-- There is no `begin` for a pattern.
+- There is no `begin` for a pattern, and Fortran's gather checks only the size of its block, not the box's shape.

@@ -1,11 +1,12 @@
 //! A pattern gives the bits of a scatter that is given its indices, and from its second round on moves only values.
 
 use crate::harness::reference::{Value, assert_same, bits, masses, noise, skewed_cells};
-use crate::harness::threads::{job, job_with};
+use crate::harness::threads::{configs, each, job, job_with};
 use coscatter::{
     BadInput, Config, Durability, Fault, Layout, Max, Min, Op, Options, Or, Order, Pattern, Rank, Stats, Sum,
     World,
 };
+use std::sync::Barrier;
 
 fn bare(config: &mut Config) {
     config.durability = Durability::Bare;
@@ -164,5 +165,34 @@ fn a_pattern_on_a_periodic_grid_takes_an_index_for_each_axis() {
         let sum = pattern.scatter(Sum, &[1, 10, 100]).unwrap();
         assert_eq!(sum.local(), [[0, 20, 0, 0, 0, 0], [0, 0, 0, 0, 0, 202]][world.rank()]);
         assert_eq!(pattern.gather(sum.local()).unwrap(), [202, 20, 202]);
+    });
+}
+
+#[test]
+fn a_restarted_rank_makes_another_pattern_while_the_others_keep_theirs() {
+    let all_have_heard = Barrier::new(3);
+    each(configs(&[1, 1, 1], bare), |config| {
+        let (layout, values) = (Layout::blocks(90_000, 3), masses(config.rank as u64, 270_000));
+        let mut world = World::join(config.clone()).unwrap();
+        let mut cells = cells_of(&world, 7, values.len(), &layout);
+        let mut pattern = world.pattern(&layout, &cells).unwrap();
+        (0..2).for_each(|_| _ = compare(&world, (&pattern, &cells), Sum, &values));
+        all_have_heard.wait();
+        if config.rank == 1 {
+            drop(world);
+            world = World::join(config).unwrap();
+            cells.iter_mut().for_each(|cell| *cell ^= 1);
+            pattern = world.pattern(&layout, &cells).unwrap();
+        }
+        let first = loop {
+            match pattern.scatter(Sum, &values) {
+                Ok(first) => break first,
+                Err(error) => assert!(error.fault().is_some(), "{error}"),
+            }
+        };
+        let expected = world.scatter(&layout, Sum, &cells, &values).unwrap();
+        assert_same(&bits(first.local()), &bits(expected.local()), "the first round after the restart");
+        compare(&world, (&pattern, &cells), Sum, &values);
+        world.close().unwrap();
     });
 }
