@@ -5,7 +5,7 @@
 use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES};
 use super::context::Context;
 use super::trouble::Trouble;
-use crate::combine::{Accumulator, REMEMBERED_ROUNDS};
+use crate::combine::{Accumulator, REMEMBERED_ROUNDS, Run};
 use crate::model::{Allowance, Bug, Op, Type};
 use std::collections::BTreeMap;
 
@@ -35,11 +35,14 @@ pub(super) struct Accumulators {
     spare_bytes: usize,
     /// By [`Use`].
     used_slots: [usize; 2],
-    /// The most that a slot has had when it was taken in this round. Before the plan, that can be more than the plan allows.
-    taken_slot_bytes: u64,
     round: usize,
     /// The room that each of the last rounds had. The memory bound is that of the largest blocks.
     rooms: [u64; REMEMBERED_ROUNDS],
+}
+
+/// An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
+fn is_too_wide(context: &Context, table: &Accumulator) -> bool {
+    table.bytes() as u64 > table.slots() as u64 * (context.budget.slot_bytes - LISTED_SLOT_BYTES as u64)
 }
 
 impl Accumulators {
@@ -47,7 +50,7 @@ impl Accumulators {
         let (terms, layout) = (&context.settings.terms, context.routes.tiling.layout());
         let room = terms.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
         // A failed round does not return the tables that it was using.
-        (self.round, self.used_slots, self.taken_slot_bytes) = (self.round + 1, [0; 2], 0);
+        (self.round, self.used_slots) = (self.round + 1, [0; 2]);
         self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(terms.spare_bytes() as u64);
         for spares in self.spare.values_mut().filter(|spares| spares.filled > 0) {
             if spares.filled > spares.most_filled {
@@ -75,16 +78,34 @@ impl Accumulators {
         (spares.lacking, spares.last_round) = (spares.lacking.saturating_sub(1), round);
         let spare = spares.tables.pop_if(|_| !stocks).inspect(|table| self.spare_bytes -= table.bytes());
         self.shed(context);
-        // An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
-        let most_bytes =
-            if usage == Use::Merging { slots as u64 * context.budget.slot_bytes } else { u64::MAX };
-        if let Some(table) = spare.filter(|table| table.bytes() as u64 <= most_bytes) {
-            self.taken_slot_bytes = self.taken_slot_bytes.max((table.bytes() / slots) as u64);
+        if let Some(table) = spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
             return Ok(table);
         }
         let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
         let is_inexact = context.settings.has(Bug::InexactSum);
         Ok(Accumulator::new(context.spec.op, context.spec.ty, slots, most_slot_bytes, is_inexact)?)
+    }
+
+    /// Moves the sums of a merger's table into another, if it is wider than the plan allows. `run` is scratch.
+    pub fn narrow(
+        &mut self,
+        context: &Context,
+        table: &mut Accumulator,
+        run: &mut Run,
+    ) -> Result<(), Trouble> {
+        if !is_too_wide(context, table) {
+            return Ok(());
+        }
+        self.used_slots[Use::Merging as usize] -= table.slots();
+        let mut wide = std::mem::replace(table, self.take(context, table.slots(), Use::Merging)?);
+        let (mut entries, mut is_empty) = (Vec::new(), false);
+        while !is_empty {
+            is_empty = wide.drain(context.settings.terms.scratch_entries(), run);
+            entries.clear();
+            run.append_to(&mut entries);
+            table.add(&entries)?;
+        }
+        Ok(())
     }
 
     /// Takes back an empty table. It `was_filled` if its bucket had it while more entries could come.
@@ -102,7 +123,7 @@ impl Accumulators {
 
     fn has_room(&self, context: &Context) -> bool {
         let ([combining, merging], listed) = (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
-        let slot_bytes = self.taken_slot_bytes.max(context.budget.slot_bytes - listed);
+        let slot_bytes = context.budget.slot_bytes - listed;
         let tables = combining * COMBINING_SLOT_BYTES as u64 + merging * slot_bytes;
         let bytes = (tables + self.spare_bytes as u64).saturating_add(context.band_slots() * listed);
         self.rooms.iter().any(|&room| bytes <= room)

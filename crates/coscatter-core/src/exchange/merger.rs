@@ -65,6 +65,7 @@ pub(super) struct Merger {
     waiting: BTreeMap<(bool, u32), VecDeque<Delivery>>,
     oldest: u32,
     has_finished_any: bool,
+    fits_plan: bool,
     /// By position.
     open: BTreeMap<u64, Open>,
     thin: Thin,
@@ -150,6 +151,18 @@ impl Merger {
                 creditor,
             });
             tally.receive(Step::Sweep(sweep), header.counted);
+        }
+        Ok(())
+    }
+
+    /// Before the plan, a table had room for any values. The plan's band has room only for tables as wide as its values.
+    pub fn fit_plan(&mut self, context: &Context, accumulators: &mut Accumulators) -> Result<(), Trouble> {
+        if context.is_planned && !std::mem::replace(&mut self.fits_plan, true) {
+            for table in self.open.values_mut().flat_map(|open| &mut open.table) {
+                self.held_bytes -= table.bytes();
+                accumulators.narrow(context, table, &mut self.run)?;
+                self.held_bytes += table.bytes();
+            }
         }
         Ok(())
     }
@@ -382,6 +395,11 @@ impl Merger {
     #[cfg(test)]
     pub fn open_buckets(&self) -> usize {
         self.open.len()
+    }
+
+    #[cfg(test)]
+    pub fn table_bytes(&self) -> usize {
+        self.open.values().flat_map(|open| &open.table).map(Accumulator::bytes).sum()
     }
 
     pub fn has_finished_any(&self) -> bool {

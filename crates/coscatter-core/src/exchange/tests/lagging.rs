@@ -4,7 +4,7 @@ use super::USUAL;
 use super::harness::{Held, Job, Link, Member, Running};
 use crate::channel::Topic;
 use crate::exchange::credit::WAITING_RECORD_BYTES;
-use crate::exchange::{Conditions, Workspace, has_entries};
+use crate::exchange::{Conditions, Exchange, Workspace, has_entries};
 use crate::model::{Bug, Durability, Rank, Terms, mix};
 use crate::plan::Plan;
 
@@ -109,6 +109,31 @@ fn the_accumulators_that_a_round_leaves_do_not_add_to_those_of_one_with_other_va
         let job = |binades| Job { writes: |_| 1_500_000, cells, ..job(binades) };
         keeps_to_the_budget(job(after), job(before).start().finish().1).unwrap();
     }
+}
+
+#[test]
+fn a_wide_table_that_is_taken_before_the_plan_does_not_add_to_the_band_that_the_plan_allows() {
+    let wide =
+        Job { ranks: 4, host: |rank| rank, writes: |_| 100_000, cells: 800_000, binades: 2040, ..USUAL };
+    // Rank 0 sets off early, and opens its first sweep. The odd ranks stream into its block, and so fill its band.
+    let narrow = Job {
+        writes: |rank| [600, 300_000][rank as usize % 2],
+        aim: |position, random| random % if position < 600 { 4096 } else { 200_000 },
+        binades: 200,
+        may_start_early: true,
+        ..wide
+    };
+    let mut running = Running::new(narrow, wide.start().finish().1, |rank| Box::new(narrow.input(rank)));
+    let (mut most, mut allowed) = ([0; 2], 0);
+    let mut look = |running: &mut Running, _: &mut _| {
+        let Exchange { context, routed, .. } = &running.members[0].exchange;
+        let most = &mut most[usize::from(context.is_planned)];
+        *most = routed.merger.table_bytes().max(*most);
+        allowed = (context.band_slots() * context.budget.slot_bytes) as usize;
+    };
+    running.settle(&mut look).unwrap();
+    running.finish();
+    assert!(most.iter().all(|bytes| (allowed / 2..=allowed).contains(bytes)), "{most:?} of {allowed} bytes");
 }
 
 #[test]
