@@ -14,7 +14,7 @@
 | Joining short codes in a tree of vector steps, with `put_all` | 0.4 to 1.4 ns an entry | stays |
 | `put_all` alone, and reading low bits with AVX-512 | 0.3 and 0.4 ns an entry, together 2% of a write | stay |
 | `vpcompressb` to list a bitmap | 0.5 ns an entry of a sparse integer tile, at each of two stages | stays |
-| Narrowing beside streaming | not raced: `narrowings` is a statistic, and tests hold that skew need not stream, which [can cost half as many bytes again](full-links.md) | stays |
+| Narrowing beside streaming | without it, skewed inputs send 6 to 66% more bytes: see below | stays |
 | Relays | 62 messages for 999 among 1,000 hosts: [thin traffic](thin-traffic.md) | stay |
 | The median as a pivot | under 1% of the bytes, but stored blocks have it, so only its writer's 12 lines could go | stays |
 
@@ -22,6 +22,30 @@
 git ls-tree -r --name-only COMMIT crates/coscatter-core/src/{exchange,combine,plan} | grep -vE '/tests(/|\.rs)|/timing\.rs' |
   while read f; do git show COMMIT:$f | awk '/^#\[test\]/ || (last ~ /^#\[cfg\(test\)\]/ && /^mod .*\{/) {exit} {print; last=$0}'; done | wc -l
 ```
+
+## Each way of a write against its absence
+
+| mechanism | its race | verdict |
+|---|---|---|
+| Marks on last messages | [ending-an-exchange](ending-an-exchange.md), [thin-traffic](thin-traffic.md) | gone |
+| Relays | 91 ms against 100 on 64 machines: [thin-traffic](thin-traffic.md) | stay |
+| Passes beside streaming | 0.93 floors of bytes against 1.49: [full-links](full-links.md) | stay |
+| Narrowing | below | stays |
+| The early start | 1.03 to 1.09 ms against 1.37 to 1.47 on tiny rounds, though it loses where a plan voids it: [small-rounds](small-rounds.md) | stays, without its fitted rate |
+| The sorter | [cliffs](cliffs.md) | gone |
+
+For the race, `Passes::narrow` was edited to keep no sweep of a first pass that overflows, and to stream a later one to the end of its band.
+The job ran in the exchange's test harness: 2 hosts of 4 ranks, slow links, 6e5 writes a rank, 2e6 cells, a budget of 8 MiB and a plan that moves nothing.
+Each figure is the median of three schedules, with narrowing and then without. The harness has no clock, but on a slow link the time follows the bytes.
+
+| writes | MB of entries between hosts | messages | passes of rank 0 | processor seconds |
+|---|--:|--:|--:|--:|
+| even, or all to one block: no pass overflows | 9.6, 9.6 and 1.7, 1.7 | the same | 6, 6 | 0.29, 0.33 and 0.22, 0.23 |
+| 30% on 0.1% of the cells | 7.9, 8.4 | 148, 154 | 6, 5 | 0.29, 0.27 |
+| a power law | 3.5, 4.8 | 88, 117 | 4, 4 | 0.19, 0.25 |
+| the first third of each block | 4.4, 7.3 | 89, 144 | 4, 3 | 0.20, 0.19 |
+
+So it costs up to one more reading, and no processor time beyond the noise, which the first row shows.
 
 ## What it costs
 
