@@ -389,4 +389,5 @@ None of these gave a wrong answer. `exchange/tests` runs exchanges without nodes
 | A link counted as fast until it was measured, so a job's first large round went unmerged. The plan balances merged entries: a link took 1.59 shares and a merger 2.44. | `at_scale` | A round with a plan merges until the link is known to be fast, and a block that the plan relieves is merged on any link. Now 1.01 and 1.04. The second rule alone left 1.26 under `zipf`, since raw and merged entries differ in size. |
 | With a budget of 10 MiB a rank took 14.5 MB of the 12.9 allowed. A pass now fills its pool, and a rank with hardly any writes already takes 4.5 MB. | `at_scale` | The pool gives up 2 MiB: 11.7 MB. Our first guess, accumulators left from a round with other values, could not be made to break the bound. |
 | A superseded rank whose own pool had been spoilt took an index from it, and panicked. | seeds 1669 and 3996 | The slot is bounded first. |
+| A rank that set off early took a spare table with an earlier round's widest digits, and the plan's band then filled beside it: 2.5 MB of tables where 2.0 were allowed. | reading | When the plan comes, the sums move to a table that fits. Holding the band back would jam a streaming source. |
 | A round in which all ranks had set off still sent a plan down the tree. | a count of messages | Only rank 0 follows it. |

@@ -39,6 +39,7 @@ mod error;
 mod floats;
 mod gather;
 mod grid;
+mod heap;
 mod input;
 mod introduction;
 mod item;

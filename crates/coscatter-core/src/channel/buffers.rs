@@ -54,12 +54,13 @@ impl Buffers {
         Payload { bytes, arena: Some(self.clone()) }
     }
 
-    /// How many payloads wait at once is up to the scheduler. So from now on there should be room for all of this round's, twice.
-    pub fn end_round(&self) {
+    /// How many payloads wait at once is up to the scheduler. So from now on there should be room for all of this round's, twice,
+    /// up to `most_bytes`.
+    pub fn end_round(&self, most_bytes: usize) {
         let mut arena = self.arena();
         let taken_bytes = std::mem::take(&mut arena.taken_bytes);
         if taken_bytes > arena.wanted_bytes {
-            arena.wanted_bytes = taken_bytes.saturating_mul(2).min(arena.terms.stocked_payload_bytes());
+            arena.wanted_bytes = taken_bytes.saturating_mul(2).min(most_bytes).max(arena.wanted_bytes);
         }
     }
 
@@ -295,10 +296,10 @@ mod tests {
 
     #[test]
     fn a_round_leaves_room_for_all_its_payloads_at_once_up_to_their_shares() {
-        for (count, room) in [(0, 0), (16, 4 << 20), (1000, TERMS.stocked_payload_bytes())] {
+        for (count, room) in [(0, 0), (16, 4 << 20), (1000, 6 << 20)] {
             let buffers = Buffers::new(&TERMS);
             (0..count).for_each(|_| drop(payload(&buffers, 128 << 10, 128 << 10)));
-            buffers.end_round();
+            buffers.end_round(6 << 20);
             (0..100).for_each(|_| buffers.stock());
             assert_eq!(buffers.arena().bytes, room);
         }

@@ -18,6 +18,7 @@ pub struct Accumulator {
     ty: Type,
     slots: usize,
     table: AnyTable,
+    is_populated: bool,
 }
 
 enum AnyTable {
@@ -82,7 +83,7 @@ impl Accumulator {
             (Op::Xor, _) => AnyTable::Xor(Folded::new(Xor, slots)?),
             (Op::MinLoc | Op::MaxLoc, _) => AnyTable::Winners(Winners::new(op, ty, slots)?),
         };
-        Ok(Accumulator { op, ty, slots, table })
+        Ok(Accumulator { op, ty, slots, table, is_populated: false })
     }
 
     /// The number of slots.
@@ -139,6 +140,30 @@ impl Accumulator {
         let fill = fills(self.op, self.ty, fill).map(T::from_raw);
         let out = &mut Dense { values: bytemuck::cast_slice_mut(values), fill, touched };
         with_table!(&mut self.table, table => at_full_speed(#[inline(always)] || table.finish_dense(out)));
+    }
+
+    /// Faults in the pages of an empty table, which are otherwise touched one by one as writes reach them.
+    pub fn populate(&mut self) -> Result<(), NoMemory> {
+        // A float sum lists a few writes and ranks them, in other arrays than it has for many.
+        for (slots, ranks) in [(self.slots / 4, true), (self.slots, false)] {
+            for first in (0..slots).step_by(16) {
+                self.add(&std::array::from_fn::<_, 16, _>(|at| Entry {
+                    slot: (first + at) as u16,
+                    word: 0,
+                }))?;
+            }
+            if ranks {
+                self.drain(64, &mut Run::default());
+            }
+            self.clear();
+        }
+        self.is_populated = true;
+        Ok(())
+    }
+
+    /// Whether [`populate`](Self::populate) has been called.
+    pub fn is_populated(&self) -> bool {
+        self.is_populated
     }
 
     /// Forgets all writes.

@@ -1,13 +1,20 @@
 //! Empty tables of accumulators, kept from bucket to bucket and from round to round, so that a steady job maps no memory.
 //!
+//! How many are open at once is up to the scheduler, and their sizes are up to the plan. So after a round that has filled
+//! tables, the next *stocks* what any such round may need.
+//!
 //! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to.
 
 use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES};
-use super::context::Context;
+use super::context::{Context, QUANTUM};
 use super::trouble::Trouble;
 use crate::combine::{Accumulator, REMEMBERED_ROUNDS, Run};
-use crate::model::{Allowance, Bug, Op, Type};
+use crate::model::{Allowance, Bug, Op, Policy, Terms, Type};
+use crate::plan::FEWEST_SLOTS;
 use std::collections::BTreeMap;
+
+/// A moved range cuts the tiles at its ends into buckets of any size. So many of each size are stocked, beside those that were seen.
+const CUT_TABLES: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Use {
@@ -17,25 +24,30 @@ pub(super) enum Use {
     Merging,
 }
 
-/// The spare tables of one kind and size.
+/// Tables of one kind can stand in for each other. The number is that of their slots.
+type Kind = (usize, Use, Op, Type);
+
+/// The spare tables of one kind.
 #[derive(Default)]
 struct Spares {
     tables: Vec<Accumulator>,
     last_round: usize,
-    /// The buckets that have needed one before their end: in this round, and in the round with the most.
+    /// The buckets of this round that have needed one before their end. Behind a slow host, all would be open at once.
     filled: usize,
-    most_filled: usize,
-    /// So many more are made though there are spares: behind a slow host, all those buckets would be open at once.
+    /// How many there should be, and how many of those are still to be made.
+    wanted: usize,
     lacking: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Accumulators {
-    spare: BTreeMap<(usize, Use, Op, Type), Spares>,
+    spare: BTreeMap<Kind, Spares>,
     spare_bytes: usize,
     /// By [`Use`].
     used_slots: [usize; 2],
     round: usize,
+    /// Whether [`stock`](Self::stock) has work left.
+    is_stocking: bool,
     /// The room that each of the last rounds had. The memory bound is that of the largest blocks.
     rooms: [u64; REMEMBERED_ROUNDS],
 }
@@ -45,6 +57,11 @@ fn is_too_wide(context: &Context, table: &Accumulator) -> bool {
     table.bytes() as u64 > table.slots() as u64 * (context.budget.slot_bytes - LISTED_SLOT_BYTES as u64)
 }
 
+fn new_table(context: &Context, (slots, usage, op, ty): Kind) -> Result<Accumulator, Trouble> {
+    let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
+    Ok(Accumulator::new(op, ty, slots, most_slot_bytes, context.settings.has(Bug::InexactSum))?)
+}
+
 impl Accumulators {
     pub fn begin_round(&mut self, context: &Context) {
         let (terms, layout) = (&context.settings.terms, context.routes.tiling.layout());
@@ -52,12 +69,53 @@ impl Accumulators {
         // A failed round does not return the tables that it was using.
         (self.round, self.used_slots) = (self.round + 1, [0; 2]);
         self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(terms.spare_bytes() as u64);
-        for spares in self.spare.values_mut().filter(|spares| spares.filled > 0) {
-            if spares.filled > spares.most_filled {
-                spares.lacking = spares.filled.saturating_sub(spares.tables.len());
-            }
-            spares.most_filled = spares.most_filled.max(std::mem::take(&mut spares.filled));
+    }
+
+    /// Says what is to be stocked. Rounds that differ by less than twice want the same, so a steady job stocks once.
+    pub fn end_round(&mut self, context: &Context) {
+        let is_small = self.rooms.iter().all(|&room| room <= Terms::UNSTOCKED_BYTES as u64);
+        if is_small || self.spare.values().all(|spares| spares.filled == 0) {
+            return;
         }
+        let may_move = context.topology().size() > 1 && context.settings.terms.policy != Policy::Direct;
+        let (tile, cut) = (context.routes.tiling.slots(), if may_move { CUT_TABLES } else { 0 });
+        let sizes = (FEWEST_SLOTS.ilog2()..=tile.ilog2()).map(|shift| (1 << shift, Use::Merging, cut));
+        // The source has one, and the aggregator another while the link is slow.
+        let combining = 1 + usize::from(context.topology().hosts() > 1);
+        for (slots, usage, more) in sizes.chain([(tile, Use::Combining, combining)]) {
+            let most = if usage == Use::Merging { context.band_slots() as usize / slots } else { more };
+            let spares = self.spares(context, slots, usage);
+            let needed = (std::mem::take(&mut spares.filled) + more).min(most);
+            if needed > 2 * spares.wanted {
+                (spares.wanted, spares.lacking) = (needed, needed.saturating_sub(spares.tables.len()));
+                self.is_stocking = true;
+            }
+        }
+        self.spare.values_mut().for_each(|spares| spares.filled = 0);
+    }
+
+    /// Makes and populates a quantum of tables ahead of need, if there is room, and address space is not scarce.
+    pub fn stock(&mut self, context: &Context) -> Result<(), Trouble> {
+        let mut effort = 0;
+        while self.is_stocking && effort < QUANTUM && Allowance::is_unlimited() {
+            let mut tables = self.spare.values_mut().filter(|it| it.wanted > 0).flat_map(|it| &mut it.tables);
+            if let Some(table) = tables.find(|table| !table.is_populated()) {
+                table.populate()?;
+                effort += table.slots();
+            } else if let Some((&kind, spares)) = self.spare.iter_mut().find(|(_, it)| it.lacking > 0) {
+                (spares.lacking, spares.last_round) = (spares.lacking - 1, self.round);
+                let table = new_table(context, kind)?;
+                if self.has_room(context, table.bytes() + Terms::UNSTOCKED_BYTES) {
+                    self.spare_bytes += table.bytes();
+                    self.spare.entry(kind).or_default().tables.push(table);
+                } else {
+                    self.spare.entry(kind).or_default().lacking = 0;
+                }
+            } else {
+                self.is_stocking = false;
+            }
+        }
+        Ok(())
     }
 
     /// Frees spares until they leave a gather half of the room.
@@ -71,19 +129,16 @@ impl Accumulators {
 
     pub fn take(&mut self, context: &Context, slots: usize, usage: Use) -> Result<Accumulator, Trouble> {
         self.used_slots[usage as usize] += slots;
-        let (has_room, round, used) = (self.has_room(context), self.round, self.used_slots[usage as usize]);
-        let spares = self.spares(context, slots, usage);
-        let fits_band = spares.tables.len() * slots + used <= context.band_slots() as usize;
-        let stocks = spares.lacking > 0 && has_room && fits_band && Allowance::is_unlimited();
-        (spares.lacking, spares.last_round) = (spares.lacking.saturating_sub(1), round);
-        let spare = spares.tables.pop_if(|_| !stocks).inspect(|table| self.spare_bytes -= table.bytes());
+        let (round, spares) = (self.round, self.spares(context, slots, usage));
+        spares.last_round = round;
+        let spare = spares.tables.pop().inspect(|table| self.spare_bytes -= table.bytes());
         self.shed(context);
         if let Some(table) = spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
             return Ok(table);
         }
-        let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
-        let is_inexact = context.settings.has(Bug::InexactSum);
-        Ok(Accumulator::new(context.spec.op, context.spec.ty, slots, most_slot_bytes, is_inexact)?)
+        let table = new_table(context, (slots, usage, context.spec.op, context.spec.ty))?;
+        debug_assert!(!is_too_wide(context, &table), "the budget has room for a new table");
+        Ok(table)
     }
 
     /// Moves the sums of a merger's table into another, if it is wider than the plan allows. `run` is scratch.
@@ -121,17 +176,18 @@ impl Accumulators {
         self.spare.entry((slots, usage, context.spec.op, context.spec.ty)).or_default()
     }
 
-    fn has_room(&self, context: &Context) -> bool {
+    fn has_room(&self, context: &Context, more_bytes: usize) -> bool {
         let ([combining, merging], listed) = (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
         let slot_bytes = context.budget.slot_bytes - listed;
         let tables = combining * COMBINING_SLOT_BYTES as u64 + merging * slot_bytes;
-        let bytes = (tables + self.spare_bytes as u64).saturating_add(context.band_slots() * listed);
+        let bytes =
+            (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(context.band_slots() * listed);
         self.rooms.iter().any(|&room| bytes <= room)
     }
 
     /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.
     pub fn shed(&mut self, context: &Context) {
-        while self.spare_bytes > 0 && !self.has_room(context) {
+        while self.spare_bytes > 0 && !self.has_room(context, 0) {
             self.free_oldest();
         }
     }

@@ -91,6 +91,13 @@ impl Context {
         u64::from(self.budget.band) * self.routes.sweep_slots()
     }
 
+    /// See [`Terms::stocked_payload_bytes`](crate::model::Terms::stocked_payload_bytes).
+    pub fn stocked_payload_bytes(&self) -> usize {
+        let layout = self.routes.tiling.layout();
+        let block_values = layout.largest_block().saturating_mul(layout.components().into());
+        self.settings.terms.stocked_payload_bytes(block_values, self.keepers(self.me()).count())
+    }
+
     /// The bucket that begins at a position which a peer has named.
     pub fn bucket(&self, position: u64) -> Result<Bucket, Malformed> {
         let bucket = self.routes.bucket(position).filter(|bucket| bucket.position == position);

@@ -66,6 +66,8 @@ pub(super) struct Merger {
     oldest: u32,
     has_finished_any: bool,
     fits_plan: bool,
+    /// The tables of the merger whose routes the plan has replaced.
+    void: Vec<Accumulator>,
     /// By position.
     open: BTreeMap<u64, Open>,
     thin: Thin,
@@ -155,9 +157,18 @@ impl Merger {
         Ok(())
     }
 
+    /// Takes the place of one that began before a plan that moves something.
+    pub fn succeed(&mut self, void: Merger) {
+        self.void = Vec::from_iter(void.open.into_values().flat_map(|open| open.table));
+    }
+
     /// Before the plan, a table had room for any values. The plan's band has room only for tables as wide as its values.
     pub fn fit_plan(&mut self, context: &Context, accumulators: &mut Accumulators) -> Result<(), Trouble> {
         if context.is_planned && !std::mem::replace(&mut self.fits_plan, true) {
+            for mut table in self.void.drain(..) {
+                table.clear();
+                accumulators.put(context, table, Use::Merging, true);
+            }
             for table in self.open.values_mut().flat_map(|open| &mut open.table) {
                 self.held_bytes -= table.bytes();
                 accumulators.narrow(context, table, &mut self.run)?;

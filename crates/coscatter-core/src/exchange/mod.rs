@@ -225,7 +225,9 @@ impl Exchange {
             }
             let Stats { writes, passes, narrowings, entries_sorted, .. } = self.routed.outbox.stats;
             let dictionary = std::mem::take(&mut self.routed.outbox.dictionary);
+            let void = std::mem::take(&mut self.routed.merger);
             self.routed = Routed::new(&self.context, self.name, self.routed.outbox.buffers.clone());
+            self.routed.merger.succeed(void);
             self.routed.outbox.dictionary = dictionary;
             let stats = &mut self.routed.outbox.stats;
             (stats.writes, stats.passes, stats.narrowings, stats.entries_sorted) =
@@ -293,6 +295,7 @@ impl Exchange {
         workspace.messages.stock();
         self.routed.merger.fit_plan(&self.context, &mut workspace.accumulators)?;
         workspace.accumulators.shed(&self.context);
+        workspace.accumulators.stock(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
         let mut has_fed_link =
@@ -385,7 +388,8 @@ impl Exchange {
     /// Leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.source.end(&mut workspace.source);
-        workspace.messages.end_round();
+        workspace.accumulators.end_round(&self.context);
+        workspace.messages.end_round(self.context.stocked_payload_bytes());
         self.routed.outbox.stats
     }
 }

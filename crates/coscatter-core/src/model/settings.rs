@@ -131,6 +131,8 @@ const FIXED_BYTES: usize = 2 << 20;
 impl Terms {
     /// The most rounds that can be kept.
     pub const MAX_KEEP: u32 = 64;
+    /// So much of the room for accumulators is never touched before it is needed: a small budget has nothing to spare.
+    pub const UNSTOCKED_BYTES: usize = FIXED_BYTES;
 
     /// The first setting in which two ranks differ, as each has it.
     pub fn difference(&self, other: &Terms) -> Option<[String; 2]> {
@@ -232,11 +234,21 @@ impl Terms {
         self.share(1).min(1 << 20)
     }
 
-    /// The memory for payloads that may be touched before it is needed: the shares that hold nothing else.
-    /// That for credit is not among them, since socket buffers may fill it. A small budget has nothing to spare.
-    pub fn stocked_payload_bytes(&self) -> usize {
+    /// The memory for payloads that may be touched before it is needed, when blocks hold up to `block_values` and have so many `keepers`.
+    ///
+    /// That is the shares that hold nothing else, and a part of the bound's blocks in transit: all pieces of a round may have to wait
+    /// for the disk. The share for credit may be in socket buffers, so a block stands in for it. A small budget has nothing to spare.
+    pub fn stocked_payload_bytes(&self, block_values: u64, keepers: usize) -> usize {
         let shares = self.outbox_bytes() + self.flight_bytes() + self.relay_bytes() + self.thin_bytes();
-        shares.saturating_sub(FIXED_BYTES)
+        let block_bytes = usize::try_from(block_values.saturating_mul(8)).unwrap_or(usize::MAX);
+        let stored = if self.durability == Durability::Stored { keepers } else { 0 };
+        let pieces = block_bytes.saturating_mul(stored).min(self.share(32));
+        (shares + block_bytes.min(self.share(CREDIT))).saturating_add(pieces).saturating_sub(FIXED_BYTES)
+    }
+
+    /// The free memory of malloc's that may be touched before it is needed: the slack, whose holders are on the heap.
+    pub fn stocked_heap_bytes(&self) -> usize {
+        self.share(SLACK).saturating_sub(FIXED_BYTES / 2)
     }
 
     /// Room for frames that a rank may drop: those relayed for others, and probes.

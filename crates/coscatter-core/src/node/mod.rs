@@ -391,6 +391,11 @@ impl Node {
         if rank == self.settings.rank { Some(&self.workspace.pool) } else { self.mail.channels.pool(rank) }
     }
 
+    /// The settings that all ranks share.
+    pub fn terms(&self) -> &crate::model::Terms {
+        &self.settings.terms
+    }
+
     /// The number of hosts, once there is a roster. That is before its epoch begins.
     pub fn hosts(&self) -> Option<usize> {
         self.mail.channels.roster().map(|roster| roster.topology().hosts())

@@ -28,7 +28,7 @@ mod weights;
 pub use exponents::Exponents;
 pub use moves::Plan;
 pub(crate) use moves::Reuse;
-pub use routes::{Bucket, Routes};
+pub use routes::{Bucket, FEWEST_SLOTS, Routes};
 pub use sample::{Sample, Sampler};
 pub use summary::Summary;
 pub use tiling::{Tile, Tiling};

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// The smallest table of accumulators.
-const FEWEST_SLOTS: u64 = 64;
+pub const FEWEST_SLOTS: u64 = 64;
 
 /// Consecutive values of one tile that one rank merges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,8 +9,10 @@ use super::turns::Engine;
 use crate::desk::{Drive, End};
 use crate::error::Error;
 use crate::floats::with_default_floats;
+use crate::heap::Reserve;
 use crate::logs::Logs;
 use crate::threads;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tracing::Dispatch;
@@ -28,6 +30,8 @@ pub(super) struct Shared {
     /// See [`Linger::has_core`](super::linger::Linger::has_core).
     has_core: AtomicBool,
     loan: Loan,
+    /// The engine's, so that a caller fills its own though it may not drive until much later.
+    pub reserves: Arc<[Reserve; 2]>,
     logs: Dispatch,
 }
 
@@ -41,6 +45,7 @@ impl Shared {
             is_brisk,
             has_core,
             loan: Loan::new(),
+            reserves: Arc::default(),
             logs: logs.subscriber(),
         }
     }
@@ -79,6 +84,7 @@ impl Shared {
 
 impl Drive for Shared {
     fn drive(&self, is_done: &dyn Fn() -> bool) {
+        self.reserves[Driver::Caller as usize].fill();
         let began = Instant::now();
         let gives_up = || is_done() || began.elapsed() > BRIEF_ROUND;
         if !self.is_brisk.load(Relaxed) {

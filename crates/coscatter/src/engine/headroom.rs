@@ -59,6 +59,10 @@ impl Headroom {
         }
     }
 
+    pub fn is_unlimited(&self) -> bool {
+        self.limits == [None; 2]
+    }
+
     /// Has the next [`measure`](Headroom::measure) read the limits anew.
     pub fn expire_limits(&mut self) {
         self.limits_expire_at = Time::ZERO;

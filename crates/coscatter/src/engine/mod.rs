@@ -92,9 +92,10 @@ pub(crate) fn start(config: &Config, settings: Settings) -> Result<Running> {
         let (desk, mut store) = (engine_desk, store);
         let shared = Arc::new(Shared::new(alarm, &logs));
         let ran = threads::contain(|| {
-            let (headroom, node) = (Headroom::new(&settings.terms), Node::new(settings, boot));
+            let memory = (Headroom::new(&settings.terms), shared.reserves.clone());
+            let node = Node::new(settings, boot);
             *shared.helm.lock() =
-                Some(Engine::new(node, net, store.take(), desk.clone(), clock, observer, headroom));
+                Some(Engine::new(node, net, store.take(), desk.clone(), clock, observer, memory));
             desk.offer(Arc::<Shared>::downgrade(&shared));
             shared.run(&mut logs)
         });

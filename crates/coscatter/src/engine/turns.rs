@@ -6,11 +6,12 @@ use super::linger::Linger;
 use super::spin::{Driver, Spin};
 use crate::desk::{Desk, End, Message};
 use crate::error::Error;
+use crate::heap::{self, Reserve};
 use crate::net::{Net, check_descriptors};
 use crate::observe::Observer;
 use crate::store::Serving;
 use coscatter_core::Node;
-use coscatter_core::model::Time;
+use coscatter_core::model::{Stats, Time};
 use coscatter_core::node::{Action, Answer, Event, Notice, Request};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
@@ -56,6 +57,9 @@ pub(super) struct Engine {
     pub spin: Spin,
     pub linger: Linger,
     demand: Demand,
+    /// By [`Driver`], as each thread has its own arena.
+    reserves: Arc<[Reserve; 2]>,
+    rounds: u64,
     events: Vec<Event>,
     messages: Vec<Message>,
     /// Why it must stop, once its last frames are sent.
@@ -72,7 +76,7 @@ impl Engine {
         desk: Arc<Desk>,
         clock: Clock,
         observer: Observer,
-        headroom: Headroom,
+        (headroom, reserves): (Headroom, Arc<[Reserve; 2]>),
     ) -> Engine {
         let (spin, linger, demand, events, messages) = Default::default();
         Engine {
@@ -87,6 +91,8 @@ impl Engine {
             spin,
             linger,
             demand,
+            reserves,
+            rounds: 0,
             events,
             messages,
             end: None,
@@ -101,6 +107,7 @@ impl Engine {
         if self.end.is_some() || self.halt.is_some() {
             return None;
         }
+        self.reserves[driver as usize].fill();
         let began = self.clock.now();
         let mut room = self.headroom.measure(began);
         self.net.turn(&self.node, Duration::ZERO, &mut self.events);
@@ -122,11 +129,11 @@ impl Engine {
             }
         }
         // Votes, credit and echoes leave before the computing, not a millisecond later.
-        self.carry_out();
+        self.carry_out(driver);
         self.flush();
         self.report_shortage(now, room.denied_bytes());
         let busy = self.end.is_none() && self.node.work(self.clock.now());
-        self.carry_out();
+        self.carry_out(driver);
         let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
         self.node.note_work(self.demand.note([began, now], worked));
         let spins = self.spin.should_spin(now, is_open.then(|| self.node.latency_bound_hops()), driver);
@@ -173,7 +180,8 @@ impl Engine {
             return Duration::ZERO;
         }
         // This passes the outcome on, before the caller goes back to its own work.
-        self.nap(sleep.unwrap_or_default())
+        let nap = self.nap(sleep.unwrap_or_default());
+        if self.reserves[Driver::Thread as usize].is_due() { Duration::ZERO } else { nap }
     }
 
     /// Writes what is queued, and says how much of `sleep` the network allows.
@@ -200,7 +208,7 @@ impl Engine {
         self.halt.clone()
     }
 
-    fn carry_out(&mut self) {
+    fn carry_out(&mut self, driver: Driver) {
         let mut for_disk = Vec::new();
         while let Some(action) = self.node.poll() {
             match action {
@@ -208,7 +216,7 @@ impl Engine {
                 Action::Disconnect(peer) => self.net.disconnect(peer),
                 Action::Post(to, message) => self.net.post(to, message),
                 Action::Disk(request) => for_disk.push(request),
-                Action::Notice(notice) => self.pass_on(notice),
+                Action::Notice(notice) => self.pass_on(notice, driver),
             }
         }
         if let Some(store) = &self.store
@@ -220,8 +228,30 @@ impl Engine {
         }
     }
 
-    fn pass_on(&mut self, notice: Notice) {
+    /// Counts a round of this process's. Unless address space is scarce, the second leaves each thread a reserve.
+    fn count_round(&mut self, stats: &Stats, driver: Driver) {
+        self.rounds += 1;
+        let bytes = Reserve::bytes_after(self.node.terms(), self.rounds, stats);
+        if bytes == 0 || !self.headroom.is_unlimited() {
+            return;
+        }
+        let light_bytes = bytes.min(heap::LIGHT_BYTES);
+        for (thread, bytes) in [(Driver::Caller, light_bytes), (Driver::Thread, bytes)] {
+            if thread == driver || self.rounds == 2 {
+                self.reserves[thread as usize].want(bytes);
+            }
+        }
+        self.store.iter().filter(|_| self.rounds == 2).for_each(|store| store.reserve_heap(light_bytes));
+        self.reserves[driver as usize].fill();
+    }
+
+    fn pass_on(&mut self, notice: Notice, driver: Driver) {
         self.observer.note(&notice);
+        if let Notice::Answer(_, Answer::Committed { stats, .. } | Answer::Gathered(_, stats)) = &notice
+            && **stats != Stats::default()
+        {
+            self.count_round(stats, driver);
+        }
         match notice {
             Notice::Roster(roster) => {
                 self.admission = Admission::Begun;

@@ -8,6 +8,7 @@
 use super::Store;
 use super::backlog::Backlog;
 use crate::error::Result;
+use crate::heap::Reserve;
 use crate::logs::Logs;
 use crate::threads;
 use coscatter_core::model::{DiskReply, DiskRequest};
@@ -22,6 +23,8 @@ const LIGHT_BYTES: usize = 256 << 10;
 enum Order {
     /// There is a backlog.
     Work,
+    /// See [`Reserve`].
+    ReserveHeap(usize),
     Close,
     Stop,
 }
@@ -59,11 +62,16 @@ impl Store {
 
 impl Shared {
     fn run(&self, inbox: &Receiver<Order>) {
+        let reserve = Reserve::default();
         for order in inbox {
             let store = &mut *self.store.lock().unwrap_or_else(PoisonError::into_inner);
             store.carry_out(self.backlog.take(), &mut |reply| (self.report)(Ok(reply)));
             match order {
                 Order::Work => {}
+                Order::ReserveHeap(bytes) => {
+                    reserve.want(bytes);
+                    reserve.fill();
+                }
                 Order::Close => store.close(),
                 Order::Stop => return store.stop(),
             }
@@ -88,6 +96,10 @@ impl Serving {
             // If the thread has died, it has reported that.
             let _ = self.orders.send(Order::Work);
         }
+    }
+
+    pub fn reserve_heap(&self, bytes: usize) {
+        let _ = self.orders.send(Order::ReserveHeap(bytes));
     }
 
     /// Treats the store as a disk, wherever it is.

@@ -22,24 +22,19 @@ fn settles(budget: &str, storm: Storm, passes: RangeInclusive<u64>) {
             other => panic!("rank {rank} got {other:?}"),
         }));
         job.close();
-        let later = Vec::from_iter(ranks.iter().flat_map(|rounds| rounds[first_rounds - 1..].windows(2)));
-        assert!(later.iter().all(|pair| passes.contains(&pair[1].passes)), "{ranks:?}");
+        let later = || ranks.iter().flat_map(|rounds: &Vec<Touched>| &rounds[first_rounds..]);
+        assert!(later().all(|round| passes.contains(&round.passes)), "{ranks:?}");
 
-        // A queue that is longer than ever before takes fresh pages, at a moment that the scheduler chooses. But they stay.
-        let quantile = |part: f64, pages: fn(&Touched, &Touched) -> u64| {
-            let mut all = Vec::from_iter(later.iter().map(|pair| pages(&pair[0], &pair[1])));
-            all.sort();
-            all[(part * all.len() as f64) as usize]
-        };
-        let (first, fresh) = (ranks[0][0].pages, quantile(0.5, |_, round| round.pages));
-        let replacing = quantile(0.75, |last, round| {
-            round.pages.saturating_sub(round.resident.saturating_sub(last.resident))
-        });
+        // A vector that is longer than ever before takes fresh pages, at a moment that the scheduler chooses.
+        let mut pages = Vec::from_iter(later().map(|round| round.pages));
+        pages.sort();
+        let (none, first) = (pages.partition_point(|&pages| pages == 0), ranks[0][0].pages);
         println!(
-            "{storm:?}, {durability}: {first} pages at first, then {fresh}; {replacing} in place of others"
+            "{storm:?}, {durability}: {first} pages at first, then none in {none} rounds, and {:?}",
+            &pages[none..]
         );
-        assert!(replacing <= STRAY_PAGES, "one round in four replaces {replacing} pages: {ranks:?}");
-        assert!(fresh <= STRAY_PAGES, "the median round takes {fresh} pages: {ranks:?}");
+        assert!(3 * none >= 2 * pages.len(), "one round in three takes a fresh page: {ranks:?}");
+        assert!(pages[pages.len() * 9 / 10] <= STRAY_PAGES, "one round in ten takes many: {ranks:?}");
     }
 }
 

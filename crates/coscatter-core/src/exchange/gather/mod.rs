@@ -274,7 +274,7 @@ impl Gather {
     /// Lets go of the caller's arrays, leaves its memory for the next round, and gives its counts.
     pub fn end(self, workspace: &mut Workspace) -> Stats {
         self.stager.end(&mut workspace.source);
-        workspace.messages.end_round();
+        workspace.messages.end_round(self.context.settings.terms.stocked_payload_bytes(0, 0));
         self.tools.outbox.stats
     }
 }

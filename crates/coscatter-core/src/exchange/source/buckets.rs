@@ -94,6 +94,11 @@ impl Cutter {
         }
         // A sum can take more words than its terms did.
         let most = count.min(context.settings.terms.scratch_entries());
+        // A tile's worth is touched at once, or each round that combines a little more than any before would take fresh pages.
+        let tile = table.slots().min(context.settings.terms.scratch_entries());
+        if self.entries.capacity() < tile {
+            self.entries = vec![Entry { slot: u16::MAX, word: 0 }; tile];
+        }
         self.entries.clear();
         if table.drain(most, &mut self.run) && self.run.entries() <= most {
             self.run.append_to(&mut self.entries);

@@ -149,13 +149,7 @@ fn after_two_rounds_no_table_is_made_or_freed_whoever_lags_and_whatever_small_ro
     let stocked = bytes(&workspaces);
     for (seed, job) in (1..).zip([job, small, job, job]) {
         workspaces = run(workspaces, Job { link: Link::Slow, seed, ..job });
-        // But for the aggregator's, which a fast link had no use for.
-        let grown =
-            Vec::from_iter(bytes(&workspaces).iter().zip(&stocked).map(|(now, then)| now.checked_sub(*then)));
-        assert!(
-            grown.iter().all(|bytes| bytes.is_some_and(|bytes| bytes < 1 << 20)),
-            "{grown:?} on {stocked:?}"
-        );
+        assert_eq!(bytes(&workspaces), stocked);
     }
 }
 

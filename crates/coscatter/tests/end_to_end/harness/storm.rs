@@ -18,8 +18,6 @@ pub struct Storm {
 pub struct Touched {
     /// The minor faults of all threads, from the call until the block has been read.
     pub pages: u64,
-    /// The pages that are resident afterwards.
-    pub resident: u64,
     pub passes: u64,
 }
 
@@ -31,6 +29,29 @@ fn page_faults() -> u64 {
         usage
     };
     usage.ru_minflt as u64
+}
+
+/// Maps the pages that exist already of the program's code and of the neighbours' pools. The first sight of one is a fault, but no fresh memory.
+fn map_what_others_hold() {
+    let page_bytes = rustix::param::page_size();
+    for line in std::fs::read_to_string("/proc/self/maps").unwrap().lines() {
+        let fields =
+            Vec::from_iter(line.split([' ', '-']).take(2).map(|it| usize::from_str_radix(it, 16).unwrap()));
+        let (start, pages) = (fields[0], (fields[1] - fields[0]) / page_bytes);
+        if !["r--s", "r--p", "r-xp"].iter().any(|access| line.contains(access)) || !line.contains(" /") {
+            continue;
+        }
+        let (mut exists, mut at) = (vec![0; pages], start);
+        // SAFETY: the kernel writes a byte for each page.
+        unsafe { libc::mincore(start as _, pages * page_bytes, exists.as_mut_ptr()) };
+        for run in exists.chunk_by(|a, b| a == b) {
+            if run[0] & 1 == 1 {
+                // SAFETY: this advice changes no contents.
+                unsafe { libc::madvise(at as _, run.len() * page_bytes, libc::MADV_POPULATE_READ) };
+            }
+            at += run.len() * page_bytes;
+        }
+    }
 }
 
 impl Storm {
@@ -49,13 +70,15 @@ impl Storm {
                 *cell = if at % 3 == 0 { shore + bits % hot } else { bits % layout.cells() };
                 *mass = (bits >> 11) as f64 / 1e13;
             }
+            // Once only, so that a view that is unmapped later counts again.
+            if round == 3 {
+                map_what_others_hold();
+            }
             let before = page_faults();
             let result = world.scatter(layout, Sum, &cells, &masses)?;
             assert!(result.local().iter().sum::<f64>() > 0.0);
             let pages = page_faults() - before;
-            let sizes = std::fs::read_to_string("/proc/self/statm").unwrap();
-            let resident = sizes.split(' ').nth(1).unwrap().parse().unwrap();
-            touched.push(Touched { pages, resident, passes: result.stats().passes });
+            touched.push(Touched { pages, passes: result.stats().passes });
         }
         Ok(touched)
     }
