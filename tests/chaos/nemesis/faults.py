@@ -141,6 +141,8 @@ class Strike:
         machines = {job.machines[job.hosts.host_of[rank]] for rank in self.ranks}
         with self._logged("power-loss"):
             job.signal(self.ranks, SIGSTOP)
+            # On a busy machine a signal takes a while, and a rank could tell others that its disk is gone.
+            job.wait(lambda: all(job.processes[it].is_frozen() for it in self.ranks), job.limit, nap=0.001)
             for rank in self.ranks:
                 job.disks[rank].cut_power()
             lifts = [machine.filter(**SILENCE) for machine in machines]

@@ -1,5 +1,6 @@
 """The processes of the job under test, and what their records say so far."""
 
+import contextlib
 import json
 import os
 import secrets
@@ -7,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from checker.faults import recovery_limit
 from checker.hosts import Hosts
@@ -66,6 +68,14 @@ class Process(Follower):
         options |= {} if topology.gathers else {"gathers": "false"}
         options |= {"forks": "true"} if topology.forks else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
+
+    def is_frozen(self):
+        """Whether it has stopped. A thread that waits for a disk stops before it runs any more code."""
+        states = set()
+        for path in Path(f"/proc/{self.child.pid}/task").glob("*/stat"):
+            with contextlib.suppress(OSError):
+                states.add(path.read_text().rpartition(")")[2].split()[0])
+        return states <= {"Z"} or "T" in states and states <= {"T", "D"}
 
     def kill(self):
         self.child.kill()
