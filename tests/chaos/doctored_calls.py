@@ -25,6 +25,14 @@ def a_wrong_gathered_value(history):
 
 
 @breaks(23)
+def an_output_that_is_not_whole_after_a_doubt(history):
+    call = a_gatherer(history)
+    call.outcome["values"] ^= 1
+    doubt = {"is": "doubt", "call": call.made["call"], "round": call.outcome["round"], "ranks": []}
+    call.process.all.append(doubt | {"t": call.outcome["t"]})
+
+
+@breaks(23)
 def values_from_the_blocks_of_another_try(history):
     for call in a_gather(history).calls.values():
         call.made["salt"] ^= 1
@@ -127,17 +135,17 @@ def boxes_are_learnt(history, box, **told):
     return it
 
 
-@breaks("G")
+@breaks(26)
 def ranks_learn_another_grid(history):
     boxes_are_learnt(history, "right", **{"same layout": False})
 
 
-@breaks("G")
+@breaks(26)
 def boxes_that_leave_a_gap_are_taken(history):
     boxes_are_learnt(history, "gap", **{"same layout": True})
 
 
-@breaks("G")
+@breaks(26)
 def a_box_that_sticks_out_is_blamed_on_another_rank(history):
     number, other = boxes_are_learnt(history, "sticks out").number + 1, a_gatherer(history).process.rank + 1
     hearer = history.processes[0]
@@ -226,7 +234,7 @@ def a_pattern(history, values, call):
         process.all.append({"is": kind, "bytes": 1 << 30, "bound": 1 << 29, "t": time})
 
 
-@breaks("P")
+@breaks(24)
 def a_pattern_is_larger_than_stated(history):
     a_pattern(history, 1 << 24, 0)
 

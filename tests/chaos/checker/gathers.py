@@ -15,6 +15,7 @@ def gathered_values_are_their_owners(history):
     for it, right in zip(whole, history.oracle.ask(questions)):
         history.counts["gathers checked"] += 1
         for call in (call for call in it.gatherers if "values" in call.outcome):
+            history.counts.update(["outputs checked after a doubt"] * bool(call.doubts))
             if call.outcome["values"] != right[call.process.rank]:
                 yield 23, f"round {it.number} (a gather of step {it.tag}) gave {call} wrong values"
 
@@ -43,13 +44,13 @@ def ranks_learn_each_others_boxes(history):
         history.counts[f"grids with {'a wrong box' if spoilt else 'right boxes'}"] += 1
         for call in (call for call in it.gatherers if "same layout" in call.outcome):
             if spoilt or not call.outcome["same layout"]:
-                yield "G", f"{call} got a layout, and {call.outcome}, from the boxes {boxes}"
+                yield 26, f"{call} got a layout, and {call.outcome}, from the boxes {boxes}"
         refusal = getattr(history.rounds.get(it.number + 1), "failure", None)
         # Nobody can tell whose box should have filled a gap.
         if spoilt and "gap" not in spoilt.values() and refusal and "Refused" in refusal["text"]:
             why = re.findall(r"ranks? (\d+)(?: and (\d+))?", refusal["text"].partition("why")[2])
             if not set(spoilt) & {*refusal["ranks"], *(int(rank) for pair in why for rank in pair if rank)}:
-                yield "G", f"round {it.number + 1} failed as {refusal['text']}, for the boxes {spoilt}"
+                yield 26, f"round {it.number + 1} failed as {refusal['text']}, for the boxes {spoilt}"
 
 
 CHECKS = [

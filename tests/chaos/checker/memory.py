@@ -70,7 +70,7 @@ def patterns_have_their_stated_size(history):
                 history.counts.update(["commits by a pattern that outlived a restart"] * kept)
             positions = max(8 * (it["values"] + it["block"]), 64 << 10)
             if it["bytes"] > 28 * it["values"] + positions + PLAN_BYTES:
-                yield "P", f"{process} has a pattern that is larger than stated: {it}"
+                yield 24, f"{process} has a pattern that is larger than stated: {it}"
 
 
 def buffers_stay_within_the_budget(history):

@@ -185,14 +185,14 @@ impl Rounds<'_> {
             Kind::OnDemand => self.scatter_on_demand(call, bad)?,
             Kind::Gather | Kind::Boxes => {
                 let deadline = self.start_waiting(id, self.open.is_empty());
-                let gathered = call.gather(&client.world, pattern.as_ref(), deadline);
+                let (values, gathered) = call.gather(&client.world, pattern.as_ref(), deadline);
                 self.note_pattern(slot, gathered.is_ok());
-                if let (Ok((_, stats)), true) = (&gathered, client.args.weigh) {
+                if let (Ok(stats), true) = (&gathered, client.args.weigh) {
                     client.record.put("usage", typed::usage(self.round, stats));
                 }
                 // Those before it have their outcomes now, and the record has all in order.
                 self.wait_for_all()?;
-                self.hear_gather(gathered.map(|(digest, _)| json!({"values": digest})))?;
+                self.hear_gather(gathered.map(drop), json!({"values": values}))?;
             }
         }
         Ok(())
@@ -225,13 +225,12 @@ impl Rounds<'_> {
         let learnt = client.world.grid(&grid.shape, &mine, layout.order(), &grid.periodic);
         if matches!(learnt, Err(Error::Failed { round, .. }) if round.0 == self.round + 1) {
             // It was two rounds: the gather went through, and the boxes were refused.
-            self.hear_gather(Ok(json!({})))?;
+            self.hear_gather(Ok(()), json!({}))?;
             self.calls += 1;
             client.record.put("call", json!({"call": self.calls, "step": number, "hot": step.hot_owner}));
         }
-        self.hear_gather(
-            learnt.map(|it| json!({"same layout": it.with_components(step.components) == layout})),
-        )
+        let same = learnt.as_ref().ok().map(|it| it.clone().with_components(step.components) == layout);
+        self.hear_gather(learnt.map(drop), same.map(|it| json!({"same layout": it})).unwrap_or_default())
     }
 
     fn scatter_on_demand(&mut self, call: Call, bad: Option<&'static str>) -> Result<()> {
@@ -258,10 +257,11 @@ impl Rounds<'_> {
         }
     }
 
-    fn hear_gather(&mut self, gathered: Result<Value>) -> Result<()> {
+    /// `got` is recorded if the round went through, also if the call was in doubt.
+    fn hear_gather(&mut self, gathered: Result<()>, got: Value) -> Result<()> {
         let (client, id) = (self.client, self.calls);
         let fields = match gathered {
-            Ok(fields) => both(fields, json!({"round": self.round})),
+            Ok(()) => json!({"round": self.round}),
             Err(doubt @ Error::InDoubt { round, .. }) => match self.settle(id, round, doubt) {
                 Ok(0) => json!({"round": round.0}),
                 Ok(tag) => json!({"round": round.0, "tag": tag}),
@@ -269,6 +269,7 @@ impl Rounds<'_> {
             },
             Err(error) => return self.hear_failure(id, error),
         };
+        let fields = both(fields, got);
         let kept: Vec<_> = client.world.kept().iter().map(|commit| (commit.round.0, commit.tag)).collect();
         let last = client.world.last_committed().map(|commit| (commit.round.0, commit.tag));
         client

@@ -134,13 +134,13 @@ impl Call {
         by_type!(self.ty, begin_as(self, world))
     }
 
-    /// Gives the digest of the values.
+    /// Also gives the digest of the output as the call left it.
     pub fn gather(
         self,
         world: &World,
         by: Option<&Pattern>,
         deadline: Option<Duration>,
-    ) -> Result<(u64, Stats)> {
+    ) -> (u64, Result<Stats>) {
         by_type!(self.ty, gather_as(self, world, by, deadline))
     }
 
@@ -230,14 +230,14 @@ fn gather_as<T: Bits>(
     world: &World,
     by: Option<&Pattern>,
     deadline: Option<Duration>,
-) -> Result<(u64, Stats)> {
+) -> (u64, Result<Stats>) {
     let (block, options) = (call.typed::<T>(), call.options(deadline));
     let mut out = collect(call.apart, (0..call.room as u64).map(T::from));
     let stats = match by {
-        Some(pattern) => pattern.gather_into(&block, &mut out, options)?,
-        None => narrowly!(call, |it| world.gather_into(&call.layout, &block, &it, &mut out, options))?,
+        Some(pattern) => pattern.gather_into(&block, &mut out, options),
+        None => narrowly!(call, |it| world.gather_into(&call.layout, &block, &it, &mut out, options)),
     };
-    Ok((digest(out.iter().map(T::bits)), stats))
+    (digest(out.iter().map(T::bits)), stats)
 }
 
 fn open_as<T: Bits>(world: &World, round: u64, step: &Step) -> Outcome {
