@@ -8,12 +8,12 @@
 
 use super::accumulators::{Accumulators, Use};
 use super::context::{Context, QUANTUM};
+use super::dictionary::{Name, Tag};
 use super::gateway;
 use super::inbox::{Inbox, Inboxes, Turn};
 use super::message::{Form, Header, Stage, begin_record};
 use super::outbox::{Kind, Outbox};
 use super::pace::Pace;
-use super::pattern::{Name, Tag};
 use super::trouble::Trouble;
 use crate::combine::{Accumulator, Entry, Run};
 use crate::model::codec::encode;

@@ -116,7 +116,7 @@ pub(super) enum Form {
     Run,
     /// As they lay in their pages: the least work.
     Raw,
-    /// The same two, after a pattern's [`Tag`](super::pattern::Tag). Unless that is new, the slots are left out.
+    /// The same two, after a pattern's [`Tag`](super::dictionary::Tag). Unless that is new, the slots are left out.
     TaggedRun,
     TaggedRaw,
 }

@@ -7,9 +7,9 @@
 use super::conservation::Balance;
 use super::context::Context;
 use super::credit::{Credit, WAITING_RECORD_BYTES};
+use super::dictionary::Dictionary;
 use super::message::Message;
 use super::pace::{Backlog, Link, Pace};
-use super::pattern::Dictionary;
 use crate::channel::{Buffers, Lane, Payload};
 use crate::model::codec::append;
 use crate::model::{Bug, Rank, Stats};

@@ -1,6 +1,6 @@
 //! What goes up the tree before a round moves any data: who called what, and a sketch of the writes.
 
-use super::pattern::Recall;
+use super::recall::Recall;
 use super::source::Findings;
 use crate::model::{Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
 use crate::plan::{Exponents, Finishes, Sample, Summary};

@@ -5,13 +5,14 @@
 //! Invariant: if all ranks bring the same generation, they bring what that one round left with each. So they have the same plan,
 //! and both ends of each link have the same dictionary. Anything else, from a failed round to a restart, empties the cache.
 
-use super::{Dictionary, Pattern};
+use super::Pattern;
 use crate::exchange::context::Context;
+use crate::exchange::dictionary::Dictionary;
+use crate::exchange::recall::Recall;
 use crate::exchange::source::Order;
 use crate::exchange::trouble::Trouble;
 use crate::model::{Bug, EpochId, Malformed, Round};
 use crate::plan::{Plan, Reuse};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, PoisonError};
@@ -27,32 +28,6 @@ pub(super) struct Memory {
     generation: (EpochId, Round),
     plan: Plan,
     dictionary: Dictionary,
-}
-
-/// What the patterns of some ranks remember.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Recall {
-    /// Some rank has no pattern, or they remember different rounds.
-    #[default]
-    Mixed,
-    /// All have a pattern that remembers nothing, and have sent their samples.
-    Blank,
-    /// All remember this round of this epoch, and have sent no samples. `is_whole` if every dictionary had room.
-    Of { round: Round, is_whole: bool },
-}
-
-impl Recall {
-    pub fn merge(&mut self, other: Recall) {
-        *self = match (*self, other) {
-            (Recall::Blank, Recall::Blank) => Recall::Blank,
-            (Recall::Of { round, is_whole }, Recall::Of { round: theirs, is_whole: too })
-                if round == theirs =>
-            {
-                Recall::Of { round, is_whole: is_whole && too }
-            }
-            _ => Recall::Mixed,
-        };
-    }
 }
 
 /// One round's use of a pattern.

@@ -1,14 +1,11 @@
 //! Fixed patterns, as in an inspector-executor scheme: indices are examined once, and later rounds move values alone.
 //!
 //! A pattern has two parts. Its [`Order`] is made from this rank's indices and never changes. Its [`Memory`] of earlier
-//! rounds is a cache of what depends on the other ranks: the plan, and a [`Dictionary`] of the slots that crossed a link.
+//! rounds is a cache of what depends on the other ranks: the plan, and a [`dictionary`](super::dictionary) of the slots that crossed a link.
 //! journal/patterns.md has the options.
 
-mod dictionary;
 mod memory;
 
-pub(super) use dictionary::{Dictionary, Name, Tag};
-pub(crate) use memory::Recall;
 pub(super) use memory::Visit;
 
 use super::source::{MOST_COMPONENTS, Order};

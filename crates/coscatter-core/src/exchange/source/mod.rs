@@ -35,7 +35,7 @@ use super::gateway;
 use super::inbox::Turn;
 use super::message::{Span, Stage};
 use super::outbox::Outbox;
-use super::pattern::Recall;
+use super::recall::Recall;
 use super::tally::{Step, Tally};
 use super::trouble::Trouble;
 use crate::combine::Combiner;

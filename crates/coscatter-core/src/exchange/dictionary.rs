@@ -7,8 +7,8 @@
 //!
 //! Invariant: a tag refers only to lists of earlier rounds, which have committed. So the order of records does not matter.
 
+use super::message::{Form, Header, entries};
 use crate::combine::{Entry, Run};
-use crate::exchange::message::{Form, Header, entries};
 use crate::model::codec::decode_prefix;
 use crate::model::{Allowance, Malformed, Rank, Type};
 use bytes::Bytes;
@@ -20,7 +20,7 @@ const LIST_BYTES: usize = 128;
 
 /// Which of a bucket's lists: its aggregator's, of merged entries or of those from the source in one seat.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(in crate::exchange) struct Name {
+pub(super) struct Name {
     pub aggregator: Rank,
     pub seat: Option<u16>,
 }
@@ -29,11 +29,11 @@ pub(in crate::exchange) struct Name {
 type Key = ((u64, Rank), Name);
 
 /// A request's position, its aggregator and its answerer, and whether its set is coded for a slow link.
-pub(in crate::exchange) type SetKey = (u64, [Rank; 2], bool);
+pub(super) type SetKey = (u64, [Rank; 2], bool);
 
 /// Where a record's slots lie in a list.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(in crate::exchange) struct Tag {
+pub(super) struct Tag {
     name: Name,
     offset: u32,
     /// They come with the record, and are to be kept.
@@ -53,7 +53,7 @@ struct List {
 }
 
 #[derive(Default)]
-pub(in crate::exchange) struct Dictionary {
+pub(super) struct Dictionary {
     /// Whether the plan has said that this round's records may have tags.
     pub is_in_use: bool,
     /// The lists of earlier rounds, and those that this one makes.
