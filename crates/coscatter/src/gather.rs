@@ -6,7 +6,7 @@ use crate::options::Options;
 use crate::world::World;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Layout, Stats};
-use coscatter_core::node::{Answer, Call, Request};
+use coscatter_core::node::Call;
 
 /// Gathers.
 impl World {
@@ -33,9 +33,7 @@ impl World {
     /// ```
     pub fn gather<I: Index, T: Element>(&self, layout: &Layout, block: &[T], cells: &[I]) -> Result<Vec<T>> {
         let values = layout.count(I::as_cells(cells)).saturating_mul(layout.components() as usize);
-        let Ok(mut out) = bytemuck::allocation::try_zeroed_vec(values) else {
-            return Err(self.refuse(&format!("there is no memory for the {values} values asked for")));
-        };
+        let mut out = self.engine.desk.output(values)?;
         self.gather_into(layout, block, cells, &mut out, Options::new()).map(|_| out)
     }
 
@@ -67,16 +65,8 @@ impl World {
         self.expect_scatter(layout, out.len());
         let answer = input::lend_to_gather((cells, options.first_index), block, out, |input| {
             let call = Call::Gather { spec: options.gather_spec(layout), layout: layout.clone(), input };
-            match go_on {
-                Some(go_on) => {
-                    self.engine.desk.ask_while(options.deadline, go_on, |it| Request::Begin(it, call))
-                }
-                None => self.call(call, options.deadline),
-            }
+            self.engine.desk.call(call, options.deadline, go_on)
         })?;
-        match answer {
-            Answer::Gathered(_, stats) => Ok(*stats),
-            other => Err(self.engine.desk.hand_over(other)),
-        }
+        self.engine.desk.gathered(answer)
     }
 }

@@ -5,10 +5,9 @@ use crate::error::{Error, Result};
 use crate::input;
 use crate::options::Options;
 use crate::scattered::Scattered;
-use crate::world;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Layout, Op, Rank, Stats, Terms};
-use coscatter_core::node::{Answer, Call, Request};
+use coscatter_core::node::Call;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
@@ -61,7 +60,7 @@ impl Pattern {
     }
 
     fn expect(&self, values: usize) {
-        self.desk.expect_scatter(world::is_heavy(&self.terms, self.layout(), values));
+        self.desk.expect_scatter(&self.terms, self.layout(), values);
     }
 
     /// Like [`World::scatter`](crate::World::scatter), with this pattern's layout and indices. Collective.
@@ -94,7 +93,7 @@ impl Pattern {
         self.expect(values.len());
         let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
         let answer = input::lend::<u32, T, _>(&[], values, pattern.first_index(), |input| {
-            self.ask(Call::Patterned { spec, pattern, input }, options, go_on)
+            self.desk.call(Call::Patterned { spec, pattern, input }, options.deadline, go_on)
         })?;
         Scattered::new(&self.desk, self.rank, self.layout(), answer)
     }
@@ -110,10 +109,7 @@ impl Pattern {
     /// # Ok::<(), coscatter::Error>(())
     /// ```
     pub fn gather<T: Element>(&self, block: &[T]) -> Result<Vec<T>> {
-        let values = self.indices() * self.layout().components() as usize;
-        let Ok(mut out) = bytemuck::allocation::try_zeroed_vec(values) else {
-            return Err(self.refuse(&format!("there is no memory for the {values} values asked for")));
-        };
+        let mut out = self.desk.output(self.indices() * self.layout().components() as usize)?;
         self.gather_into(block, &mut out, Options::new()).map(|_| out)
     }
 
@@ -134,24 +130,9 @@ impl Pattern {
         self.expect(out.len());
         let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
         let answer = input::lend_to_gather::<u32, T, _>((&[], 0), block, out, |input| {
-            self.ask(Call::PatternedGather { spec, pattern, input }, options, go_on)
+            self.desk.call(Call::PatternedGather { spec, pattern, input }, options.deadline, go_on)
         })?;
-        match answer {
-            Answer::Gathered(_, stats) => Ok(*stats),
-            other => Err(self.desk.hand_over(other)),
-        }
-    }
-
-    fn ask<T>(
-        &self,
-        call: Call,
-        options: Options<T>,
-        go_on: Option<&mut dyn FnMut() -> bool>,
-    ) -> Result<Answer> {
-        match go_on {
-            Some(go_on) => self.desk.ask_while(options.deadline, go_on, |it| Request::Begin(it, call)),
-            None => self.desk.ask(options.deadline, |it| Request::Begin(it, call)),
-        }
+        self.desk.gathered(answer)
     }
 
     /// How many cells it names, with their repeats. None if any is bad.

@@ -274,18 +274,12 @@ impl World {
     }
 
     pub(crate) fn expect_scatter(&self, layout: &Layout, values: usize) {
-        self.engine.desk.expect_scatter(is_heavy(&self.terms, layout, values));
+        self.engine.desk.expect_scatter(&self.terms, layout, values);
     }
 
     pub(crate) fn call(&self, call: Call, deadline: Option<Duration>) -> Result<Answer> {
-        self.engine.desk.ask(deadline, |ticket| Request::Begin(ticket, call))
+        self.engine.desk.call(call, deadline, None)
     }
-}
-
-/// Whether a round has more values than are light, counting those of a block.
-pub(crate) fn is_heavy(terms: &Terms, layout: &Layout, values: usize) -> bool {
-    let block_values = layout.largest_block().saturating_mul(layout.components().into());
-    block_values.saturating_add(values as u64) > terms.light_values()
 }
 
 /// What has been decided. None of these calls is collective.

@@ -2,6 +2,7 @@
 
 mod callbacks;
 mod failures;
+mod rounds;
 mod tickets;
 
 pub(crate) use callbacks::InCallback;

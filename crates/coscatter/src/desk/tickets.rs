@@ -2,29 +2,11 @@
 
 use super::{Desk, End, InCallback, Message, Slot, State, Wake};
 use crate::error::{Error, Result};
-use coscatter_core::model::{BadInput, Fault};
-use coscatter_core::node::{Answer, Call, Event, Request, Ticket};
+use coscatter_core::node::{Answer, Event, Request, Ticket};
 use std::sync::{MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 impl Desk {
-    /// Takes this rank's place in the next round, and fails it as bad input.
-    pub fn refuse(&self, why: &str) -> Error {
-        let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
-        match self.ask(None, |ticket| Request::Begin(ticket, call)) {
-            Ok(answer) => self.hand_over(answer),
-            Err(error) => error,
-        }
-    }
-
-    /// Says whether the next scatter is large. Callers don't drive those: the allocator would keep
-    /// a second set of the round's buffers, for their thread.
-    pub fn expect_scatter(&self, is_large: bool) {
-        let Ok(mut state) = self.enter() else { return };
-        state.is_heavy =
-            is_large || (state.is_heavy && state.slots.values().any(|slot| slot.answer.is_none()));
-    }
-
     /// Makes a request that counts as an open round, and is refused beyond `most_open` of them.
     pub fn begin(&self, most_open: usize, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
         InCallback::check()?;
@@ -43,7 +25,7 @@ impl Desk {
     }
 
     /// Like [`Desk::ask`], but it also gives up when `go_on` says no.
-    pub fn ask_while(
+    pub(super) fn ask_while(
         &self,
         deadline: Option<Duration>,
         go_on: &mut dyn FnMut() -> bool,
