@@ -110,3 +110,17 @@ pub(crate) fn type_of(code: TypeCode) -> Result<Type, String> {
         other => Err(format!("{other:?} is given where plain numbers are needed")),
     }
 }
+
+/// Calls a function whose first type parameter is the type of the indices, or else complains of their type code.
+macro_rules! with_index {
+    ($code:expr, $function:ident $(::<_, $rest:ty>)? ($($argument:expr),*)) => {
+        match $crate::codes::type_of($code)? {
+            coscatter::Type::I32 => $function::<i32 $(, $rest)?>($($argument),*),
+            coscatter::Type::I64 => $function::<i64 $(, $rest)?>($($argument),*),
+            coscatter::Type::U32 => $function::<u32 $(, $rest)?>($($argument),*),
+            coscatter::Type::U64 => $function::<u64 $(, $rest)?>($($argument),*),
+            coscatter::Type::F32 | coscatter::Type::F64 => Err("`cells` must be integers".to_owned()),
+        }
+    };
+}
+pub(crate) use with_index;

@@ -1,12 +1,12 @@
 //! Gathers. The caller's arrays are lent to the library, never copied.
 
 use crate::args::{self, Checked, given};
-use crate::codes::type_of;
+use crate::codes::with_index;
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Layout, Type, World, with_element};
+use coscatter::{Element, Index, Layout, World, with_element};
 use std::ffi::c_void;
 use std::ptr::NonNull;
 
@@ -55,13 +55,7 @@ struct Call<'a> {
 type Gathered = Checked<coscatter::Result<()>>;
 
 fn gather_with_values<T: Element>(call: &Call) -> Gathered {
-    match type_of(call.cells.r#type)? {
-        Type::I32 => gather_typed::<i32, T>(call),
-        Type::I64 => gather_typed::<i64, T>(call),
-        Type::U32 => gather_typed::<u32, T>(call),
-        Type::U64 => gather_typed::<u64, T>(call),
-        Type::F32 | Type::F64 => Err("`cells` must be integers".to_owned()),
-    }
+    with_index!(call.cells.r#type, gather_typed::<_, T>(call))
 }
 
 fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
@@ -71,10 +65,7 @@ fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
     if overlap(values, block) || overlap(values, cells) {
         return Err("`values` overlaps `block` or `cells`".to_owned());
     }
-    let mut options = coscatter::Options::new().tag(call.options.tag).first_index(call.options.first_index);
-    if let Some(deadline) = args::deadline(call.options.deadline_s)? {
-        options = options.deadline(deadline);
-    }
+    let options = call.options.without_fill()?;
     // SAFETY: their shapes are checked, the one that is written overlaps no other, and they outlive the call.
     let (block, cells, values) = unsafe { (block.as_ref(), cells.as_ref(), values.as_mut()) };
     Ok(call.world.gather_into(call.layout, block, cells, values, options).map(drop))

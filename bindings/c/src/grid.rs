@@ -98,6 +98,11 @@ impl View {
         }
         view
     }
+
+    fn of(result: &ResultHandle) -> View {
+        let (block, (layout, rank)) = (result.block(), result.place());
+        View::new(&layout.clone().with_components(block.components), rank, block.first_index)
+    }
 }
 
 /// Collective: makes the layout of a grid in which this rank owns the box `mine`. Any boxes will do that have each
@@ -185,7 +190,7 @@ pub extern "C" fn coscatter_local_view(
     view: Option<&mut MaybeUninit<View>>,
 ) -> Code {
     guard(|| {
-        given(view, "view")?.write(given(result, "result")?.view());
+        given(view, "view")?.write(View::of(given(result, "result")?));
         Ok(())
     })
 }
@@ -201,7 +206,7 @@ pub unsafe extern "C" fn coscatter_local_bounds(
 ) -> Code {
     guard(|| {
         let result = given(result, "result")?;
-        let (view, components) = (result.view(), result.block().components);
+        let (view, components) = (View::of(result), result.block().components);
         let mut bounds = Vec::from_iter(
             (0..view.dimensions as usize).map(|axis| [view.start[axis], view.end[axis].wrapping_sub(1)]),
         );

@@ -1,14 +1,14 @@
 //! Indices that stay the same from round to round.
 
 use crate::args::{self, Checked, cleared, given};
-use crate::codes::{OpCode, op_of, type_of};
+use crate::codes::{OpCode, op_of, with_index};
 use crate::error::{Code, free, guard};
 use crate::gather::overlap;
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Item, Layout, Op, Pattern, Type, World, with_element};
+use coscatter::{Element, Index, Item, Layout, Op, Pattern, World, with_element};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 
@@ -30,15 +30,7 @@ pub unsafe extern "C" fn coscatter_pattern_new(
         let pattern = cleared(pattern, "pattern")?;
         let place = (&given(world, "world")?.0, &given(layout, "layout")?.0, first_index);
         // SAFETY: the array is valid during this call, and has the type that it names.
-        let made = unsafe {
-            match type_of(cells.r#type)? {
-                Type::I32 => prepare::<i32>(place, cells),
-                Type::I64 => prepare::<i64>(place, cells),
-                Type::U32 => prepare::<u32>(place, cells),
-                Type::U64 => prepare::<u64>(place, cells),
-                Type::F32 | Type::F64 => Err("`cells` must be integers".to_owned()),
-            }
-        };
+        let made = unsafe { with_index!(cells.r#type, prepare(place, cells)) };
         *pattern = Some(Box::new(PatternHandle(made??)));
         Ok(())
     })
@@ -83,7 +75,7 @@ pub unsafe extern "C" fn coscatter_pattern_gather(
         let pattern = &given(pattern, "pattern")?.0;
         let checked = || {
             let (item, block) = block.flat()?;
-            let options = Options { fill: std::ptr::null(), ..options.copied().unwrap_or_default() };
+            let options = options.copied().unwrap_or_default();
             let out = (values, count.saturating_mul(item.parts()));
             // SAFETY: the arrays outlive this call, which waits for the round.
             unsafe { with_element!(item.ty(), gather(pattern, (item, block), out, options)) }
@@ -163,7 +155,7 @@ unsafe fn gather<T: Element>(
     if overlap(values, block) {
         return Err("`values` overlaps `block`".to_owned());
     }
-    // SAFETY: the caller vouches for both arrays, which do not overlap, and there is no fill.
-    let (block, values, options) = unsafe { (block.as_ref(), values.as_mut(), options.typed(item)?) };
-    Ok(item.flat_pattern(pattern).gather_into(block, values, options).map(drop))
+    // SAFETY: the caller vouches for both arrays, which do not overlap.
+    let (block, values) = unsafe { (block.as_ref(), values.as_mut()) };
+    Ok(item.flat_pattern(pattern).gather_into(block, values, options.without_fill()?).map(drop))
 }

@@ -3,7 +3,6 @@
 use crate::args::{self, Checked, given};
 use crate::codes::{TypeCode, item_of};
 use crate::error::{Code, Trouble, free, guard};
-use crate::grid::View;
 use crate::world::write_json;
 use coscatter::{Element, Item, Layout, Scattered, Stats};
 use std::ffi::{c_char, c_void};
@@ -52,9 +51,9 @@ impl ResultHandle {
         Block { count: flat.count / self.1.parts(), components: self.1.components(flat.components), ..flat }
     }
 
-    pub(crate) fn view(&self) -> View {
-        let (Block { components, first_index, .. }, (layout, rank)) = (self.block(), self.0.place());
-        View::new(&layout.clone().with_components(components), rank, first_index)
+    /// Its layout of plain numbers, and the rank whose block it holds.
+    pub(crate) fn place(&self) -> (&Layout, usize) {
+        self.0.place()
     }
 
     /// The numbers in so many items.

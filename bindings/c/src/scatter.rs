@@ -1,12 +1,12 @@
 //! Rounds. The caller's arrays are lent to the library, never copied.
 
 use crate::args::{self, Checked, cleared, given};
-use crate::codes::{OpCode, TypeCode, item_of, op_of, type_code, type_of};
+use crate::codes::{OpCode, TypeCode, item_of, op_of, type_code, with_index};
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Item, Layout, Op, Pending, Scattered, Type, World, with_element};
+use coscatter::{Element, Index, Item, Layout, Op, Pending, Scattered, World, with_element};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ptr::NonNull;
@@ -53,17 +53,18 @@ impl Options {
     /// # Safety
     /// The fill is null, or one `item` of `T`s.
     pub(crate) unsafe fn typed<T: Element>(self, item: Item) -> Checked<coscatter::Options<T>> {
-        let Options { tag, first_index, fill, deadline_s } = self;
-        let mut options = coscatter::Options::new().tag(tag).first_index(first_index);
-        if !fill.is_null() {
-            // SAFETY: the caller vouches for it.
-            let parts = (0..item.parts()).map(|nth| unsafe { fill.cast::<T>().add(nth).read_unaligned() });
-            options = options.fill(item.fill(&Vec::from_iter(parts))?);
+        if self.fill.is_null() {
+            return self.without_fill();
         }
-        if let Some(deadline) = args::deadline(deadline_s)? {
-            options = options.deadline(deadline);
-        }
-        Ok(options)
+        // SAFETY: the caller vouches for it.
+        let parts = (0..item.parts()).map(|nth| unsafe { self.fill.cast::<T>().add(nth).read_unaligned() });
+        let fill = item.fill(&Vec::from_iter(parts))?;
+        Ok(self.without_fill()?.fill(fill))
+    }
+
+    pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
+        let options = coscatter::Options::new().tag(self.tag).first_index(self.first_index);
+        Ok(args::deadline(self.deadline_s)?.map_or(options, |deadline| options.deadline(deadline)))
     }
 }
 
@@ -238,13 +239,7 @@ struct Call<'a> {
 }
 
 fn begin_with_values<T: Element>(call: &Call) -> Begun {
-    match type_of(call.cells.r#type)? {
-        Type::I32 => begin_typed::<i32, T>(call),
-        Type::I64 => begin_typed::<i64, T>(call),
-        Type::U32 => begin_typed::<u32, T>(call),
-        Type::U64 => begin_typed::<u64, T>(call),
-        Type::F32 | Type::F64 => Err("`cells` must be integers".to_owned()),
-    }
+    with_index!(call.cells.r#type, begin_typed::<_, T>(call))
 }
 
 fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
