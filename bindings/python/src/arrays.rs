@@ -155,3 +155,16 @@ impl<T> AsRef<[T]> for Lent<T> {
         unsafe { self.items.as_ref() }
     }
 }
+
+/// Calls a function whose first type parameter is the type of an array from [`Array::of_cells`].
+macro_rules! with_index {
+    ($ty:expr, $function:ident $(::<_, $rest:ty>)? ($($argument:expr),*)) => {
+        match $ty {
+            coscatter::Type::I32 => $function::<i32 $(, $rest)?>($($argument),*),
+            coscatter::Type::U32 => $function::<u32 $(, $rest)?>($($argument),*),
+            coscatter::Type::I64 => $function::<i64 $(, $rest)?>($($argument),*),
+            _ => $function::<u64 $(, $rest)?>($($argument),*),
+        }
+    };
+}
+pub(crate) use with_index;

@@ -1,11 +1,11 @@
 //! From the arguments of `gather` to its values.
 
-use crate::arrays::{Array, dtype_of, flat_view, item_of};
+use crate::arrays::{Array, dtype_of, flat_view, item_of, with_index};
 use crate::errors::usage;
 use crate::layout::Layout;
-use crate::round::{Argument, extract};
-use crate::{convert, grid, waiting};
-use coscatter::{Element, Index, Options, Stats, Type, World, with_element};
+use crate::round::{Argument, Keywords, Value};
+use crate::{grid, waiting};
+use coscatter::{Element, Index, Stats, World, with_element};
 use numpy::prelude::*;
 use numpy::{PyArrayDyn, PyUntypedArray};
 use pyo3::prelude::*;
@@ -16,9 +16,7 @@ pub(crate) struct Call<'a, 'py> {
     pub block: Argument<'a, 'py>,
     pub cells: Argument<'a, 'py>,
     pub out: Option<Argument<'a, 'py>>,
-    pub tag: Option<Argument<'a, 'py>>,
-    pub deadline: Option<Argument<'a, 'py>>,
-    pub first_index: Option<Argument<'a, 'py>>,
+    pub keywords: Keywords<'a, 'py>,
 }
 
 /// A complaint about the arguments, or else how the round ended.
@@ -78,23 +76,13 @@ struct Checked<'a, 'py> {
     flat_out: Bound<'py, PyAny>,
 }
 
-fn gather_with_values<T: Element + numpy::Element>(checked: &Checked) -> Gathered<()> {
-    match checked.cells.ty {
-        Type::I32 => gather_typed::<i32, T>(checked),
-        Type::U32 => gather_typed::<u32, T>(checked),
-        Type::I64 => gather_typed::<i64, T>(checked),
-        _ => gather_typed::<u64, T>(checked),
-    }
+fn gather_with_values<T: Value>(checked: &Checked) -> Gathered<()> {
+    with_index!(checked.cells.ty, gather_typed::<_, T>(checked))
 }
 
-fn gather_typed<I: Index + numpy::Element, T: Element + numpy::Element>(checked: &Checked) -> Gathered<()> {
+fn gather_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Gathered<()> {
     let Checked { call, world, layout, block, cells, flat_out } = checked;
-    let mut options = Options::new()
-        .tag(extract(call.tag, "tag")?.unwrap_or(0))
-        .first_index(extract(call.first_index, "first_index")?.unwrap_or(0));
-    if let Some(seconds) = extract(call.deadline, "deadline")? {
-        options = options.deadline(convert::duration(seconds)?);
-    }
+    let options = call.keywords.options(block.item)?;
     let (block, cells) = (block.lend::<T>()?, cells.lend::<I>()?);
     let arrays = (block.as_ref(), cells.as_ref());
     fill(flat_out, |out, go_on| world.gather_while(layout, arrays, out, options, Some(go_on)))

@@ -7,8 +7,8 @@ use crate::layout::Layout;
 use crate::locking::lock;
 use crate::pending::Pending;
 use crate::results::Scattered;
-use crate::round::{Argument, Value, extract, fill};
-use coscatter::{Chunk, Item, Options, Type, World, with_element};
+use crate::round::{Argument, Keywords, Value, extract};
+use coscatter::{Chunk, Item, Type, World, with_element};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
@@ -23,10 +23,7 @@ pub(crate) struct OnDemand<'a, 'py> {
     pub items: Argument<'a, 'py>,
     pub callback: Argument<'a, 'py>,
     pub dtype: Option<Argument<'a, 'py>>,
-    pub tag: Option<Argument<'a, 'py>>,
-    pub fill: Option<Argument<'a, 'py>>,
-    pub deadline: Option<Argument<'a, 'py>>,
-    pub first_index: Option<Argument<'a, 'py>>,
+    pub keywords: Keywords<'a, 'py>,
 }
 
 /// A complaint about the arguments, or else the outcome.
@@ -39,18 +36,15 @@ impl OnDemand<'_, '_> {
             self.dtype.map_or(Ok(dtype_of(py, Item::Plain(Type::F64))), |it| PyArrayDescr::new(py, it))?;
         let item = item_of(&dtype)
             .ok_or_else(|| usage(format!("dtype is {dtype}, not a native one of 32 or 64 bits")))?;
-        let deadline = extract(self.deadline, "deadline")?.map(convert::duration).transpose()?;
+        let deadline = self.keywords.deadline()?;
         with_element!(item.ty(), run_typed(self, world, item, deadline.or(default_deadline)))
     }
 }
 
 fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Option<Duration>) -> Ended {
     let (py, layout, began) = (call.layout.py(), &call.layout.cast::<Layout>()?.get().0, Instant::now());
-    let mut options = Options::<T>::new()
-        .tag(extract(call.tag, "tag")?.unwrap_or(0))
-        .first_index(extract(call.first_index, "first_index")?.unwrap_or(0));
-    options = fill(call.fill, item)?.map_or(options, |fill| options.fill(fill));
-    options = deadline.map_or(options, |deadline| options.deadline(deadline));
+    let options = call.keywords.untimed_options::<T>(item)?;
+    let options = deadline.map_or(options, |deadline| options.deadline(deadline));
     let (op, items) = (convert::op(&call.op.str()?.to_string())?, extract(Some(call.items), "items")?);
     item.check(op).map_err(usage)?;
     if !call.callback.is_callable() {

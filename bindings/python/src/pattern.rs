@@ -1,12 +1,12 @@
 //! Indices that stay the same from round to round.
 
-use crate::arrays::{Array, flat_view};
+use crate::arrays::{Array, flat_view, with_index};
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
 use crate::results::Scattered;
-use crate::round::{Argument, Value, extract, fill};
+use crate::round::{Argument, Keywords, Value};
 use crate::{convert, gather, waiting};
-use coscatter::{Index, Options, Type, World, with_element};
+use coscatter::{Index, World, with_element};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 
@@ -25,26 +25,6 @@ pub(crate) struct Pattern {
 /// A complaint about the arguments, or else how the round ended.
 type Ended<T> = PyResult<PyResult<T>>;
 
-/// The keyword arguments of a round, unchecked. Were pyo3 to refuse one, it would leave the other ranks waiting.
-struct Keywords<'a, 'py> {
-    tag: Option<Argument<'a, 'py>>,
-    fill: Option<Argument<'a, 'py>>,
-    deadline: Option<Argument<'a, 'py>>,
-}
-
-impl Keywords<'_, '_> {
-    fn options<T: Value>(&self, values: &Array) -> PyResult<Options<T>> {
-        let mut options = Options::new().tag(extract(self.tag, "tag")?.unwrap_or(0));
-        if let Some(fill) = fill(self.fill, values.item)? {
-            options = options.fill(fill);
-        }
-        if let Some(seconds) = extract(self.deadline, "deadline")? {
-            options = options.deadline(convert::duration(seconds)?);
-        }
-        Ok(options)
-    }
-}
-
 impl Pattern {
     pub fn new(
         world: &World,
@@ -62,12 +42,7 @@ impl Pattern {
             py.detach(|| world.pattern_with(layout, cells, first_index)).map_err(raise)
         }
         let (place, cells) = ((cells.py(), world, layout), Array::of_cells(cells, layout)?);
-        let prepared = match cells.ty {
-            Type::I32 => prepare::<i32>(place, &cells, first_index),
-            Type::U32 => prepare::<u32>(place, &cells, first_index),
-            Type::I64 => prepare::<i64>(place, &cells, first_index),
-            _ => prepare::<u64>(place, &cells, first_index),
-        };
+        let prepared = with_index!(cells.ty, prepare(place, &cells, first_index));
         Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0] })
     }
 
@@ -89,7 +64,7 @@ fn scatter<T: Value>(
     values: &Array,
     keywords: &Keywords,
 ) -> Ended<Scattered> {
-    let (py, item, options) = (op.py(), values.item, keywords.options::<T>(values)?);
+    let (py, item, options) = (op.py(), values.item, keywords.options::<T>(values.item)?);
     let (op, lent) = (convert::op(&op.str()?.to_string())?, values.lend::<T>()?);
     item.check(op).map_err(usage)?;
     let values = lent.as_ref();
@@ -100,7 +75,7 @@ fn scatter<T: Value>(
 }
 
 fn gather<T: Value>(pattern: &Pattern, block: &Array, out: Argument, keywords: &Keywords) -> Ended<()> {
-    let (item, options, lent) = (block.item, keywords.options::<T>(block)?, block.lend::<T>()?);
+    let (item, options, lent) = (block.item, keywords.options::<T>(block.item)?, block.lend::<T>()?);
     let block = lent.as_ref();
     gather::fill(&flat_view(out, item)?, |out, go_on| {
         item.flat_pattern(&pattern.prepared).gather_while(block, out, options, Some(go_on))
@@ -121,7 +96,8 @@ impl Pattern {
     ) -> PyResult<Scattered> {
         let ended = Array::new(values, "values").and_then(|values| {
             values.check_rows(self.rows, self.prepared.layout())?;
-            with_element!(values.ty, scatter(self, op, &values, &Keywords { tag, fill, deadline }))
+            let keywords = Keywords { tag, fill, deadline, first_index: None };
+            with_element!(values.ty, scatter(self, op, &values, &keywords))
         });
         self.unless_refused(op.py(), ended)
     }
@@ -137,7 +113,7 @@ impl Pattern {
     ) -> PyResult<Py<PyAny>> {
         let arrays = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out);
         let ended = arrays.and_then(|(block, out)| {
-            let keywords = Keywords { tag, fill: None, deadline };
+            let keywords = Keywords { tag, fill: None, deadline, first_index: None };
             Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))
         });
         self.unless_refused(block.py(), ended)

@@ -1,11 +1,11 @@
 //! From the arguments of `scatter` or `begin` to an open round.
 
-use crate::arrays::Array;
+use crate::arrays::{Array, with_index};
 use crate::convert;
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::pending::Pending;
-use coscatter::{Element, Index, Item, Options, Type, World, with_default_floats, with_element};
+use coscatter::{Element, Index, Item, Options, World, with_default_floats, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -17,10 +17,34 @@ pub(crate) struct Call<'a, 'py> {
     pub op: Argument<'a, 'py>,
     pub cells: Argument<'a, 'py>,
     pub values: Argument<'a, 'py>,
+    pub keywords: Keywords<'a, 'py>,
+}
+
+/// The keyword arguments that rounds have in common, as unchecked. A call that lacks one has `None` for it.
+pub(crate) struct Keywords<'a, 'py> {
     pub tag: Option<Argument<'a, 'py>>,
     pub fill: Option<Argument<'a, 'py>>,
     pub deadline: Option<Argument<'a, 'py>>,
     pub first_index: Option<Argument<'a, 'py>>,
+}
+
+impl Keywords<'_, '_> {
+    pub fn options<T: Value>(&self, item: Item) -> PyResult<Options<T>> {
+        let options = self.untimed_options(item)?;
+        Ok(self.deadline()?.map_or(options, |deadline| options.deadline(deadline)))
+    }
+
+    /// Without the deadline, for a call that minds it itself.
+    pub fn untimed_options<T: Value>(&self, item: Item) -> PyResult<Options<T>> {
+        let options = Options::new()
+            .tag(extract(self.tag, "tag")?.unwrap_or(0))
+            .first_index(extract(self.first_index, "first_index")?.unwrap_or(0));
+        Ok(fill(self.fill, item)?.map_or(options, |fill| options.fill(fill)))
+    }
+
+    pub fn deadline(&self) -> PyResult<Option<Duration>> {
+        extract(self.deadline, "deadline")?.map(convert::duration).transpose()
+    }
 }
 
 /// A complaint about the arguments, or else what the library said.
@@ -35,7 +59,7 @@ impl Call<'_, '_> {
         let layout = &self.layout.cast::<Layout>()?.get().0;
         let (cells, values) = (Array::of_cells(self.cells, layout)?, Array::new(self.values, "values")?);
         values.check_rows(cells.shape()[0], layout)?;
-        let deadline = extract(self.deadline, "deadline")?.map(convert::duration).transpose()?;
+        let deadline = self.keywords.deadline()?;
         let checked =
             Checked { call: self, world, layout, cells, values, deadline: deadline.or(default_deadline) };
         with_element!(checked.values.ty, begin_with_values(&checked))
@@ -52,22 +76,12 @@ struct Checked<'a, 'py> {
 }
 
 fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
-    match checked.cells.ty {
-        Type::I32 => begin_typed::<i32, T>(checked),
-        Type::U32 => begin_typed::<u32, T>(checked),
-        Type::I64 => begin_typed::<i64, T>(checked),
-        _ => begin_typed::<u64, T>(checked),
-    }
+    with_index!(checked.cells.ty, begin_typed::<_, T>(checked))
 }
 
 fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun {
     let Checked { call, world, layout, cells, values, deadline } = checked;
-    let mut options = Options::new()
-        .tag(extract(call.tag, "tag")?.unwrap_or(0))
-        .first_index(extract(call.first_index, "first_index")?.unwrap_or(0));
-    if let Some(fill) = fill(call.fill, values.item)? {
-        options = options.fill(fill);
-    }
+    let options = call.keywords.untimed_options(values.item)?;
     let op = convert::op(&call.op.str()?.to_string())?;
     values.item.check(op).map_err(usage)?;
     let begun =
@@ -76,7 +90,7 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
 }
 
 /// That of located values is a value alone.
-pub(crate) fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
+fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
     let (Some(given), Item::Complex(_)) = (given, item) else { return extract(given, "fill") };
     let part = |name| extract::<T>(Some(&given.getattr(name)?), "fill");
     let parts = Vec::from_iter(part("real")?.into_iter().chain(part("imag")?));

@@ -10,7 +10,7 @@ use crate::on_demand::OnDemand;
 use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
-use crate::round::{Argument, Call};
+use crate::round::{Argument, Call, Keywords};
 use crate::waiting;
 use coscatter::{Element, Item, Op, Round, with_element};
 use pyo3::exceptions::PyException;
@@ -119,7 +119,8 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
-        self.begin_call(Call { layout, op, cells, values, tag, fill, deadline, first_index })
+        let keywords = Keywords { tag, fill, deadline, first_index };
+        self.begin_call(Call { layout, op, cells, values, keywords })
     }
 
     /// Collective: like `scatter`, but `callback(start, stop)` makes the writes of those of the `items`, and returns
@@ -141,7 +142,8 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let call = OnDemand { layout, op, items, callback, dtype, tag, fill, deadline, first_index };
+        let keywords = Keywords { tag, fill, deadline, first_index };
+        let call = OnDemand { layout, op, items, callback, dtype, keywords };
         self.unless_refused(layout.py(), call.run(&*self.joined()?, self.deadline))?
     }
 
@@ -197,7 +199,8 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let call = gather::Call { layout, block, cells, out, tag, deadline, first_index };
+        let keywords = Keywords { tag, fill: None, deadline, first_index };
+        let call = gather::Call { layout, block, cells, out, keywords };
         self.unless_refused(layout.py(), call.gather(&*self.joined()?))?
     }
 
