@@ -32,7 +32,7 @@ The writes are made on demand, with the field so far as one more item after the 
 **Decision.** Coarse silt sinks into a current along the bed, which runs into the river's channel and up it until the river's outflow
 stops it. Real estuaries trap silt so. No particle is placed: all start evenly at sea, and a particle's weight says how much of the time it is at the bed.
 
-The brief has 30% of a step's writes on under 0.1% of the cells, at a few owners. With wind and shore alone, that came only in the last steps, and all along the coast.
+The aim was 30% of a step's writes on under 0.1% of the cells, at a few owners. With wind and shore alone, that came only in the last steps, and all along the coast.
 A throwaway count, at a width of 640 with 320,000 particles, gives the share of the fullest 0.1% and how many of 64 owners have nine tenths of that:
 
 | after this much of the storm | 1/2 | 2/3 | 3/4 | 5/6 | 11/12 | all |
