@@ -149,12 +149,17 @@ impl Pool {
     }
 
     pub fn take_back(&mut self, extent: Extent) {
+        self.recall(extent);
+        self.release(extent);
+    }
+
+    /// Ends the loan of some entries, which the source then holds again.
+    pub fn recall(&mut self, extent: Extent) {
         let page = self.held(extent.start);
         page.lent -= extent.len;
         let arena = page.arena as usize;
         self.stripes.count_lent(arena, -1);
         self.lent_extents -= 1;
-        self.release(extent);
     }
 
     pub fn lent_extents(&self) -> usize {

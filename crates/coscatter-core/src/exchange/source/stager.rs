@@ -127,7 +127,11 @@ impl Stager {
         self.has_read_all = staged.until == context.sweeps();
         if self.has_read_all {
             let entries = staged.spans.iter().map(|span| span.extent.len as usize).sum();
-            self.output = Output::new(context, self.partitioner.swap_buffers(Vec::new()), [entries, values]);
+            self.output = Output::new(
+                &context.settings.terms,
+                self.partitioner.swap_buffers(Vec::new()),
+                [entries, values],
+            );
         }
         staged.spans.iter().for_each(|span| self.pool.lend(span.extent));
         if let Some(Observer { sampler: mut taken, .. }) = self.observer.take() {
@@ -170,8 +174,8 @@ impl Stager {
     /// Gives some entries their values from their tile's table, and frees them.
     pub fn answer(&mut self, extent: Extent, table: &[u8], output: &mut [u8]) {
         let put = if self.value_bytes == 8 { Output::put::<8> } else { Output::put::<4> };
+        self.pool.recall(extent);
         put(&mut self.output, &mut self.pool, extent, table, output);
-        self.pool.take_back(extent);
     }
 
     /// Whether all that it has staged is in the output.
@@ -180,7 +184,7 @@ impl Stager {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pool.bytes()
+        self.pool.bytes() + self.output.bytes()
     }
 
     pub fn end(mut self, kept: &mut Kept) {
