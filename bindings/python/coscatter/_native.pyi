@@ -6,7 +6,7 @@ from typing import Any, Literal, NoReturn, TypeAlias, final
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-__all__ = ["Commit", "Layout", "Pending", "Scattered", "World", "join"]
+__all__ = ["Commit", "Layout", "Pattern", "Pending", "Scattered", "World", "join"]
 
 _Op: TypeAlias = Literal["sum", "max", "min", "or", "and", "xor", "minloc", "maxloc"]
 _Box: TypeAlias = Iterable[slice | range | tuple[int, int]]
