@@ -3,6 +3,8 @@ module coscatter_grids
   use coscatter_base
   implicit none
 
+  character(*), parameter :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
+
   type, bind(C) :: c_grid
     integer(c_int32_t) :: dimensions = 0
     integer(c_int64_t) :: shape(3) = 0
@@ -144,21 +146,29 @@ contains
     dimensions = view%dimensions
   end function
 
-  !> Whether an array has not the shape of `owner`'s block. The library sees only its size, which is all that a row has.
-  logical function is_other_box(layout, owner, block)
+  !> The box of `owner`'s block. It has no axes, so any array fits it, if the handle is no layout: the library says that.
+  type(c_view) function view_of(layout, owner) result(view)
     type(coscatter_layout), intent(in) :: layout
     integer, intent(in) :: owner
+    if (c_layout_view(layout%handle, owner, view) /= COSCATTER_OK) view = c_view(dimensions=0)
+  end function
+
+  !> Whether an array has not the shape of a box. The library sees only its size, which is all that a row has.
+  logical function is_other_box(view, block)
+    type(c_view), intent(in) :: view
     type(*), intent(in) :: block(..)
-    type(c_view) :: view
     integer(c_int64_t), allocatable :: extents(:), found(:)
     is_other_box = .false.
     if (rank(block) < 2 .or. size(block) <= 0) return
-    if (c_layout_view(layout%handle, owner, view) /= COSCATTER_OK) return
     extents = view%end(:view%dimensions) - view%start(:view%dimensions)
     if (view%order /= COSCATTER_ORDER_FORTRAN) extents = extents(size(extents):1:-1)
     found = shape(block, c_int64_t)
     ! The components come first.
-    if (size(found) >= size(extents)) is_other_box = any(found(size(found) - size(extents) + 1:) /= extents)
+    if (size(found) >= size(extents)) then
+      is_other_box = any(found(size(found) - size(extents) + 1:) /= extents)
+    else
+      is_other_box = is_transposed(block, product(extents))
+    end if
   end function
 
   !> Whether the indices of a grid, or the values for them, are a table that has the cells first. Indices have rank 1 to 3.

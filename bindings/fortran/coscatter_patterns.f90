@@ -8,6 +8,8 @@ module coscatter_patterns
     type(c_ptr) :: handle = c_null_ptr
     !> How many cells it names, with their repeats.
     integer(c_size_t) :: cells = 0
+    !> This rank's box, which a gather's block must fit.
+    type(c_view) :: view = c_view(dimensions=0)
   end type
 
   interface coscatter_pattern_new
@@ -100,6 +102,7 @@ contains
       if (extents(1) /= dimensions) cells%count = min(cells%count, 1_c_size_t)
     end if
     pattern%cells = cells%count/dimensions
+    pattern%view = view_of(layout, world%rank)
     call finish(c_pattern_new(world%handle, layout%handle, cells, options%first_index, pattern%handle), stat)
   end subroutine
 

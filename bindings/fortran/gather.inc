@@ -12,8 +12,8 @@
     integer(c_int32_t) :: status
     if (is_misshapen(dimensions_of(layout), cells, values)) then
       status = c_refuse(world%handle, c_text(TRANSPOSED))
-    else if (is_other_box(layout, world%rank, block)) then
-      status = c_refuse(world%handle, c_text('block has not the shape of this rank''s part of the layout'))
+    else if (is_other_box(view_of(layout, world%rank), block)) then
+      status = c_refuse(world%handle, c_text(OTHER_BOX))
     else if (is_contiguous(block)) then
       ! Declaring the arrays contiguous would be shorter, but gfortran then copies some that already are.
       call with_block(block)

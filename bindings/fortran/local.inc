@@ -157,11 +157,15 @@ contains
     type(coscatter_result), intent(in) :: result
     VALUE_TYPE, intent(inout), contiguous, target :: values(..)
     integer, intent(out), optional :: stat
-    type(c_block) :: block
+    type(c_view) :: view
     type(c_array) :: mine
+    logical :: misfits
     mine = array_of(values, VALUE_CODE)
-    if (c_describe(result%handle, block) == COSCATTER_OK) then
-      if (is_transposed(values, block%end - block%start)) mine%count = 0 ! The library makes an error of that.
+    if (c_local_view(result%handle, view) == COSCATTER_OK) then
+      ! A row of cells says nothing of the shape of the field that the caller has numbered so.
+      misfits = is_transposed(values, view%end(1) - view%start(1))
+      if (view%dimensions > 1) misfits = is_other_box(view, values)
+      if (misfits) mine%count = 0 ! The library makes an error of that.
     end if
     call finish(c_merge_into(result%handle, VALUE_CODE, mine%data, mine%count), stat)
   end subroutine

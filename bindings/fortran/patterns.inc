@@ -36,6 +36,8 @@
     call lend(values, room, row)
     if (is_transposed(values, pattern%cells)) then
       status = c_pattern_refuse(pattern%handle, c_text(TRANSPOSED))
+    else if (is_other_box(pattern%view, block)) then
+      status = c_pattern_refuse(pattern%handle, c_text(OTHER_BOX))
     else
       status = c_pattern_gather(pattern%handle, given, room%data, room%count, options_of(tag=tag, deadline=deadline))
     end if

@@ -58,6 +58,10 @@ contains
       j = int(points(2, n))
       call expect(all([sums(n), box(i, j), field(i, j) - 1] == 4*(10*i + j)), 'a value of the box')
     end do
+    field = transpose(field)
+    field = 1
+    call coscatter_merge_into(result, field, stat)
+    call expect(stat == merge(COSCATTER_OK, COSCATTER_USAGE, size(box) == 0) .and. all(field == 1), 'a transposed box')
     call coscatter_read(result, wide(:2, :), got)
     call expect(all(got == 4*values), 'a read')
     call coscatter_local(result, too_many, stat)

@@ -40,6 +40,15 @@ def bad_input_on_one_rank_fails_everywhere(world):
     assert good.scatter("sum", [1, 2], fill=-1).read([0, 1, 9]).tolist() == [world.size, -1, 2 * world.size]
 
 
+def a_transposed_box_is_refused(world):
+    grid, is_last = Layout.even_grid((3, 2 * world.size), (1, world.size)), world.rank == world.size - 1
+    pattern, box = world.pattern(grid, [[0, 1]]), np.zeros((3, 2))
+    with pytest.raises(RoundFailed, match=f"rank {world.size - 1} gave bad input"):
+        pattern.gather(box.T.copy() if is_last else box)
+    with pytest.raises(UsageError, match="block has shape"):
+        pattern.scatter("sum", [1.0]).merge_into(box.T.copy())
+
+
 with coscatter.join() as world:
     random = np.random.default_rng(100 + world.rank)
     count = 0 if world.rank == 1 else 5000
@@ -48,4 +57,5 @@ with coscatter.join() as world:
     grid = Layout.even_grid((30, 20), (1, world.size), order="F")
     the_bits_are_those_without_a_pattern(world, grid, random.integers(1, [31, 21], (count, 2)), count)
     bad_input_on_one_rank_fails_everywhere(world)
+    a_transposed_box_is_refused(world)
 print("passed")
