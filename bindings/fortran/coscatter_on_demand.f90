@@ -116,6 +116,20 @@ contains
     type is (integer(c_int64_t)); if (type == COSCATTER_I64) address = c_loc(fill)
     type is (complex(c_float_complex)); if (type == COSCATTER_F32_COMPLEX) address = c_loc(fill)
     type is (complex(c_double_complex)); if (type == COSCATTER_F64_COMPLEX) address = c_loc(fill)
+    class default
+      ! No `type is` may name an interoperable type.
+      if (type == COSCATTER_F32_LOCATED) address = address_if_like(coscatter_located_f32(0, 0), fill)
+      if (type == COSCATTER_F64_LOCATED) address = address_if_like(coscatter_located_f64(0, 0), fill)
+      if (type == COSCATTER_I32_LOCATED) address = address_if_like(coscatter_located_i32(0, 0), fill)
+      if (type == COSCATTER_I64_LOCATED) address = address_if_like(coscatter_located_i64(0, 0), fill)
     end select
+  end function
+
+  type(c_ptr) function address_if_like(model, fill) result(address)
+    class(*), intent(in) :: model
+    class(*), intent(in), target :: fill
+    type(c_options) :: options
+    options = options_of(fill=fill)
+    address = merge(options%fill, c_null_ptr, same_type_as(fill, model))
   end function
 end module

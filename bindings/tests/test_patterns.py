@@ -15,3 +15,7 @@ def test_fortran():
 
 def test_python():
     assert launch(3, sys.executable, PROGRAMS / "patterns.py").count("passed") == 3
+
+
+def test_complex_and_located_values_go_through_a_fortran_pattern_and_callback():
+    assert launch(3, build("gfortran", PROGRAMS / "pairs.f90")).count("passed") == 3
