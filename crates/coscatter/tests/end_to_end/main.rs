@@ -20,6 +20,7 @@ mod jobs;
 mod located;
 mod on_demand;
 mod patterns;
+mod peaks;
 mod repairs;
 mod restarts;
 mod rounds;

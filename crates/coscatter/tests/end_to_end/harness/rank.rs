@@ -1,5 +1,6 @@
 //! A rank in a process of its own. It makes the calls that the test orders, and says what it got.
 
+use super::peak::{self, Flood};
 use super::reference::{bits, masses, skewed_cells};
 use super::storm::{Storm, Touched};
 use coscatter::{Config, Error, Fault, Layout, Options, Rank, Round, Scattered, Sum, World};
@@ -50,6 +51,8 @@ pub enum Order {
     Storm(Storm),
     /// Makes so many writes on demand, and says by how much the memory grew and may grow.
     Deposit(usize),
+    /// Makes these rounds, and says the same.
+    Flood(Flood),
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
@@ -193,7 +196,8 @@ impl Caller {
                 Ok(Got::Values(Bits(bits(&result.read(&written)?))))
             }
             Order::Storm(storm) => storm.run(&self.world).map(Got::Touched),
-            Order::Deposit(writes) => self.deposit(writes),
+            Order::Deposit(writes) => peak::deposit(&self.world, &self.layout, writes),
+            Order::Flood(flood) => flood.run(&self.world, &self.layout),
             Order::Open(round) => self.world.open(round, &self.layout).map(|result| self.hold(result)),
             Order::ReadAll(round) => {
                 let values = self.held[&round].read(&(0..self.layout.cells()).collect::<Vec<_>>())?;
@@ -216,20 +220,6 @@ impl Caller {
         let (cells, masses) = input(step, self.world.rank(), self.world.size());
         let result = self.world.scatter_with(&self.layout, Sum, &cells, &masses, options.tag(step))?;
         Ok(self.hold(result))
-    }
-
-    fn deposit(&self, writes: usize) -> Result<Got, Error> {
-        let bytes = |name: &str| {
-            let status = std::fs::read_to_string("/proc/self/status").unwrap();
-            let line = status.lines().find(|line| line.starts_with(name)).unwrap();
-            line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
-        };
-        let (before, cells) = (bytes("VmRSS"), self.layout.cells());
-        let result = self.world.scatter_from(&self.layout, Sum, writes, |range, out| {
-            range.for_each(|item| out.push(item as u64 * 7919 % cells, 1.0))
-        })?;
-        let (grown_bytes, sum) = (bytes("VmHWM") - before, result.local().iter().sum::<f64>() as u64);
-        Ok(Got::Memory { grown_bytes, bound_bytes: self.world.memory_bound_bytes(&self.layout), sum })
     }
 
     fn hold(&mut self, result: Scattered<f64>) -> Got {

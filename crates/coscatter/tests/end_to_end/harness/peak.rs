@@ -1,0 +1,71 @@
+//! The peak of a rank's memory in large rounds, by the kernel's count.
+
+use super::rank::Got;
+use coscatter::{Error, Layout, Options, Sum, World};
+use serde::{Deserialize, Serialize};
+use std::hint::black_box;
+
+/// Rounds whose arrays are resident before the first begins.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flood {
+    pub call: Call,
+    pub indices: usize,
+    /// The indices go over so many cells, from the first.
+    pub cells: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Call {
+    Gather,
+    PatternGather,
+    PatternScatter,
+}
+
+/// A pattern's second round uses what its first has recorded.
+pub const ROUNDS: u64 = 2;
+
+fn status_bytes(name: &str) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with(name)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
+}
+
+/// Makes so many writes on demand.
+pub fn deposit(world: &World, layout: &Layout, writes: usize) -> Result<Got, Error> {
+    let (before, cells) = (status_bytes("VmRSS"), layout.cells());
+    let result = world.scatter_from(layout, Sum, writes, |range, out| {
+        range.for_each(|item| out.push(item as u64 * 7919 % cells, 1.0))
+    })?;
+    let (grown_bytes, sum) = (status_bytes("VmHWM") - before, result.local().iter().sum::<f64>() as u64);
+    Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(layout), sum })
+}
+
+impl Flood {
+    /// The sum counts the right values that this rank gathered, or the writes that reached its block.
+    pub fn run(self, world: &World, layout: &Layout) -> Result<Got, Error> {
+        let cells = Vec::from_iter((0..self.indices as u64).map(|at| (at * 7919 % self.cells) as u32));
+        let block = Vec::from_iter(layout.block(world.rank()).map(|cell| cell as f64));
+        let mut values = black_box(vec![1.0; self.indices]);
+        let before = status_bytes("VmRSS");
+        let is_plain = matches!(self.call, Call::Gather);
+        let pattern = (!is_plain).then(|| world.pattern(layout, &cells)).transpose()?;
+        // The peak includes the making of the pattern, since not every kernel lets the mark be reset.
+        let mut sum = 0;
+        for _ in 0..ROUNDS {
+            if let (Call::PatternScatter, Some(pattern)) = (self.call, &pattern) {
+                sum += pattern.scatter(Sum, &values)?.local().iter().sum::<f64>() as u64;
+                continue;
+            }
+            values.fill(-1.0);
+            match &pattern {
+                Some(pattern) => pattern.gather_into(&block, &mut values, Options::new())?,
+                None => world.gather_into(layout, &block, &cells, &mut values, Options::new())?,
+            };
+            sum +=
+                values.iter().zip(&cells).filter(|&(&value, &cell)| value == f64::from(cell)).count() as u64;
+        }
+        let pattern_bytes = pattern.as_ref().map_or(0, |pattern| pattern.bytes() as u64);
+        let grown_bytes = (status_bytes("VmHWM") - before).saturating_sub(pattern_bytes);
+        Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(layout), sum })
+    }
+}
