@@ -126,7 +126,7 @@ const _: () = assert!(
 );
 
 /// What the slack of a small budget can't hold: the library's code, its threads' stacks and malloc's spares.
-const FIXED_BYTES: usize = 2 << 20;
+const FIXED_BYTES: usize = 3 << 20;
 
 impl Terms {
     /// The most rounds that can be kept.
@@ -158,7 +158,7 @@ impl Terms {
     /// The size of the pool, where a rank's writes are partitioned.
     pub fn staging_bytes(&self) -> usize {
         let share = self.share(STAGING);
-        share.saturating_sub(FIXED_BYTES).max(share.min(FIXED_BYTES))
+        share.saturating_sub(FIXED_BYTES).max(share.min(2 << 20))
     }
 
     /// Room for what partitioning needs beside the pool.
