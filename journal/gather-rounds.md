@@ -53,3 +53,15 @@ About 20,000 more seeds, of every weather and size, showed two things.
   so an asker's window is a few hundred slots and most messages are under 100 bytes. Its gathers do commit, but at more steps than the two for each value that the simulator allows. No legal budget showed it.
 
 With the retraction of a yes taken out, 15 of the first 960 seeds fail, so that path is reached.
+
+## Dead disks under a gather
+
+The outside check found that a gather waited until most voters' disks were mended, where a scatter fails as *disk*. A scatter tries every disk before it votes, by storing its
+block. A gather's first write was the commit itself, which can't be taken back. The simulator missed it, since its judge lets a round wait whose commit is being written as the disks die.
+
+| option | verdict |
+|---|---|
+| **A voter saves its state before it says yes to a gather** | Built. A stored gather takes one more sync. |
+| The same, by the save that follows [unsaved vetoes](dead-disks.md) | Tried first. That save waits until the vetoes are saved, so the first gather failed and its retry waited. |
+| The same, while the exchange runs | Not built. It would hide that sync, but leave the whole exchange's time for a disk to die in. |
+| Commit gathers without the log | No: a restart could give the number to another call. |

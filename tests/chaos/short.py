@@ -21,8 +21,7 @@ CLEAN_SEEDS = [0, 1, 3, 4]
 # For each seed with scenes: its seconds, and what the report must count if they have hit their aim.
 SCENES = {
     4_000_000: (10, "kill in a founding"),
-    # Seed 5000000 has gathers too, and fails: see "Known to fail" in PROMISES.md.
-    5_500_000: (6, "most disks dead"),
+    5_000_000: (6, "most disks dead"),
     6_000_001: (6, "joins timed out"),
     6_000_002: (3, "reads that met their deadline"),
     6_000_003: (6, "kill during a cut until named"),

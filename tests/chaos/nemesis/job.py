@@ -65,7 +65,6 @@ class Process(Follower):
         options |= {"cells": topology.cells, "writes": topology.writes}
         options |= {"spread": "true", "weigh": "true"} if topology.spread else {}
         options |= {"curious": "true"} if topology.scenes else {}
-        options |= {} if topology.gathers else {"gathers": "false"}
         options |= {"forks": "true"} if topology.forks else {}
         self.child = job.run_client(machine.enter, settings, options, job.clocks.for_start_of(rank))
 

@@ -1,6 +1,6 @@
 """The jobs that are tried. A job's seed picks one, in turn."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 
 @dataclass
@@ -20,7 +20,6 @@ class Topology:
     deadline: float = None  # of every call, read and close
     spread: bool = False  # most steps have no hot range, and memory is weighed
     forks: bool = False  # ranks have children that outlive them
-    gathers: bool = True  # come between the scatters
     kinds: tuple = ()  # of random faults, if not the usual ones
 
     def fetch_seconds(self):
@@ -87,9 +86,6 @@ DEAD_DISKS = [
     Topology("alone-disks", (1,), **LIGHT, scenes=("all_disks_die", "all_disks_die_and_then_the_job")),
     Topology("6x1-disks", (1,) * 6, **LIGHT, scenes=DEAD),
 ]
-# The same, with scatters alone.
-FIRST_SCATTERING_DISK_SEED = 5_500_000
-SCATTERING = [replace(it, name=f"{it.name}-scatters", gathers=False) for it in DEAD_DISKS]
 # What a stuck job tells its callers and its operator; kills behind a cut; voters that have forgotten.
 FIRST_WAITING_SEED = 6_000_000
 STUCK = ("ask_a_stuck_job", "join_times_out", "ask_a_stuck_job", "ask_a_stuck_job")
@@ -209,7 +205,6 @@ RANGES = {
     FIRST_CLOCK_SEED: CLOCKS,
     FIRST_FOUNDING_SEED: FOUNDINGS,
     FIRST_DISK_SEED: DEAD_DISKS,
-    FIRST_SCATTERING_DISK_SEED: SCATTERING,
     FIRST_WAITING_SEED: WAITING,
     FIRST_LAUNCHER_SEED: LAUNCHED,
     FIRST_STORM_SEED: STORMS,

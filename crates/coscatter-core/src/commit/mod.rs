@@ -70,6 +70,8 @@ enum Saver {
     Log(EpochId),
     /// A yes in the round after unsaved vetoes. The disk must first say that they are saved, in case this process dies.
     Vote(EpochId, Round, Yes),
+    /// A voter's yes to a gather. No block has tried the disks that the commit needs, and if most were dead it would wait in doubt.
+    Probe(EpochId, Round, Yes),
 }
 
 pub(crate) struct Commit {
@@ -194,8 +196,19 @@ impl Commit {
 
     /// This rank's block of the first undecided round is whole and stored, and so are its copies of others'.
     /// Or the round is a gather, which `stores` nothing, and this rank has all its values.
-    pub fn vote_yes(&mut self, stores: Option<Spec>, balance: u64) {
-        if let Some(yes) = self.serving().and_then(|council| council.admit(Yes { stores, balance })) {
+    pub fn vote_yes(&mut self, mail: &mut Mail, stores: Option<Spec>, balance: u64) {
+        let yes = Yes { stores, balance };
+        match self.serving().filter(|council| stores.is_none() && council.keeps_log()) {
+            Some(council) => {
+                let probe = Saver::Probe(council.epoch(), council.round(), yes);
+                self.save(mail, probe)
+            }
+            None => self.offer(yes),
+        }
+    }
+
+    fn offer(&mut self, yes: Yes) {
+        if let Some(yes) = self.serving().and_then(|council| council.admit(yes)) {
             self.cast(yes);
         }
     }
@@ -268,16 +281,17 @@ impl Commit {
     pub fn saved(&mut self, mail: &mut Mail, result: Result<(), String>) {
         let saver = self.savers.pop_front();
         // The save for a vote is not tried again: its failure is the round's.
-        if !matches!(saver, Some(Saver::Vote(..)))
+        if !matches!(saver, Some(Saver::Vote(..) | Saver::Probe(..)))
             && let (false, Err(error)) = (std::mem::replace(&mut self.cannot_save, result.is_err()), &result)
         {
             tracing::warn!("cannot save the log: {error}; free or mend the disk");
         }
         match saver {
-            Some(Saver::Vote(epoch, round, yes)) => {
+            Some(saver @ (Saver::Vote(epoch, round, yes) | Saver::Probe(epoch, round, yes))) => {
                 let is_open = self.serving().is_some_and(|it| (it.epoch(), it.round()) == (epoch, round));
                 match result {
                     _ if !is_open => {}
+                    Ok(()) if matches!(saver, Saver::Probe(..)) => self.offer(yes),
                     Ok(()) => self.cast(yes),
                     Err(error) => self.vote_no(Fault::Disk { rank: mail.me, error: Fault::brief(&error) }),
                 }

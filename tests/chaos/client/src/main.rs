@@ -45,9 +45,6 @@ struct Args {
     /// Spread the writes of most steps evenly; the same on all ranks
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     spread: bool,
-    /// Mix gathers in with the scatters; the same on all ranks
-    #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
-    gathers: bool,
     /// Also record this process's memory, and what each commit took
     #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
     weigh: bool,

@@ -111,7 +111,7 @@ impl Rounds<'_> {
     /// The next call, unless it is a scatter that may be made in any way.
     fn due(&mut self) -> Option<Kind> {
         let step = Step::new(self.client.job, self.next_step());
-        if self.client.args.gathers && self.gathers < step.gathers + u64::from(step.learns_boxes) {
+        if self.gathers < step.gathers + u64::from(step.learns_boxes) {
             Some(if step.learns_boxes && self.gathers == 0 { Kind::Boxes } else { Kind::Gather })
         } else {
             // Now and then one rank does without the pattern.

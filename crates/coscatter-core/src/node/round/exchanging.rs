@@ -98,7 +98,7 @@ impl Current {
 
     /// A gather `stores` nothing. From here on the caller may take its arrays back without failing the round.
     pub(super) fn vote_yes(&mut self, parts: &mut Parts, stores: Option<Spec>, balance: u64) {
-        parts.commit.vote_yes(stores, balance);
+        parts.commit.vote_yes(parts.mail, stores, balance);
         self.meter.voted = Some(parts.mail.now);
     }
 
