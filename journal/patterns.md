@@ -9,6 +9,7 @@ last round that used it: the plan, and at both ends of each link a dictionary of
 | When is it set up? | locally; its first round fills the cache | a collective set-up, as PetscSF has | a rank that restarts alone could not call it, since the others don't |
 | The permutation | one of 16 bits for each chunk | one of 32 bits for all values | not built. Each value would fetch a cache line: 64 bytes for 8 (calculated) |
 | Repeats | combined in their tile's pages, as without a pattern | one leaf for each distinct cell, as a PetscSF's user has | not built. An exact leaf takes 16 bytes or more, and is hit at random. It is what PETSc wins by on graph |
+| | | a segmented sum of each chunk's repeats, on the way into the pages | built and dropped: graph 17.2 ns a write against 17.4, mesh 6.6 against 6.8, which is within the noise |
 | Positions | a dictionary, against which the sender checks each record | a fixed order of values for each pair of ranks | what a record holds depends on the values (remainders), the link (merged or not) and timing (streaming) |
 | Stale state | one generation in the survey; any doubt empties the cache | a digest of the indices | equal indices say nothing of what a failed round left in the dictionaries |
 | Small rounds | set off without a plan, and send positions | wait for the survey | they are paid by the message, and waiting costs a trip down the tree |
@@ -56,7 +57,32 @@ On graph we send a third of PETSc's bytes, which a fast link does not reward. By
 in every round, though the pattern could know the outcome of both.
 
 **A mesh gains nothing.** At `4x2 0 mesh 5e6 8e6`, on the same busy machine, a pattern took 6.0 ns a write, a plain scatter 5.4 and PETSc 1.4. A plain scatter adds such sums up as it reads them,
-and a pattern sends each write through the pool. Summing a chunk's repeats before they are put is the next thing to build, for graph too.
+and a pattern sends each write through the pool.
+
+## Summing repeats before they are put
+
+The order moved each cell that a chunk writes three times or more to the front of its stretch, with its picks side by side. A round added those with TwoSum and put two entries, the sum and
+its remainder. It put a zero remainder too, so that the positions stayed the same from round to round. A cell that two doubles could not hold got its plain entries. Only float sums were built.
+
+Processor time in ns a write, from `TASK=pattern bench/run 4x2 0 W 5e6 8e6 15`, with both builds by turns in each run, for seeds 1 and 2, on a busy machine. No cell was wrong or inexact in either.
+
+| | without | with the segmented sum | PetscSF |
+|---|--:|--:|--:|
+| graph | 17.7, 17.0 | 17.4, 17.0 | 12.8, 10.5 |
+| mesh | 6.9, 6.7 | 6.9, 6.2 | 1.6, 1.6 |
+| calm, which has no repeats | 16.2, 15.2 | 15.8, 15.5 | 18.0, 16.9 |
+
+A third run, under `perf`, had it dearer: 19.5 against 18.1 on graph, and 7.2 against 7.0 on mesh.
+
+- **Graph's repeats lie in different chunks.** Such cells take 18% of a chunk's writes, and summing them saves 10% of its entries. At the bar's 3.2e7 cells that is 8% and 4% (all calculated).
+- **On a mesh the work only moves.** By `perf`, the merger's additions fell from 2.1 to 1.5 ns a write, and the replay rose from 1.9 to 2.6. The merger adds four at a time, and a segment is added one by one.
+  Sorting by slot also made the pattern about three times as dear to make.
+
+**What any such design could gain.** We ran the unchanged code on inputs with all but two of each rank's writes to a cell left out, as if adding them were free. That left 33% of graph's writes and 25% of mesh's.
+For each of the original writes, graph then took 12.0 ns (17.1 whole, and PetscSF 9.5 in that run) and mesh 4.7. Reading and adding the rest would come on top.
+So summing at the source can at best bring graph near PetscSF, and never a mesh: most of the cost lies with the distinct cells, after the source.
+
+A table of exact leaves for a rank's 65,536 hottest cells would reach across chunks, and stay in the cache. It would take 37% of graph's writes at the bar (calculated), and few of a mesh's. It was not built.
 
 ## Wrong guesses
 
