@@ -7,8 +7,10 @@ use crate::net::Cards;
 use crate::trace::{describe, is_control};
 use anyhow::{Result, ensure};
 use coscatter_core::channel::Frame;
-use coscatter_core::model::{Time, mix};
+use coscatter_core::model::{Allowance, Time, mix};
 use coscatter_core::node::{Action, Event};
+
+const MOST_STOCKING_PROCESSES: usize = 512;
 
 impl Job {
     pub(super) fn turn(&mut self, pid: Pid) -> Result<()> {
@@ -20,11 +22,14 @@ impl Job {
         }
         self.processes[pid].inbox = inbox;
         self.carry_out(pid)?;
+        // With an allowance a node touches no memory ahead of need, which for thousands in one process would be gigabytes.
+        let allowance = (self.processes.len() > MOST_STOCKING_PROCESSES).then(|| Allowance::of(usize::MAX));
         let (process, most) = (&mut self.processes[pid], self.scenario.hardware.turn);
         let Some(node) = process.node.as_mut().filter(|_| process.exit.is_none()) else { return Ok(()) };
         let alarm = || process.caller.alarm.lock().expect("a job has one thread");
         alarm().now = now;
         let busy = node.work(now);
+        drop(allowance);
         let chunk_at = alarm().ready_at.filter(|&at| at > now).unwrap_or(Time::MAX);
         let wake_at = if busy { Time::ZERO } else { born + node.wake_at().min(chunk_at) };
         let fixed = self.net.machines[self.net.ends[pid].machine].turn.filter(|_| busy);
