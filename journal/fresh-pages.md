@@ -2,7 +2,7 @@
 
 **Decision.** Memory stays until its room is needed. And in its second round, a job touches what the first would have needed had everything
 waited at once, within each holder's share. How much does wait is the scheduler's choice, so a high-water mark alone can rise in any round.
-**Nineteen rounds in twenty now touch no fresh page. The aim of none in any round is missed:** the rest take a few.
+**Nineteen rounds in twenty now touch no fresh page. The aim of none in any round is missed:** the rest mostly take a few.
 
 | option | verdict |
 |---|---|
@@ -59,14 +59,15 @@ At 5440f33 four rounds in ten took faults, in bursts of up to 1,000. With `--cal
 no plan had yet asked for, payloads beyond their stock, and views. The first three are now stocked. The tables of an early start that a plan voids, which used to be dropped, are used again.
 
 The test now maps what exists of the neighbours' pools and of the program's code once, before the fourth round, so that all the faults that it counts are fresh pages.
-These are rounds of single ranks after the kept blocks exist, bare and stored together, on a machine with four times as many busy threads as cores:
+These are rounds of single ranks after the kept blocks exist, bare and stored together, on a machine with four times as many busy threads as cores.
+Most of them had a fixed part of 3 MiB, and the rest of 2. The rare bursts of hundreds in the last two rows were not traced.
 
 | job | rounds | no page | 1 to 8 | more | the most | the mean |
 |---|--:|--:|--:|--:|--:|--:|
-| tiny | 3,696 | 97.0% | 2.9% | 0.1% | 128 | 0.15 |
-| one pass | 3,696 | 97.0% | 2.2% | 0.8% | 24 | 0.21 |
-| several passes | 2,520 | 94.2% | 4.9% | 0.9% | 64 | 0.28 |
-| two layouts in turn | 3,520 | 96.0% | 3.5% | 0.5% | 26 | 0.18 |
+| tiny | 9,744 | 96.8% | 3.0% | 0.2% | 129 | 0.23 |
+| one pass | 9,744 | 96.8% | 2.4% | 0.8% | 33 | 0.21 |
+| several passes | 8,736 | 93.7% | 4.7% | 1.6% | 143 | 0.70 |
+| two layouts in turn | 9,280 | 96.0% | 3.5% | 0.5% | 581 | 0.26 |
 
 The mean was 7 to 19 for one pass. That figure and the four in ten include the views, which by their call stacks were at least a fifth of those faults.
 
