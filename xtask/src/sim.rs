@@ -18,9 +18,9 @@ pub fn run(sh: &Shell, Args { options }: Args) -> Result<()> {
 pub fn share(sh: &Shell) -> Result<()> {
     cmd!(sh, "cargo test --locked --release --package coscatter-sim --test simulator release_build").run()?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(32);
-    let shares = [
-        "--seeds=2 --ranks=128".into(),
-        format!("--seeds={} --many-buckets", cores.div_ceil(4)),
+    // These have so few seeds, and such long ones, that they leave most cores to the rest.
+    let narrow = ["--seeds=2 --ranks=128".into(), format!("--seeds={} --many-buckets", cores.div_ceil(4))];
+    let wide = [
         format!("--seeds={cores} --many-hosts"),
         format!("--seeds={} --beyond-budget", cores.max(3)),
         format!("--seeds={} --weather=disaster", 50 * cores),
@@ -42,7 +42,12 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --on-demand --beyond-budget", cores.div_ceil(4)),
         format!("--seeds={}", 300 * cores),
     ];
-    shares
-        .iter()
-        .try_for_each(|share: &String| run(sh, Args { options: share.split(' ').map(Into::into).collect() }))
+    let run_all = |sh: &Shell, shares: &[String]| {
+        shares
+            .iter()
+            .try_for_each(|share| run(sh, Args { options: share.split(' ').map(Into::into).collect() }))
+    };
+    let beside = sh.clone();
+    let (narrow, wide) = (std::thread::spawn(move || run_all(&beside, &narrow)), run_all(sh, &wide));
+    narrow.join().expect("a command gives an error, and does not panic").and(wide)
 }
