@@ -287,6 +287,10 @@ impl Source {
             self.pool.prefetch(&lot.staged.spans[lot.next..]);
             buckets.clear();
             buckets.extend(context.routes.buckets(spans[0].position));
+            // A coarse partition's tiles were read from the pool, where a replaced process may find anything.
+            if buckets.is_empty() {
+                return Err(Malformed("a staged entry lies in no block").into());
+            }
             let width = buckets.iter().map(|bucket| bucket.width).sum();
             let stays = matches!(buckets[..], [only] if only.merger == context.me());
             if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
