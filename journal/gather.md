@@ -15,8 +15,7 @@ moved ranges. On a slow link the asker awaits only a window of answers. [gather-
 | The order of the output | values written over their entries, then tiles of the output filled from runs | `out[place] = value`; a second radix partition | 2 ns a value less than the partition, which gained about 4 on writing directly. Each remains where the one before cannot work |
 | The rank's own cells | read in place, a batch behind their prefetch | staged; read at once | `halo` took 6.5 ns an index, against 14.5 at once |
 
-**All times here are from a machine of 32 cores that other work kept at a load of 55 to 190.** Bytes are exact, CPU times fair, and wall times only good for large differences.
-[docs/performance.md](../docs/performance.md) is the place for races.
+**The [races against MPI](#against-mpi) ran on a quiet machine. All other times here are from one of 32 cores that other work kept at a load of 55 to 190.** There bytes are exact, CPU times fair, and wall times only good for large differences.
 
 ## Bytes
 
@@ -62,13 +61,19 @@ A scatter cannot know what is coming to it, but a gather has asked for it. With 
 
 A rank that has voted may still be asked. If its caller has given up and taken the block back by then, it retracts its vote. That is safe, since the asker cannot have voted.
 
-## Against MPI on a fast link
+## Against MPI
 
-`TASK=gather bench/run 8x4 0 W 5e6 3.2e7`, bare against mpi-direct alone, at a load of about 60. The aim was 1.3 times as fast as the best rival, which on zipf is likely another.
+Three runs at f96abfc, with misses in bold; [docs/performance.md](../docs/performance.md#gathers-and-patterns) has the set-up. On fast links, `TASK=gather bench/run 8x4 0 W 5e6 3.2e7 3`, bare,
+the aim was 1.3 times as fast as the best of mpi-direct, mpi-combine and petsc.
 
 | | calm | storm | zipf | halo |
 |---|--:|--:|--:|--:|
-| times as fast | 1.15, 1.29 | 1.71 | 3.19 | 1.33 |
+| times as fast | **0.94**, **0.93**, **0.91** | 1.56, 1.52, 1.49 | 2.03, 1.80, 1.87 | **1.08**, **1.06**, **1.20** |
+| best rival | mpi-direct | mpi-direct | mpi-combine | mpi-direct |
+
+The busy machine had flattered us: there we seemed to beat mpi-direct on calm. We send half of its bytes, but take 68 to 74 ns of processor time an index against its 59 to 63.
+
+On slow links, `64x4 100 storm 4e5 2e7 2` took **2.25**, **1.44** and **1.52** floors, where the aim was 1.4. That is 3.75, 4.80 and 5.62 times as fast as mpi-combine, the better of it and petsc.
 
 ## Where a fast link's time goes
 

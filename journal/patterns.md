@@ -44,19 +44,21 @@ A link that turns out to be fast changes the form of its records, and the positi
 
 ## Speed
 
-`TASK=pattern bench/run 8x4 0 W 5e6 3.2e7 7 coscatter-bare petsc` at 781bb22, once, while other work kept over a hundred threads waiting for the 32 cores.
-So the seconds say little, and the processor time more. [docs/performance.md](../docs/performance.md) has the figures against the bars.
+`TASK=pattern bench/run 8x4 0 W 5e6 3.2e7 3 coscatter-bare petsc` at f96abfc, three times on a quiet machine. The aim was to be no slower than PetscSF.
+Seconds and processor times are the medians of the runs; [docs/performance.md](../docs/performance.md#gathers-and-patterns) has the set-up.
 
-| | seconds | PetscSF | ns of processor time a write | PetscSF |
-|---|--:|--:|--:|--:|
-| halo | 0.216 | 0.227 | 10.0 | 11.7 |
-| calm | 0.322 | 0.364 | 24.6 | 34.5 |
-| graph | **0.304** | 0.203 | 23.9 | 20.4 |
+| | times as fast, each run | seconds | PetscSF | ns of processor time a write | PetscSF |
+|---|--:|--:|--:|--:|--:|
+| halo | 1.24, 1.59, 1.41 | 0.122 | 0.172 | 23.5 | 30.2 |
+| calm | 1.37, 1.96, 1.84 | 0.235 | 0.415 | 47.9 | 74.9 |
+| graph | **0.81**, **0.85**, **0.92** | 0.255 | 0.213 | 46.5 | 35.7 |
 
-On graph we send a third of PETSc's bytes, which a fast link does not reward. By `perf`, a hot cell is added three times (at the source, the aggregator and the merger), and its tile is searched for repeats and cut
+On slow links, `64x4 100 graph 4e5 2e7 2`, a stored round was 6.3, 13.1 and 15.2 times as fast as PetscSF, where the aim was 2. It took 1.71, 1.41 and 1.47 floors.
+
+On graph we send under half of PETSc's bytes, which a fast link does not reward. By `perf`, a hot cell is added three times (at the source, the aggregator and the merger), and its tile is searched for repeats and cut
 in every round, though the pattern could know the outcome of both.
 
-**A mesh gains nothing.** At `4x2 0 mesh 5e6 8e6`, on the same busy machine, a pattern took 6.0 ns a write, a plain scatter 5.4 and PETSc 1.4. A plain scatter adds such sums up as it reads them,
+**A mesh gains nothing.** At `4x2 0 mesh 5e6 8e6`, on a busy machine, a pattern took 6.0 ns a write, a plain scatter 5.4 and PETSc 1.4. A plain scatter adds such sums up as it reads them,
 and a pattern sends each write through the pool.
 
 ## Summing repeats before they are put

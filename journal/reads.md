@@ -23,18 +23,16 @@ Codes that were ported read their field back with `read`, which took 4 to 7 time
 
 ## Where it stands
 
-**In processor time it is level with MPI. In elapsed time that is shown only for local reads.** All these runs shared 32 cores with other work, at a load of 100 to 170. Median seconds of five steps:
+**It is as fast as MPI only for mostly local reads.** Three runs of `8x4 0 W 5e6 3.2e7 3` at f96abfc, on [a quiet machine](../docs/performance.md#gathers-and-patterns). Seconds and processor times are the medians of the runs.
 
-| | before | `read` | `mpi-direct` | ratio | ns a cell, `read` and MPI |
-|---|--:|--:|--:|--:|---|
-| 4x2 calm | 1.36 | 0.22 | 0.18 | 1.2 | 28, 27 |
-| 4x2 halo | 0.69 | 0.069 | 0.078 | 0.9 | 8, 10 |
-| 8x4 calm | | 0.80 | 0.57 | 1.4 | 32, 38 |
-| 8x4 storm | | 1.79 | 1.04 | 1.7 | 39, 64 |
-| 8x4 zipf | | 1.28 | 1.04 | 1.2 | 38, 112 |
-| 8x4 halo | | 0.36 | 0.41 | 0.9 | 9, 17 |
+| | times as fast, each run | `read`, s | `mpi-direct`, s | ns a cell, `read` and MPI |
+|---|--:|--:|--:|---|
+| calm | **0.74**, **0.71**, **0.72** | 0.47 | 0.34 | 75, 62 |
+| storm | **0.92**, **0.84**, **0.94** | 0.63 | 0.57 | 68, 91 |
+| zipf | **0.94**, **0.87**, **0.85** | 1.23 | 1.12 | 55, 177 |
+| halo | 1.06, 1.07, 1.18 | 0.16 | 0.18 | 25, 30 |
 
-We think that the load costs `read` more than it does MPI. Its memory bound makes 24 batches of these 5e6 cells, and each waits for its slowest owner to get a core, where MPI waits three times in all.
+We had blamed the gap on a busy machine, but on calm it is as wide on a quiet one. A likely cause, not tested: the memory bound makes 24 batches of these 5e6 cells, and each waits for its slowest owner, where MPI waits three times in all.
 For that, a rank grew by 49 MB on zipf, and MPI's hot owner by 1,427. A hot owner still answers everyone by itself; spreading that is what a gather is for.
 
 ## Wrong guesses
