@@ -211,3 +211,6 @@ Only each laggard's own counters showed that its link was half idle while it had
 
 **The model still has 80 to 200 resends a step**, nearly all to those same hosts. With 249 senders and a queue of 49 packets, some connection loses its one packet for 5 s on end. Linear timeouts
 changed nothing. Only receivers that grant each packet would, since even one message of credit for each sender is many times that queue.
+
+Less credit does lower them, at a price. With the pool's quarter not ceded, so that a host has 24 kB in place of 54, three steps had 27, 80 and 11 resends and took 1.42, 1.33 and 1.27 floors.
+Straight after, with it ceded, they had 102, 125 and 233 and took 1.20, 1.11 and 1.08. We keep the time.
