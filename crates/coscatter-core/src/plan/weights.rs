@@ -5,7 +5,7 @@
 //! gets all its work back. Slowness alone is no cause: slow cores behind a slower link delay nobody, and what they shed
 //! would load other links.
 //!
-//! Invariants: a weight falls only for a delay that the first round or two in a row have shown, and what all hosts shed
+//! Invariants: a weight falls only for a delay that a long first round or two in a row have shown, and what all hosts shed
 //! together is at most one host's share and the tolerated part of the others'.
 
 use crate::model::{Finish, Host};
@@ -114,11 +114,17 @@ impl Balancer {
 
     fn learn(&mut self, delays: BTreeMap<Host, f64>) {
         let before = std::mem::replace(&mut self.delays, delays);
-        // A job's first round has no other to be held against, and counts alone.
-        let twice =
-            self.delays.iter().map(|(&host, &delay)| (host, delay, *before.get(&host).unwrap_or(&delay)));
+        let in_flight = FLIGHT_ENTRIES * self.delays.len() as f64 / self.last_entries;
+        // A job's first round has no other to be held against. It counts alone if it is long enough to show the tolerated delay.
+        let twice = self.delays.iter().filter_map(|(&host, &delay)| {
+            Some((
+                host,
+                delay,
+                before.get(&host).copied().or((in_flight < TOLERATED_DELAY).then_some(delay))?,
+            ))
+        });
         let noise = quartile(twice.clone().map(|(_, delay, before)| (delay - before).abs()), 2);
-        let luck = noise.max(FLIGHT_ENTRIES * self.delays.len() as f64 / self.last_entries);
+        let luck = noise.max(in_flight);
         let early = quartile(self.delays.values().copied(), 1);
         let next = |(host, delay, before): (Host, f64, f64)| {
             let weight = self.weights.of(host);

@@ -83,14 +83,14 @@ fn delays_no_greater_than_the_noise_between_rounds_move_nothing() {
 }
 
 #[test]
-fn a_delay_within_what_a_host_has_in_flight_moves_nothing() {
+fn a_delay_within_what_a_host_has_in_flight_moves_nothing_and_only_a_long_first_round_counts_alone() {
     let late = |host| finish(if host == SLOW { 1.5 } else { 1.0 }, 1.0);
-    let weights = [1e5, 1e6].map(|of_host| {
+    let weights = [1e5, 1e6, 1e7].map(|of_host| {
         let (mut balancer, entries) = (Balancer::default(), of_host * HOSTS as f64);
         unmeasured(&mut balancer, entries);
-        weigh(&mut balancer, late, entries).of(SLOW)
+        [(); 2].map(|()| weigh(&mut balancer, late, entries).of(SLOW))
     });
-    assert_eq!(weights, [1.0, 0.1]);
+    assert_eq!(weights, [[1.0, 1.0], [1.0, 0.1], [0.1, 0.1]]);
 }
 
 #[test]
