@@ -38,7 +38,9 @@ In the simulator's six equal hosts, delays reach 0.66 of a round. A half link gi
 The wrong guess was that luck changes from round to round. The same equal host was 0.5 late twice, with the same bytes as the others. Its round was one and a half windows long, so its last entries
 left a whole round trip sooner or later, as the window happened to open. No statistic of the hosts sees that, but the round's size does. At Tidewater's size it is a thousandth.
 
-The others pay for what is shed, so that is bounded. This also bounds the link skew that weights can cause, whatever the clocks say.
+The others pay for what is shed, so that is bounded. We took that for a bound on the link skew that weights can cause, which was wrong. With five of 64 hosts spared
+by force, storm's skew rose from 1.02 to 1.07, as calculated. But zipf's rose from 1.08 to 1.09, 1.20, 1.32 and 1.17, by which hosts they were. So a first round counts alone only if
+what is in flight is under 5% of it.
 
 **A second wrong guess** was that nobody need end before a host that will be last whatever it sheds. On real machines a slow host is not late by a fixed amount. Its tunnel takes its cores for what
 comes in, it sends at a tenth of its link, and all others stop for it in mid-step. Which of the ten slowest tips over changes from step to step, so all ten must be spared.
@@ -118,6 +120,7 @@ The slow host's weight was 0.05 from the third warm-up on, but was back at 1 in 
 
 ## What is left
 
+- **Under a power law, sparing a cold host can overload a link**, as above, and that host merges up to twice its weight. We have not found why; the summary is coarsest in the cold tail.
 - The least weight was 0.05, at which a rank once kept twice its due. It is now 0.1.
 - The gains above are of 2e04289. The present rule is as strict for that one slow host, but may again spare an equal one by chance, within the bound.
 - The upper quartile is the yardstick, so nothing moves if over a quarter of the hosts are equally slow, and a fast one gets no more than a usual one.
