@@ -392,4 +392,4 @@ None of these gave a wrong answer. `exchange/tests` runs exchanges without nodes
 | A rank that set off early took a spare table with an earlier round's widest digits, and the plan's band then filled beside it: 2.5 MB of tables where 2.0 were allowed. | reading | When the plan comes, the sums move to a table that fits. Holding the band back would jam a streaming source. |
 | A round in which all ranks had set off still sent a plan down the tree. | a count of messages | Only rank 0 follows it. |
 | Where partitions are coarse, such a rank also took a *tile* from its spoilt pool, found no bucket for it, and panicked. | seed 3184 | The round fails there as inconsistent. |
-| The library's code grew, and a rank with a budget of 10 MiB took 12.5 of its 12.3. | `at_scale` | The pool gives up 3 MiB, but keeps 2. Budgets under 10 MiB gain less from that, and the least has next to no slack. |
+| The library's code grew, and a rank with a budget of 10 MiB took 12.5 of its 12.3. | `at_scale` | The pool gives up 3 MiB, but keeps 2. **Budgets under 10 MiB are not cured**: 9 MiB took 11.4 of 11.3. A pool of 1 MiB cures them, but then the test that no link stops for a slow host streams. With 10 MiB in its place, one of that test's links idled for 5 to 8% of the step, where it allows 2; we have not found why. |
