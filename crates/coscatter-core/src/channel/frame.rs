@@ -145,3 +145,26 @@ impl Header {
         if intact { Ok(header) } else { Err(Malformed("damaged frame")) }
     }
 }
+
+#[test]
+fn frames_match_the_wires_digest() {
+    let mut samples = crate::model::wire::samples::Samples::default();
+    for kind in [Kind::Control, Kind::Bulk, Kind::Ack, Kind::Probe, Kind::Echo] {
+        for way in [Way::Usual, Way::Straight, Way::Detour(Rank(9))] {
+            let (from, to) = ((Rank(2), Incarnation(3)), (Rank(4), Incarnation(5)));
+            let header = Header {
+                kind,
+                hops: 1,
+                eager: true,
+                from,
+                to,
+                way,
+                number: 6,
+                acks: [7, 8],
+                payload_sum: 10,
+            };
+            samples.bytes.extend(header.frame(Bytes::from_static(b"payload")).header);
+        }
+    }
+    samples.check("frames");
+}

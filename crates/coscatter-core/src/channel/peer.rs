@@ -340,3 +340,6 @@ impl Peer {
         self.streams.iter().flat_map(|stream| &stream.unacked).map(|frame| frame.paced).sum()
     }
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(channel: Marks, super::Topic);

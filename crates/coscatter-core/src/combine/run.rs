@@ -46,3 +46,25 @@ impl Run {
         entries.extend(self.extra_slots.iter().zip(&self.extra_words).map(entry));
     }
 }
+
+#[test]
+fn runs_match_the_wires_digest() {
+    use crate::model::{Type, mix, wire::samples::Samples};
+    let mut samples = Samples::default();
+    let words: [fn(u64) -> u64; 5] =
+        [|_| 1, |at| at, mix, |at| (at as f64).to_bits(), |at| (1.0 / (1 + mix(at) % 999) as f64).to_bits()];
+    for (count, gap) in [(0, 1), (1, 1), (40, 1), (300, 2), (300, 200)] {
+        for (word, ty) in
+            words.into_iter().flat_map(|word| [Type::F64, Type::F32, Type::U64].map(|ty| (word, ty)))
+        {
+            let slots: Vec<u32> = (0..count).map(|at| (at * gap + mix(at) % gap) as u32).collect();
+            let extra_slots: Vec<u32> = slots.iter().copied().skip(1).step_by(7).collect();
+            let extra_words = extra_slots.iter().map(|&slot| word(slot.into())).collect();
+            let run = Run { slots, words: (0..count).map(word).collect(), extra_slots, extra_words };
+            run.encode(ty, &mut samples.bytes);
+            run.encode_values(ty, &mut samples.bytes);
+        }
+    }
+    samples.bytes.extend(bytemuck::bytes_of(&Entry { slot: 1, word: 2 }));
+    samples.check("runs");
+}

@@ -483,3 +483,6 @@ impl Directory {
             .min()
     }
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(posts: Post);

@@ -159,3 +159,6 @@ pub(crate) fn has_entries(bytes: &Bytes) -> bool {
     use Message::{Data, Gather, Relay, Requests, Thin};
     matches!(Message::read(bytes), Ok((Data(_) | Thin | Relay | Requests(_) | Gather, data)) if !data.is_empty())
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(exchange: Message, Handoff, Header, Receipt, super::dictionary::Tag, crate::combine::Piece);

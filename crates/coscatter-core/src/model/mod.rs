@@ -21,6 +21,7 @@ mod stats;
 mod stop;
 mod straggler;
 mod timeline;
+pub mod wire;
 mod writes;
 
 pub use allowance::Allowance;

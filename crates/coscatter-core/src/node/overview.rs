@@ -103,3 +103,6 @@ impl Node {
         all
     }
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(overview: Overview);

@@ -85,3 +85,6 @@ pub(super) struct Count {
     pub epoch: EpochId,
     pub has_loss: bool,
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(results: Message, super::shelf::Label);

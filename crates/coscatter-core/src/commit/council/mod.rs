@@ -480,3 +480,6 @@ impl Council {
         self.log.as_ref().map_or(Time::MAX, Log::wake_at).min(self.wake_at).min(self.watch.pulse_at)
     }
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(council: Message, Ledger);

@@ -307,3 +307,6 @@ impl Answers {
         Ok(())
     }
 }
+
+#[cfg(test)]
+crate::model::wire::pin!(gather: Record);
