@@ -7,11 +7,11 @@ use super::handshake::{Failure, Handshake, Message, Word};
 use super::socket::{self, Socket, if_ready};
 use crate::error::{Error, Result};
 use crate::key::Key;
-use coscatter_core::model::codec::{checksum, decode};
+use coscatter_core::model::codec::decode;
 use coscatter_core::node::Overview;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use std::io::{ErrorKind, IoSlice};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
@@ -21,10 +21,9 @@ const MAX_ANSWER_BYTES: usize = 64 << 10;
 
 /// Sends an overview to a proven asker. If it does not fit, the asker finds it cut short.
 pub(super) fn answer(key: &Key, mut handshake: Handshake, overview: &[u8]) {
-    let header =
-        Message { bytes: overview.len() as u32, sum: checksum(overview), ..Message::of(Word::Answer) };
+    let header = Message { bytes: overview.len() as u32, ..Message::of(Word::Answer) };
     if handshake.say(key, &header, &[]).is_ok() {
-        let _ = handshake.socket.send(&[IoSlice::new(overview)], &[]);
+        let _ = handshake.send_body(key, overview, &mut 0);
     }
 }
 
@@ -58,13 +57,8 @@ fn converse(address: SocketAddr, key: &Key, patience: Duration) -> Result<Overvi
     line.say(key, &Message::of(Word::Proof), &[])?;
     let header = waiter.until(|| line.hear(key, &[Word::Answer]))?;
     let length = (header.bytes as usize).min(MAX_ANSWER_BYTES);
-    let mut bytes = Vec::with_capacity(length);
-    while let missing @ 1.. = length - bytes.len() {
-        waiter.until(|| Ok(if_ready(line.socket.append(&mut bytes, missing))?))?;
-    }
-    if checksum(&bytes) != header.sum {
-        return Err(ErrorKind::InvalidData.into());
-    }
+    let mut bytes = Vec::new();
+    waiter.until(|| Ok(line.hear_body(key, length, &mut bytes)?.then_some(())))?;
     decode(&bytes).map_err(|_| Failure::Foreign)
 }
 

@@ -2,6 +2,7 @@
 
 use super::context::{Context, Source};
 use super::machine::io_error;
+use super::other_users;
 use super::socket::{Socket, if_ready};
 use crate::error::Error;
 use mio::Interest;
@@ -11,6 +12,8 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 const SEED_RETRY: Duration = Duration::from_secs(1);
+/// The most connections of other users that one call turns away.
+const REFUSALS_AT_ONCE: usize = 8;
 
 struct Listener {
     socket: Socket,
@@ -56,8 +59,9 @@ impl Listeners {
             })?,
         };
         let address = own.address().map_err(failed)?;
-        let mut listeners = Listeners { wanted_seeds: seed_addresses(ip, seeds), ..Listeners::default() };
-        listeners.add(context, own, false).map_err(failed)?;
+        let mut listeners =
+            Listeners { all: Vec::new(), cursor: 0, wanted_seeds: seed_addresses(ip, seeds), retry_at: None };
+        listeners.add(context, own).map_err(failed)?;
         if let Err(error) = listeners.listen_locally(context, address) {
             context.warn(format_args!("no local socket ({error}), so this rank is a host of its own"));
         }
@@ -67,19 +71,29 @@ impl Listeners {
 
     /// Listens for the ranks of this host, beside the rank's own `address`.
     fn listen_locally(&mut self, context: &Context, address: SocketAddr) -> io::Result<()> {
-        let socket = Socket::listen_locally(&context.key, address)?;
+        let mut listener =
+            Listener { socket: Socket::listen_locally(&context.key, address)?, local: true, ready: true };
         // A security policy may allow listening and forbid connecting.
-        drop((Socket::connect_locally(&context.key, address)?, socket.accept()));
-        self.add(context, socket, true)
+        let trial = Socket::connect_locally(&context.key, address).map(|_own| drop(listener.accept()));
+        match trial.and_then(|()| {
+            context.watch(&listener.socket, Source::Listener(self.all.len()), Interest::READABLE)
+        }) {
+            Ok(()) => self.all.push(Listener { ready: false, ..listener }),
+            Err(error) => {
+                listener.close();
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     pub fn has_local(&self) -> bool {
         self.all.iter().any(|listener| listener.local)
     }
 
-    fn add(&mut self, context: &Context, socket: Socket, local: bool) -> io::Result<()> {
+    fn add(&mut self, context: &Context, socket: Socket) -> io::Result<()> {
         context.watch(&socket, Source::Listener(self.all.len()), Interest::READABLE)?;
-        self.all.push(Listener { socket, local, ready: false });
+        self.all.push(Listener { socket, local: false, ready: false });
         Ok(())
     }
 
@@ -91,7 +105,7 @@ impl Listeners {
     /// Binds the seed addresses that are free: at the start, and when their holder has died.
     pub fn take_seeds(&mut self, context: &Context) {
         for seed in std::mem::take(&mut self.wanted_seeds) {
-            let Err(error) = Socket::listen(seed).and_then(|socket| self.add(context, socket, false)) else {
+            let Err(error) = Socket::listen(seed).and_then(|socket| self.add(context, socket)) else {
                 continue;
             };
             match error.kind() {
@@ -121,14 +135,51 @@ impl Listeners {
         for _ in 0..self.all.len() {
             self.cursor = (self.cursor + 1) % self.all.len();
             let listener = &mut self.all[self.cursor];
-            if listener.ready {
-                match if_ready(listener.socket.accept())? {
-                    Some(socket) => return Ok(Some((socket, listener.local))),
-                    None => listener.ready = false,
-                }
+            if let Some(socket) = listener.accept()? {
+                return Ok(Some((socket, listener.local)));
             }
         }
         Ok(None)
+    }
+}
+
+impl Drop for Listeners {
+    fn drop(&mut self) {
+        self.all.drain(..).for_each(Listener::close);
+    }
+}
+
+impl Listener {
+    /// A waiting connection, but no local one of another user. If it gives none and stays ready, there were many of those.
+    fn accept(&mut self) -> io::Result<Option<Socket>> {
+        let (mut refused, mut accepted) = (Vec::new(), Ok(None));
+        self.ready &= !(self.local && other_users::is_clogged());
+        while self.ready && refused.len() < REFUSALS_AT_ONCE && matches!(accepted, Ok(None)) {
+            match if_ready(self.socket.accept()) {
+                Ok(Some(socket)) if self.local && !socket.admit_own_user() => refused.push(socket),
+                Ok(None) => self.ready = false,
+                other => accepted = other,
+            }
+        }
+        other_users::discard(refused);
+        accepted
+    }
+
+    /// Closing a local listener closes the connections that wait at it, with whatever they have sent.
+    fn close(self) {
+        if !self.local {
+            return;
+        }
+        self.socket.shut();
+        let mut left = loop {
+            match if_ready(self.socket.accept()) {
+                Ok(Some(socket)) if socket.admit_own_user() => {}
+                Ok(None) => return,
+                other => break Vec::from_iter(other.ok().flatten()),
+            }
+        };
+        left.push(self.socket);
+        other_users::discard(left);
     }
 }
 

@@ -69,13 +69,14 @@ fn address_of(interface: &str, prefer_ipv4: bool) -> Result<IpAddr, Error> {
     })
 }
 
-/// Equal for two ranks only if they share a kernel, the names of local sockets, and a link.
+/// Equal for two ranks only if they share a kernel, the names of local sockets, a user, and a link.
 pub(super) fn host_name(configured: Option<String>, ip: IpAddr) -> HostName {
     let own_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     // Without /proc the address has to do: ranks that have the same one could reach each other by no other way.
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let namespace = std::fs::metadata("/proc/thread-self/ns/net").map_or(0, |file| file.ino());
-    let hash = blake3::hash(format!("{boot} {namespace} {ip}").as_bytes());
+    let user = rustix::process::geteuid().as_raw();
+    let hash = blake3::hash(format!("{boot} {namespace} {user} {ip}").as_bytes());
     let machine = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
     HostName { name: configured.unwrap_or(own_name), machine }
 }

@@ -16,6 +16,7 @@ mod link;
 mod links;
 mod listeners;
 mod machine;
+mod other_users;
 mod pool;
 mod posts;
 mod queue;

@@ -1,5 +1,6 @@
 //! The system calls on sockets. None blocks or raises SIGPIPE, and no descriptor survives a `fork` or an `exec`.
 
+use super::other_users;
 use crate::close_on_fork::CloseOnFork;
 use crate::key::Key;
 use rustix::net::{
@@ -25,6 +26,8 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 const KEEPALIVE_SECONDS: libc::c_int = 1;
 /// How long the kernel keeps a connection to itself while it has sent nothing.
 const DEFER_SECONDS: libc::c_int = 3;
+/// Since Linux 6.16: whether files can be sent to a local socket. `libc` lacks the name.
+const SO_PASSRIGHTS: libc::c_int = 83;
 /// The most files that one message passes: a pool and rings.
 const MOST_FILES: usize = 2;
 
@@ -59,9 +62,13 @@ impl Socket {
 
     /// Sets a TCP option that we can do without.
     fn wish(&self, option: libc::c_int, value: libc::c_int) {
+        self.set_option(libc::IPPROTO_TCP, option, value);
+    }
+
+    fn set_option(&self, level: libc::c_int, option: libc::c_int, value: libc::c_int) {
         let (fd, size) = (self.0.as_raw_fd(), size_of::<libc::c_int>() as libc::socklen_t);
         // SAFETY: the descriptor is open, and the pointer is to a live `c_int` of `size` bytes.
-        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, option, (&raw const value).cast(), size) };
+        unsafe { libc::setsockopt(fd, level, option, (&raw const value).cast(), size) };
     }
 
     pub fn listen(address: SocketAddr) -> io::Result<Socket> {
@@ -100,18 +107,59 @@ impl Socket {
         let _ = sockopt::set_socket_keepalive(self, false);
     }
 
+    /// A local socket that takes no files yet, where the kernel can see to that. Those that it accepts inherit this.
+    fn local() -> io::Result<Socket> {
+        let socket = Socket::new(AddressFamily::UNIX)?;
+        socket.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
+        Ok(socket)
+    }
+
+    /// Whether the other end of a local connection is this user's or root's. Only then may it be read, or pass files.
+    pub fn admit_own_user(&self) -> bool {
+        // Not by rustix, which has no value for the process id 0 of a peer in another namespace.
+        let mut peer = libc::ucred { pid: 0, uid: libc::uid_t::MAX, gid: 0 };
+        let (fd, mut size) = (self.0.as_raw_fd(), size_of_val(&peer) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the pointer is to a live `ucred` of `size` bytes.
+        unsafe {
+            libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &mut size)
+        };
+        let is_own = [0, rustix::process::geteuid().as_raw()].contains(&peer.uid);
+        if is_own {
+            self.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 1);
+        }
+        is_own
+    }
+
+    /// Lets nothing more arrive at a local socket: no bytes, and at a listener no connections.
+    pub fn shut(&self) {
+        let _ = net::shutdown(self, net::Shutdown::Both);
+    }
+
+    /// Closes it without holding up the threads that open and close other sockets, however long that takes.
+    pub fn close_slowly(self) {
+        drop(self.0.release());
+    }
+
     /// Listens for the ranks of this host, under a name that goes with the TCP address `beside`.
     pub fn listen_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
-        let socket = Socket::new(AddressFamily::UNIX)?;
+        let socket = Socket::local()?;
         net::bind(&socket, &local_address(key, beside)?)?;
         net::listen(&socket, BACKLOG)?;
         Ok(socket)
     }
 
+    /// Another user may have taken a dead rank's name. That counts as nobody listening.
     pub fn connect_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
-        let socket = Socket::new(AddressFamily::UNIX)?;
+        if other_users::is_clogged() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let socket = Socket::local()?;
         net::connect(&socket, &local_address(key, beside)?)?;
-        Ok(socket)
+        if socket.admit_own_user() {
+            return Ok(socket);
+        }
+        other_users::discard(vec![socket]);
+        Err(io::ErrorKind::ConnectionRefused.into())
     }
 
     #[cfg(test)]

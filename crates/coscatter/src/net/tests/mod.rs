@@ -4,6 +4,7 @@ mod bulk;
 mod confined;
 mod links;
 mod measure;
+mod other_users;
 mod pools;
 mod posts;
 mod strangers;
@@ -28,6 +29,7 @@ const EXPENDABLE: Urgency = Urgency { urgent: false, expendable: true };
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The hosts of two ranks that talk by TCP, and of two that share memory.
 const BOTH_WAYS: [[&str; 2]; 2] = [["a", "b"], ["a", "a"]];
+const OVERVIEW: &[u8] = b"what a rank is doing";
 
 struct Cards(BTreeMap<Rank, Card>, Buffers);
 
@@ -45,7 +47,7 @@ impl Directory for Cards {
     }
 
     fn overview(&self) -> Vec<u8> {
-        Vec::new()
+        OVERVIEW.to_vec()
     }
 }
 

@@ -169,13 +169,17 @@ fn damage_to_a_handshake_ends_it_but_is_no_refusal() {
 
 #[test]
 fn a_post_that_is_damaged_or_too_long_is_not_delivered() {
+    const POST: &[u8; 12] = b"a short post";
     let (mut peers, key) = (job(&["a"]), config(0, "").key);
-    for (bytes, sum, delivered) in [(2, 0, 0), (u32::MAX, checksum(b"hi"), 0), (2, checksum(b"hi"), 1)] {
+    for (bytes, is_damaged, delivered) in [(12, true, 0), (u32::MAX, false, 0), (12, false, 1)] {
         let mut handshake = Handshake::new(Socket::connect_locally(&key, peers[0].card.address).unwrap());
-        handshake.say(&key, &Message { bytes, sum, ..Message::of(Word::Post) }, &[]).unwrap();
+        handshake.say(&key, &Message { bytes, ..Message::of(Word::Post) }, &[]).unwrap();
         run(&mut peers, |_| handshake.hear(&key, &[Word::Challenge]).unwrap().is_some());
         handshake.say(&key, &Message::of(Word::Proof), &[]).unwrap();
-        write(&handshake.socket, b"hi");
+        // Eight bytes go unencrypted, and the rest and the tag as they should.
+        let mut sent = if is_damaged { 8 } else { 0 };
+        write(&handshake.socket, &POST[..sent]);
+        handshake.send_body(&key, POST, &mut sent).unwrap();
         assert_eq!((read(&mut peers, &handshake.socket), peers[0].posts.len()), (None, delivered));
     }
 }

@@ -1,0 +1,25 @@
+# Bug 23: another user froze a rank with one byte
+
+**Found by** the review that opened this round.
+
+**How it showed.** A stranger sent the rank's local socket a byte with a descriptor whose last close blocks (`SO_LINGER`).
+The engine stood still in `recv`, and every round failed as *unreachable* until the stranger let go.
+
+**Cause.** Anybody can connect to an abstract socket, and the kernel closes discarded descriptors on the thread that reads or closes it.
+
+**Fix.** Both ends of a local connection check `SO_PEERCRED` before they read, and talk only to their own user and root.
+From Linux 6.16 on, `SO_PASSRIGHTS` keeps descriptors out until then. On older kernels they may have arrived, so a thread with a private
+copy of the descriptor table makes the last close by exiting, for which the kernel does not linger (`net/other_users.rs`).
+If a sandbox allows no such copy, up to 64 threads close in the ordinary way, and beyond that local links wait; SECURITY.md says so.
+A socket with a path in a private folder was not chosen: it needs a folder that all ranks share, and a kill leaves it behind.
+
+Siblings, all fixed: connections that still wait when the listener closes; the trial connection at the start, whose `accept` could take
+a stranger's; and a stranger who takes a dead rank's name, which now counts as nobody listening.
+
+**Cost.** Three more system calls at each end of a local link, and a brief thread for up to eight connections of other users that have sent something.
+Ranks of different users with one key are now different hosts. Not measured.
+
+**Tests.** In `net/tests/other_users.rs`, as two ordinary users: `descriptors_that_another_user_sends_hold_up_neither_a_rank_nor_its_end`,
+`another_user_who_takes_a_dead_ranks_name_hears_nothing_and_hides_no_death` and `ranks_of_two_users_with_one_key_are_two_hosts`.
+Without the fix two failed, and the first stood still for over a minute. The first two
+imitate older kernels and containers with seccomp. No real older kernel was tried.
