@@ -2,7 +2,9 @@
 
 import os
 import re
+import shutil
 import subprocess
+import sys
 
 import pytest
 from tools import DEPOSIT, PROGRAMS, ROOT, Mpi, build, digests, exact_digest, leave_out, need, run
@@ -67,3 +69,45 @@ def test_the_batch_script_runs_tidewater_to_the_same_bits_as_one_process(program
     on_slurm("sbatch", "--wait", "--nodes=2", "--output=flood.out", SLURM / "job.sbatch", 3, *tidewater)
     [alone] = digests(run(*tidewater))
     assert digests(open("flood.out").read()) == [alone]
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_what_a_program_prints_to_a_closed_output_does_not_reach_its_store(tmp_path, when):
+    program = ["env", f"COSCATTER_STORE={tmp_path}", build("cc", PROGRAMS / "closed_streams.c")]
+    run(*program, when)
+    assert "round 3\n" in run(*program)
+
+
+@pytest.mark.parametrize("name", ["python3", "an-interpreter-that-nobody-knows"])
+def test_scripts_that_call_the_c_library_resume_themselves_and_not_each_other(tmp_path, name):
+    library = run("pkg-config", "--variable=libdir", "coscatter").strip() + "/libcoscatter.so"
+    for script in "tide.py", "wind.py":
+        (tmp_path / script).write_text(f"""if True:
+            from ctypes import *
+            c, world = CDLL({library!r}), c_void_p()
+            c.coscatter_last_error.restype = c_char_p
+            assert c.coscatter_join(None, byref(world)) == 0, c.coscatter_last_error()
+            assert c.coscatter_close(world) == 0
+        """)
+    interpreter = shutil.copy(sys.executable, tmp_path / name)
+    start = "env", f"COSCATTER_STORE={tmp_path}", f"PYTHONHOME={sys.base_prefix}", interpreter
+    run(*start, tmp_path / "tide.py")
+    assert f"COSCATTER_JOB={name}:tide.py" in run(*start, tmp_path / "wind.py", succeeds=False)
+    run(*start, tmp_path / "tide.py")
+
+
+def test_two_mpich_jobs_on_several_machines_get_different_keys():
+    need("mpiexec.hydra")
+    # A rank's key is in the file that it holds for `coscatter status`.
+    script = """if True:
+        import coscatter, glob, os
+        with coscatter.join():
+            files = glob.glob("/proc/self/fd/*")
+            [badge] = [it for it in files if os.path.exists(it) and "coscatter-badge" in os.readlink(it)]
+            os.write(1, b"key " + open(badge, "rb").read(32).hex().encode() + b"\\n")
+    """
+    # Below the ports that the kernel and the launchers hand out.
+    seeds = f"COSCATTER_SEEDS=127.0.0.1:{10_000 + os.getpid() % 10_000}"
+    machines = "mpiexec.hydra", "-launcher", "fork", "-hosts", "localhost,127.0.0.1", "-n", 2
+    keys = [re.findall(r"key (\w+)", run("env", seeds, *machines, sys.executable, "-c", script)) for _ in range(2)]
+    assert len(set(keys[0])) == len(set(keys[1])) == 1 and keys[0] != keys[1]

@@ -63,6 +63,8 @@ impl<F: AsFd> CloseOnFork<F> {
             // SAFETY: the handlers neither unwind nor allocate. This fails only for lack of memory.
             _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) }
         });
+        // The join has done this, and has failed if it can't be done. But a program can close its output later.
+        let _ = crate::standard_streams::occupy();
         let mut registry = registry();
         let file = ManuallyDrop::new(open()?);
         let is_new = registry.open.insert(file.as_fd().as_raw_fd());

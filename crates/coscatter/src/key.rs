@@ -4,7 +4,10 @@ use std::fmt;
 
 /// The job's secret. Every connection proves that it knows it. Its `Debug` shows nothing.
 #[derive(Clone)]
-pub struct Key([u8; 32]);
+pub struct Key {
+    bytes: [u8; 32],
+    is_derived: bool,
+}
 
 impl Key {
     /// A key that nobody else has.
@@ -17,7 +20,7 @@ impl Key {
 
     /// From any secret text or bytes. White space around them is ignored, so a file may end in a newline.
     pub fn from_secret(secret: &[u8]) -> Key {
-        Key(blake3::derive_key("coscatter job key, version 1", secret.trim_ascii()))
+        Key::from_bytes(blake3::derive_key("coscatter job key, version 1", secret.trim_ascii()))
     }
 
     /// A new random secret, as text for `COSCATTER_KEY` or a key file.
@@ -31,16 +34,25 @@ impl Key {
     }
 
     pub(crate) fn to_bytes(&self) -> [u8; 32] {
-        self.0
+        self.bytes
     }
 
     pub(crate) fn from_bytes(bytes: [u8; 32]) -> Key {
-        Key(bytes)
+        Key { bytes, is_derived: false }
+    }
+
+    /// A key that nobody chose: it comes from a launcher's name for the job, which another run may get too.
+    pub(crate) fn derived(secret: &[u8]) -> Key {
+        Key { is_derived: true, ..Key::from_secret(secret) }
+    }
+
+    pub(crate) fn is_derived(&self) -> bool {
+        self.is_derived
     }
 
     /// A tag of `parts` that only a holder of the key can make. Tags compare in constant time.
     pub(crate) fn tag(&self, parts: &[&[u8]]) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        let mut hasher = blake3::Hasher::new_keyed(&self.bytes);
         for part in parts {
             hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
         }

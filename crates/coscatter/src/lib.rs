@@ -53,7 +53,9 @@ mod pattern;
 mod pending;
 mod read;
 mod scattered;
+mod standard_streams;
 mod store;
+mod temporary;
 mod threads;
 mod world;
 

@@ -44,6 +44,8 @@ impl World {
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
         let called = Instant::now();
+        crate::standard_streams::occupy()
+            .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
         let _logs = Logs::enter(config.rank, config.log);
         // A Rust program can still choose between `introduce` and here.
@@ -67,6 +69,13 @@ impl World {
         let Some((first_roster, restarted)) = engine.desk.joined_within(patience)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });
         };
+        // Such a launcher restarts no rank. So this is a script's next run, and a rank of the last one has crashed.
+        let is_derived = config.key.as_ref().is_some_and(crate::Key::is_derived);
+        if restarted && is_derived && !crate::temporary::names_store(&config) {
+            let problem = "is not set, and ranks of an earlier run in this launch are still there; \
+                           to restart a rank into their job, give all ranks a key, or COSCATTER_STORE";
+            return Err(Error::bad_setting("COSCATTER_KEY", problem));
+        }
         let world = World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
             tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);

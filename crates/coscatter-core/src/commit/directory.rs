@@ -3,6 +3,7 @@
 
 use super::evidence::Epoch;
 use super::members::remembered_by;
+use super::store_kind::StoreKind;
 use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
 use crate::model::codec::{decode, encode};
 use crate::model::{Card, Fault, Incarnation, Rank, Stop, Time, mix};
@@ -34,6 +35,7 @@ enum Post {
         others: Vec<Claim>,
         impatient: bool,
         away: Vec<Rank>,
+        store: StoreKind,
     },
     /// A claim that the sender holds in place of the receiver's, and the stamp of the one that it refused.
     Taken(Claim, Stamp),
@@ -92,6 +94,7 @@ pub(super) struct Directory {
     refusal: Option<(Stop, Time)>,
     /// This rank is the reason.
     pub has_withdrawn: bool,
+    pub store: StoreKind,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -121,6 +124,7 @@ impl Directory {
             is_superseded: false,
             refusal: None,
             has_withdrawn: false,
+            store: StoreKind::Either,
             out: VecDeque::new(),
         }
     }
@@ -213,6 +217,7 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch) {
         self.own.begin(epoch);
+        self.store.begin();
     }
 
     /// Takes in a claim for another rank. True if it is refused, and then its process is told.
@@ -302,7 +307,7 @@ impl Directory {
     }
 
     fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
-        Post::Hello { claim: self.own.claim(now), others, impatient: false, away: Vec::new() }
+        Post::Hello { claim: self.own.claim(now), others, impatient: false, away: vec![], store: self.store }
     }
 
     fn post(&mut self, to: SocketAddr, post: &Post) {
@@ -313,9 +318,11 @@ impl Directory {
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
         match decode(bytes) {
-            Ok(Post::Hello { claim, others, impatient, away: theirs }) if claim.card != *self.card() => {
+            Ok(Post::Hello { claim, others, impatient, away: theirs, store })
+                if claim.card != *self.card() =>
+            {
                 let Card { address, rank, .. } = claim.card;
-                self.hello(now, claim, others, joined);
+                self.hello(now, claim, others, store, joined);
                 self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
                 let me = self.card().rank;
                 self.said_away.extend(theirs.iter().filter(|&&it| joined && it != me).map(|&it| (it, now)));
@@ -357,10 +364,11 @@ impl Directory {
         away
     }
 
-    fn hello(&mut self, now: Time, claim: Claim, others: Vec<Claim>, joined: bool) {
+    fn hello(&mut self, now: Time, claim: Claim, others: Vec<Claim>, store: StoreKind, joined: bool) {
         let card = claim.card.clone();
         let mut refusal = self.refusal.as_ref().map(|(stop, _)| stop.clone());
-        if let Some([its, jobs]) = card.terms.difference(&self.card().terms) {
+        if let Some([its, jobs]) = card.terms.difference(&self.card().terms).or(store.difference(self.store))
+        {
             let stop = Stop::Disagreement { rank: card.rank, its, jobs };
             if !joined {
                 self.refuse_all(now, stop.clone());
@@ -370,6 +378,7 @@ impl Directory {
         if let Some(stop) = refusal {
             return self.post(card.address, &Post::Refused(stop));
         }
+        self.store.follow(store);
         let me = self.card().rank;
         // What a refused process knows is out of date, and could make every rank take a new name.
         // If it wins its seat, it will say it again.
@@ -458,11 +467,10 @@ impl Directory {
         };
         // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
         let impatient = away.is_none() && self.gap > 30 * FIRST_GAP;
+        let away = away.unwrap_or_default();
         let hello = match &self.refusal {
             Some((stop, _)) if self.has_withdrawn => Post::Withdrawn(stop.clone()),
-            _ => {
-                Post::Hello { claim: self.own.claim(now), others, impatient, away: away.unwrap_or_default() }
-            }
+            _ => Post::Hello { claim: self.own.claim(now), others, impatient, away, store: self.store },
         };
         self.owes_hello = false;
         for to in self.seeds.clone().into_iter().chain(founder) {

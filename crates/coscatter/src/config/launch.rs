@@ -5,11 +5,12 @@
 
 use super::text::{self, Parsed};
 use crate::key::Key;
+use rustix::process::geteuid;
 use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Below the ports that Linux hands out by itself.
@@ -20,7 +21,8 @@ const SEEDS: usize = 3;
 /// A job, as a launcher describes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Launch {
-    /// The same on all its ranks, and another in other jobs.
+    /// The same on all its ranks, and another in the jobs that run beside it. A later job may get it again.
+    /// It is empty if the launcher does not tell jobs apart.
     name: String,
     place: Place,
     home: Option<PathBuf>,
@@ -44,13 +46,25 @@ impl Launch {
             "COSCATTER_RANK" => return None,
             "OMPI_COMM_WORLD_RANK" => {
                 let local = same("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_COMM_WORLD_SIZE");
-                let name = joined(&["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"]);
-                (name, if local { Place::OneMachine } else { Place::Unknown })
+                // The namespace may be little more than a process id. The server's port is one machine's own.
+                let names = ["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports", "PMIX_SERVER_URI2"];
+                if local {
+                    (joined(&names), Place::OneMachine)
+                } else {
+                    (joined(&names[..2]), Place::Unknown)
+                }
             }
-            // MPICH names no job, but one machine's ranks descend from one proxy.
-            "PMI_RANK" if same("MPI_LOCALNRANKS", "PMI_SIZE") => (hydra_proxy()?, Place::OneMachine),
+            // MPICH names no job, but one machine's ranks descend from one proxy, and all proxies call one port.
+            "PMI_RANK" if same("MPI_LOCALNRANKS", "PMI_SIZE") => {
+                (process_name(&hydra_proxy()?)?, Place::OneMachine)
+            }
             "PMI_RANK" if variable("MPI_LOCALNRANKS").is_some() => {
-                (joined(&["SLURM_JOB_ID"]), Place::Unknown)
+                let port = hydra_proxy()
+                    .and_then(|pid| control_port(&fs::read(format!("/proc/{pid}/cmdline")).ok()?));
+                (
+                    port.map(|port| format!("{port} {}", joined(&["SLURM_JOB_ID"]))).unwrap_or_default(),
+                    Place::Unknown,
+                )
             }
             // srun, which with --mpi=pmi2 sets PMI_RANK too.
             _ => {
@@ -58,7 +72,12 @@ impl Launch {
                     "1" => Place::OneMachine,
                     _ => Place::From(first_node(&variable("SLURM_STEP_NODELIST")?)),
                 };
-                (joined(&["SLURM_JOB_ID", "SLURM_STEP_ID"]), place)
+                // A requeued job keeps its id, and counts its steps from 0 again.
+                let name = joined(&["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"]);
+                (
+                    variable("SLURM_JOB_ID").and(variable("SLURM_STEP_ID")).map_or(String::new(), |_| name),
+                    place,
+                )
             }
         };
         Some(Launch { name, place, home: variable("HOME").map(PathBuf::from) })
@@ -87,14 +106,17 @@ impl Launch {
 
     pub fn key(&self, seeds: &[SocketAddr]) -> Parsed<Key> {
         let advice = "give all ranks the same secret, here or in COSCATTER_KEY_FILE";
+        if self.name.is_empty() {
+            return Err(format!("the launcher does not tell this job from your others; {advice}"));
+        }
         let folder =
             self.home.as_ref().ok_or_else(|| format!("there is no HOME; {advice}"))?.join(".coscatter");
         let secret = home_secret(&folder);
         let secret =
             secret.map_err(|error| format!("cannot use {}/key ({error}); {advice}", folder.display()))?;
-        // Where a job has no name, its seeds tell it from the user's other jobs.
+        // Their seeds tell apart the worlds of one launch.
         let ports: Vec<u16> = seeds.iter().map(SocketAddr::port).collect();
-        Ok(Key::from_secret(format!("{} {} {ports:?}", secret.trim(), self.name).as_bytes()))
+        Ok(Key::derived(format!("{} {} {ports:?}", secret.trim(), self.name).as_bytes()))
     }
 }
 
@@ -114,7 +136,16 @@ fn home_secret(folder: &Path) -> io::Result<String> {
             |error| if error.kind() == io::ErrorKind::AlreadyExists { Ok(()) } else { Err(error) },
         )?;
     }
-    let secret = fs::read_to_string(path)?;
+    // Whoever else can read the secret, or could have chosen it, can join the user's jobs.
+    let is_ours = |it: &fs::Metadata, forbidden| it.uid() == geteuid().as_raw() && it.mode() & forbidden == 0;
+    let links = if is_ours(&fs::metadata(folder)?, 0o022) { 0 } else { libc::O_NOFOLLOW };
+    let file = fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | links).open(path)?;
+    if !file.metadata().is_ok_and(|it| it.is_file() && is_ours(&it, 0o077)) {
+        return Err(io::Error::other(
+            "it must be a file of yours, with mode 600; remove it to get a new one",
+        ));
+    }
+    let secret = io::read_to_string(file)?;
     if secret.trim().is_empty() { Err(io::Error::other("it is empty")) } else { Ok(secret) }
 }
 
@@ -139,6 +170,22 @@ fn hydra_proxy() -> Option<String> {
     };
     std::iter::successors(field("self", "PPid:"), |pid| field(pid, "PPid:"))
         .find(|pid| field(pid, "Name:").is_some_and(|name| name.starts_with("hydra_")))
+}
+
+/// Tells a process from all others of this boot. Its id alone recurs, later and in other containers.
+fn process_name(pid: &str) -> Option<String> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let started = stat.rsplit_once(") ")?.1.split(' ').nth(19)?;
+    let namespace = fs::read_link(format!("/proc/{pid}/ns/pid")).unwrap_or_default();
+    let port = control_port(&fs::read(format!("/proc/{pid}/cmdline")).ok()?).unwrap_or_default();
+    Some(format!("{pid} {started} {} {port}", namespace.display()))
+}
+
+/// Where `mpiexec` listens, from a proxy's command line.
+fn control_port(command_line: &[u8]) -> Option<String> {
+    let mut words = command_line.split(|&byte| byte == 0);
+    words.find(|word| *word == b"--control-port")?;
+    Some(String::from_utf8_lossy(words.next()?).into_owned())
 }
 
 #[cfg(test)]
@@ -182,6 +229,50 @@ mod tests {
         assert_eq!(key("0", ours.path()), key("0", ours.path()));
         assert_ne!(key("0", ours.path()), key("1", ours.path()));
         assert_ne!(key("0", ours.path()), key("0", theirs.path()));
+    }
+
+    fn key_in(variables: &str, rank_variable: &str, home: &Path) -> Parsed<blake3::Hash> {
+        let variables = format!("{variables} HOME={}", home.display());
+        let variable = |name: &str| {
+            variables.split(' ').find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.into()))
+        };
+        Launch::describe(rank_variable, variable).unwrap().key(&[]).map(|key| key.tag(&[]))
+    }
+
+    #[test]
+    fn a_requeued_job_gets_other_keys() {
+        let (home, step) =
+            (tempfile::tempdir().unwrap(), "SLURM_JOB_ID=8 SLURM_STEP_ID=0 SLURM_STEP_NUM_NODES=1");
+        let key = |more| key_in(&format!("{step} {more}"), "SLURM_PROCID", home.path()).unwrap();
+        assert_ne!(key(""), key("SLURM_RESTART_COUNT=1"));
+    }
+
+    #[test]
+    fn no_key_is_derived_for_a_job_that_nothing_names() {
+        let home = tempfile::tempdir().unwrap();
+        for (variables, rank_variable) in [
+            ("MPI_LOCALNRANKS=1 PMI_SIZE=2 SLURM_JOB_ID=8", "PMI_RANK"),
+            ("OMPI_COMM_WORLD_SIZE=2", "OMPI_COMM_WORLD_RANK"),
+            ("SLURM_JOB_ID=8 SLURM_STEP_NUM_NODES=1", "SLURM_PROCID"),
+        ] {
+            assert!(
+                key_in(variables, rank_variable, home.path()).unwrap_err().contains("COSCATTER_KEY_FILE")
+            );
+        }
+    }
+
+    #[test]
+    fn a_secret_that_another_user_can_read_or_has_made_is_refused() {
+        let home = tempfile::tempdir().unwrap();
+        let (path, _) = (home.path().join("key"), home_secret(home.path()).unwrap());
+        for (mode, is_used) in [(0o640, false), (0o602, false), (0o400, true)] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            assert_eq!(home_secret(home.path()).is_ok(), is_used);
+        }
+        // Only root can give a file away.
+        if std::os::unix::fs::chown(&path, Some(geteuid().as_raw() + 1), None).is_ok() {
+            assert!(home_secret(home.path()).is_err());
+        }
     }
 
     #[test]

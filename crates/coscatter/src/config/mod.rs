@@ -1,6 +1,7 @@
 //! A rank's settings, and how they come from the environment.
 
 mod launch;
+mod program;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::store::MAX_NAME_BYTES;
+use crate::temporary::TEMPORARY_STORE;
 use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
@@ -57,7 +59,7 @@ pub struct Config {
     pub ports: Option<RangeInclusive<u16>>,
     /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
     pub store: Option<PathBuf>,
-    /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the program's file name.
+    /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
@@ -90,6 +92,8 @@ pub struct Config {
     pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
+    /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
+    pub(crate) temporary_folder: Option<PathBuf>,
     /// What `mpirun` or `srun` says about the job.
     launch: Option<Launch>,
 }
@@ -105,7 +109,7 @@ impl Default for Config {
             interface: None,
             ports: None,
             store: None,
-            job: program_name(),
+            job: program::name(),
             durability: Durability::default(),
             policy: Policy::default(),
             budget_bytes: 256 << 20,
@@ -121,16 +125,10 @@ impl Default for Config {
             durability_is_set: false,
             is_bare_by_default: false,
             held_port: None,
+            temporary_folder: None,
             launch: None,
         }
     }
-}
-
-/// The name by which this program was started. Unlike `current_exe`, it outlasts a rebuild of a running program.
-fn program_name() -> String {
-    let path = PathBuf::from(std::env::args_os().next().unwrap_or_default());
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
 }
 
 impl Config {
@@ -171,7 +169,8 @@ impl Config {
             .map(|(name, value)| (name.to_string_lossy().into_owned(), value))
             .collect();
         let has = |name: &str| variables.contains_key(name);
-        let mut config = Config::default();
+        let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
+        let mut config = Config { temporary_folder, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("COSCATTER_")) {
             config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
         }

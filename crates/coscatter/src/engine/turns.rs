@@ -246,7 +246,7 @@ impl Engine {
     }
 
     fn pass_on(&mut self, notice: Notice, driver: Driver) {
-        self.observer.note(&notice);
+        self.observer.note(&notice, self.node.history());
         if let Notice::Answer(_, Answer::Committed { stats, .. } | Answer::Gathered(_, stats)) = &notice
             && **stats != Stats::default()
         {

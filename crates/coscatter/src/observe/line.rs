@@ -40,6 +40,9 @@ pub struct Place {
     pub durability: Durability,
     /// How buckets get their mergers.
     pub policy: Policy,
+    /// The random name of the job's history, which tells apart jobs that share a key. Older recordings have 0.
+    #[serde(default)]
+    pub history: u64,
 }
 
 /// One rank's part in a round that committed.

@@ -8,11 +8,13 @@ mod badge;
 mod line;
 mod observer;
 mod recorder;
+mod superseded;
 
 pub use crate::net::{ask, ranks_here};
-pub use crate::store::holds_unclosed_job;
+pub use crate::temporary::{TEMPORARY_STORE, holds_unclosed_job};
 pub use badge::{Job, jobs_here};
 pub use coscatter_core::model::{Busy, Finish, Limit, Straggler, before_unmap};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use line::{Committed, Line, Place};
 pub(crate) use observer::Observer;
+pub use superseded::Superseded;

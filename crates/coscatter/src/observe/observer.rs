@@ -3,13 +3,14 @@
 use super::badge;
 use super::line::{Committed, Line, Place};
 use super::recorder::Recorder;
+use super::superseded::Entry;
 use crate::close_on_fork::CloseOnFork;
 use crate::config::Config;
 use crate::error::Result;
 use crate::key::Key;
 use coscatter_core::combine::Block;
-use coscatter_core::model::{Durability, Rank, Record, Roster, Round, Stats};
-use coscatter_core::node::{Answer, Notice};
+use coscatter_core::model::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
+use coscatter_core::node::{Answer, Notice, Stop};
 use std::time::SystemTime;
 
 pub(crate) struct Observer {
@@ -17,6 +18,7 @@ pub(crate) struct Observer {
     recorder: Option<Recorder>,
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
+    if_superseded: Option<Entry>,
     _badge: Option<CloseOnFork<std::fs::File>>,
 }
 
@@ -32,13 +34,15 @@ impl Observer {
             rank: Rank(config.rank as u32),
             recorder,
             last_failed: Round(0),
+            if_superseded: Entry::from_env(),
             _badge: badge::wear(config),
         })
     }
 
-    pub fn note(&mut self, notice: &Notice) {
+    pub fn note(&mut self, notice: &Notice, history: Option<EpochId>) {
         match notice {
-            Notice::Roster(roster) => self.record(|| Line::Place(place(self.rank, roster))),
+            Notice::Roster(roster) => self.record(|| Line::Place(place(self.rank, roster, history))),
+            Notice::Stopped(Stop::Superseded { .. }) => self.if_superseded.iter().for_each(Entry::write),
             // Only the answer to the call itself has statistics.
             Notice::Answer(_, Answer::Committed { record, block: Some(block), stats })
                 if **stats != Stats::default() =>
@@ -100,7 +104,7 @@ fn log(rank: Rank, round: Round, what: std::fmt::Arguments<'_>, stats: &Stats) {
     }
 }
 
-fn place(rank: Rank, roster: &Roster) -> Place {
+fn place(rank: Rank, roster: &Roster, history: Option<EpochId>) -> Place {
     let (card, topology) = (&roster.cards()[rank.index()], roster.topology());
     let partner = topology.partner(rank).filter(|_| card.terms.durability == Durability::Stored);
     let host = topology.host(rank).0;
@@ -113,6 +117,7 @@ fn place(rank: Rank, roster: &Roster) -> Place {
         copy_host: partner.map(|partner| topology.host(partner).0).filter(|&other| other != host),
         durability: card.terms.durability,
         policy: card.terms.policy,
+        history: history.map_or(0, |history| history.0),
     }
 }
 
@@ -170,7 +175,7 @@ mod tests {
             let line = Line::Committed(Box::new(committed(&record, &block, &stats)));
             let answer = Answer::Committed { record, block: Some(block), stats: Box::new(stats.clone()) };
             let (notice, began) = (Notice::Answer(Ticket(1), answer), Instant::now());
-            (0..ROUNDS).for_each(|_| observer.note(&notice));
+            (0..ROUNDS).for_each(|_| observer.note(&notice, None));
             let (noting, began) = (began.elapsed() / ROUNDS, Instant::now());
             (0..ROUNDS).for_each(|_| drop(std::hint::black_box(serde_json::to_vec(&line))));
             println!("{len} values: engine {noting:?}, writer {:?}", began.elapsed() / ROUNDS);

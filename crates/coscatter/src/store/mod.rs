@@ -19,7 +19,7 @@ mod tests;
 
 pub(crate) use folder::Place;
 pub(crate) use job::MAX_NAME_BYTES;
-pub use job::holds_unclosed_job;
+pub(crate) use job::holds_unclosed_job;
 pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};

@@ -2,6 +2,7 @@
 
 use crate::harness::PATIENCE;
 use crate::harness::processes::Job;
+use crate::harness::rank::Got;
 use crate::harness::threads::each;
 use coscatter::{Config, Layout, Sum, World};
 use std::sync::{Arc, Barrier, Mutex};
@@ -99,4 +100,33 @@ fn a_killed_world_of_one_leaves_a_temporary_store_only_if_a_key_can_find_it() {
         let left = std::fs::read_dir(job.setting("TMPDIR")).unwrap().flatten();
         assert_eq!((left.filter(|it| it.path().is_dir()).count(), job.log(0)), (stores, String::new()));
     }
+}
+
+#[test]
+fn a_world_in_which_only_some_ranks_name_a_store_is_refused() {
+    for seed in [0, 1] {
+        let mut job = Job::new(&[1, 1], &[]);
+        let stores = [job.setting("COSCATTER_STORE").to_owned(), String::new()];
+        job.set("COSCATTER_STORE", stores[seed].clone());
+        job.spawn_seed(seed);
+        job.set("COSCATTER_STORE", stores[1 - seed].clone());
+        job.spawn(1 - seed);
+        for got in [job.got(0), job.got(1)] {
+            assert!(matches!(&got, Got::Other(why) if why.contains("no COSCATTER_STORE")), "{got:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_comes_back_without_the_jobs_named_store_is_refused_alone() {
+    let mut job = Job::start_from(0, &[1, 1, 1], &[]);
+    let (round, store) = (job.commit(1), job.setting("COSCATTER_STORE").to_owned());
+    job.kill(&[2]);
+    job.set("COSCATTER_STORE", String::new());
+    job.spawn(2);
+    assert!(matches!(job.got(2), Got::Other(why) if why.contains("no COSCATTER_STORE")));
+    job.set("COSCATTER_STORE", store);
+    job.restart(&[2]);
+    job.hear_of_restart(&[2], round);
+    job.commit(2);
 }

@@ -1,0 +1,132 @@
+//! Which folder a rank's store gets. A job never takes another run's history unasked.
+//!
+//! | the rank has | its folder |
+//! |---|---|
+//! | a store that the user named | `STORE/rank-R`, which is never removed |
+//! | a store in the launcher's temporary folder | the same, and `STORE/after-close-N/rank-R` once N worlds have closed there |
+//! | no store, and a key that it was given | in `TMPDIR`, named after the key |
+//! | no store, and a key from its launcher's name for the job | in `TMPDIR`, with a random name, since that key can recur |
+//!
+//! Under the launcher each world has a folder of its own, so that the next is safe from the store of a rank that was
+//! killed between a close and the removal.
+
+use crate::config::Config;
+use crate::key::Key;
+use crate::store::{self, Place};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Component, Path, PathBuf};
+
+/// The variable in which `coscatter run` names its temporary folder. A `close` removes a store in that folder.
+///
+/// It does not begin as a setting does, since older versions of the library refuse a setting that they don't know.
+pub const TEMPORARY_STORE: &str = "TEMPORARY_COSCATTER_STORE";
+
+const AFTER_CLOSE: &str = "after-close-";
+
+/// Where a rank's store is.
+pub(crate) struct Site {
+    pub place: Place,
+    /// Under the launcher: where the next world's stores will be.
+    next_world: Option<PathBuf>,
+}
+
+impl Site {
+    pub fn choose(config: &Config, key: &Key) -> io::Result<Site> {
+        let temporary =
+            |folder| Place::Temporary { folder, awaits_restart: config.size > 1 || config.key.is_some() };
+        let own = format!("rank-{}", config.rank);
+        let Some(root) = &config.store else {
+            let key = if key.is_derived() { &Key::random() } else { key };
+            let tag =
+                key.tag(&[b"temporary store", format!("{} of {}", config.rank, config.size).as_bytes()]);
+            let name = format!("coscatter-{}-{own}", &tag.to_hex()[..24]);
+            return Ok(Site { place: temporary(std::env::temp_dir().join(name)), next_world: None });
+        };
+        if names_store(config) {
+            return Ok(Site { place: Place::Given(root.join(own)), next_world: None });
+        }
+        let closes = count_closes(root)?;
+        Ok(Site {
+            place: temporary(world(root, closes).join(own)),
+            next_world: Some(world(root, closes + 1)),
+        })
+    }
+
+    /// The job has closed. Call it before the store is removed.
+    pub fn note_close(&self) {
+        // If this fails, the next world takes this one's folder, which is then empty unless a rank was killed.
+        if let Some(next) = &self.next_world
+            && fs::create_dir(next).is_ok()
+        {
+            let _ = File::open(next.join("..")).and_then(|root| root.sync_all());
+        }
+    }
+}
+
+/// Whether the store is one that outlives a close.
+pub(crate) fn names_store(config: &Config) -> bool {
+    let is_inside = |store: &Path, folder: &Path| {
+        let stays_inside = |rest: &Path| rest.components().all(|it| it != Component::ParentDir);
+        store.strip_prefix(folder).is_ok_and(stays_inside)
+            && !store.ancestors().take_while(|it| *it != folder).any(Path::is_symlink)
+    };
+    let launchers = config.temporary_folder.as_deref();
+    config.store.as_deref().is_some_and(|store| !launchers.is_some_and(|folder| is_inside(store, folder)))
+}
+
+fn world(root: &Path, closes: u64) -> PathBuf {
+    if closes == 0 { root.to_owned() } else { root.join(format!("{AFTER_CLOSE}{closes}")) }
+}
+
+fn closes_before(world: &Path) -> Option<u64> {
+    world.file_name()?.to_str()?.strip_prefix(AFTER_CLOSE)?.parse::<u32>().ok().map(u64::from)
+}
+
+fn count_closes(root: &Path) -> io::Result<u64> {
+    Ok(subfolders(root)?.iter().filter_map(|it| closes_before(it)).max().unwrap_or(0))
+}
+
+fn subfolders(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let may_be_folder = |entry: &&fs::DirEntry| entry.file_type().map_or(true, |kind| kind.is_dir());
+    Ok(entries.iter().filter(may_be_folder).map(fs::DirEntry::path).collect())
+}
+
+/// Whether any stores in `folder`, at any depth, are worth resuming from: they may hold a committed round, and their
+/// job did not close. Ask once its ranks have ended.
+///
+/// One machine cannot always know whether the last round committed, so any whole block counts. So does an error.
+pub fn holds_unclosed_job(folder: &Path) -> bool {
+    let mut unseen = vec![folder.to_owned()];
+    while let Some(root) = unseen.pop() {
+        let (Ok(closes), Ok(inner)) = (count_closes(&root), subfolders(&root)) else { return true };
+        if store::holds_unclosed_job(&world(&root, closes)) {
+            return true;
+        }
+        unseen.extend(inner.into_iter().filter(|it| closes_before(it).is_none()));
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_store_that_really_lies_in_the_launchers_folder_is_temporary() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/", folder.path().join("link")).unwrap();
+        let is_named = |store| {
+            let mut config = Config::default();
+            (config.store, config.temporary_folder) =
+                (Some(folder.path().join(store)), Some(folder.path().into()));
+            names_store(&config)
+        };
+        assert_eq!(["", "ocean/deep"].map(is_named), [false; 2]);
+        assert_eq!(["/elsewhere", "../beside", "link", "link/ocean"].map(is_named), [true; 4]);
+    }
+}
