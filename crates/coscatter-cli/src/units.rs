@@ -1,4 +1,9 @@
-//! Numbers as people read them.
+//! Numbers and names as people read them.
+
+/// Text from a job or a recording, without the control characters that a terminal would obey.
+pub fn printable(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}
 
 pub fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values: Vec<f64> = values.collect();

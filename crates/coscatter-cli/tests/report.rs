@@ -237,3 +237,30 @@ fn a_round_is_logged_by_nobody_by_default_by_rank_0_as_information_and_by_all_in
         assert_eq!(found, [times, counts], "{log}");
     }
 }
+
+#[test]
+fn of_two_jobs_that_share_a_key_only_the_latest_is_shown() {
+    let [(first, _), (second, _)] = [(); 2].map(|()| record("-n 2 --hosts 2", "KEY=shared", STORM));
+    let counted = |page: &str| {
+        page.split_once(" rounds committed").unwrap().0.rsplit([' ', '>']).next().unwrap().to_owned()
+    };
+    let alone = counted(&page(second.path(), &[]));
+    for file in files(first.path()) {
+        fs::copy(&file, second.path().join(file.file_name().unwrap())).unwrap();
+    }
+    let page = page(second.path(), &[]);
+    assert_eq!(counted(&page), alone);
+    assert!(page.contains("Files of earlier jobs, not read: 2."));
+}
+
+#[test]
+fn a_host_name_cannot_send_escape_codes_to_the_terminal() {
+    let (folder, _) = record("-n 2 --hosts 2", "", STORM);
+    for file in files(folder.path()) {
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, text.replace(r#""host_name":""#, r#""host_name":"\u001b[2J"#)).unwrap();
+    }
+    let page = page(folder.path(), &[]);
+    assert!(page.contains("[2J") && !page.contains('\x1b'));
+    assert!(!report(folder.path(), &[]).stdout.contains(&0x1b));
+}

@@ -1,7 +1,9 @@
 //! The files that one job's ranks wrote.
 
+use crate::units::printable;
 use anyhow::{Context, Result};
 use coscatter::observe::{Line, Place};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::ops::RangeInclusive;
@@ -26,8 +28,9 @@ impl Recording {
             format!("{} holds no recording; run the job with COSCATTER_RECORD set to it", folder.display())
         })?;
         let (ours, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(_, job, _)| *job == latest);
-        let files = ours.into_iter().map(|(_, _, path)| path).collect();
-        Ok(Recording { files, rounds, other_files: others.len() })
+        let with_key = ours.len();
+        let files = of_latest_history(ours.into_iter().map(|(_, _, path)| path))?;
+        Ok(Recording { other_files: others.len() + with_key - files.len(), files, rounds })
     }
 
     /// Shows each line with the place of its rank, and counts those that make no sense, as a crash leaves them.
@@ -37,7 +40,12 @@ impl Recording {
             let context = || format!("cannot read {}", path.display());
             let mut place = None;
             for bytes in BufReader::new(File::open(path).with_context(context)?).split(b'\n') {
-                let line = serde_json::from_slice(&bytes.with_context(context)?).ok();
+                let mut line = serde_json::from_slice(&bytes.with_context(context)?).ok();
+                if let Some(Line::Place(Place { host_name: text, .. }) | Line::Failed { fault: text, .. }) =
+                    &mut line
+                {
+                    *text = printable(text);
+                }
                 if let Some(Line::Place(new)) = &line {
                     place = Some(new.clone()).filter(is_possible);
                 }
@@ -58,6 +66,41 @@ impl Recording {
             _ => true,
         }
     }
+}
+
+/// Jobs that share a key differ in their histories. `paths` are in the order of their starts.
+///
+/// A bare job begins a new history when it loses its log, and the file of a rank that lives through that has both.
+fn of_latest_history(paths: impl Iterator<Item = PathBuf>) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        let histories = histories(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        files.push((path, histories));
+    }
+    let latest = files.iter().map(|(_, histories)| histories).rfind(|it| !it.is_empty());
+    let (mut ours, mut known) = (latest.cloned().unwrap_or_default(), 0);
+    while ours.len() > known {
+        known = ours.len();
+        for (_, histories) in &files {
+            if !histories.is_disjoint(&ours) {
+                ours.extend(histories);
+            }
+        }
+    }
+    Ok(files.into_iter().filter(|(_, histories)| histories.is_subset(&ours)).map(|(path, _)| path).collect())
+}
+
+fn histories(path: &Path) -> std::io::Result<BTreeSet<u64>> {
+    let mut histories = BTreeSet::new();
+    for bytes in BufReader::new(File::open(path)?).split(b'\n') {
+        let bytes = bytes?;
+        if bytes.starts_with(b"{\"place\"")
+            && let Ok(Line::Place(place)) = serde_json::from_slice(&bytes)
+        {
+            histories.insert(place.history);
+        }
+    }
+    Ok(histories)
 }
 
 /// The start and the job that a file's name gives.

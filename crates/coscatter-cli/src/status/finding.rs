@@ -1,7 +1,7 @@
 //! What one rank's view says about the whole job, as a few lines or as JSON.
 
 use super::inquiry::Holder;
-use crate::units::some;
+use crate::units::{printable, some};
 use coscatter::observe::{Ended, Overview};
 use coscatter::{Fault, Rank, Round};
 use serde::Serialize;
@@ -166,7 +166,7 @@ impl fmt::Display for Outcome {
             (first, last) => write!(f, "rounds {first}-{last} {}", self.outcome)?,
         }
         self.tag.iter().try_for_each(|tag| write!(f, ", tag {tag}"))?;
-        self.fault.iter().try_for_each(|fault| write!(f, ": {fault}"))
+        self.fault.iter().try_for_each(|fault| write!(f, ": {}", printable(fault)))
     }
 }
 
@@ -179,7 +179,8 @@ fn name(ranks: &[Placed]) -> String {
     let of_host = |ranks: &[Placed]| {
         let runs: Vec<String> =
             ranks.chunk_by(|a, b| a.rank.index() + 1 == b.rank.index()).map(run).collect();
-        runs.join(", ") + &ranks[0].host.as_ref().map_or(String::new(), |host| format!(" on {host}"))
+        runs.join(", ")
+            + &ranks[0].host.as_ref().map_or(String::new(), |host| format!(" on {}", printable(host)))
     };
     let mut by_host = ranks.chunk_by(|a, b| a.host == b.host);
     let mut parts: Vec<String> = by_host.by_ref().take(HOSTS_SHOWN).map(of_host).collect();
@@ -191,6 +192,12 @@ fn name(ranks: &[Placed]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_name_cannot_send_escape_codes_to_the_terminal() {
+        let named = name(&[Placed { rank: Rank(0), host: Some("n\x1b[2J\n\u{9b}1".into()) }]);
+        assert!(!named.contains(char::is_control), "{named:?}");
+    }
 
     #[test]
     fn ranks_are_named_in_runs_by_host_and_only_the_first_hosts_are_spelt_out() {

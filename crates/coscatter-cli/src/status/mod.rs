@@ -4,7 +4,7 @@ mod finding;
 mod inquiry;
 
 use crate::processes;
-use crate::units::some;
+use crate::units::{printable, some};
 use anyhow::{Context, Result, bail};
 use coscatter::observe::{self, Job};
 use coscatter::{Config, Key};
@@ -84,6 +84,6 @@ fn choose(pid: Option<u32>) -> Result<Vec<Job>> {
 }
 
 fn describe(job: &Job) -> String {
-    let program = processes::field(job.pids[0], "Name:").unwrap_or_default();
+    let program = printable(&processes::field(job.pids[0], "Name:").unwrap_or_default());
     format!("\n  --job {:<8} {program}, {}", job.pids[0], some(job.size, "rank"))
 }
