@@ -105,10 +105,11 @@ fn lines_written_in_pieces_come_out_whole_on_their_own_stream() {
 }
 
 #[test]
-fn an_endless_line_is_broken_and_loses_nothing() {
-    let ended = finish("-n 1", "head -c 1000000 /dev/zero | tr '\\0' x");
-    assert_eq!(ended.stdout.matches('x').count(), 1_000_000);
-    assert!(ended.stdout.lines().count() > 1);
+fn long_lines_come_out_whole_and_lose_nothing() {
+    let line = "head -c 1000000 /dev/zero | tr '\\0' $COSCATTER_RANK";
+    let ended = finish("-n 2", &format!("{line}; echo; {line}"));
+    let expected = [0, 0, 1, 1].map(|rank| format!("[{rank}] {}", rank.to_string().repeat(1_000_000)));
+    assert!(sorted(&ended.stdout) == expected, "{} lines", ended.stdout.lines().count());
 }
 
 #[test]

@@ -5,7 +5,7 @@
 mod common;
 
 use common::{Ended, Job, eventually, run};
-use coscatter::{Config, Layout, Sum, World};
+use coscatter::{Config, Error, Layout, Sum, World};
 use rustix::process::{Signal, kill_process};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,6 +18,13 @@ use tempfile::tempdir;
 fn rank() {
     let Ok(end) = std::env::var("END") else { return };
     let world = World::join(Config::from_env().unwrap()).unwrap_or_else(|error| panic!("{error}"));
+    if end == "until-superseded" {
+        println!("\njoined");
+        while !matches!(world.refuse("not yet"), Error::Stopped(_)) {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        std::process::exit(3)
+    }
     // Only rank 0 has a cell, so that the others' blocks are empty.
     let layout = Layout::blocks(1, world.size());
     let last = world.last_committed().map(|last| world.open::<u32>(last.round, &layout).unwrap());
@@ -30,8 +37,16 @@ fn rank() {
     count.local().iter().for_each(|count| println!("\ncount {count} under {:?}", rustix::process::getppid()));
     match &*end {
         "close" => world.close().unwrap(),
+        "copy-and-close" => {
+            Command::new("sh").args(["-c", "cp -a rank-$COSCATTER_RANK $HOME"]).status().unwrap();
+            world.close().unwrap()
+        }
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
         "hang" => loop {
+            std::thread::park();
+        },
+        "kill-rank-1" if world.rank() == 1 => std::process::exit(3),
+        "kill-rank-1" => loop {
             std::thread::park();
         },
         "flood" => loop {
@@ -132,4 +147,102 @@ fn another_program_is_refused_a_jobs_store_and_is_told_how_to_resume_or_start_af
         "--nocapture",
     ]);
     assert!(Job::start(&mut renamed).wait().stdout.contains("count 2"));
+}
+
+/// Its ranks are a shell script, in which `rank` starts the program.
+fn start_script(options: &str, temporary: &Path, script: &str) -> Job {
+    let script = format!("rank() {{ \"$0\" --exact rank --ignored --nocapture; }}; {script}");
+    let mut command = run(&format!("-n 3 --hosts 2 {options}"));
+    command.args(["sh", "-c", &script]).arg(this_program());
+    Job::start(command.env("TMPDIR", temporary).env("HOME", temporary).env("COSCATTER_TIMEOUT", "60s"))
+}
+
+fn counts(stdout: &str) -> Vec<&str> {
+    stdout.lines().filter_map(|line| line.split_once("count ")?.1.split(' ').next()).collect()
+}
+
+#[test]
+fn a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its_store() {
+    // Each rank puts back a copy of its store, as if it had been killed before it could remove that.
+    let leaves_a_store =
+        "cd $COSCATTER_STORE; END=copy-and-close rank; mv $HOME/rank-$COSCATTER_RANK .; END=close rank";
+    let subfolder = "COSCATTER_STORE=$COSCATTER_STORE/ocean; END=close rank; END=close rank";
+    for script in ["END=close rank; END=close rank", subfolder, leaves_a_store] {
+        let temporary = tempdir().unwrap();
+        let ended = start_script("", temporary.path(), script).wait();
+        assert_eq!((ended.code, counts(&ended.stdout)), (Some(0), vec!["1", "1"]), "{ended:?}");
+        assert!(is_empty(temporary.path()), "{ended:?}");
+    }
+}
+
+#[test]
+fn the_printed_command_resumes_the_world_that_was_open_and_the_next_starts_from_nothing() {
+    let temporary = tempdir().unwrap();
+    let crashed = start_script("", temporary.path(), "END=${END:-close} rank; END=${END:-crash} rank").wait();
+    assert_eq!(counts(&resume(&crashed.stderr).stdout), ["2", "1"]);
+}
+
+#[test]
+fn an_unclosed_store_is_kept_at_any_depth_and_beside_a_closed_one() {
+    let temporary = tempdir().unwrap();
+    let script = "END=close rank; COSCATTER_STORE=$COSCATTER_STORE/deep/ocean; END=${END:-crash} rank";
+    let crashed = start_script("", temporary.path(), script).wait();
+    assert_eq!(counts(&resume(&crashed.stderr).stdout), ["1", "2"]);
+}
+
+#[test]
+fn the_printed_command_has_the_jobs_settings_but_not_its_key() {
+    let temporary = tempdir().unwrap();
+    let mut command = run("-n 3 --hosts 2");
+    command.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture"]);
+    command.envs([
+        ("END", "crash"),
+        ("COSCATTER_JOB", "it's $odd"),
+        ("COSCATTER_KEEP", "8"),
+        ("COSCATTER_KEY", "hunter2"),
+    ]);
+    let said = Job::start(command.env("TMPDIR", temporary.path())).wait().stderr;
+    assert!(said.contains("COSCATTER_KEEP=8") && !said.contains("hunter2"), "{said}");
+    resume(&said);
+}
+
+/// Makes a rank look as one of `srun` does, with nothing configured, in a step whose number recurs.
+const AS_UNDER_SRUN: &str = "export SLURM_PROCID=$COSCATTER_RANK SLURM_STEP_NUM_TASKS=3 SLURM_STEP_NUM_NODES=1 \
+    SLURM_JOB_ID=$HOME SLURM_STEP_ID=0; unset COSCATTER_RANK COSCATTER_KEY COSCATTER_SEEDS COSCATTER_STORE";
+
+#[test]
+fn a_derived_key_that_recurs_resumes_no_temporary_store() {
+    let temporary = tempdir().unwrap();
+    for end in ["crash", "close"] {
+        let ended = start_script("", temporary.path(), &format!("{AS_UNDER_SRUN}; END={end} rank")).wait();
+        assert_eq!(counts(&ended.stdout), ["1"], "{ended:?}");
+    }
+}
+
+#[test]
+fn the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last() {
+    let temporary = tempdir().unwrap();
+    let script = format!("{AS_UNDER_SRUN}; END=kill-rank-1 rank; END=close rank; echo over");
+    let mut job = start_script("", temporary.path(), &script);
+    eventually("the second run has joined or failed", || job.stderr().contains("earlier run"));
+    while job.line() != "over" {}
+}
+
+#[test]
+fn a_superseded_rank_is_not_restarted_and_the_others_go_on() {
+    let temporary = tempdir().unwrap();
+    let script = "[ $COSCATTER_RANK = 1 ] && env | grep -E '^COSCATTER_(SEEDS|KEY)=' >$HOME/job; \
+                  COSCATTER_TIMEOUT=2s END=until-superseded rank";
+    let mut job = start_script("--max-restarts 3 --restart-on failure --grace 0s", temporary.path(), script);
+    while job.line() != "joined" {}
+    // Starts that are closer than this may be ordered either way.
+    std::thread::sleep(Duration::from_secs(1));
+    let settings = std::fs::read_to_string(temporary.path().join("job")).unwrap();
+    let mut replacement = Command::new("env");
+    replacement.args(settings.lines()).args(["COSCATTER_RANK=1", "COSCATTER_SIZE=3", "END=until-superseded"]);
+    replacement.arg(format!("COSCATTER_STORE={}", temporary.path().join("other").display()));
+    let _replacement = Job::start(replacement.arg(this_program()).args(["--exact", "rank", "--ignored"]));
+    eventually("the old rank ends", || job.stderr().contains("rank 1 ended"));
+    let said = job.stderr();
+    assert!(said.contains("a newer process has its place") && !said.contains("still running"), "{said}");
 }

@@ -78,6 +78,9 @@ pub struct SuperviseArgs {
     /// The launcher's process id.
     #[arg(long)]
     pub launcher: i32,
+    /// The names of the settings that the user gave the launcher in its environment.
+    #[arg(long)]
+    pub given: Vec<String>,
     /// The default store. It comes last, so what follows it is what followed `coscatter run`.
     #[arg(long)]
     pub temporary: Option<PathBuf>,

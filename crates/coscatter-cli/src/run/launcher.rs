@@ -2,25 +2,33 @@
 
 use super::args::{Args, Place};
 use super::port::SeedPort;
-use super::process::{self, Descendants};
-use super::store::TemporaryStore;
+use super::process::{self, Descendants, ENDING, HURRY};
+use super::store::{TemporaryStore, given_settings};
 use anyhow::{Context, Result, ensure};
 use coscatter::Key;
+use coscatter::observe::TEMPORARY_STORE;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
-use signal_hook::consts::{SIGCHLD, SIGTSTP};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTSTP};
 use signal_hook::iterator::Signals;
 use std::env;
 use std::fs;
 use std::process::{Command, ExitCode, ExitStatus};
+use std::time::{Duration, Instant};
 
 /// Descriptors beside the ranks' pipes: our own, and those of restarts whose pipes are still draining.
 const SPARE_DESCRIPTORS: u64 = 64;
+
+/// One request to stop can arrive as several signals: `timeout` sends to us and then to our group, systemd may add
+/// SIGHUP, and a wrapper passes on what we got too. So a signal this soon after the first is no second request.
+const SAME_REQUEST: Duration = Duration::from_secs(1);
+/// The same for SIGINT, which a person repeats sooner.
+const SAME_KEYSTROKE: Duration = Duration::from_millis(200);
 
 pub fn launch(args: &Args) -> Result<ExitCode> {
     let place = args.place()?;
     raise_descriptor_limit(args)?;
     // Caught before anything is made that would need cleaning up.
-    let signals = process::catch_signals()?;
+    let signals = process::catch_signals(&[])?;
 
     let mut supervisor = Command::new(env::current_exe().context("cannot find my own program")?);
     supervisor.arg("supervise").arg(format!("--launcher={}", std::process::id()));
@@ -36,11 +44,14 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let descendants = Descendants::adopt()?;
     let supervisor = supervisor.spawn().context("cannot start the supervisor")?;
     let status = stand_by(Pid::from_child(&supervisor), signals).context("cannot wait for signals")?;
-    drop(descendants);
-    // A supervisor that ends by itself has said all that there is to say.
-    if status.code().is_none() {
+    // A supervisor that ends by itself has ended the ranks' descendants, and said all that there is to say.
+    if status.code().is_some() {
+        descendants.spare();
+    } else {
+        drop(descendants);
         eprintln!("coscatter: the supervisor ended with {status}, so the ranks were killed");
-        if let Some(advice) = store.and_then(|store| store.advice(env::args_os().skip(2))) {
+        if let Some(advice) = store.and_then(|store| store.advice(&given_settings(), env::args_os().skip(2)))
+        {
             eprintln!("coscatter: {advice}");
         }
     }
@@ -104,7 +115,9 @@ fn settle_store(args: &Args, supervisor: &mut Command) -> Result<Option<Temporar
         supervisor.env("COSCATTER_STORE", std::path::absolute(store)?);
     } else if !is_set("COSCATTER_STORE") {
         let store = TemporaryStore::create()?;
-        supervisor.env("COSCATTER_STORE", &store.0).arg("--temporary").arg(&store.0);
+        supervisor.env("COSCATTER_STORE", &store.0).env(TEMPORARY_STORE, &store.0);
+        supervisor.args(given_settings().iter().map(|name| format!("--given={name}")));
+        supervisor.arg("--temporary").arg(&store.0);
         return Ok(Some(store));
     }
     Ok(None)
@@ -112,12 +125,19 @@ fn settle_store(args: &Args, supervisor: &mut Command) -> Result<Option<Temporar
 
 /// Passes signals to the supervisor until it ends, and says how it ended.
 fn stand_by(supervisor: Pid, mut signals: Signals) -> Option<ExitStatus> {
+    let mut asked_to_stop: Option<Instant> = None;
     for caught in &mut signals {
         if caught == SIGCHLD {
             if let Some((_, status)) = std::iter::from_fn(process::reap).find(|(pid, _)| *pid == supervisor) {
                 return Some(status);
             }
+        } else if let Some(first) = asked_to_stop.filter(|_| ENDING.contains(&caught)) {
+            // Only we count requests: a scheduler signals every process, so the supervisor sees each twice.
+            if first.elapsed() >= if caught == SIGINT { SAME_KEYSTROKE } else { SAME_REQUEST } {
+                let _ = kill_process(supervisor, Signal::from_named_raw(HURRY)?);
+            }
         } else if let Some(signal) = Signal::from_named_raw(caught) {
+            asked_to_stop = asked_to_stop.or(ENDING.contains(&caught).then(Instant::now));
             let _ = kill_process(supervisor, signal);
             if caught == SIGTSTP {
                 // The shell waits for us to stop. Its SIGCONT is passed on like any other signal.

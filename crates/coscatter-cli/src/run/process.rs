@@ -2,9 +2,12 @@
 
 use crate::processes;
 use anyhow::{Context, Result};
+use nix::sys::signal::SigSet;
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use signal_hook::consts::{SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
+use signal_hook::consts::{
+    SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2,
+};
 use signal_hook::iterator::Signals;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
@@ -14,13 +17,22 @@ use std::{fs, thread};
 /// The signals that ask a job to end.
 pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 
-/// Catches the signals that are passed on to the ranks, and SIGCHLD.
-pub fn catch_signals() -> Result<Signals> {
+/// How the launcher tells the supervisor of a second request to stop.
+pub const HURRY: i32 = SIGALRM;
+
+/// Catches the signals that are passed on to the ranks, SIGCHLD, and `more`. Call it before any thread starts.
+pub fn catch_signals(more: &[i32]) -> Result<Signals> {
     // Under nohup, SIGHUP stays ignored all the way down to the ranks.
     let ignored = processes::field("self", "SigIgn:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
     let nohup = ignored.is_some_and(|mask| mask & (1 << (SIGHUP - 1)) != 0);
     let ending = ENDING.into_iter().filter(|&signal| !(nohup && signal == SIGHUP));
-    Signals::new(ending.chain([SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD])).context("cannot catch signals")
+    let others = [SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD].into_iter().chain(more.iter().copied());
+    let caught: Vec<i32> = ending.chain(others).collect();
+    let signals = Signals::new(&caught).context("cannot catch signals")?;
+    // A mask is inherited, and a parent that waits by signalfd may have left these blocked.
+    let mask: SigSet = caught.into_iter().filter_map(|signal| signal.try_into().ok()).collect();
+    mask.thread_unblock().context("cannot unblock signals")?;
+    Ok(signals)
 }
 
 /// The code that a shell would give for this end.
@@ -34,30 +46,41 @@ pub fn reap() -> Option<(Pid, ExitStatus)> {
     Some((pid, ExitStatus::from_raw(status.as_raw())))
 }
 
+/// Whether any child is left. Those that have ended are reaped.
+pub fn has_children() -> bool {
+    while reap().is_some() {}
+    !process::wait(WaitOptions::NOHANG).is_err_and(|error| error == Errno::CHILD)
+}
+
 /// Makes orphans among our descendants our children, and kills them all when it is dropped.
 ///
 /// Process groups would not do: a daemon leaves its group, but it cannot leave its ancestors.
-pub struct Descendants(());
+pub struct Descendants {
+    /// Children from before our `exec`, such as the `gzip` of `> >(gzip)`. They are not ours to end.
+    inherited: Vec<Pid>,
+}
 
 impl Descendants {
     pub fn adopt() -> Result<Descendants> {
         process::set_child_subreaper(Some(process::getpid())).context("cannot become a subreaper")?;
-        Ok(Descendants(()))
+        Ok(Descendants { inherited: if has_children() { children().collect() } else { Vec::new() } })
+    }
+
+    /// Kills nobody.
+    pub fn spare(self) {
+        std::mem::forget(self);
     }
 }
 
 impl Drop for Descendants {
     fn drop(&mut self) {
         // Each pass kills one generation, whose children then become ours.
-        loop {
-            while reap().is_some() {}
-            if process::wait(WaitOptions::NOHANG).is_err_and(|error| error == Errno::CHILD) {
-                return;
-            }
+        while has_children() {
+            let ours = children().filter(|pid| !self.inherited.contains(pid));
             // A child's id can't be reused until we reap it, so this never hits a stranger.
-            let killed = children().filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok()).count();
+            let killed = ours.filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok()).count();
             if killed == 0 {
-                return; // What is left runs as another user, and could be waited for forever.
+                return; // What is left was inherited or runs as another user, and could be waited for forever.
             }
             thread::sleep(Duration::from_millis(5));
         }

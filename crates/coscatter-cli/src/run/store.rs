@@ -1,10 +1,15 @@
 //! The default store: a temporary folder, which outlives the launcher only if a job could resume from it.
 
 use anyhow::{Context, Result};
+use coscatter::observe::TEMPORARY_STORE;
+use std::env;
 use std::ffi::OsString;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+
+/// The setting that is never printed.
+const KEY: &str = "COSCATTER_KEY";
 
 /// Launcher and supervisor each hold one, so that either cleans up if the other is killed.
 ///
@@ -26,12 +31,17 @@ impl TemporaryStore {
     }
 
     /// If the store stays, how to resume. `arguments` are those that followed `coscatter run`.
-    pub fn advice(&self, arguments: impl Iterator<Item = OsString>) -> Option<String> {
+    pub fn advice(&self, given: &[String], arguments: impl Iterator<Item = OsString>) -> Option<String> {
         self.is_kept().then(|| {
-            let (folder, command) = (self.0.display(), resume_command(&self.0, arguments));
+            let (folder, command) = (self.0.display(), resume_command(&self.0, given, arguments));
+            let key = if given.iter().any(|name| name == KEY) {
+                format!(", with {KEY} as before")
+            } else {
+                String::new()
+            };
             format!(
                 "the job did not close, so its results stay in {folder} until you remove it. \
-                 To resume:\n  {command}"
+                 To resume{key}:\n  {command}"
             )
         })
     }
@@ -45,9 +55,24 @@ impl Drop for TemporaryStore {
     }
 }
 
-fn resume_command(store: &Path, arguments: impl Iterator<Item = OsString>) -> String {
-    let program = std::env::current_exe().map_or("coscatter".into(), OsString::from);
+/// The names of the settings in our environment, but for those that the launcher gives each rank.
+pub fn given_settings() -> Vec<String> {
+    let ours = ["COSCATTER_RANK", "COSCATTER_SIZE", "COSCATTER_RESTARTS"];
+    let set = env::vars_os().filter(|(_, value)| !value.is_empty());
+    let names = set.filter_map(|(name, _)| name.into_string().ok());
+    names.filter(|name| name.starts_with("COSCATTER_") && !ours.contains(&name.as_str())).collect()
+}
+
+/// It repeats the job's settings: with a lower `COSCATTER_KEEP`, for one, it would delete rounds.
+fn resume_command(store: &Path, given: &[String], arguments: impl Iterator<Item = OsString>) -> String {
+    let quoted = |word: OsString| {
+        shlex::try_quote(&word.to_string_lossy()).expect("an argument cannot hold a NUL").into_owned()
+    };
+    let settings = given.iter().filter(|name| *name != KEY);
+    let settings = settings.filter_map(|name| Some((name.as_str(), env::var_os(name)?)));
+    let settings = settings.chain([(TEMPORARY_STORE, store.into())]);
+    let settings = settings.map(|(name, value)| format!("{name}={}", quoted(value)));
+    let program = env::current_exe().map_or("coscatter".into(), OsString::from);
     let words = [program, "run".into(), "--store".into(), store.into()].into_iter().chain(arguments);
-    let words: Vec<String> = words.map(|word| word.to_string_lossy().into_owned()).collect();
-    shlex::try_join(words.iter().map(String::as_str)).expect("an argument cannot hold a NUL")
+    Vec::from_iter(["env".to_owned()].into_iter().chain(settings).chain(words.map(quoted))).join(" ")
 }

@@ -1,21 +1,28 @@
 //! The ranks' parent. It starts them, restarts those that crash, and ends the job when one is gone for good.
 
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
-use super::output::{Output, Stream};
-use super::process::{self, Descendants, ENDING};
+use super::output::{Output, Stream, Undelivered};
+use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal};
-use signal_hook::consts::{SIGCHLD, SIGTSTP};
-use std::collections::HashMap;
+use coscatter::observe::Superseded;
+use rustix::process::{
+    Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
+    test_kill_process_group,
+};
+use signal_hook::consts::{SIGCHLD, SIGTSTP, SIGXFSZ};
+use std::collections::{HashMap, VecDeque};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-/// How long a rank has between our SIGTERM and our SIGKILL.
+/// How long a rank has between our SIGTERM and our SIGKILL. Its children have as long after a good end.
 const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// A scheduler signals the processes of a job one by one, so a rank may die of a request to stop before we have it.
+const SIGNAL_LAG: Duration = Duration::from_millis(500);
 
 /// When thousands of ranks fail together, the first few say why.
 const MAX_FAILURES_NAMED: u32 = 8;
@@ -30,24 +37,30 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
 
     let output = Output::start().context("cannot start copying output")?;
     let descendants = Descendants::adopt()?;
-    let code = Job::new(&args.run, &output)?.run(&signals, launcher_lives);
+    let mut job = Job::new(&args.run, &output)?;
+    let code = job.run(&signals, launcher_lives);
+    let was_asked_to_stop = job.is_asked_to_stop;
     drop(descendants);
     if let Some(store) = args.temporary.clone().map(TemporaryStore) {
         let arguments = env::args_os().skip_while(|word| *word != store.0).skip(1);
-        store.advice(arguments).into_iter().for_each(|advice| output.note(advice));
+        store.advice(&args.given, arguments).into_iter().for_each(|advice| output.note(advice));
     }
     // Without a launcher no signal could end the wait, so it has a limit. It can't be none: the advice is the last line.
-    let began = Instant::now();
-    output.finish(|| {
-        let signal = signals.recv_timeout(Duration::from_millis(2));
-        (launcher_lives() || began.elapsed() < args.run.grace)
-            && !signal.is_ok_and(|signal| ENDING.contains(&signal))
+    // A first request to stop gives the reader the same time.
+    let mut limited_since = None;
+    let delivered = output.finish(|| {
+        let signal = signals.recv_timeout(Duration::from_millis(2)).ok();
+        if !launcher_lives() || (!was_asked_to_stop && signal.is_some_and(|it| ENDING.contains(&it))) {
+            limited_since.get_or_insert_with(Instant::now);
+        }
+        signal != Some(HURRY) && limited_since.is_none_or(|since| since.elapsed() < args.run.grace)
     });
-    Ok(code.into())
+    Ok(if code == 0 { delivered.err().map_or(0, Undelivered::exit_code) } else { code }.into())
 }
 
 fn signal_channel() -> Result<Receiver<i32>> {
-    let mut signals = process::catch_signals()?;
+    // With SIGXFSZ caught, output beyond `ulimit -f` is an error like any other.
+    let mut signals = process::catch_signals(&[HURRY, SIGXFSZ])?;
     let (sender, receiver) = mpsc::channel();
     thread::Builder::new()
         .name("signals".into())
@@ -61,6 +74,14 @@ fn signal_channel() -> Result<Receiver<i32>> {
 struct Incarnation {
     rank: u32,
     restarts: u32,
+}
+
+/// A rank's process has ended. That is acted on when it is `due`.
+struct End {
+    pid: Pid,
+    incarnation: Incarnation,
+    status: ExitStatus,
+    due: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +99,12 @@ struct Job<'a> {
     machine: String,
     output: &'a Output,
     alive: HashMap<Pid, Incarnation>,
+    /// In the order of their deaths, since the first failure gives the exit code.
+    ends: VecDeque<End>,
+    /// Groups that were asked to end and have outlived their leader, as a program outlives its wrapper script.
+    headless: Vec<Pid>,
+    superseded: Option<Superseded>,
+    is_asked_to_stop: bool,
     phase: Phase,
     deadline: Option<Instant>,
     /// That of the first rank that was gone for good: later failures are likely its echoes.
@@ -91,42 +118,81 @@ impl<'a> Job<'a> {
             .ok()
             .filter(|name| !name.is_empty())
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
-        let (place, alive, phase) = (args.place()?, HashMap::new(), Phase::Running);
-        Ok(Job { args, place, machine, output, alive, phase, deadline: None, code: None, failures: 0 })
+        let superseded = (args.max_restarts > 0).then(Superseded::new).transpose();
+        Ok(Job {
+            args,
+            place: args.place()?,
+            machine,
+            output,
+            alive: HashMap::new(),
+            ends: VecDeque::new(),
+            headless: Vec::new(),
+            superseded: superseded.context("cannot make a file in memory")?,
+            is_asked_to_stop: false,
+            phase: Phase::Running,
+            deadline: None,
+            code: None,
+            failures: 0,
+        })
     }
 
     /// Returns the job's exit code. Whoever is still alive then is for the caller to kill.
-    fn run(mut self, signals: &Receiver<i32>, launcher_lives: impl Fn() -> bool) -> u8 {
+    fn run(&mut self, signals: &Receiver<i32>, launcher_lives: impl Fn() -> bool) -> u8 {
         const KILLED: u8 = 128 + Signal::KILL.as_raw() as u8;
         for rank in (self.place.first_rank..).take(self.place.ranks as usize) {
             if !launcher_lives() || !self.start(Incarnation { rank, restarts: 0 }) {
                 return self.code.unwrap_or(KILLED);
             }
         }
-        while !self.alive.is_empty() && launcher_lives() {
-            let patience =
-                self.deadline.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+        while self.groups().next().is_some() && launcher_lives() {
+            let wake_at = self.ends.front().map(|end| end.due).or(self.deadline);
+            let patience = wake_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match signals.recv_timeout(patience).ok() {
-                Some(SIGCHLD) => {
-                    while let Some((pid, status)) = process::reap() {
-                        self.handle_end(pid, status);
-                    }
-                }
+                Some(SIGCHLD) => self.reap(),
                 // A second Ctrl-C does not wait.
-                Some(signal) if ENDING.contains(&signal) && self.phase == Phase::Ending => break,
+                Some(HURRY) => break,
                 Some(signal) => self.pass_on(signal),
+                None if !self.ends.is_empty() => {}
                 None if self.phase == Phase::Ending => break,
                 None => {
                     self.output.note(format_args!("ending the {} rank(s) still running", self.alive.len()));
                     self.ask_to_end(Signal::TERM, LAST_WORDS);
                 }
             }
+            while let Some(end) =
+                self.ends.pop_front_if(|end| self.phase == Phase::Ending || end.due <= Instant::now())
+            {
+                self.handle_end(end);
+            }
+            self.headless.retain(|&group| test_kill_process_group(group).is_ok());
         }
-        if !self.alive.is_empty() {
-            self.output.note(format_args!("killing the {} rank(s) still running", self.alive.len()));
+        let running = self.groups().count();
+        if running > 0 {
+            self.output.note(format_args!("killing the {running} rank(s) still running"));
             self.code.get_or_insert(KILLED);
+        } else if self.phase != Phase::Ending {
+            // A rank's own `> >(tee log)` ends a moment after the rank, and has its last output until then.
+            let began = Instant::now();
+            while process::has_children() && launcher_lives() && began.elapsed() < LAST_WORDS {
+                thread::sleep(Duration::from_millis(5));
+            }
         }
         self.code.unwrap_or(0)
+    }
+
+    /// The process groups of the ranks that are not done with.
+    fn groups(&self) -> impl Iterator<Item = Pid> {
+        self.alive.keys().chain(self.ends.iter().map(|end| &end.pid)).chain(&self.headless).copied()
+    }
+
+    fn reap(&mut self) {
+        while let Some((pid, status)) = process::reap() {
+            // Adopted orphans end here too.
+            let Some(incarnation) = self.alive.remove(&pid) else { continue };
+            let may_be_stop = ENDING.contains(&(i32::from(process::exit_code(status)) - 128));
+            let due = Instant::now() + if may_be_stop { SIGNAL_LAG } else { Duration::ZERO };
+            self.ends.push_back(End { pid, incarnation, status, due });
+        }
     }
 
     fn enter(&mut self, phase: Phase, patience: Duration) {
@@ -134,7 +200,7 @@ impl<'a> Job<'a> {
     }
 
     fn signal_all(&self, signal: Signal) {
-        for &pid in self.alive.keys() {
+        for pid in self.groups() {
             let _ = kill_process_group(pid, signal);
         }
     }
@@ -147,7 +213,10 @@ impl<'a> Job<'a> {
 
     fn pass_on(&mut self, caught: i32) {
         match Signal::from_named_raw(caught) {
+            // The launcher says which signal is a second request.
+            Some(_) if caught == SIGXFSZ || (ENDING.contains(&caught) && self.is_asked_to_stop) => {}
             Some(signal) if ENDING.contains(&caught) => {
+                self.is_asked_to_stop = true;
                 self.failures = MAX_FAILURES_NAMED; // The user knows why they end.
                 self.ask_to_end(signal, self.args.grace);
             }
@@ -157,15 +226,24 @@ impl<'a> Job<'a> {
         }
     }
 
-    fn handle_end(&mut self, pid: Pid, status: ExitStatus) {
-        // Adopted orphans end here too. A rank that ends well may do so long before the others.
-        let Some(Incarnation { rank, restarts }) = self.alive.remove(&pid).filter(|_| !status.success())
-        else {
+    fn handle_end(&mut self, End { pid, incarnation: Incarnation { rank, restarts }, status, .. }: End) {
+        if self.phase == Phase::Ending {
+            self.headless.push(pid);
+        } else if !status.success() {
+            // If the rank was a wrapper script, its program must not live on as the rank.
+            let _ = kill_process_group(pid, Signal::KILL);
+        }
+        // A rank that ends well may do so long before the others.
+        if status.success() {
             return;
-        };
-        // If the rank was a wrapper script, its program must not live on as the rank.
-        let _ = kill_process_group(pid, Signal::KILL);
+        }
         let (code, limit) = (process::exit_code(status), self.args.max_restarts);
+        // A restart would shut out its replacement in turn. The job has the rank, so the others go on.
+        if self.superseded.as_ref().is_some_and(|list| list.has(rank, restarts)) {
+            self.output.note(format_args!("rank {rank} ended with {status}; a newer process has its place"));
+            self.code.get_or_insert(code);
+            return;
+        }
         let restartable = self.phase == Phase::Running
             && (self.args.restart_on == RestartOn::Failure || matches!(code, 101 | 129..=159));
         if restartable && restarts < limit {
@@ -212,6 +290,7 @@ impl<'a> Job<'a> {
         let mut command = Command::new(&self.args.program[0]);
         command.args(&self.args.program[1..]).process_group(0);
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
+        command.envs(self.superseded.as_ref().map(Superseded::variable));
         if let Some(hosts) = self.args.hosts {
             let local = rank - self.place.first_rank;
             command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));

@@ -1,0 +1,13 @@
+# Bug 07: one `scancel` killed the ranks at once, with no time to save
+
+**Found by** the review that opened this round.
+
+**How it showed.** Under job.sbatch, ranks that save their state on SIGTERM lost it in 24 of 27 cancellations.
+
+**Cause.** Slurm signals every process. The supervisor got Slurm's signal and the launcher's copy, and took that for a second request.
+
+**Fix.** Only the launcher counts requests, and it tells the supervisor of a second one by another signal. Signals within 1 s of the first (0.2 s for SIGINT) are the same request, as `timeout` and systemd send two. Siblings: the copy also ended the wait for the last output; a wrapper script that died of the signal had its program killed at once, and now the rank's whole process group has the grace; a first request that came while the supervisor was ending the ranks itself had no grace; and a rank that died of the signal before the supervisor had its own was restarted, so such a death now waits 0.5 s.
+
+**Cost.** A rank that is killed by SIGTERM, SIGINT, SIGHUP or SIGQUIT is restarted 0.5 s later. A second Ctrl-C within 0.2 s is ignored.
+
+**Tests.** In `crates/coscatter-cli/tests/ending.rs`: `a_signal_to_every_process_is_one_request_and_leaves_ranks_their_grace`, `signals_that_come_together_are_one_request`, `a_program_has_its_grace_though_its_wrapper_script_dies_at_once` and `a_rank_that_dies_of_sigterm_is_not_restarted_before_the_supervisor_could_have_its_own`. `a_second_request_does_not_wait` holds what was true before.
