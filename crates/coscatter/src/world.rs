@@ -48,6 +48,9 @@ impl World {
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
         let _logs = Logs::enter(config.rank, config.log);
+        for problem in &config.unresolved_seeds {
+            tracing::warn!("{problem}, so this rank does without it");
+        }
         // A Rust program can still choose between `introduce` and here.
         if config.is_bare_by_default && !config.has_chosen_storage() {
             config.durability = Durability::Bare;

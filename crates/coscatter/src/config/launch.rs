@@ -6,6 +6,7 @@
 use super::text::{self, Parsed};
 use crate::key::Key;
 use rustix::process::geteuid;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -88,7 +89,7 @@ impl Launch {
         let ip = match &self.place {
             Place::OneMachine => [127, 0, 0, 1].into(),
             Place::From(node) => {
-                let found = text::addresses(&format!("{node}:1")).map(|found| found[0].ip());
+                let found = text::addresses(&format!("{node}:1")).map(|(found, _)| found[0].ip());
                 let found = found.ok().filter(|ip| !ip.is_loopback());
                 found.ok_or_else(|| {
                     format!("the job's first node, {node}, has no outward address; {advice}")
@@ -114,8 +115,8 @@ impl Launch {
         let secret = home_secret(&folder);
         let secret =
             secret.map_err(|error| format!("cannot use {}/key ({error}); {advice}", folder.display()))?;
-        // Their seeds tell apart the worlds of one launch.
-        let ports: Vec<u16> = seeds.iter().map(SocketAddr::port).collect();
+        // Their ports tell apart the worlds of one launch. It is a set, since a seed's name may fail on some ranks.
+        let ports: BTreeSet<u16> = seeds.iter().map(SocketAddr::port).collect();
         Ok(Key::derived(format!("{} {} {ports:?}", secret.trim(), self.name).as_bytes()))
     }
 }

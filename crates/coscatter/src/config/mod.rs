@@ -92,6 +92,8 @@ pub struct Config {
     pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
+    /// Why some seeds were left out. The join warns of them.
+    pub(crate) unresolved_seeds: Vec<String>,
     /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
     pub(crate) temporary_folder: Option<PathBuf>,
     /// What `mpirun` or `srun` says about the job.
@@ -125,6 +127,7 @@ impl Default for Config {
             durability_is_set: false,
             is_bare_by_default: false,
             held_port: None,
+            unresolved_seeds: Vec::new(),
             temporary_folder: None,
             launch: None,
         }

@@ -58,6 +58,14 @@ fn values_are_read_with_their_units() {
 }
 
 #[test]
+fn a_seed_whose_name_does_not_resolve_is_left_out_while_another_does() {
+    // No resolver is asked about a name with an empty label.
+    let config = parse("COSCATTER_SEEDS=gone..invalid:7,127.0.0.1:7").unwrap();
+    assert_eq!((config.seeds, config.unresolved_seeds.len()), (vec!["127.0.0.1:7".parse().unwrap()], 1));
+    assert!(complaint("COSCATTER_SEEDS=gone..invalid:7").contains("seed 1 does not resolve"));
+}
+
+#[test]
 fn each_mistake_names_its_setting_and_the_cure() {
     for (words, expected) in [
         ("COSCATTER_BUDGTE=1G", "COSCATTER_BUDGTE: no such setting; did you mean COSCATTER_BUDGET?"),

@@ -64,15 +64,27 @@ pub(super) fn ports(text: &str) -> Parsed<RangeInclusive<u16>> {
     }
 }
 
-pub(super) fn addresses(text: &str) -> Parsed<Vec<SocketAddr>> {
-    let resolve = |(at, seed): (usize, &str)| {
+/// The seeds whose names resolve, of which there must be one, and what is wrong with each of the others.
+///
+/// A machine's name may go with the machine, and a rank must be able to come back through the other seeds.
+pub(super) fn addresses(text: &str) -> Parsed<(Vec<SocketAddr>, Vec<String>)> {
+    let (mut addresses, mut unresolved) = (Vec::new(), Vec::new());
+    for (at, seed) in text.split(',').enumerate() {
         let problem = |why: &str| format!("seed {} is not a host:port such as n01:7000 ({why})", at + 1);
-        let found = seed.trim().to_socket_addrs().map_err(|error| problem(&error.to_string()))?;
-        // All ranks must pick the same address of a name, whatever order their resolvers give.
-        let address = found.min_by_key(|address| (address.is_ipv6(), address.ip().is_loopback(), *address));
-        address.filter(|address| address.port() != 0).ok_or_else(|| problem("no address, or port 0"))
-    };
-    text.split(',').enumerate().map(resolve).collect()
+        let (host, port) = seed.trim().rsplit_once(':').unwrap_or_default();
+        if host.is_empty() || host.contains(char::is_whitespace) || !matches!(port.parse::<u16>(), Ok(1..)) {
+            return Err(problem("it needs a host, and a port above 0"));
+        }
+        match seed.trim().to_socket_addrs() {
+            // All ranks must pick the same address of a name, whatever order their resolvers give.
+            Ok(found) => addresses.extend(found.min_by_key(|it| (it.is_ipv6(), it.ip().is_loopback(), *it))),
+            Err(error) => unresolved.push(format!("the name of seed {} does not resolve ({error})", at + 1)),
+        }
+    }
+    if addresses.is_empty() {
+        return Err(format!("no seed has an address: {}", unresolved.join("; ")));
+    }
+    Ok((addresses, unresolved))
 }
 
 pub(super) fn key(secret: &[u8]) -> Parsed<Key> {
