@@ -91,6 +91,15 @@ impl Context {
         u64::from(self.budget.band) * self.routes.sweep_slots()
     }
 
+    /// What a merger may take for buckets that it does not know to be crowded.
+    ///
+    /// The room for accumulators counts a block as if it were dense, so in a vast array it is only on paper.
+    pub fn real_room_bytes(&self) -> usize {
+        let (terms, layout) = (&self.settings.terms, self.routes.tiling.layout());
+        let room = terms.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
+        if room / 2 > terms.budget_bytes { terms.budget_bytes as usize / 2 } else { usize::MAX }
+    }
+
     /// See [`Terms::stocked_payload_bytes`](crate::model::Terms::stocked_payload_bytes).
     pub fn stocked_payload_bytes(&self) -> usize {
         let layout = self.routes.tiling.layout();

@@ -275,11 +275,13 @@ impl Exchange {
             ((Message::Return(counts), _), true) => self.source.take_back((context, outbox), from, counts)?,
             ((Message::Data(credit), data), false) => {
                 outbox.take_credit(from, u32::from_le_bytes(credit));
-                merger.received(context, tally, Some(from), data)?
+                merger.received(context, (tally, &outbox.buffers), Some(from), data)?
             }
-            ((Message::Thin, data), _) => Forwarder::deliver(context, outbox, (from, data), |own| {
-                merger.received(context, tally, None, own)
-            })?,
+            ((Message::Thin, data), _) => {
+                let buffers = outbox.buffers.clone();
+                let own = |own| merger.received(context, (&mut *tally, &buffers), None, own);
+                Forwarder::deliver(context, outbox, (from, data), own)?
+            }
             ((Message::Relay, data), _) => forwarder.hold(context, tally, data)?,
             ((Message::Credit(bytes), _), false) => outbox.take_credit(from, bytes),
             ((Message::Results, data), _) => self.owner.received(context, outbox, data)?,

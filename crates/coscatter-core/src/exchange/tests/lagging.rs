@@ -4,9 +4,11 @@ use super::USUAL;
 use super::harness::{Held, Job, Link, Member, Running};
 use crate::channel::Topic;
 use crate::exchange::credit::WAITING_RECORD_BYTES;
+use crate::exchange::message::{Form, Header, Message, begin_record};
 use crate::exchange::{Conditions, Exchange, Workspace, has_entries};
 use crate::model::{Bug, Durability, Rank, Terms, mix};
 use crate::plan::Plan;
+use bytes::Bytes;
 
 const AIMS: [fn(u64, u64) -> u64; 6] = [
     USUAL.aim,
@@ -267,4 +269,29 @@ fn the_lists_that_wait_at_a_reader_keep_to_its_share_however_many_sources_have_e
         let (most, share) = most_lent(aim, cells, Some(Bug::NoCredit));
         assert!(most > share || !cfg!(debug_assertions), "without a window, {most} of {share} bytes");
     }
+}
+
+#[test]
+fn a_record_that_waits_for_its_sweep_does_not_keep_the_rest_of_its_message() {
+    let job = Job { ranks: 2, host: |rank| rank, ..USUAL };
+    let mut running = job.start();
+    let exchange = &mut running.members[0].exchange;
+    let tiling = exchange.context.routes.tiling.clone();
+    let mut message = crate::model::codec::encode(&Message::Data([0; 4]));
+    for (sweep, entries) in [(0, 1000), (1, 1)] {
+        let position = tiling.position(Rank(0), sweep * tiling.sweep_values());
+        let header = Header { position, counted: entries, form: Form::Raw, is_streamed: sweep == 0 };
+        begin_record(&mut message, &header, 10 * entries as usize);
+        message.resize(message.len() + 10 * entries as usize, 0);
+    }
+    let message = Bytes::from(message);
+    exchange.handle((Rank(1), None), &message).unwrap();
+    let Member { exchange, workspace, .. } = &mut running.members[0];
+    let conditions =
+        Conditions { link_is_fast: true, is_known_fast: true, window_bytes: 1, can_report: true };
+    while exchange.work(workspace, conditions).unwrap() {}
+    exchange.follow(&Plan::default()).unwrap();
+    while exchange.work(workspace, conditions).unwrap() {}
+    assert_eq!(exchange.routed.merger.waiting_deliveries(), 1);
+    assert!(message.is_unique(), "10 bytes keep {}", message.len());
 }
