@@ -52,6 +52,8 @@ struct Question {
     positions: Range<usize>,
     holders: Vec<(Rank, Asked)>,
     began: Time,
+    /// Since when it has waited with no sign that its turn will come. A holder takes few questions at a time.
+    stalled_since: Time,
     /// When the owner's neighbours were first asked about it.
     inquest: Option<Time>,
 }
@@ -112,9 +114,10 @@ impl Reader {
             read.runs[run].resize(positions.len() * read.record.spec.components as usize, 0);
             read.open += 1;
             let holders = holders.of(owner).into_iter().map(|holder| (holder, Asked::No)).collect();
+            let (began, stalled_since, inquest) = (mail.now, mail.now, None);
             self.pose(
                 mail,
-                Question { read: id, run, owner, positions, holders, began: mail.now, inquest: None },
+                Question { read: id, run, owner, positions, holders, began, stalled_since, inquest },
             );
         }
     }
@@ -169,7 +172,7 @@ impl Reader {
             return Some(Reading::Lost(owner));
         };
         let waits = if best < Health::Silent {
-            now <= question.began + self.settings.timeout.saturating_mul(3)
+            now <= question.stalled_since + self.settings.timeout.saturating_mul(3)
         } else {
             is_bare
                 && now < *question.inquest.get_or_insert(now) + INQUEST
@@ -186,6 +189,8 @@ impl Reader {
 
     pub fn values(&mut self, mail: &mut Mail, holders: &Holders, from: Rank, nonce: Nonce, values: &Words) {
         self.note_reply(mail.now, from, nonce);
+        let is_queued = |question: &&mut Question| question.holders.contains(&(from, Asked::No));
+        self.questions.values_mut().filter(is_queued).for_each(|question| question.stalled_since = mail.now);
         let Some(mut question) = self.questions.remove(&nonce) else { return };
         let Some(record) = self.reads.get(&question.read).map(|read| read.record) else { return };
         let (chunk, components) = (self.chunk(&question, &record), record.spec.components as usize);
@@ -202,7 +207,7 @@ impl Reader {
         }
         question.holders.sort_by_key(|(holder, _)| *holder != from);
         question.holders.iter_mut().for_each(|(_, asked)| *asked = Asked::No);
-        self.pose(mail, Question { began: mail.now, inquest: None, ..question });
+        self.pose(mail, Question { began: mail.now, stalled_since: mail.now, inquest: None, ..question });
     }
 
     pub fn refusal(&mut self, mail: &mut Mail, from: Rank, nonce: Nonce, refusal: Refusal) {
@@ -230,7 +235,8 @@ impl Reader {
 
     /// This rank was not running for a while, which is no fault of the holders.
     pub fn excuse(&mut self, now: Time, absence: Duration) {
-        self.questions.values_mut().for_each(|question| question.began = (question.began + absence).min(now));
+        let times = self.questions.values_mut().flat_map(|it| [&mut it.began, &mut it.stalled_since]);
+        times.for_each(|time| *time = (*time + absence).min(now));
     }
 
     fn end(&mut self, id: u64, reading: Reading) {

@@ -166,6 +166,30 @@ fn the_values_that_a_predecessor_asked_for_answer_no_read() {
 }
 
 #[test]
+fn a_read_that_waits_its_turn_behind_others_is_not_refused_while_their_holder_answers() {
+    let mut asker = Asker::start(1, Durability::Bare);
+    // Time passes here without acknowledgements, which must not make the holder seem silent.
+    let patient = Settings { timeout: Duration::from_secs(1000), ..asker.settings };
+    asker.mail.channels = Channels::new(&patient, Incarnation(1));
+    asker.mail.channels.set_roster(Time::ZERO, roster(patient.terms, 1));
+    (0..16).for_each(|id| asker.results.read(&mut asker.mail, id, asker.record, &layout(), vec![vec![5]]));
+    let (mut asked, mut answered) = (VecDeque::new(), 0);
+    while answered < 16 {
+        while let Some(channel::Output::Send(_, frame, _)) = asker.mail.channels.poll() {
+            if let Ok(Message::Read { nonce, .. }) = decode(&Topic::read(&frame.payload).unwrap().1) {
+                asked.push_back(nonce);
+            }
+        }
+        asker.mail.now += asker.settings.timeout;
+        asker.hear(Message::Values(asked.pop_front().unwrap(), Words::new(&[55], 0)));
+        while let Some((id, reading)) = asker.results.poll() {
+            assert!(matches!(reading, Reading::Values(values) if values == [[55]]), "read {id} is refused");
+            answered += 1;
+        }
+    }
+}
+
+#[test]
 fn a_fetch_that_a_new_name_has_cut_short_is_repeated() {
     let mut asker = Asker::start(1, Durability::Stored);
     let Message::Fetch(nonce, block, _) = asker.sent() else { panic!("no fetch") };
