@@ -353,8 +353,7 @@ impl Caller {
         cells.sort_by_key(|&cell| layout.owner(cell));
         let runs = cells.chunk_by(|&a, &b| layout.owner(a) == layout.owner(b)).map(Vec::from).collect();
         let [open, read] = [self.ticket(), self.ticket()];
-        self.requests
-            .extend([Request::Outcome(open, record.round), Request::Read(read, record, layout, runs)]);
+        self.requests.extend([Request::Open(open, record.round), Request::Read(read, record, layout, runs)]);
         self.errands.extend([
             (open, Errand::Open(record)),
             (read, Errand::Read(Question { record, cells, must_reach })),

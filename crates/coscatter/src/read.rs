@@ -2,13 +2,13 @@
 //!
 //! The engine fetches one batch while the caller makes the next. It takes in a batch at one go, so a long one would make its rank seem dead.
 
-use crate::desk::{Desk, InCallback};
+use crate::desk::{Desk, InCallback, ReadBuffers};
 use crate::error::{Error, Result};
 use crate::input::Index;
 use crate::scattered::Scattered;
 use coscatter_core::combine::{Element, Lookup};
 use coscatter_core::model::cpu::prefetch;
-use coscatter_core::model::{BadInput, Cells, Layout};
+use coscatter_core::model::{BadInput, Cells, Layout, Rank};
 use coscatter_core::node::{Answer, Request, Ticket};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 const SPANS: usize = 16;
 /// So many cells are numbered at a time, in the first-level cache.
 const PIECE: usize = 1024;
+/// A read is short if so many like it would fit one batch.
+const SHORT_READS_A_BATCH: usize = 64;
 /// How far ahead each owner's run is fetched. They are too many for the processor to follow by itself.
 const AHEAD: usize = 16;
 
@@ -24,6 +26,7 @@ impl<T: Element> Scattered<T> {
     /// The values that this round gave to any cells, in the order asked. Not collective.
     ///
     /// Cells are named as in the scatter, so those of a grid by several indices each. While an owner is down, its cells come from the copy.
+    /// Threads that read at once share one part of the budget, so their long reads take turns.
     ///
     /// # Errors
     /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
@@ -45,19 +48,26 @@ impl<T: Element> Scattered<T> {
             )));
         }
         InCallback::check()?;
-        // In a forked child there is no roster, and the first request fails.
+        // A forked child is turned away before it waits for a seat that nobody will leave.
+        self.desk.ledger()?;
         let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values());
         let most = (most / width as usize).max(1);
         let time_left = || self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
+        let is_short = count <= most / SHORT_READS_A_BATCH;
+        let seats = if is_short { &self.desk.short_reads } else { &self.desk.long_reads };
+        let Some(mut seat) = seats.take(time_left().unwrap_or(Duration::MAX)) else {
+            return Err(self.not_begun(cells));
+        };
         let (own, mut pieces) = (self.block.lookup(out.len()), pieces(count, PIECE.min(most)).peekable());
-        let [mut batch, mut earlier] = [(); 2].map(|()| Batch::new(&self.desk));
+        let [mut batch, mut earlier] = seat.held.each_mut().map(|buffers| Batch::new(&self.desk, buffers));
         loop {
-            batch.runs.resize_with(layout.ranks(), Vec::new);
+            // A vector that is never quite freed grows where it began, and not in the arena of each thread in turn.
+            batch.buffers.runs.resize_with(layout.ranks(), || Vec::with_capacity(usize::from(!is_short)));
             while let Some(piece) = pieces.next_if(|piece| batch.len() + piece.len() <= most) {
                 self.sift((cells, piece), (&own, out), &mut batch)?;
             }
             // Even if all cells are this rank's, only the engine knows whether the round has expired.
-            let asked = std::mem::take(&mut batch.runs);
+            let asked = std::mem::take(&mut batch.buffers.runs);
             batch.ticket =
                 Some(self.desk.open(|ticket| Request::Read(ticket, self.record, layout.clone(), asked))?);
             if pieces.peek().is_none() {
@@ -68,6 +78,14 @@ impl<T: Element> Scattered<T> {
             self.receive(&mut earlier, time_left(), out)?;
             std::mem::swap(&mut batch, &mut earlier);
         }
+    }
+
+    /// The deadline has passed before the read's turn.
+    fn not_begun(&self, cells: Cells) -> Error {
+        let (layout, first) = (self.layout(), &mut [0]);
+        let is_sound = layout.count(cells) > 0 && layout.number(cells, self.first_index(), 0, first).is_ok();
+        let owner = layout.owner(first[0]).filter(|_| is_sound).map_or(self.rank, |owner| Rank(owner as u32));
+        self.desk.error_for(self.round(), Answer::Unavailable(owner))
     }
 
     fn unfit(&self, what: BadInput) -> Error {
@@ -106,10 +124,11 @@ impl<T: Element> Scattered<T> {
     /// Waits for a batch, if it has been asked for, and puts its values in their places.
     fn receive(&self, batch: &mut Batch, deadline: Option<Duration>, out: &mut [T]) -> Result<()> {
         let Some(ticket) = batch.ticket.take() else { return Ok(()) };
-        batch.runs = match self.desk.take(ticket, deadline)? {
+        batch.buffers.runs = match self.desk.take(ticket, deadline)? {
             Answer::Values(runs) => runs,
             other => return Err(self.desk.error_for(self.round(), other)),
         };
+        let batch = &mut *batch.buffers;
         let (width, mut tags) = (self.layout().components() as usize, &batch.tags[..]);
         let mut runs = Vec::from_iter(batch.runs.iter().map(Vec::as_slice));
         for (start, count) in batch.pieces.drain(..) {
@@ -129,32 +148,27 @@ impl<T: Element> Scattered<T> {
         batch.tags.clear();
         for run in &mut batch.runs {
             // The next batch may be for other owners, and the memory of both must not add up.
-            run.shrink_to(2 * run.len());
+            run.shrink_to(2 * run.len() + 1);
             run.clear();
         }
         Ok(())
     }
 }
 
-/// Some cells of other ranks. Its memory serves batch after batch.
+/// Some cells of other ranks.
 struct Batch<'a> {
-    /// By owner: the cells, in order. The engine puts their values in their place.
-    runs: Vec<Vec<u64>>,
-    /// For each cell, in the same order: its owner and its place in its piece.
-    tags: Vec<u32>,
-    /// The start of each piece, and the number of its tags.
-    pieces: Vec<(usize, usize)>,
+    buffers: &'a mut ReadBuffers,
     ticket: Option<Ticket>,
     desk: &'a Desk,
 }
 
-impl Batch<'_> {
-    fn new(desk: &Desk) -> Batch<'_> {
-        Batch { runs: Vec::new(), tags: Vec::new(), pieces: Vec::new(), ticket: None, desk }
+impl<'a> Batch<'a> {
+    fn new(desk: &'a Desk, buffers: &'a mut ReadBuffers) -> Batch<'a> {
+        Batch { buffers, ticket: None, desk }
     }
 
     fn len(&self) -> usize {
-        self.tags.len()
+        self.buffers.tags.len()
     }
 
     /// Adds some of the `cells` of the piece that begins at `start`. They are listed from the last to the first.
@@ -162,24 +176,28 @@ impl Batch<'_> {
         assert!(layout.ranks() <= u32::MAX as usize / PIECE, "a tag has room for any rank");
         // Blocks are usually of one size, so a multiplication guesses the owner, and a search is rare.
         let reciprocal = u64::MAX / layout.cells().div_ceil(layout.ranks() as u64).max(1);
-        self.tags.extend(chosen.iter().rev().map(|&nth| {
+        let ReadBuffers { runs, tags, pieces } = self.buffers;
+        tags.extend(chosen.iter().rev().map(|&nth| {
             let cell = cells[usize::from(nth)];
             let guess = ((u128::from(cell) * u128::from(reciprocal)) >> 64) as usize;
             let owner =
                 if layout.block(guess).contains(&cell) { guess } else { layout.owner(cell).unwrap_or(0) };
-            let run = &mut self.runs[owner];
+            let run = &mut runs[owner];
             prefetch(run.as_ptr(), run.len() + AHEAD);
             run.push(cell);
             (owner * PIECE) as u32 + u32::from(nth)
         }));
-        self.pieces.extend((!chosen.is_empty()).then_some((start, chosen.len())));
+        pieces.extend((!chosen.is_empty()).then_some((start, chosen.len())));
     }
 }
 
-/// A read that has failed leaves nothing behind in the engine.
+/// A read that has failed leaves nothing behind, in the engine or for the next.
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
         self.ticket.inspect(|&ticket| drop(self.desk.take(ticket, Some(Duration::ZERO))));
+        self.buffers.runs.iter_mut().for_each(Vec::clear);
+        self.buffers.tags.clear();
+        self.buffers.pieces.clear();
     }
 }
 

@@ -302,6 +302,9 @@ impl World {
     /// the caller has heard of it, and its next call is the retry. Otherwise asking changes nothing.
     /// A gather or a `close` that went through is given as `None`: it commits no array.
     ///
+    /// A call in doubt that is cancelled leaves its number to a later call. The number still means the
+    /// cancelled one here, until that has been given and the next call made, or the later one is in doubt too.
+    ///
     /// # Errors
     /// [`Error::Failed`], [`Error::Cancelled`], [`Error::InDoubt`] or [`Error::Expired`].
     pub fn outcome(&self, round: Round, deadline: Option<Duration>) -> Result<Option<Commit>> {
@@ -309,8 +312,8 @@ impl World {
         match desk.ask(deadline, |ticket| Request::Outcome(ticket, round)) {
             Ok(Answer::Committed { record, .. }) => Ok(Some(Commit::of(&record))),
             Ok(Answer::Gathered(..)) => Ok(None),
-            Ok(other) => Err(desk.hand_over_outcome(other)),
-            Err(_) if desk.is_closed() && desk.ledger()?.decided() == round => Ok(None),
+            Ok(other) => Err(desk.hand_over_outcome(round, other)),
+            Err(_) if desk.closed_in(round) => Ok(None),
             Err(error) => Err(error),
         }
     }
@@ -351,7 +354,7 @@ impl World {
         if round > desk.ledger()?.decided() {
             return refuse("this rank knows no outcome of it yet; wait for its outcome first");
         }
-        let answer = desk.ask(None, |ticket| Request::Outcome(ticket, round))?;
+        let answer = desk.ask(None, |ticket| Request::Open(ticket, round))?;
         match &answer {
             Answer::Committed { record, .. } if record.spec.ty != T::TYPE => {
                 refuse(&format!("it holds {:?}, not {:?}", record.spec.ty, T::TYPE))

@@ -1,8 +1,8 @@
 //! Turns answers into errors, and tells the node when a caller has been given a failure.
 
-use super::{Desk, End};
+use super::{Desk, End, State};
 use crate::error::Error;
-use coscatter_core::model::{Rank, Round};
+use coscatter_core::model::{Outcome, Rank, Round};
 use coscatter_core::node::{Answer, Request};
 
 impl Desk {
@@ -10,7 +10,7 @@ impl Desk {
     pub fn hand_over(&self, answer: Answer) -> Error {
         match answer {
             Answer::Failed(round, _) | Answer::Cancelled(round, _) => self.hear_of_failure(round),
-            Answer::InDoubt(round, _) => self.enter().iter_mut().for_each(|state| state.doubted = round),
+            Answer::InDoubt(round, _) => self.doubt(round),
             _ => {}
         }
         self.error_of(answer)
@@ -19,11 +19,11 @@ impl Desk {
     /// The error for the answer to [`World::outcome`](crate::World::outcome).
     ///
     /// Any thread may ask about any round, and that must not change which calls are cancelled. Only for
-    /// a caller who was left in doubt is this the way to hear of a failure.
-    pub fn hand_over_outcome(&self, answer: Answer) -> Error {
+    /// a call that was left in doubt is this the way to hear of a failure.
+    pub fn hand_over_outcome(&self, asked: Round, answer: Answer) -> Error {
         match answer {
-            Answer::Failed(round, _) | Answer::Cancelled(round, _)
-                if self.enter().is_ok_and(|state| round <= state.doubted) =>
+            Answer::Failed(..) | Answer::Cancelled(..)
+                if self.enter().is_ok_and(|mut state| state.doubted.remove(&asked)) =>
             {
                 self.hand_over(answer)
             }
@@ -31,11 +31,28 @@ impl Desk {
         }
     }
 
+    /// Whether the job closed in `round`, and no cancelled call was in doubt under that number.
+    pub fn closed_in(&self, round: Round) -> bool {
+        self.is_closed()
+            && self.enter().is_ok_and(|it| it.ledger.decided() == round && !it.cancelled.contains(&round))
+    }
+
+    fn doubt(&self, round: Round) {
+        let Ok(mut state) = self.enter() else { return };
+        let State { doubted, cancelled, ledger, .. } = &mut *state;
+        cancelled.remove(&round);
+        doubted.retain(|&it| it > ledger.decided() || matches!(ledger.outcome(it), Some(Outcome::Failed(_))));
+        doubted.insert(round);
+    }
+
     fn hear_of_failure(&self, round: Round) {
         if let Ok(mut state) = self.enter() {
             state.given_before_failure = state.tickets_given;
             if round > state.heard {
-                (state.heard, state.doubted) = (round, Round(0));
+                state.heard = round;
+                let State { doubted, cancelled, .. } = &mut *state;
+                cancelled.append(doubted);
+                cancelled.retain(|&it| it > round);
             }
         }
         self.tell(Request::Heard(round));
@@ -74,4 +91,16 @@ impl Desk {
     fn host_name(&self, rank: Rank) -> Option<String> {
         Some(self.roster()?.cards().get(rank.index())?.host.name.clone())
     }
+}
+
+#[test]
+fn the_failure_of_a_call_in_doubt_is_heard_though_an_earlier_call_fell_in_doubt_after_it() {
+    let poll = mio::Poll::new().unwrap();
+    let desk = Desk::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into(), None);
+    [2, 1].into_iter().for_each(|round| _ = desk.hand_over(Answer::InDoubt(Round(round), Vec::new())));
+    desk.hand_over_outcome(Round(2), Answer::Failed(Round(2), coscatter_core::model::Fault::Forgotten));
+    let mut messages = Vec::new();
+    desk.collect(&mut messages);
+    use {super::Message, coscatter_core::node::Event};
+    assert!(matches!(messages[..], [Message::Event(Event::Request(Request::Heard(Round(2))))]));
 }

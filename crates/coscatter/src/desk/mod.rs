@@ -3,17 +3,34 @@
 mod callbacks;
 mod failures;
 mod rounds;
+mod seats;
 mod tickets;
 
 pub(crate) use callbacks::InCallback;
+pub(crate) use seats::Seats;
 
 use crate::error::{Error, Result};
 use coscatter_core::model::{Ledger, Roster, Round};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::thread::ThreadId;
 use std::time::Duration;
+
+/// So many reads of a few cells can be under way beside one long one.
+const SHORT_READS: usize = 8;
+
+/// The memory of a batch of a read. It serves batch after batch.
+#[derive(Default)]
+pub(crate) struct ReadBuffers {
+    /// By owner: the cells, in order. The engine puts their values in their place.
+    pub runs: Vec<Vec<u64>>,
+    /// For each cell, in the same order: its owner and its place in its piece.
+    pub tags: Vec<u32>,
+    /// The start of each piece, and the number of its tags.
+    pub pieces: Vec<(usize, usize)>,
+}
 
 /// What the engine is handed.
 pub(crate) enum Message {
@@ -74,9 +91,13 @@ struct State {
     is_heavy: bool,
     roster: Option<Arc<Roster>>,
     ledger: Arc<Ledger>,
-    /// The last failure that a collective call has been given, and the last call since that was in doubt.
+    /// The last failure that a collective call has been given, and the calls since that were in doubt and may fail.
     heard: Round,
-    doubted: Round,
+    doubted: BTreeSet<Round>,
+    /// The numbers after that failure under which a call was in doubt, and is cancelled.
+    cancelled: BTreeSet<Round>,
+    /// The threads that may drive the engine.
+    drivers: Vec<ThreadId>,
     /// Once joined: whether the job has a history.
     restarted: Option<bool>,
     end: Option<End>,
@@ -98,6 +119,9 @@ pub(crate) struct Desk {
     waker: Arc<mio::Waker>,
     process: u32,
     pub default_deadline: Option<Duration>,
+    /// The buffers stay with the seats: malloc would keep a freed set for each thread that has read.
+    pub long_reads: Seats<[ReadBuffers; 2]>,
+    pub short_reads: Seats<[ReadBuffers; 2]>,
 }
 
 /// The engine's side.
@@ -105,7 +129,8 @@ impl Desk {
     pub fn new(waker: Arc<mio::Waker>, default_deadline: Option<Duration>) -> Desk {
         let process = std::process::id();
         let (engine, state) = (OnceLock::new(), Mutex::default());
-        Desk { engine, state, changed: Condvar::new(), waker, process, default_deadline }
+        let (changed, long_reads, short_reads) = (Condvar::new(), Seats::new(1), Seats::new(SHORT_READS));
+        Desk { engine, state, changed, waker, process, default_deadline, long_reads, short_reads }
     }
 
     /// From now on, callers drive `engine` while they wait.

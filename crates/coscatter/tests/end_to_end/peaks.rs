@@ -39,3 +39,16 @@ fn a_patterns_gather_takes_no_more_than_the_bound_beyond_the_patterns_size() {
 fn a_patterns_scatter_takes_no_more_than_the_bound_beyond_the_patterns_size() {
     keeps_to_the_bound(Call::PatternScatter);
 }
+
+#[test]
+fn many_threads_that_read_at_once_and_take_turns_at_scatters_stay_within_the_bound() {
+    const THREADS: usize = 128;
+    let job = Job::start(&[1, 1], &[("COSCATTER_BUDGET", "32MiB"), ("COSCATTER_DURABILITY", "bare")]);
+    job.order(&job.all(), Order::Crowd(THREADS));
+    for (rank, right) in [(0, THREADS as u64 * 200_000), (1, 0)] {
+        let got = job.got(rank);
+        let Got::Memory { grown_bytes, bound_bytes, sum } = got else { panic!("rank {rank} got {got:?}") };
+        assert!(grown_bytes <= bound_bytes && sum == right, "rank {rank} got {got:?}");
+    }
+    job.close();
+}

@@ -240,3 +240,91 @@ fn dropping_a_world_is_no_collective_and_leaves_its_results_valid() {
         assert_eq!(error.fault(), Some(&Fault::Unreachable { rank: Rank(2) }));
     }
 }
+
+/// Rank 0's gather ends in doubt as round 2, behind a scatter that then fails. So the next call is round 2 as well.
+fn cancel_a_gather_in_doubt(world: &World, barrier: &Barrier) {
+    let first = (world.rank() == 0).then(|| {
+        let first = begin(world, 1).unwrap();
+        let options = Options::new().deadline(Duration::ZERO);
+        let gathered = world.gather_into(&grid(world), &[5_u64; 6], &[11], &mut [0], options);
+        assert!(matches!(gathered, Err(Error::InDoubt { round: Round(2), .. })), "{gathered:?}");
+        first
+    });
+    barrier.wait();
+    let failure = first.map_or_else(|| world.refuse("on purpose"), |first| first.wait().unwrap_err());
+    assert!(matches!(failure, Error::Failed { round: Round(1), .. }), "{failure}");
+}
+
+#[test]
+fn a_cancelled_call_in_doubt_is_not_given_the_commit_of_the_call_that_took_its_number() {
+    let barrier = Barrier::new(2);
+    job(&[1, 1], |world| {
+        cancel_a_gather_in_doubt(world, &barrier);
+        check(world, &step(world, 6).unwrap(), 2, 6);
+        check(world, &world.open(Round(2), &grid(world)).unwrap(), 2, 6);
+        check(world, &step(world, 7).unwrap(), 3, 7);
+        for _ in 0..2 {
+            match world.outcome(Round(2), None) {
+                Err(Error::Cancelled { behind: Round(1), .. }) if world.rank() == 0 => {}
+                Ok(Some(commit)) if world.rank() == 1 => assert_eq!(commit.tag, 6),
+                other => panic!("rank {} got {other:?}", world.rank()),
+            }
+        }
+        check(world, &step(world, 8).unwrap(), 4, 8);
+        assert_eq!(world.outcome(Round(2), None).unwrap().unwrap().tag, 6, "the caller knows by now");
+    });
+}
+
+#[test]
+fn a_cancelled_call_in_doubt_does_not_pass_for_the_close_that_took_its_number() {
+    let barrier = Barrier::new(2);
+    job(&[1, 1], |world| {
+        cancel_a_gather_in_doubt(world, &barrier);
+        world.close().unwrap();
+        assert_eq!(world.outcome(Round(2), None).ok(), [None, Some(None)][world.rank()]);
+    });
+}
+
+#[test]
+fn of_two_calls_in_doubt_under_one_number_the_later_is_asked_about() {
+    let barrier = Barrier::new(2);
+    job(&[1, 1], |world| {
+        cancel_a_gather_in_doubt(world, &barrier);
+        if world.rank() == 0 {
+            let retry = begin(world, 6).unwrap().wait_for(Duration::ZERO);
+            assert!(matches!(retry, Err(Error::InDoubt { round: Round(2), .. })));
+        }
+        barrier.wait();
+        let tag = match world.rank() {
+            0 => world.outcome(Round(2), None).map(|commit| commit.unwrap().tag),
+            _ => step(world, 6).map(|result| result.tag()),
+        };
+        assert!(matches!(tag, Ok(6) | Err(Error::Failed { round: Round(2), .. })), "{tag:?}");
+    });
+}
+
+#[test]
+fn asking_about_a_failure_from_before_the_join_does_not_cancel_the_retry_of_a_call_in_doubt() {
+    let (folder, barrier) = (tempfile::tempdir().unwrap(), Barrier::new(2));
+    let adjust = |config: &mut Config| config.store = Some(folder.path().into());
+    let worlds = each(configs(&[1, 1], adjust), |config| World::join(config).unwrap());
+    each(worlds.iter().collect(), |world| step(world, 1).map(drop).unwrap());
+    drop(worlds);
+    job_with(&[1, 1], adjust, |world| {
+        let restart = world.status().unwrap().decided;
+        let doubted = restart.next();
+        if world.rank() == 0 {
+            let bad = world.begin(&grid(world), Sum, [0], [1_u64], Options::new().tag(99)).unwrap();
+            assert!(
+                matches!(bad.wait_for(Duration::ZERO), Err(Error::InDoubt { round, .. }) if round == doubted)
+            );
+        }
+        barrier.wait();
+        let failures = match world.rank() {
+            0 => [restart, doubted].map(|round| world.outcome(round, None).unwrap_err()).to_vec(),
+            _ => vec![step(world, 2).unwrap_err()],
+        };
+        assert!(failures.iter().all(|error| matches!(error, Error::Failed { .. })), "{failures:?}");
+        check(world, &step(world, 2).unwrap(), doubted.0 + 1, 2);
+    });
+}

@@ -40,6 +40,37 @@ pub fn deposit(world: &World, layout: &Layout, writes: usize) -> Result<Got, Err
     Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(layout), sum })
 }
 
+/// Rank 0 reads another's block from so many threads at once, and then its threads take turns at scatters.
+pub fn crowd(world: &World, layout: &Layout, threads: usize) -> Result<Got, Error> {
+    let cells = Vec::from_iter((0..200_000).map(|at| layout.cells() - 1 - at * 7919 % 1000));
+    let mut outputs = black_box(vec![vec![-1.0; cells.len()]; threads]);
+    let (values, turn) = (vec![1.0; 20_000], std::sync::Mutex::new(()));
+    let scatter = || world.scatter(layout, Sum, &cells[..values.len()], &values);
+    let (barrier, result) = (std::sync::Barrier::new(threads + 1), std::sync::OnceLock::new());
+    let before = std::thread::scope(|scope| {
+        for out in &mut outputs {
+            scope.spawn(|| {
+                (0..2).for_each(|_| _ = barrier.wait());
+                let result: &coscatter::Scattered<f64> = result.get().unwrap();
+                if world.rank() == 0 {
+                    result.read_into(&cells, out).unwrap();
+                }
+                barrier.wait();
+                let _turn = turn.lock().unwrap();
+                scatter().unwrap();
+            });
+        }
+        barrier.wait();
+        let before = status_bytes("VmRSS");
+        result.get_or_init(|| scatter().unwrap());
+        (0..2).for_each(|_| _ = barrier.wait());
+        before
+    });
+    let sum = outputs.iter().flatten().filter(|&&value| value == 20.0 * world.size() as f64).count() as u64;
+    let grown_bytes = status_bytes("VmHWM") - before;
+    Ok(Got::Memory { grown_bytes, bound_bytes: world.memory_bound_bytes(layout), sum })
+}
+
 impl Flood {
     /// The sum counts the right values that this rank gathered, or the writes that reached its block.
     pub fn run(self, world: &World, layout: &Layout) -> Result<Got, Error> {

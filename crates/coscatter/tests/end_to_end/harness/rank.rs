@@ -53,6 +53,8 @@ pub enum Order {
     Deposit(usize),
     /// Makes these rounds, and says the same.
     Flood(Flood),
+    /// Calls from so many threads, and says the same.
+    Crowd(usize),
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
@@ -197,6 +199,7 @@ impl Caller {
             }
             Order::Storm(storm) => storm.run(&self.world).map(Got::Touched),
             Order::Deposit(writes) => peak::deposit(&self.world, &self.layout, writes),
+            Order::Crowd(threads) => peak::crowd(&self.world, &self.layout, threads),
             Order::Flood(flood) => flood.run(&self.world, &self.layout),
             Order::Open(round) => self.world.open(round, &self.layout).map(|result| self.hold(result)),
             Order::ReadAll(round) => {
