@@ -76,6 +76,9 @@ pub(crate) struct Channels {
     suspects: BTreeSet<Rank>,
     /// Peers that have been sent bulk, and have not yet been heard from or suspected.
     strangers: BTreeSet<Rank>,
+    /// The peers for which all detours are being searched, and the pivot of the last frame that came by any.
+    scouts: Vec<Rank>,
+    lead: Option<Rank>,
     /// The first and the last time that a frame was dropped for an incarnation that is on no roster.
     jam: Option<[Time; 2]>,
     look_at: Option<Time>,
@@ -99,6 +102,8 @@ impl Channels {
             owed: BTreeSet::new(),
             suspects: BTreeSet::new(),
             strangers: BTreeSet::new(),
+            scouts: Vec::new(),
+            lead: None,
             jam: None,
             look_at: None,
             pools: Pools::default(),
@@ -272,6 +277,9 @@ impl Channels {
         let marks: Option<Marks> = (header.kind == Kind::Echo).then(|| decode(&payload).ok()).flatten();
         if peer.came_from.replace(neighbour).is_none() {
             self.strangers.remove(&from);
+        }
+        if let Way::Detour(pivot) = header.way {
+            (peer.lead, self.lead) = (Some(pivot), Some(pivot));
         }
         let silent_at = peer.silent_at(&self.patience);
         let freed = peer.acknowledge(now, header.way, header.acks, &mut self.patience);

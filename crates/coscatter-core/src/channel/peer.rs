@@ -102,6 +102,8 @@ pub(super) struct Peer {
     /// The probes since the last echo that counted, and how many of them also looked for a detour.
     pub probes: u32,
     pub searches: u32,
+    /// The pivot of the last frame that it sent by a detour, which may be the only one that reaches both.
+    pub lead: Option<Rank>,
     rewinds: u32,
 }
 
@@ -124,6 +126,7 @@ impl Peer {
             probed_at: None,
             probes: 0,
             searches: 0,
+            lead: None,
             rewinds: 0,
         }
     }
@@ -249,6 +252,15 @@ impl Peer {
         self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
         self.is_barred()
             || (self.wants_detour(now, patience) && self.bypassed_at.is_some_and(|at| now > at + grace))
+    }
+
+    /// The part of all third hosts that should have been tried by now, if none has answered.
+    ///
+    /// Most stalls end before a third of the silence. The last host is tried at two thirds, so that its echo comes in time.
+    pub fn part_to_search(&self, now: Time, patience: &Patience) -> f64 {
+        let unanswered = self.unanswered_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
+        let thirds = 3.0 * unanswered.div_duration_f64(patience.silence);
+        if thirds < 3.0 { (thirds - 1.0).clamp(0.0, 1.0) } else { 0.0 }
     }
 
     /// Whether a link off the rails is worth trying: the relay is lost, or half the timeout has passed.

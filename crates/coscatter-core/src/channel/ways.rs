@@ -10,6 +10,8 @@ use std::collections::BTreeSet;
 
 /// How many detours one probe tries.
 const DETOURS_A_SEARCH: usize = 2;
+/// So many channels of a rank at a time may try more, to cover all hosts within the timeout. The others follow their leads.
+const MOST_SCOUTS: usize = 2;
 
 impl Channels {
     /// A detour keeps to its pivot's rail from one end's host to the other's. So an echo passes the same
@@ -83,13 +85,21 @@ impl Channels {
             .get(&rank)
             .is_some_and(|peer| peer.probes > 1 || peer.wants_detour(now, &self.patience));
         let doubts_relay = is_stalled && self.test_relays(now, rank);
+        let searches = self.searches_due(now, rank);
         let Some(peer) = self.peers.get_mut(&rank) else { return };
         let marks = Bytes::from(encode(&peer.probe(now)));
         let mut ways = BTreeSet::from([peer.way, Way::Usual]);
         if let Some(roster) = self.roster.as_ref().filter(|_| peer.wants_detour(now, &self.patience)) {
             let topology = roster.topology();
-            ways.extend(pivots(topology, [self.me.0, rank], peer.searches).map(Way::Detour));
-            peer.searches = peer.searches.wrapping_add(1);
+            let ends = [self.me.0, rank].map(|end| topology.host(end));
+            let is_third =
+                |pivot: &Rank| pivot.index() < topology.size() && !ends.contains(&topology.host(*pivot));
+            let leads = [peer.lead, self.lead].into_iter().flatten().filter(is_third);
+            ways.extend(leads.filter(|_| peer.searches > 0 && ends[0] != ends[1]).map(Way::Detour));
+            for _ in 0..searches {
+                ways.extend(pivots(topology, [self.me.0, rank], peer.searches).map(Way::Detour));
+                peer.searches = peer.searches.wrapping_add(1);
+            }
             // With two hosts there is no detour, so a relay that is down can only be left out.
             // A neighbour on our rails can need this for its echo too, if it has an older roster.
             let is_neighbour = topology.next_hop(self.me.0, rank) == rank;
@@ -100,6 +110,24 @@ impl Channels {
         for way in ways {
             self.emit(rank, way, (Kind::Probe, 0, false), marks.clone(), checksum(&marks));
         }
+    }
+
+    /// How many searches the next probe of `rank` makes: one, unless that would leave hosts untried when it counts as silent.
+    fn searches_due(&mut self, now: Time, rank: Rank) -> u32 {
+        let hosts = self.roster.as_ref().map_or(0, |roster| roster.topology().hosts());
+        let all = hosts.saturating_sub(2).div_ceil(DETOURS_A_SEARCH) as f64;
+        let part =
+            |rank: &Rank| self.peers.get(rank).map_or(0.0, |it| it.part_to_search(now, &self.patience));
+        let made = self.peers.get(&rank).map_or(0, |peer| peer.searches);
+        let due = ((part(&rank) * all).ceil() as u32).saturating_sub(made);
+        if due > 1 {
+            self.scouts.retain(|scout| *scout != rank && part(scout) > 0.0);
+            if self.scouts.len() < MOST_SCOUTS {
+                self.scouts.push(rank);
+                return due;
+            }
+        }
+        1
     }
 
     /// Probes the relays to and from `rank`, which are both our neighbours. True if one fails to answer.
