@@ -1,15 +1,22 @@
 //! Whom a rank is waiting for: its status, its warnings, and the one wait that it gives up unasked.
 
-use super::calls::Open;
 use super::round::Current;
-use super::{Node, Status};
+use super::{Node, Status, Ticket};
 use crate::commit::Pulse;
-use crate::model::{Fault, Settings};
+use crate::model::{Fault, Settings, Time};
 use crate::results::Results;
 use std::time::Duration;
 
 /// How often a cause for a warning is looked for, once a round has been open for long.
 const LOOK_GAP: Duration = Duration::from_millis(200);
+
+/// The wait for a close.
+pub(super) struct Vigil {
+    ticket: Ticket,
+    /// For how long ranks have been unreachable, and when that was last seen if they still are.
+    missed_for: Duration,
+    pub missed_at: Option<Time>,
+}
 
 impl Node {
     /// What this rank knows about the job.
@@ -77,13 +84,18 @@ impl Node {
     }
 
     /// A close can't wait for ever: the others may have heard that the job is closed, and gone for good.
+    ///
+    /// Only the time with ranks unreachable counts. Before that it may have waited for hours, for a rank that writes its output.
     pub(super) fn end_abandoned_close(&mut self) {
-        let overdue =
-            |open: &&Open| self.mail.now > open.began.saturating_add(self.settings.timeout.saturating_mul(3));
-        let close =
-            self.calls.iter().flat_map(|calls| &calls.open).filter(|open| open.is_close).filter(overdue);
-        let ticket = close.filter_map(|open| open.ticket).next();
-        if let Some(ticket) = ticket.filter(|_| !self.status().unreachable.is_empty()) {
+        let close = self.calls.iter().flat_map(|calls| &calls.open).filter(|open| open.is_close);
+        let Some(ticket) = close.filter_map(|open| open.ticket).next() else { return };
+        let (now, is_missing) = (self.mail.now, !self.status().unreachable.is_empty());
+        let vigil = self.vigil.take_if(|vigil| vigil.ticket == ticket);
+        let missed_for = vigil.map_or(Duration::ZERO, |it| {
+            it.missed_for + it.missed_at.filter(|_| is_missing).map_or(Duration::ZERO, |at| now - at)
+        });
+        self.vigil = Some(Vigil { ticket, missed_for, missed_at: is_missing.then_some(now) });
+        if missed_for > self.settings.timeout.saturating_mul(3) {
             self.give_up(ticket);
         }
     }
