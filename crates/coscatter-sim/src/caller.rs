@@ -59,6 +59,8 @@ pub struct Caller {
     deadline: Option<Time>,
     /// Its close ended in doubt, though it had set no deadline.
     pub is_abandoned: bool,
+    /// It makes no call for now, whatever the others do.
+    pub is_resting: bool,
     pub requests: Vec<Request>,
     pub alarm: Arc<Mutex<Alarm>>,
 }
@@ -117,7 +119,7 @@ impl Caller {
         let in_doubt = self.open.front().is_some_and(|open| open.ticket.is_none());
         // A program may also go on without asking how a round in doubt ended.
         let most_open = habits.depth + usize::from(in_doubt && around.agenda.rng.one_in(3));
-        let may_call = habits.rest_after.is_none_or(|last| self.next <= last);
+        let may_call = !self.is_resting && habits.rest_after.is_none_or(|last| self.next <= last);
         if may_call && self.open.len() < most_open && !self.open.iter().any(|open| open.is_close) {
             self.begin(around);
             let pause = around.agenda.rng.any_scale(habits.think / 64);

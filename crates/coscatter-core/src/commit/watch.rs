@@ -24,14 +24,18 @@ pub(crate) struct Pulse {
 }
 
 impl Pulse {
-    fn merge(&mut self, other: &Pulse) {
+    fn merge(&mut self, other: &Pulse, is_back: impl Fn(Rank) -> bool) {
         let unite = |ours: &mut Vec<Rank>, theirs: &[Rank]| {
             ours.extend(theirs);
             ours.sort();
             ours.dedup();
             ours.truncate(Fault::MAX_LISTED);
         };
-        unite(&mut self.unreachable, &other.unreachable);
+        // However many have restarted, they must not push out the rank that they all wait for.
+        self.unreachable.extend(&other.unreachable);
+        self.unreachable.sort_by_key(|&rank| (is_back(rank), rank));
+        self.unreachable.dedup();
+        self.unreachable.truncate(Fault::MAX_LISTED);
         unite(&mut self.quiet, &other.quiet);
         unite(&mut self.short_of_copies, &other.short_of_copies);
         if other.round == self.round {
@@ -44,6 +48,16 @@ impl Pulse {
     }
 }
 
+/// What this rank knows of another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Presence {
+    /// It does not answer.
+    Missing,
+    /// Its successor does, and waits for the next epoch.
+    Back,
+    Here,
+}
+
 pub(super) struct Watch {
     /// The last pulse from each neighbour.
     sides: BTreeMap<Rank, Pulse>,
@@ -51,13 +65,15 @@ pub(super) struct Watch {
     pub pulse_at: Time,
     /// The ranks that our last pulses called unreachable.
     reported: Vec<Rank>,
+    /// The last round that they said to be called.
+    reported_call: Round,
 }
 
 impl Watch {
     pub fn new(neighbours: impl Iterator<Item = Rank>, timeout: Duration, now: Time) -> Watch {
         let sides = neighbours.map(|rank| (rank, Pulse::default())).collect();
         let period = (timeout / 8).clamp(Duration::from_millis(10), Duration::from_millis(750));
-        Watch { sides, period, pulse_at: now, reported: Vec::new() }
+        Watch { sides, period, pulse_at: now, reported: Vec::new(), reported_call: Round(0) }
     }
 
     pub fn handle(&mut self, now: Time, from: Rank, pulse: Pulse) {
@@ -70,13 +86,26 @@ impl Watch {
     }
 
     /// The news of all ranks but those on the side of `except`. The word of unreachable neighbours is stale.
-    pub fn news(&self, own: &Pulse, except: Option<Rank>) -> Pulse {
+    pub fn news(&self, own: &Pulse, except: Option<Rank>, presence: &impl Fn(Rank) -> Presence) -> Pulse {
         let mut news = Pulse { round: own.round, sender_called: own.sender_called, ..Pulse::default() };
-        news.merge(own);
         let heard =
-            self.sides.iter().filter(|(rank, _)| Some(**rank) != except && !own.unreachable.contains(rank));
-        heard.for_each(|(_, side)| news.merge(side));
+            self.sides.iter().filter(|&(&rank, _)| Some(rank) != except && presence(rank) == Presence::Here);
+        for pulse in [own].into_iter().chain(heard.map(|(_, side)| side)) {
+            news.merge(pulse, |rank| presence(rank) == Presence::Back);
+        }
         news
+    }
+
+    /// Whether any other rank is known to have called `round`.
+    pub fn is_called(&self, round: Round) -> bool {
+        self.sides.values().any(|pulse| pulse.round == round && pulse.called)
+    }
+
+    /// Has the next pulses go at once, unless the last have said that `round` is called.
+    pub fn hasten_call(&mut self, now: Time, round: Round) {
+        if self.reported_call < round {
+            self.pulse_at = self.pulse_at.min(now);
+        }
     }
 
     pub fn has_called(&self, neighbour: Rank, round: Round) -> bool {
@@ -88,8 +117,16 @@ impl Watch {
     }
 
     /// A pulse for each neighbour.
-    pub fn beat(&mut self, now: Time, own: &Pulse) -> Vec<(Rank, Pulse)> {
+    pub fn beat(
+        &mut self,
+        now: Time,
+        own: &Pulse,
+        presence: &impl Fn(Rank) -> Presence,
+    ) -> Vec<(Rank, Pulse)> {
+        if own.called || self.is_called(own.round) {
+            self.reported_call = own.round;
+        }
         (self.pulse_at, self.reported) = (now + self.period, own.unreachable.clone());
-        self.sides.keys().map(|&rank| (rank, self.news(own, Some(rank)))).collect()
+        self.sides.keys().map(|&rank| (rank, self.news(own, Some(rank), presence))).collect()
     }
 }

@@ -273,6 +273,8 @@ impl fmt::Display for Costs {
 }
 
 #[cfg(test)]
+mod absences;
+#[cfg(test)]
 mod catching_up;
 #[cfg(test)]
 mod cuts;

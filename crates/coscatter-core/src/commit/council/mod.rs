@@ -9,7 +9,7 @@ mod suspects;
 use super::evidence::{Charter, Handover, Tail, may_vote_yes};
 use super::log::{self, Log};
 use super::suspicion::{Inquiry, Report, Reported};
-use super::watch::{Pulse, Watch};
+use super::watch::{Presence, Pulse, Watch};
 use super::wire::RaftMessage;
 use crate::channel::{Mail, Topic};
 use crate::model::codec::decode;
@@ -70,6 +70,8 @@ pub(super) struct Yes {
 #[derive(Default)]
 struct Tally {
     called_at: Option<Time>,
+    /// When this rank first knew that any rank has called it.
+    awaited_since: Option<Time>,
     own: Option<Yes>,
     /// The last outcome was first heard as unsaved, and the labels of this round's blocks may say so.
     follows_unsaved: bool,
@@ -106,6 +108,14 @@ pub(super) struct Council {
     bye_sent: bool,
     wake_at: Time,
     pub out: VecDeque<Output>,
+}
+
+fn presence(replaced: &BTreeMap<Rank, Time>, mail: &Mail, rank: Rank) -> Presence {
+    match replaced.get(&rank) {
+        _ if mail.channels.suspects().contains(&rank) => Presence::Missing,
+        Some(&since) if mail.now >= since + RESTART_GRACE => Presence::Back,
+        _ => Presence::Here,
+    }
 }
 
 impl Council {
@@ -296,8 +306,7 @@ impl Council {
     }
 
     fn is_away(&self, mail: &Mail, rank: Rank) -> bool {
-        let is_replaced = self.replaced.get(&rank).is_some_and(|&since| mail.now >= since + RESTART_GRACE);
-        is_replaced || mail.channels.suspects().contains(&rank)
+        presence(&self.replaced, mail, rank) != Presence::Here
     }
 
     pub fn is_orphan(&self, mail: &Mail) -> bool {
@@ -307,22 +316,6 @@ impl Council {
     pub fn parent_waits(&self, mail: &Mail) -> bool {
         let answers = |parent: &Rank| !self.is_away(mail, *parent);
         self.parent.filter(answers).is_some_and(|parent| self.watch.has_called(parent, self.round()))
-    }
-
-    /// Some ranks that this one knows to be away.
-    pub fn away(&self, mail: &Mail) -> Vec<Rank> {
-        let known: BTreeSet<&Rank> = mail.channels.suspects().iter().chain(self.replaced.keys()).collect();
-        known.into_iter().copied().filter(|&rank| self.is_away(mail, rank)).take(Fault::MAX_LISTED).collect()
-    }
-
-    /// Some ranks that anybody in the job knows to be away.
-    pub fn missed(&self, mail: &Mail) -> Vec<Rank> {
-        self.news(mail, Pulse::default()).unreachable
-    }
-
-    /// The news of the whole job, given this rank's own.
-    pub fn news(&self, mail: &Mail, own: Pulse) -> Pulse {
-        self.watch.news(&self.complete(mail, own), None)
     }
 
     fn complete(&self, mail: &Mail, own: Pulse) -> Pulse {
@@ -349,8 +342,10 @@ impl Council {
         if !away.is_empty() {
             self.raise_alarm(mail.now);
         }
+        self.note_calls(mail.now);
         if self.watch.is_due(mail.now, &away) {
-            for (to, pulse) in self.watch.beat(mail.now, &self.complete(mail, own())) {
+            let (own, replaced) = (self.complete(mail, own()), &self.replaced);
+            for (to, pulse) in self.watch.beat(mail.now, &own, &|rank| presence(replaced, mail, rank)) {
                 self.offer(mail, to, &Message::Pulse(pulse));
             }
             mail.channels.retry_direct(mail.now);

@@ -1,9 +1,10 @@
 //! The messages of `suspicion`: who reports a rank that is away, and how the voters come to fail the round for it.
 
-use super::{Council, Message};
+use super::{Council, Message, presence};
 use crate::channel::{Health, Mail};
 use crate::commit::suspicion::{Report, Symptom};
-use crate::model::{Fault, Outcome, Rank, Round};
+use crate::commit::watch::{Presence, Pulse};
+use crate::model::{Fault, Outcome, Rank, Round, Time};
 use std::time::Duration;
 
 /// How long a retry stays open while a rank is known to be away, so that callers don't spin.
@@ -18,10 +19,46 @@ impl Council {
         }
     }
 
-    /// Reports the ranks that are away: at once the first time, since our own caller may be the
-    /// last to call; after that only in rounds that it has called, or they would fail without end.
+    /// Some ranks that this one knows to be away. Those that have restarted come last.
+    pub(super) fn away(&self, mail: &Mail) -> Vec<Rank> {
+        let suspects = mail.channels.suspects();
+        let back =
+            self.replaced.keys().filter(|&&rank| !suspects.contains(&rank) && self.is_away(mail, rank));
+        suspects.iter().chain(back).copied().take(Fault::MAX_LISTED).collect()
+    }
+
+    /// Some ranks that anybody in the job knows to be away.
+    pub fn missed(&self, mail: &Mail) -> Vec<Rank> {
+        self.whole_news(mail, Pulse::default()).unreachable
+    }
+
+    fn whole_news(&self, mail: &Mail, own: Pulse) -> Pulse {
+        self.watch.news(&self.complete(mail, own), None, &|rank| presence(&self.replaced, mail, rank))
+    }
+
+    /// The news of the whole job, given this rank's own. It names a rank that has restarted only if no other is away.
+    pub fn news(&self, mail: &Mail, own: Pulse) -> Pulse {
+        let mut news = self.whole_news(mail, own);
+        if !news.unreachable.iter().all(|&rank| self.is_back(mail, rank)) {
+            news.unreachable.retain(|&rank| !self.is_back(mail, rank));
+        }
+        news
+    }
+
+    /// Whoever retries may be far from whoever misses the absent rank, so word of a retry goes through the tree at once.
+    pub(super) fn note_calls(&mut self, now: Time) {
+        if self.tally.called_at.is_some() || self.watch.is_called(self.round()) {
+            self.tally.awaited_since.get_or_insert(now);
+            if self.last_named().is_some() {
+                self.watch.hasten_call(now, self.round());
+            }
+        }
+    }
+
+    /// Reports the ranks that are away: at once the first time, since nobody may have called yet;
+    /// after that only in rounds that some rank has called, or they would fail without end.
     pub(super) fn suspect(&mut self, mail: &mut Mail, away: &[Rank]) {
-        let is_called = self.tally.called_at.is_some_and(|at| mail.now >= at + RETRY_GRACE);
+        let is_called = self.tally.awaited_since.is_some_and(|at| mail.now >= at + RETRY_GRACE);
         if away.is_empty() || !(is_called || self.last_named().is_none()) {
             return;
         }
@@ -41,9 +78,11 @@ impl Council {
 
     /// Whether `rank` has restarted, and can't join for lack of another rank, which is then the one to name.
     fn is_held_up(&self, mail: &Mail, rank: Rank) -> bool {
-        let is_back =
-            |rank: &Rank| self.replaced.contains_key(rank) && !mail.channels.suspects().contains(rank);
-        is_back(&rank) && !self.missed(mail).iter().all(is_back)
+        self.is_back(mail, rank) && !self.missed(mail).into_iter().all(|rank| self.is_back(mail, rank))
+    }
+
+    fn is_back(&self, mail: &Mail, rank: Rank) -> bool {
+        self.replaced.contains_key(&rank) && !mail.channels.suspects().contains(&rank)
     }
 
     /// Sends a report on its way to the voters, be it this rank's own or a child's.
@@ -69,9 +108,9 @@ impl Council {
         if !self.inquiry.is_open() {
             return;
         }
-        let (last_named, away) =
-            (self.last_named().filter(|&it| !self.is_held_up(mail, it)), self.away(mail));
-        for (round, rank) in self.inquiry.confirm(mail, last_named, |rank| away.contains(&rank)) {
+        let last_named = self.last_named().filter(|&it| !self.is_held_up(mail, it));
+        let is_away = |rank| presence(&self.replaced, mail, rank) != Presence::Here;
+        for (round, rank) in self.inquiry.confirm(mail, last_named, is_away) {
             self.tell_voters(mail, &Message::Confirm(round, rank));
         }
     }
