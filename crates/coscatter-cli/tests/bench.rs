@@ -90,6 +90,17 @@ fn a_sum_that_rounds_on_the_way_is_caught_by_both_references() {
 }
 
 #[test]
+fn a_wrong_answer_is_not_forgotten_by_later_runs_on_the_same_store() {
+    let store = tempfile::tempdir().unwrap();
+    let launcher = format!("-n 4 --hosts 2 --store {}", store.path().display());
+    for _ in (0..3).filter(|_| CAN_PLANT) {
+        let outcome =
+            Bench::start(&launcher, "PLANTED=inexact-sum", "calm --writes 1e4 --cells 100 --steps 1").wait();
+        assert_eq!((outcome.ended.code, &outcome.last("summary")["correct"]), (Some(1), &false.into()));
+    }
+}
+
+#[test]
 fn a_doubled_parcel_is_caught_by_the_fingerprint_on_either_kind_of_mass() {
     for warmup in [0, 1].into_iter().filter(|_| CAN_PLANT) {
         let options = format!("--writes 2e5 --sample 1 --warmup {warmup} --steps 50");

@@ -42,6 +42,11 @@ impl Judge {
         self.correct
     }
 
+    /// An earlier process found a wrong answer.
+    pub fn condemn(&mut self) {
+        self.correct = false;
+    }
+
     pub fn print(&mut self, record: &Record) {
         let line = serde_json::to_string(record).expect("records have only text for keys") + "\n";
         // Output that cannot be written must not take this rank out of the others' job.

@@ -25,12 +25,13 @@ use coscatter::{Config, Error, Fault, World};
 use figures::{Record, Setup, Step, unix_now};
 use judge::Judge;
 use memory::Meter;
-use regroup::{Refusal, regroup};
+use regroup::{Refusal, last_report_is_wrong, regroup};
 use rounds::{Phase, Rounds};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use step::Stepper;
 
+const WRONG: &str = "the benchmark found a wrong answer";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
@@ -135,6 +136,11 @@ impl Bench<'_> {
     /// Runs from wherever the log says that the job stands, to its end.
     fn attempt(&mut self) -> coscatter::Result<()> {
         let (args, world) = (self.args, self.rounds.world);
+        // No later round commits, so every start on these stores finds that report again.
+        if let Some(judge) = self.judge.as_mut().filter(|_| last_report_is_wrong(self.rounds, args)) {
+            judge.condemn();
+            return Err(world.refuse(WRONG));
+        }
         let regrouped = regroup(self.rounds, &self.stepper.grid, args, self.refusal.unwrap_or_default())?;
         (self.step, self.refusal) = (regrouped.step, None);
         if let Some(judge) = &mut self.judge {
@@ -144,7 +150,7 @@ impl Bench<'_> {
         loop {
             // Stopping at once means that no restart of rank 0 can make the job forget a wrong answer.
             if self.judge.as_ref().is_some_and(|judge| !judge.is_content()) {
-                return Err(world.refuse("the benchmark found a wrong answer"));
+                return Err(world.refuse(WRONG));
             }
             let (step, judge) = (self.step, &mut self.judge);
             if step >= args.all_steps() {

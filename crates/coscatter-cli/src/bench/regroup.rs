@@ -2,6 +2,7 @@
 //! read back their blocks of the last timed round that committed.
 
 use super::args::Args;
+use super::check::{Fingerprint, Verdict};
 use super::figures::{ReadBack, Recovery, unix_now, whole_digest};
 use super::input::Block;
 use super::rounds::{Phase, Position, Rounds};
@@ -32,6 +33,19 @@ pub struct Regrouped {
     pub recovery: Option<Recovery>,
     /// On rank 0, if a timed round is still kept.
     pub read_back: Option<ReadBack>,
+}
+
+/// On rank 0: whether the last commit is the report of a wrong step. The process that saw it first may be gone.
+pub fn last_report_is_wrong(rounds: &Rounds, args: &Args) -> bool {
+    let is_wrong = || {
+        let commit = rounds.world.last_committed()?;
+        let at = rounds.position(&commit).filter(|at| at.phase == Phase::Report)?;
+        let reports = rounds.gathered::<RankReport>(&commit).ok()?;
+        let fingerprint = Fingerprint::new(args.op, &args.writes_of_step(rounds.world.size(), at.step));
+        let verdict = fingerprint.judge(reports.iter().map(|report| report.imbalance));
+        Some(verdict == Verdict::Wrong || reports.iter().any(|report| report.wrong_cells > 0))
+    };
+    is_wrong() == Some(true)
 }
 
 /// Collective. No round commits without this rank, so all ranks see the same log here.
