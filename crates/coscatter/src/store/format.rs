@@ -9,7 +9,9 @@
 use super::folder::{Folder, STATE, unreadable};
 use coscatter_core::model::codec::checksum;
 use rustix::fs::OFlags;
+use std::fs::File;
 use std::io::{self, Read};
+use std::path::Path;
 
 /// The slots of the saved state, and the core's encoding of what they hold.
 pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 4 };
@@ -74,6 +76,13 @@ pub(super) fn check(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Resu
         }
     }
     Ok(())
+}
+
+/// Whether a file may be of another format, as when a program's library is not of its launcher's version.
+pub(super) fn may_be_foreign(path: &Path) -> bool {
+    let mut bytes = Vec::new();
+    let mut read = || File::open(path)?.take(SLOT_BYTES as u64).read_to_end(&mut bytes);
+    path.is_file() && (read().is_err() || foreign(&bytes).is_some())
 }
 
 /// How these bytes differ from what this version reads, if they are intact and do.

@@ -10,6 +10,7 @@ mod block;
 mod files;
 mod folder;
 mod format;
+mod holder;
 mod job;
 mod quarantine;
 mod serving;

@@ -19,6 +19,10 @@ pub(super) struct Quarantine {
     stamp: u64,
 }
 
+pub(super) fn is_set_aside(name: &str) -> bool {
+    name.starts_with(DAMAGED) || name.starts_with(ORPHANED)
+}
+
 impl Quarantine {
     pub fn open(folder: &Folder, stamp: u64) -> io::Result<Quarantine> {
         let names = folder.names()?.into_iter().filter(|name| name.starts_with(DAMAGED)).collect();
