@@ -42,7 +42,7 @@ from passing as part of a torn one. [Larger files are now used again too](write-
 ## What the store believes
 
 - At the start it verifies every block, a record at a time, and syncs all that it keeps. A crashed
-  process can leave a whole file in the page cache that is not yet on the disk.
+  process can leave a whole file in the page cache that is not yet on the disk, and [never will be](bug-00-failed-write-counts-as-stored.md) unless it is written again.
 - Writing to a deleted file succeeds. So after each sync it checks that its state file still has a name.
 - It [sets aside](repairs-and-formats.md) only what it has read and found wrong. Any other error fails the start and names the file, or has a load tried again.
   At first an I/O error counted as damage too, so that a bad sector would heal by itself. [That lost data](bugs-found.md#io-errors-that-pass).
@@ -50,6 +50,6 @@ from passing as part of a torn one. [Larger files are now used again too](write-
 ## Limits
 
 - On a file system that copies on write (btrfs, ZFS), overwriting needs free space. There a full disk
-  can refuse a save. Not tested.
+  can refuse a save. [On btrfs the state is therefore marked to stay in place](bug-48-full-btrfs.md).
 - The store's own tests kill processes and limit the size of files, so they can't see a missing sync.
   [The chaos test](chaos.md) has real power losses and full file systems.

@@ -42,6 +42,8 @@ pub enum DiskRequest {
     DropDamaged,
     /// Leave the damaged files to the user for good: they may be all that is left of something.
     KeepDamaged,
+    /// Look now whether the sealed blocks are still there, and answer [`DiskReply::Gone`] for each that is not.
+    CheckBlocks,
 }
 
 /// A batch ends with the record that brings it to this size. It is a round trip's worth on most links, and a
@@ -68,4 +70,6 @@ pub enum DiskReply {
     Loaded(BlockId, Result<Batch, String>),
     /// Answers it after an error that may pass, and so says nothing about the block.
     NotNow(BlockId, String),
+    /// A sealed block has gone from the disk. The store also looks by itself, so this can come at any time.
+    Gone(BlockId, String),
 }

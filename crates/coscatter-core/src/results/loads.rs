@@ -79,6 +79,10 @@ impl Loads {
         if load.purpose == Purpose::Build {
             self.stop_building();
         }
+        self.wait(now, load);
+    }
+
+    pub fn wait(&mut self, now: Time, load: Load) {
         self.later.push_back((now + RELOAD_GAP, load));
     }
 }
@@ -90,12 +94,15 @@ impl Results {
     }
 
     pub fn loaded(&mut self, mail: &mut Mail, id: BlockId, batch: Result<Batch, String>) {
-        let Some(Load { purpose, .. }) = self.loads.take_asked(id) else { return };
+        let Some(load @ Load { purpose, .. }) = self.loads.take_asked(id) else { return };
         self.loads.is_short = false;
         let Batch { records, total } = batch.unwrap_or_else(|error| {
             self.unusable(mail, id, &error);
             Batch::default()
         });
+        if total == 0 && matches!(purpose, Purpose::Fetch(..)) && self.will_store(id) {
+            return self.loads.wait(mail.now, load);
+        }
         match (purpose, &mut self.loads.building) {
             (Purpose::Fetch(to, nonce), _) => {
                 self.outbox.extend(records.into_iter().map(|record| (to, Message::Record(nonce, record))));
@@ -166,6 +173,15 @@ impl Results {
             self.repair.loaded(mail.me, holders, &self.shelf, id);
         }
         self.mend(mail);
+    }
+
+    /// The store has found a block's file deleted or cut short. An epoch that has yet to begin fetches it anyway.
+    pub fn gone(&mut self, mail: &mut Mail, id: BlockId, error: &str) {
+        if self.holders.is_some() {
+            self.unusable(mail, id, error);
+        } else if self.shelf.sealed.contains(&id) {
+            self.shelf.set_aside(id);
+        }
     }
 
     /// Sets a stored block aside, and has it fetched again. One that has expired meanwhile is gone already.

@@ -9,6 +9,7 @@ mod loads;
 mod message;
 mod reader;
 mod repair;
+mod rewrite;
 mod shelf;
 mod shortage;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use crate::model::{
     BlockId, Bug, Durability, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
 };
 use assembly::Quantum;
+use bytes::Bytes;
 use census::Census;
 use deaths::Deaths;
 use loads::{Load, Loads, Purpose};
@@ -176,6 +178,10 @@ impl Results {
             Message::Fetch(nonce, id, first) if self.shelf.sealed.contains(&id) => {
                 return self.load(Load { id, first, purpose: Purpose::Fetch(from, nonce) });
             }
+            Message::Fetch(nonce, id, first) if self.will_store(id) => {
+                self.repair.hurry(id);
+                return self.loads.wait(mail.now, Load { id, first, purpose: Purpose::Fetch(from, nonce) });
+            }
             Message::Fetch(nonce, ..) => Message::End(nonce, 0),
             Message::Read { nonce, .. } if self.holders.is_none() => Message::Refusal(nonce, Refusal::NotYet),
             Message::Read { nonce, block: id, components, ref places } => {
@@ -203,6 +209,16 @@ impl Results {
         } else {
             mail.send(from, Topic::Results, &reply);
         }
+    }
+
+    /// Whether this rank's own block is in its memory, and on its way to its disk. Nobody must take it for lost.
+    fn will_store(&self, id: BlockId) -> bool {
+        self.shelf.blocks.contains_key(&id) && self.repair.wants(id)
+    }
+
+    /// Goes on storing the blocks that are in memory and not on the disk. `memory` is for their labels. True if there is more to do at once.
+    pub fn store_again(&mut self, memory: impl FnOnce() -> Bytes) -> bool {
+        self.repair.rewrite(&mut self.shelf, &self.ledger, memory)
     }
 
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {

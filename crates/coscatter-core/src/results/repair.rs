@@ -1,5 +1,6 @@
 //! Catching up: when an epoch begins, each rank gets back every kept block and copy that it should hold.
-//! So it does later for one that turns out to be damaged.
+//! So it does later for one that turns out to be damaged or gone. An owner stores its block from its
+//! memory, if it is there. Others may wait for that, so it waits for no fetch.
 //!
 //! Invariant: each such block is sealed on this rank's disk, or is still wanted, or every other holder has said that it
 //! has none. A step that fails is tried again, and while any block is wanted the rank starts no round.
@@ -10,10 +11,11 @@
 use super::assembly::{Assembly, Quantum};
 use super::holders::Holders;
 use super::message::{Message, Nonce};
-use super::shelf::{Shelf, is_kept};
+use super::rewrite::encode_some;
+use super::shelf::{Label, Shelf, is_kept};
 use crate::channel::{Mail, Topic};
 use crate::combine::{BlockError, Recycler};
-use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, Time, mix};
+use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, Record, Time, mix};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -30,6 +32,9 @@ pub(super) struct Repair {
     /// By the holder that is to be asked next. No queue is empty.
     to_fetch: BTreeMap<Rank, VecDeque<Want>>,
     fetching: BTreeMap<Rank, Fetch>,
+    /// This rank's blocks that are in its memory and not on its disk, and how far the first has been written.
+    to_rewrite: VecDeque<BlockId>,
+    rewritten: Option<u64>,
     /// These outlast an epoch, or the disk's answer to an old seal would pass for that to a new one.
     sealing: BTreeSet<BlockId>,
     /// Blocks that are to be fetched at `retry_at`, or at the first time after it that this rank is in no round.
@@ -71,6 +76,10 @@ impl Repair {
             self.nonce = mix(holders.roster.cards()[me.index()].incarnation.0);
         }
         self.fetching.values().for_each(|fetch| shelf.remove_stored(fetch.want.id));
+        if self.rewritten.take().is_some() {
+            shelf.remove_stored(self.to_rewrite[0]);
+        }
+        self.to_rewrite.clear();
         (self.to_load, self.to_fetch, self.fetching, self.to_retry, self.lost) = Default::default();
         if holders.durability != Durability::Stored {
             return;
@@ -91,6 +100,8 @@ impl Repair {
         let Want { id, misses } = want;
         if shelf.sealed.contains(&id) {
             self.to_load.extend((id.owner == me && shelf.block(id).is_none()).then_some(id));
+        } else if shelf.blocks.contains_key(&id) {
+            self.to_rewrite.push_back(id);
         } else if let Some(holder) = holders.of(id.owner).into_iter().filter(|&it| it != me).nth(misses) {
             self.to_fetch.entry(holder).or_default().push_front(want);
         } else if self.lost.insert(id) && id.owner == me {
@@ -105,7 +116,7 @@ impl Repair {
     /// How many blocks are on their way to this rank's disk.
     pub fn wanted(&self) -> usize {
         let queued: usize = self.to_fetch.values().map(VecDeque::len).sum();
-        queued + self.fetching.len() + self.sealing.len() + self.to_retry.len()
+        queued + self.fetching.len() + self.to_rewrite.len() + self.sealing.len() + self.to_retry.len()
     }
 
     pub fn lost(&self) -> usize {
@@ -148,7 +159,8 @@ impl Repair {
 
     pub fn wants(&self, id: BlockId) -> bool {
         let mut wants = self.to_fetch.values().flatten().chain(self.fetching.values().map(|it| &it.want));
-        let is_at_disk = self.sealing.contains(&id) || self.to_load.contains(&id);
+        let is_at_disk =
+            self.sealing.contains(&id) || self.to_load.contains(&id) || self.to_rewrite.contains(&id);
         is_at_disk || self.to_retry.contains(&id) || wants.any(|want| want.id == id)
     }
 
@@ -259,6 +271,33 @@ impl Repair {
             }
         }
         has_ended
+    }
+
+    /// Another rank waits for this block of ours. No round gets under way without that rank, so there is memory for it.
+    pub fn hurry(&mut self, id: BlockId) {
+        self.to_rewrite.extend(self.to_retry.take(&id));
+    }
+
+    /// Writes a quantum of a block from memory, once the disk has taken the last. True if there is more.
+    pub fn rewrite(&mut self, shelf: &mut Shelf, ledger: &Ledger, memory: impl FnOnce() -> Bytes) -> bool {
+        let Some(&id) = self.to_rewrite.front().filter(|_| self.sealing.is_empty()) else { return false };
+        let is_due = |record: &&Record| record.block(id.owner) == id && !shelf.sealed.contains(&id);
+        let record = ledger.kept().iter().find(is_due);
+        if let Some((record, block)) = record.zip(shelf.blocks.get(&id).cloned()) {
+            if self.rewritten.is_none() {
+                shelf.remove_stored(id);
+                shelf.begin(id, &Label { spec: record.spec, values: block.shape().1, memory: memory() });
+            }
+            self.rewritten = encode_some(&block, self.rewritten.unwrap_or(0), |it| shelf.append(id, it));
+            if self.rewritten.is_some() {
+                return true;
+            }
+            shelf.seal_fetched(id);
+            self.sealing.insert(id);
+        }
+        self.rewritten = None;
+        self.to_rewrite.pop_front();
+        true
     }
 
     /// The disk has answered for a block. True if it was a fetched one.

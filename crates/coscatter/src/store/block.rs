@@ -3,6 +3,9 @@
 //! Each record has a header of its length, its checksum and the header's own checksum. That one also
 //! covers the title and the record's number, so no record passes in another place or block. The
 //! trailer is a header with no record: it binds the id and the count, and without it there is no block.
+//!
+//! A second trailer, the *sync mark*, is written only after a sync of all that has succeeded. A block without it may
+//! read back whole from the page cache and yet be on no disk: a failed write leaves its pages clean.
 
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
 use bytes::{Buf, BufMut, Bytes};
@@ -17,6 +20,8 @@ const TRAILER: u32 = u32::MAX;
 /// Records are gathered up to this size or number for one system call. They are not copied for that.
 const GATHER_BYTES: usize = 512 << 10;
 const GATHER_RECORDS: usize = 256;
+
+pub(super) type SyncMark = [u8; HEADER_BYTES];
 
 /// A block's id, and a stamp that tells this writing of the file from earlier ones.
 #[derive(Clone, Copy)]
@@ -36,6 +41,10 @@ impl Title {
         let mut fields = &self.0[..];
         let (round, epoch) = (Round(fields.get_u64_le()), EpochId(fields.get_u64_le()));
         BlockId { round, epoch, owner: Rank(fields.get_u32_le()) }
+    }
+
+    fn sync_mark(&self, index: &Index) -> SyncMark {
+        self.header(index.records + 1, TRAILER, 0)
     }
 
     fn header(&self, number: u64, length: u32, record_sum: u32) -> [u8; HEADER_BYTES] {
@@ -71,7 +80,7 @@ impl Index {
         }
     }
 
-    /// The size of the block, with its trailer.
+    /// The size of the block, with its trailer. The sync mark begins here.
     pub fn bytes(&self) -> u64 {
         self.end + HEADER_BYTES as u64
     }
@@ -106,6 +115,10 @@ impl<W: Write> Encoder<W> {
     pub fn finish(&mut self) -> io::Result<()> {
         self.gathered.push((self.title.header(self.index.records, TRAILER, 0), Bytes::new()));
         self.write()
+    }
+
+    pub fn sync_mark(&self) -> SyncMark {
+        self.title.sync_mark(&self.index)
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -145,6 +158,15 @@ pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::R
         take(record);
     }
     Ok((title.id(), index))
+}
+
+/// The sync mark that a decoded block's file lacks, if it does.
+pub(super) fn missing_mark(mut input: impl Read + Seek, index: &Index) -> io::Result<Option<SyncMark>> {
+    input.rewind()?;
+    let (mark, mut found) = (read_title(&mut input)?.sync_mark(index), Vec::new());
+    input.seek(SeekFrom::Start(index.bytes()))?;
+    input.take(HEADER_BYTES as u64).read_to_end(&mut found)?;
+    Ok((found != mark).then_some(mark))
 }
 
 /// The records of a block from number `first` until the index's next entry.

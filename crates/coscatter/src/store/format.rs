@@ -6,7 +6,8 @@
 //!
 //! After raising a version, run `cargo xtask store-fixture`.
 
-use super::folder::{Folder, STATE, unreadable};
+use super::folder::{Folder, unreadable};
+use super::names::{self, STATE};
 use coscatter_core::model::codec::checksum;
 use rustix::fs::OFlags;
 use std::fs::File;
@@ -59,11 +60,11 @@ impl Format {
 /// Fails if any file is of another format. It writes nothing, and must come before anything that does.
 ///
 /// Files of all names are looked at, since another version may have other names.
-pub(super) fn check(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
+pub(super) fn check(folder: &Folder) -> io::Result<()> {
     for name in folder.names()? {
         let (mut bytes, most) = (Vec::new(), if name == STATE { 2 * SLOT_BYTES } else { 64 });
         match folder.open(&name, OFlags::RDONLY).and_then(|it| it.take(most as u64).read_to_end(&mut bytes)) {
-            Err(error) if is_ours(&name) && error.kind() != io::ErrorKind::NotFound => {
+            Err(error) if names::is_in_use(&name) && error.kind() != io::ErrorKind::NotFound => {
                 return Err(unreadable(&name, &error));
             }
             _ => {}

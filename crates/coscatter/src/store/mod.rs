@@ -1,8 +1,8 @@
 //! A rank's disk: its saved state and its blocks, in one locked folder, served by one thread.
 //!
 //! A fault of the disk is an error in a reply. What is read at the start and is wrong is set aside.
-//! A store of another format or of another job is refused untouched. One that has lost its job's name is only read until the
-//! core's first write, which comes after every rank has joined the recovery, and so after every other store has accepted the name.
+//! A store of another format or of another job is refused untouched. One with a history is only read until the
+//! core's first write, which comes after every rank has joined the recovery, and so after every store has accepted the job.
 //! What cannot be read is never given up, since the error may pass.
 
 mod backlog;
@@ -12,6 +12,8 @@ mod folder;
 mod format;
 mod holder;
 mod job;
+mod names;
+mod path;
 mod quarantine;
 mod serving;
 mod state;
@@ -27,13 +29,13 @@ use crate::error::{Error, Result};
 use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
 use files::{Files, is_beyond_repair};
-use folder::Folder;
+use folder::{Folder, Standing};
 use job::Claim;
 use quarantine::Quarantine;
 use state::StateFile;
 use std::io;
 
-/// What a store held when it was opened. All of it is verified and durable.
+/// What a store held when it was opened. All of it is verified, and durable once a save has succeeded.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Found {
     pub id: u64,
@@ -48,6 +50,8 @@ pub(crate) struct Store {
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
+    /// Another file has the state's name. Another process may hold its lock, so this one must write nothing more.
+    is_ousted: bool,
     files: Files,
     state: StateFile,
     quarantine: Quarantine,
@@ -61,15 +65,9 @@ impl Store {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
             let mut folder = Folder::lock(place)?;
-            let is_ours =
-                |name: &str| [folder::STATE, job::FILE].contains(&name) || name.starts_with(files::PREFIX);
-            let claimed = format::check(&folder, is_ours).and_then(|()| Claim::new(&folder, job_name));
+            let claimed = format::check(&folder).and_then(|()| Claim::new(&folder, job_name));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let opened = folder.state_file().and_then(|file| StateFile::open(file, random()?));
-            if !matches!(opened, Ok((_, None))) {
-                folder.keep_for_restart();
-            }
-            let (state, saved) = opened?;
+            let (state, saved) = StateFile::open(folder.state_file()?, random()?)?;
             let (files, blocks) = Files::open(&folder, random()?)?;
             let quarantine = Quarantine::open(&folder, random()?)?;
             let has_damaged = claim.has_damaged(&folder)
@@ -77,8 +75,9 @@ impl Store {
                 || files.has_damaged()
                 || !quarantine.is_empty();
             let found = Found { id: state.id(), saved, blocks, has_damaged };
-            let mut store = Store { claim, is_prepared: false, files, state, quarantine, folder };
-            if store.claim.is_tentative { store.state.sync() } else { store.prepare() }?;
+            let mut store =
+                Store { claim, is_prepared: false, is_ousted: false, files, state, quarantine, folder };
+            if store.claim.has_history { store.state.sync(&store.folder) } else { store.prepare() }?;
             io::Result::Ok((store, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
@@ -86,12 +85,13 @@ impl Store {
 
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.
     fn prepare(&mut self) -> io::Result<()> {
-        let Store { claim, is_prepared: false, files, state, quarantine, folder } = self else {
+        let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
             return Ok(());
         };
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
-        state.mend(|bytes| quarantine.copy(folder, folder::STATE, bytes))?;
+        state.mend(folder, quarantine)?;
+        files.make_durable(folder)?;
         // Without a state a new job may begin here, and its later processes must not take these for its own.
         if state.is_new() {
             quarantine.orphan(folder)?;
@@ -101,9 +101,36 @@ impl Store {
         Ok(())
     }
 
+    /// Mends what has been done to the store from outside, reports the blocks that have gone, and keeps all
+    /// files from looking old.
+    fn patrol(&mut self, reply: &mut impl FnMut(DiskReply)) {
+        if self.is_prepared {
+            // If these fail, the next patrol tries again.
+            let _ = self.state.secure(&mut self.folder);
+            if self.folder.visit(names::JOB).is_err_and(|error| is_beyond_repair(&error)) {
+                let _ = self.folder.check_present().and_then(|()| self.claim.record.write(&self.folder));
+            }
+            [names::STATE, "."].into_iter().for_each(|name| _ = self.folder.visit(name));
+            self.quarantine.visit(&self.folder);
+        }
+        for (id, error) in self.files.visit(&self.folder) {
+            reply(DiskReply::Gone(id, self.explain(&error)));
+        }
+    }
+
+    /// Fails for good once the state file has been replaced.
+    fn check_standing(&mut self) -> Result<()> {
+        self.is_ousted |= self.folder.standing().is_ok_and(|it| it == Standing::Replaced);
+        if !self.is_ousted {
+            return Ok(());
+        }
+        let doing = format!("using the store {}", self.folder.path().display());
+        Err(Error::from_io(doing, "its `state` has been replaced by another file; restart this rank"))
+    }
+
     fn stop(&mut self) {
         self.files.remove_spares(&self.folder);
-        if !self.is_prepared {
+        if !self.is_prepared && !self.claim.record.is_closed {
             self.folder.leave_untouched();
         }
     }
@@ -125,8 +152,10 @@ impl Store {
                 self.confirm(&mut sealed, reply);
             }
             // Only a save is reported as failed for this. Blocks can do without it, and the next write tries again.
-            let prepared = if matches!(request, DiskRequest::Load(..)) { Ok(()) } else { self.prepare() };
+            let only_reads = matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks);
+            let prepared = if only_reads { Ok(()) } else { self.prepare() };
             match request {
+                DiskRequest::CheckBlocks => self.patrol(reply),
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
                 DiskRequest::Seal(id) => {
                     self.files.finish(&self.folder, id);
@@ -139,6 +168,7 @@ impl Store {
                 DiskRequest::Save(state) => {
                     self.folder.keep_for_restart();
                     let saved = prepared
+                        .and_then(|()| self.state.secure(&mut self.folder))
                         .and_then(|()| self.state.save(&state))
                         .and_then(|()| self.folder.check_present());
                     reply(DiskReply::Saved(saved.map_err(|error| self.explain(&error))));
@@ -162,7 +192,10 @@ impl Store {
             return;
         }
         let written = Vec::from_iter(sealed.drain(..).map(|id| (id, self.files.seal(&self.folder, id))));
-        let synced = self.files.sync_names(&self.folder);
+        let mut synced = self.files.sync_names(&self.folder);
+        if synced.is_err() && self.folder.standing().is_ok_and(|it| it == Standing::Deleted) {
+            synced = self.state.secure(&mut self.folder).and_then(|()| self.files.sync_names(&self.folder));
+        }
         for (id, written) in written {
             let outcome = written.as_ref().and(synced.as_ref()).copied();
             reply(DiskReply::Sealed(id, outcome.map_err(|error| self.explain(error))));

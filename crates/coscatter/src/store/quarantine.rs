@@ -4,13 +4,8 @@
 //! A block that a crash left unfinished can't be told from one that was cut short later, so it goes the same way.
 
 use super::folder::Folder;
-use rustix::fs::OFlags;
+use super::names::{self, DAMAGED, ORPHANED};
 use std::io::{self, Write};
-
-/// Waits for a good copy. The next process on this store waits on.
-const DAMAGED: &str = "damaged-";
-/// May be all that is left of something. No later process deletes it.
-const ORPHANED: &str = "orphaned-";
 
 pub(super) struct Quarantine {
     /// The files that wait for the core's word.
@@ -25,7 +20,7 @@ pub(super) fn is_set_aside(name: &str) -> bool {
 
 impl Quarantine {
     pub fn open(folder: &Folder, stamp: u64) -> io::Result<Quarantine> {
-        let names = folder.names()?.into_iter().filter(|name| name.starts_with(DAMAGED)).collect();
+        let names = folder.names()?.into_iter().filter(|name| names::is_set_aside(name, DAMAGED)).collect();
         Ok(Quarantine { names, stamp })
     }
 
@@ -33,9 +28,13 @@ impl Quarantine {
         self.names.is_empty()
     }
 
+    pub fn visit(&self, folder: &Folder) {
+        self.names.iter().for_each(|name| _ = folder.visit(name));
+    }
+
     fn new_name(&mut self, name: &str) -> String {
         self.stamp = self.stamp.wrapping_add(1);
-        format!("{DAMAGED}{name}-{:016x}", self.stamp)
+        names::stamped(&format!("{DAMAGED}{name}-"), self.stamp)
     }
 
     /// Sets a file aside. One that can't be renamed stays, and is met again at the next start.
@@ -47,7 +46,7 @@ impl Quarantine {
     /// Sets aside, durably, the bytes of a file that must keep its name.
     pub fn copy(&mut self, folder: &Folder, name: &str, bytes: &[u8]) -> io::Result<()> {
         let aside = self.new_name(name);
-        let mut file = folder.open(&aside, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let mut file = folder.create(&aside)?;
         let copied = file.write_all(bytes).and_then(|()| file.sync_data()).and_then(|()| folder.sync());
         copied.inspect_err(|_| folder.remove(&aside))?;
         self.names.push(aside);

@@ -13,12 +13,15 @@ use crate::logs::Logs;
 use crate::threads;
 use coscatter_core::model::{DiskReply, DiskRequest};
 use rustix::process::{Resource, getrlimit};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 /// The most that the engine writes or frees at once: a fraction of a turn.
 const LIGHT_BYTES: usize = 256 << 10;
+/// How often the files are looked at. That takes one `stat` for each.
+const PATROL_GAP: Duration = Duration::from_secs(1);
 
 enum Order {
     /// There is a backlog.
@@ -52,7 +55,7 @@ impl Store {
         let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
         let thread = threads::spawn("coscatter-store", move || {
             let _logs = Logs::share(subscriber);
-            if let Err(error) = threads::contain(|| its.run(&inbox)) {
+            if let Err(error) = threads::contain(|| its.run(&inbox)).flatten() {
                 (its.report)(Err(error));
             }
         })?;
@@ -61,19 +64,32 @@ impl Store {
 }
 
 impl Shared {
-    fn run(&self, inbox: &Receiver<Order>) {
-        let reserve = Reserve::default();
-        for order in inbox {
+    fn run(&self, inbox: &Receiver<Order>) -> Result<()> {
+        let (reserve, mut patrolled) = (Reserve::default(), Instant::now());
+        loop {
+            let order = match inbox.recv_timeout(PATROL_GAP.saturating_sub(patrolled.elapsed())) {
+                Err(RecvTimeoutError::Timeout) => Order::Work,
+                order => order.unwrap_or(Order::Stop),
+            };
             let store = &mut *self.store.lock().unwrap_or_else(PoisonError::into_inner);
-            store.carry_out(self.backlog.take(), &mut |reply| (self.report)(Ok(reply)));
+            let reply = &mut |reply| (self.report)(Ok(reply));
+            store.check_standing()?;
+            store.carry_out(self.backlog.take(), reply);
             match order {
+                Order::Work if patrolled.elapsed() >= PATROL_GAP => {
+                    store.patrol(reply);
+                    patrolled = Instant::now();
+                }
                 Order::Work => {}
                 Order::ReserveHeap(bytes) => {
                     reserve.want(bytes);
                     reserve.fill();
                 }
                 Order::Close => store.close(),
-                Order::Stop => return store.stop(),
+                Order::Stop => {
+                    store.stop();
+                    return Ok(());
+                }
             }
         }
     }
@@ -84,6 +100,7 @@ impl Shared {
             self.store.try_lock().ok().filter(|it| it.files.largest_bytes() <= LIGHT_BYTES as u64)?;
         // A write beyond that limit raises a signal, which this thread may not have blocked.
         getrlimit(Resource::Fsize).current.is_none().then_some(())?;
+        store.check_standing().ok()?;
         store.carry_out(self.backlog.take_light(LIGHT_BYTES)?, &mut |reply| (self.report)(Ok(reply)));
         Some(())
     }

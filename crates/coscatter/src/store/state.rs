@@ -6,8 +6,10 @@
 //!
 //! A slot is the format's header, a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
 
-use super::folder::{Folder, STATE, unreadable};
+use super::folder::{Folder, Standing, keep_in_place, unreadable};
 use super::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
+use super::names::STATE;
+use super::quarantine::Quarantine;
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
 use rustix::fs::OFlags;
@@ -63,8 +65,10 @@ pub(super) struct StateFile {
     spare: usize,
     /// The bytes of a file with no intact slot, until they have been set aside.
     damaged: Vec<u8>,
-    /// The newest slot as it was read, which [`StateFile::mend`] writes again.
+    /// The newest slot that was read or saved, which [`StateFile::mend`] writes again.
     image: Vec<u8>,
+    /// `file` is not the store's own any more, or the name of a new one is not durable yet.
+    needs_new_file: bool,
 }
 
 impl StateFile {
@@ -87,7 +91,7 @@ impl StateFile {
         let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: &[] }));
         let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(slot.state));
         let (id, saves, image) = (slot.id, slot.saves, slot.encode());
-        Ok((StateFile { file, id, saves, spare: 1 - newest, damaged, image }, saved))
+        Ok((StateFile { file, id, saves, spare: 1 - newest, damaged, image, needs_new_file: false }, saved))
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -98,24 +102,53 @@ impl StateFile {
         self.saves == 0
     }
 
-    /// Makes durable what a crashed process had written and not synced.
-    pub fn sync(&self) -> io::Result<()> {
+    /// Makes durable what a crashed process had written, even if its sync failed. It changes no byte.
+    pub fn sync(&self, folder: &Folder) -> io::Result<()> {
+        if !self.is_new() && folder.standing()? == Standing::Sole {
+            self.file.write_all_at(&self.image, ((1 - self.spare) * SLOT_BYTES) as u64)?;
+        }
         self.file.sync_data()
+    }
+
+    /// Sees to it that a save goes to the store's state file, and to no file of another store.
+    pub fn secure(&mut self, folder: &mut Folder) -> io::Result<()> {
+        match folder.standing()? {
+            Standing::Sole => {}
+            Standing::Shared => self.needs_new_file = true,
+            Standing::Deleted => {
+                folder.reclaim()?;
+                tracing::warn!("the store's saved state has been deleted, so it is written again");
+                self.needs_new_file = true;
+            }
+            Standing::Replaced => return folder.check_present(),
+        }
+        if self.needs_new_file {
+            self.file = folder.replace_state(|file| self.write_both(file))?;
+            folder.sync()?;
+            self.needs_new_file = false;
+        }
+        Ok(())
     }
 
     /// Writes both slots in full, which claims their space, mends a damaged one, and makes them durable even after a failed sync.
     ///
-    /// Damaged bytes go to `set_aside` first. This must succeed before the first save.
-    pub fn mend(&mut self, set_aside: impl FnOnce(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    /// Damaged bytes are set aside first. This must succeed before the first save.
+    pub fn mend(&mut self, folder: &mut Folder, quarantine: &mut Quarantine) -> io::Result<()> {
         if self.is_damaged() {
-            set_aside(&self.damaged)?;
+            quarantine.copy(folder, STATE, &self.damaged)?;
             self.damaged = Vec::new();
         }
+        self.secure(folder)?;
+        self.write_both(&self.file)
+    }
+
+    fn write_both(&self, file: &File) -> io::Result<()> {
+        keep_in_place(file);
         let mut image = self.image.clone();
         image.resize(SLOT_BYTES, 0);
         for at in [1 - self.spare, self.spare] {
-            self.file.write_all_at(&image, (at * SLOT_BYTES) as u64)?;
-            self.file.sync_data()?;
+            file.write_all_at(&image, (at * SLOT_BYTES) as u64)?;
+            file.sync_data()?;
         }
         Ok(())
     }
@@ -135,6 +168,7 @@ impl StateFile {
         self.spare = 1 - self.spare;
         // The save is durable whether or not its repeat can be written.
         let _ = self.file.write_all_at(&image, (self.spare * SLOT_BYTES) as u64);
+        self.image = image;
         Ok(())
     }
 }

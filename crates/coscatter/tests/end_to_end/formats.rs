@@ -143,7 +143,7 @@ fn a_refused_job_changes_no_byte_of_a_store_that_has_lost_its_name_and_the_right
         |stores, store| stores.get_mut(&store.join("job")).unwrap()[20] ^= 1,
         |stores, store| {
             stores.retain(|path, _| *path != store.join("job") && *path != store.join("state"));
-            stores.insert(store.join("block-unfinished"), b"a crash left this".into());
+            stores.insert(store.join("block-00000000000000ff"), b"a crash left this".into());
         },
     ];
     for (harm, nameless) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {

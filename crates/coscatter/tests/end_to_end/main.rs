@@ -19,6 +19,7 @@ mod inputs;
 mod jobs;
 mod located;
 mod on_demand;
+mod outsiders;
 mod patterns;
 mod peaks;
 mod repairs;

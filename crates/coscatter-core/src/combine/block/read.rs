@@ -125,6 +125,12 @@ impl Block {
         }
     }
 
+    /// A position from `from` on before which no value is touched. It is near the next touched one, or the end.
+    pub(crate) fn untouched_until(&self, from: u64) -> u64 {
+        let next = self.spans_in(from..self.len).find(|(_, _, part)| !part.is_empty());
+        next.map_or(self.len, |(start, _, _)| start.max(from))
+    }
+
     /// The spans that may reach into `range`: the start of each, and those of its slots that would lie inside.
     fn spans_in(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Span, Range<usize>)> {
         let first = self.spans.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);

@@ -10,7 +10,6 @@ use crate::model::{
     Batch, Card, DiskRequest, Durability, EpochId, HostName, Op, Outcome, Policy, Roster, Round, Spec, Terms,
     Type,
 };
-use bytes::Bytes;
 
 /// Rank 0, alone on its host, which has just begun an epoch with an empty disk. All others are on one host.
 struct Asker {

@@ -1,15 +1,17 @@
 mod large;
+mod outsiders;
 
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
 use super::state::Slot;
 use super::*;
 use coscatter_core::model::DiskRequest::{
-    Append, DropDamaged, KeepDamaged, Load, Remove, Save, Seal, SetAside,
+    Append, CheckBlocks, DropDamaged, KeepDamaged, Load, Remove, Save, Seal, SetAside,
 };
 use coscatter_core::model::{EpochId, Rank, Round};
 use proptest::collection::vec;
 use proptest::prelude::*;
+use rustix::fs::OFlags;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -20,8 +22,11 @@ fn id(round: u64) -> BlockId {
     BlockId { round: Round(round), epoch: EpochId(0xe90c), owner: Rank(3) }
 }
 
+/// As for a job that is accepted.
 fn open(folder: &Path) -> (Store, Found) {
-    Store::open(Place::Given(folder.to_owned()), "job").unwrap()
+    let (mut store, found) = Store::open(Place::Given(folder.to_owned()), "job").unwrap();
+    store.prepare().unwrap();
+    (store, found)
 }
 
 /// Each reply in a few words.
@@ -33,6 +38,7 @@ fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Ve
             DiskReply::Sealed(id, Ok(())) => format!("sealed {}", id.round),
             DiskReply::Loaded(_, Ok(batch)) => String::from_utf8_lossy(&batch.records.join(&b'|')).into(),
             DiskReply::NotNow(..) => "later".into(),
+            DiskReply::Gone(id, _) => format!("gone {}", id.round),
             _ => "error".into(),
         });
     });
@@ -52,7 +58,7 @@ fn flip(file: &Path, at: usize) {
 /// The blocks' files, and then the state's.
 fn names(folder: &Path) -> Vec<PathBuf> {
     let mut names: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
-    names.retain(|path| !path.ends_with(job::FILE));
+    names.retain(|path| !path.ends_with(names::JOB));
     names.sort();
     names
 }
@@ -135,7 +141,7 @@ fn removing_an_unsealed_block_abandons_it() {
 #[test]
 fn one_damaged_slot_loses_nothing_and_two_make_a_new_store() {
     let folder = tempdir().unwrap();
-    let state = folder.path().join(folder::STATE);
+    let state = folder.path().join(names::STATE);
     for (damage, save) in [(0, "a"), (SLOT_BYTES, "b"), (SLOT_BYTES + 24, "c"), (24, "d")] {
         let (mut store, before) = open(folder.path());
         ask(&mut store, [Save("earlier".into()), Save(save.into())]);
@@ -156,7 +162,7 @@ fn one_damaged_slot_loses_nothing_and_two_make_a_new_store() {
 fn saving_never_changes_the_size_of_the_file() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());
-    let size = || fs::metadata(folder.path().join(folder::STATE)).unwrap().len() as usize;
+    let size = || fs::metadata(folder.path().join(names::STATE)).unwrap().len() as usize;
     assert_eq!(size(), 2 * SLOT_BYTES);
     let saves = [60 << 10, 60 << 10, SLOT_BYTES].map(|bytes| Save(vec![7; bytes].into()));
     assert_eq!(ask(&mut store, saves), ["saved", "saved", "error"]);
@@ -233,8 +239,8 @@ fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {
 fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouched() {
     let next = |format: Format| Format { version: format.version + 1, ..format };
     let cases = [
-        (folder::STATE, 0, next(STATE_FORMAT)),
-        (folder::STATE, SLOT_BYTES, next(STATE_FORMAT)),
+        (names::STATE, 0, next(STATE_FORMAT)),
+        (names::STATE, SLOT_BYTES, next(STATE_FORMAT)),
         ("block-z", 0, next(BLOCK_FORMAT)),
         ("index", 0, Format { magic: *b"COSCindx", version: 1 }),
     ];
@@ -252,6 +258,14 @@ fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouche
             assert!(error.contains("another version") && error.contains(&format!("`{name}`")), "{error}");
             assert!(contents(&folder) == before);
         }
+    }
+}
+
+/// Lets the store follow the link of [`fail_reads`], and no other.
+pub(super) fn let_reads_fail(directory: &fs::File, name: &str, flags: OFlags) -> OFlags {
+    match rustix::fs::readlinkat(directory, name, Vec::new()) {
+        Ok(target) if target.as_bytes() == b"/proc/self/mem" => flags - OFlags::NOFOLLOW,
+        _ => flags,
     }
 }
 

@@ -62,6 +62,8 @@ pub enum Order {
     LastCommitted,
     /// Asks the status which ranks are short of copies.
     Shortage,
+    /// Asks it which ranks have yet to call.
+    Late,
     /// Tries the world in a forked child.
     Fork,
     /// Forks a child that does nothing, and lives as long as the job's folder.
@@ -209,6 +211,7 @@ impl Caller {
             Order::Outcome(round) => Ok(self.world.outcome(round, None)?.map_or(Got::Done, commit)),
             Order::LastCommitted => Ok(self.world.last_committed().map_or(Got::Done, commit)),
             Order::Shortage => Ok(Got::Ranks(self.world.status()?.short_of_copies)),
+            Order::Late => Ok(Got::Ranks(self.world.status()?.late)),
             Order::Fork => Ok(self.fork()),
             Order::ForkIdler => Ok(fork_idler()),
             Order::Subscribe => {

@@ -1,0 +1,91 @@
+//! Follows a store's path one name at a time, and trusts nothing that another user can have put there.
+//!
+//! Stores lie in `/tmp` and on scratch disks, where whoever comes first owns a name. The owner of a link says where
+//! we write, and the owner of a folder can swap what is in it. Each step is taken from the open folder before it,
+//! so nothing can change between its check and its use.
+
+use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, mkdirat, openat, readlinkat};
+use rustix::io::Errno;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+/// As many as the kernel follows.
+const MAX_LINKS: usize = 40;
+const STEP: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+
+pub(super) fn is_mine(entry: &Stat) -> bool {
+    entry.st_uid == rustix::process::geteuid().as_raw()
+}
+
+/// Root can do anything anyway.
+pub(super) fn is_strangers(entry: &Stat) -> bool {
+    !is_mine(entry) && entry.st_uid != 0
+}
+
+/// Opens the folder at `path`. If it `makes` what is missing, only this user may enter a new last folder.
+pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
+    let backwards = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
+    let (mut rest, mut links) = (backwards(&std::path::absolute(path)?), 0);
+    let (mut folder, mut reached) = (openat(CWD, "/", STEP, Mode::empty())?, PathBuf::new());
+    let mut given = rest.len();
+    while let Some(name) = rest.pop() {
+        // A link that leads nowhere may lead to a disk that is not mounted.
+        let is_given = rest.len() < given;
+        given = given.min(rest.len());
+        let mode = Mode::from_raw_mode(if rest.is_empty() { 0o700 } else { 0o755 });
+        let (entry, is_new) = match step(&folder, &name) {
+            Err(Errno::NOENT) if makes && is_given => match mkdirat(&folder, &name, mode) {
+                Ok(()) | Err(Errno::EXIST) => (step(&folder, &name)?, true),
+                Err(error) => return Err(error.into()),
+            },
+            other => (other?, false),
+        };
+        let about = fstat(&entry)?;
+        let is_link = FileType::from_raw_mode(about.st_mode) == FileType::Symlink;
+        // A colleague's folder in a group's space is usual, and so is a link in a folder that only its owner can change.
+        let open_to = if is_link { 0o022 } else { 0o002 };
+        if is_strangers(&about) && (rest.is_empty() || fstat(&folder)?.st_mode & open_to != 0) {
+            return Err(io::Error::other(format!(
+                "{} belongs to another user ({}), who could change the job's data; \
+                 give a COSCATTER_STORE of your own",
+                reached.join(name).display(),
+                about.st_uid
+            )));
+        }
+        if is_link {
+            links += 1;
+            if links > MAX_LINKS {
+                return Err(Errno::LOOP.into());
+            }
+            let target = readlinkat(&entry, "", Vec::new())?;
+            rest.extend(backwards(Path::new(&OsString::from_vec(target.into_bytes()))));
+            continue;
+        }
+        // Another process may have made the store or its parent, and died before the name was durable.
+        if is_new || (makes && rest.len() < 2) {
+            match reopen(&folder) {
+                Err(_) if !is_new => {}
+                parent => parent?.sync_all().or_else(|error| if is_new { Err(error) } else { Ok(()) })?,
+            }
+        }
+        folder = entry;
+        reached.push(name);
+    }
+    reopen(&folder)
+}
+
+/// Asking for a folder first is what sets off an automounter.
+fn step(folder: &OwnedFd, name: &OsString) -> Result<OwnedFd, Errno> {
+    match openat(folder, name, STEP | OFlags::DIRECTORY, Mode::empty()) {
+        Err(Errno::NOTDIR) => openat(folder, name, STEP, Mode::empty()),
+        other => other,
+    }
+}
+
+fn reopen(folder: &OwnedFd) -> io::Result<File> {
+    Ok(openat(folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+}

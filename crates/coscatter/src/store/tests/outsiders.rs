@@ -1,0 +1,212 @@
+//! What users, other users, purges and failed writes do to a store's files.
+
+use super::*;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::time::SystemTime;
+
+fn with_history() -> tempfile::TempDir {
+    let folder = tempdir().unwrap();
+    ask(&mut open(folder.path()).0, [block(1, &["a"]), block(2, &["b"]), vec![Save("s".into())]].concat());
+    folder
+}
+
+fn all_files(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = names(folder).into_iter().chain([folder.join(names::JOB)]);
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn refusal(folder: &Path) -> String {
+    Store::open(Place::Given(folder.to_owned()), "job").err().unwrap().to_string()
+}
+
+fn date_back(path: &Path) {
+    let times =
+        fs::FileTimes::new().set_accessed(SystemTime::UNIX_EPOCH).set_modified(SystemTime::UNIX_EPOCH);
+    fs::File::open(path).unwrap().set_times(times).unwrap();
+}
+
+fn looks_old(path: &Path) -> bool {
+    path.metadata().is_ok_and(|about| about.atime() == 0 || about.mtime() == 0)
+}
+
+#[test]
+fn only_a_block_whose_sync_nobody_saw_succeed_is_written_again_before_a_save_is_confirmed() {
+    let folder = with_history();
+    let (files, whole) = (names(folder.path()), all_files(folder.path()));
+    // This is what a process leaves that dies in the sync. Open files keep their inodes from being used again.
+    let before = [0, 1].map(|nth| fs::File::options().write(true).open(&files[nth]).unwrap());
+    before[0].set_len(encoded(0, &["a".into()]).len() as u64).unwrap();
+    let (mut store, found) = Store::open(Place::Given(folder.path().into()), "job").unwrap();
+    assert_eq!((found.blocks.len(), found.has_damaged), (2, false));
+    assert_eq!(ask(&mut store, [Save("t".into()), CheckBlocks, Load(id(1), 0)]), ["saved", "a"]);
+    assert_eq!(before.map(|file| file.metadata().unwrap().nlink()), [0, 1]);
+    assert_eq!(all_files(folder.path())[..2], whole[..2]);
+}
+
+#[test]
+fn the_name_and_the_state_are_written_at_every_start_though_they_read_back_whole() {
+    let folder = with_history();
+    let [job, state] = [names::JOB, names::STATE].map(|name| folder.path().join(name));
+    [&job, &state].into_iter().for_each(|file| date_back(file));
+    let (mut store, _) = Store::open(Place::Given(folder.path().into()), "job").unwrap();
+    assert_ne!(state.metadata().unwrap().mtime(), 0);
+    assert_eq!(ask(&mut store, [Save("t".into())]), ["saved"]);
+    assert_ne!(job.metadata().unwrap().mtime(), 0);
+}
+
+#[test]
+fn a_start_that_never_writes_changes_no_byte_of_a_store_with_a_history() {
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    let unsealed = Append(id(3), vec![1; 1 << 20].into());
+    ask(&mut store, [block(1, &["a"]), block(2, &["b"]), vec![unsealed, Remove(id(1))]].concat());
+    ask(&mut store, [Save("a long state".into()), Save("short".into())]);
+    store.close();
+    drop(store);
+    let before = all_files(folder.path());
+    drop(Store::open(Place::Given(folder.path().into()), "job").unwrap().0.serve(drop));
+    assert!(all_files(folder.path()) == before);
+}
+
+#[test]
+fn only_a_close_removes_a_temporary_store_that_an_earlier_process_has_left() {
+    let root = tempdir().unwrap();
+    let folder = root.path().join("store");
+    let start =
+        |awaits_restart| Store::open(Place::Temporary { folder: folder.clone(), awaits_restart }, "job");
+    ask(&mut start(true).unwrap().0, [block(1, &["a"]), vec![Save("s".into())]].concat());
+    for awaits_restart in [true, false] {
+        ask(&mut start(awaits_restart).unwrap().0, [Save("t".into())]);
+        fs::write(folder.join(names::STATE), "damaged").unwrap();
+        drop(start(awaits_restart).unwrap());
+        fs::remove_file(folder.join(names::STATE)).unwrap();
+        assert_eq!(start(awaits_restart).unwrap().1.blocks.len(), 1);
+    }
+    start(true).unwrap().0.close();
+    assert!(!folder.exists());
+}
+
+#[test]
+fn a_users_own_files_outlast_a_restart_a_repair_and_the_close_of_a_temporary_store() {
+    let root = tempdir().unwrap();
+    let folder = root.path().join("store");
+    let start =
+        || Store::open(Place::Temporary { folder: folder.clone(), awaits_restart: true }, "job").unwrap();
+    ask(&mut start().0, [block(1, &["a"]), vec![Save("s".into())]].concat());
+    let backup = names(&folder)[0].with_extension("bak");
+    fs::copy(&names(&folder)[0], &backup).unwrap();
+    let own = ["block-2.dat", "block-", "damaged-cells2.txt", "damaged-x-0123456789abcdef", "orphaned-notes"];
+    own.iter().for_each(|name| fs::write(folder.join(name), "the only copy").unwrap());
+    let (mut store, found) = start();
+    assert!(!found.has_damaged);
+    ask(&mut store, [Save("t".into()), DropDamaged]);
+    store.close();
+    drop(store);
+    assert!(own.iter().all(|name| folder.join(name).exists()) && backup.exists());
+    assert_eq!(files(&folder), own.len() + 1);
+}
+
+#[test]
+fn files_that_have_a_second_name_are_never_overwritten_whenever_they_got_it() {
+    for is_running in [false, true] {
+        let (folder, copy) = (with_history(), tempdir().unwrap());
+        let running = is_running.then(|| open(folder.path()).0).map(|mut store| {
+            ask(&mut store, [block(9, &["spare"]), vec![Remove(id(9))]].concat());
+            store
+        });
+        for (path, _) in all_files(folder.path()) {
+            fs::hard_link(&path, copy.path().join(path.file_name().unwrap())).unwrap();
+        }
+        let before = all_files(copy.path());
+        let mut store = running.unwrap_or_else(|| open(folder.path()).0);
+        for round in 3..6 {
+            let requests = [vec![Remove(id(round - 2))], block(round, &["c"]), vec![Save("t".into())]];
+            assert_eq!(ask(&mut store, requests.concat()), [&format!("sealed {round}"), "saved"]);
+        }
+        store.close();
+        assert!(all_files(copy.path()) == before);
+        assert_eq!(open(copy.path()).1.saved, Some("s".into()), "the copy has a lock of its own");
+        let state = fs::File::open(folder.path().join(names::STATE)).unwrap();
+        assert!(state.try_lock().is_err(), "the lock went along to the new file");
+        drop(store);
+        assert_eq!(open(folder.path()).1.saved, Some("t".into()));
+    }
+}
+
+#[test]
+fn no_link_in_a_store_is_followed() {
+    for name in [names::STATE, names::JOB, "block-0123456789abcdef"] {
+        let (folder, home) = (tempdir().unwrap(), tempdir().unwrap());
+        let secret = home.path().join("secret");
+        fs::write(&secret, "private").unwrap();
+        symlink(&secret, folder.path().join(name)).unwrap();
+        assert!(refusal(folder.path()).contains("is a symbolic link"));
+        assert_eq!(fs::read(&secret).unwrap(), b"private");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn a_link_of_the_users_own_leads_to_a_store_unless_its_target_is_missing() {
+    let root = tempdir().unwrap();
+    symlink("disk/../disk", root.path().join("link")).unwrap();
+    assert!(refusal(&root.path().join("link/job/rank-0")).contains("os error 2"));
+    fs::create_dir(root.path().join("disk")).unwrap();
+    open(&root.path().join("link/job/rank-0"));
+    assert!(root.path().join("disk/job/rank-0/state").exists());
+}
+
+#[test]
+fn files_in_use_do_not_look_old() {
+    let folder = with_history();
+    let (mut store, _) = open(folder.path());
+    ask(&mut store, [block(3, &["c"]), block(4, &["d"]), vec![Remove(id(3)), Remove(id(4))]].concat());
+    let paths = Vec::from_iter(all_files(folder.path()).into_iter().map(|(path, _)| path));
+    paths.iter().for_each(|path| date_back(path));
+    ask(&mut store, block(5, &["in a spare file"]));
+    assert_eq!(paths.iter().filter(|path| !looks_old(path)).count(), 1);
+    ask(&mut store, [CheckBlocks]);
+    assert!(!paths.iter().any(|path| looks_old(path)));
+}
+
+#[test]
+fn a_deleted_state_and_name_are_written_again_and_a_replaced_state_ends_all_writing() {
+    let folder = with_history();
+    let (mut store, before) = open(folder.path());
+    let [job, state] = [names::JOB, names::STATE].map(|name| folder.path().join(name));
+    for (request, replies) in [(block(3, &["c"]), "sealed 3"), (vec![Save("t".into())], "saved")] {
+        fs::remove_file(&state).unwrap();
+        assert_eq!(ask(&mut store, request), [replies]);
+    }
+    [&job, &state].into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    ask(&mut store, [CheckBlocks]);
+    assert!(job.exists() && fs::File::open(&state).unwrap().try_lock().is_err());
+
+    let bytes = fs::read(&state).unwrap();
+    fs::remove_file(&state).unwrap();
+    fs::write(&state, bytes).unwrap();
+    assert_eq!(ask(&mut store, [Save("u".into())]), ["error"]);
+    assert!(store.check_standing().is_err());
+    let found = open(folder.path()).1;
+    assert_eq!((found.id, found.saved), (before.id, Some("t".into())));
+}
+
+#[test]
+fn a_block_whose_file_is_deleted_cut_or_swapped_is_reported_and_one_that_is_put_back_is_not() {
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    ask(&mut store, (1..=4).flat_map(|round| block(round, &["a"])));
+    let files = contents(folder.path());
+    let _inodes = Vec::from_iter(files.iter().map(|(_, path)| fs::File::open(path).unwrap()));
+    [0, 2, 3].into_iter().for_each(|nth| fs::remove_file(&files[nth].1).unwrap());
+    fs::write(&files[1].1, &files[1].0[..50]).unwrap();
+    [2, 3].into_iter().for_each(|nth| fs::write(&files[nth].1, &files[3].0).unwrap());
+    std::thread::sleep(files::SETTLING);
+    let mut gone = ask(&mut store, [CheckBlocks]);
+    gone.sort();
+    assert_eq!(gone, ["gone 1", "gone 2", "gone 3"]);
+
+    ask(&mut store, [Append(id(5), "a".into())]);
+    fs::remove_file(names(folder.path()).iter().rev().nth(1).unwrap()).unwrap();
+    assert_eq!(ask(&mut store, [Seal(id(5))]), ["error"]);
+}
