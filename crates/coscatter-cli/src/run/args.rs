@@ -21,6 +21,8 @@ pub struct Args {
     pub store: Option<PathBuf>,
     /// Let the ranks write straight to this command's output, without labels or line buffering
     #[arg(long)]
+    // Off, since the ranks' lines could then mix. It saves two descriptors a rank and a copy of the output, which was not
+    // measured. Turn it on for progress bars and JSON. The launcher's page is journal/launcher.md.
     pub no_labels: bool,
 
     /// A few addresses on the job's machines, the same on each
@@ -50,6 +52,8 @@ pub struct Args {
 
     /// How often each rank may be restarted. The program must know how to resume
     #[arg(long, default_value_t = 0, value_name = "COUNT", help_heading = FAULTS)]
+    // Off, since a program that can't resume would begin again in a running job. With it a job outlives a crash: 40 jobs
+    // took 315 kills, all with the right bits (journal/tidewater.md). Turn it on for a program that resumes.
     pub max_restarts: u32,
     /// Which ends of a rank lead to a restart
     #[arg(long, value_enum, default_value_t = RestartOn::Crash, value_name = "END", help_heading = FAULTS)]
@@ -69,6 +73,8 @@ pub enum RestartOn {
     /// Death by a signal, as a shell reports it too (codes 129 to 159), or a Rust panic (code 101)
     Crash,
     /// Any end but exit code 0
+    // Not the default: a restart repeats or hides a failure that the program chose. No gain was measured. Choose it if
+    // passing troubles end the program with a code, as a Python exception does. See journal/launcher.md.
     Failure,
 }
 

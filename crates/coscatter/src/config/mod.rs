@@ -78,10 +78,14 @@ pub struct Config {
     /// `COSCATTER_JOIN_TIMEOUT`: how long joining may take. Default: 300 s.
     pub join_timeout: Duration,
     /// `COSCATTER_DEADLINE`: the deadline of calls that give none. Default: none.
+    // Off, since a call that meets it is in doubt, and the program must then ask for its outcome. Set it to bound the wait
+    // for a rank that lives and never calls. No gain was measured, and it has no journal page: see docs/restart.md.
     pub deadline: Option<Duration>,
     /// `COSCATTER_LOG`: what goes to stderr if the program has no `tracing` subscriber. Default: warnings.
     pub log: LevelFilter,
     /// `COSCATTER_RECORD`: a folder in which to record each round, for `coscatter report`. Default: none.
+    // Off, since it needs a folder, and writes about 1.1 kB a rank and round. It gains no speed, and costs under 1% of
+    // a step. Turn it on to see why a job is slow. See journal/observing.md.
     pub record: Option<PathBuf>,
     /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank. Nothing depends on it.
     pub restarts: u32,
