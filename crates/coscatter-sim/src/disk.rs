@@ -89,7 +89,7 @@ impl Disk {
                 self.image.damaged.clear();
                 None
             }
-            DiskRequest::CheckBlocks => None,
+            DiskRequest::CheckBlocks | DiskRequest::LookBeside => None,
             DiskRequest::Seal(id) => {
                 let Some(records) = self.drafts.remove(&id).flatten().filter(|_| sound) else {
                     return Some(DiskReply::Sealed(id, Err(error())));

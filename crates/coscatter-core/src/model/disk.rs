@@ -44,6 +44,21 @@ pub enum DiskRequest {
     KeepDamaged,
     /// Look now whether the sealed blocks are still there, and answer [`DiskReply::Gone`] for each that is not.
     CheckBlocks,
+    /// Look for other ranks' stores beside this one.
+    LookBeside,
+}
+
+/// Another rank's store, which holds blocks and lies in the same folder as this rank's.
+#[derive(Clone, Debug)]
+pub struct OtherStore {
+    /// Whose it is, by its name.
+    pub rank: Rank,
+    /// As on the card of a rank that has it.
+    pub id: u64,
+    /// Its saved state.
+    pub saved: Bytes,
+    /// Where it is, for the user.
+    pub path: String,
 }
 
 /// A batch ends with the record that brings it to this size. It is a round trip's worth on most links, and a
@@ -72,4 +87,6 @@ pub enum DiskReply {
     NotNow(BlockId, String),
     /// A sealed block has gone from the disk. The store also looks by itself, so this can come at any time.
     Gone(BlockId, String),
+    /// Answers [`DiskRequest::LookBeside`]. A store that has looked as it opened says this unasked.
+    Beside(Vec<OtherStore>),
 }

@@ -26,7 +26,7 @@ mod writes;
 
 pub use allowance::Allowance;
 pub use codec::Malformed;
-pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest};
+pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, OtherStore};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use gathering::{Gathering, ValuesMut};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};

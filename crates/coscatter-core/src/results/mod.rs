@@ -12,6 +12,7 @@ mod repair;
 mod rewrite;
 mod shelf;
 mod shortage;
+mod strays;
 #[cfg(test)]
 mod tests;
 
@@ -37,6 +38,7 @@ use shortage::Shortage;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
+use strays::Strays;
 
 pub(crate) struct Results {
     settings: Settings,
@@ -44,9 +46,12 @@ pub(crate) struct Results {
     /// Known once this rank has been in an epoch.
     holders: Option<Holders>,
     ledger: Arc<Ledger>,
+    /// The ledger keeps more rounds than this job does. That ends with its first commit, or its first full disk.
+    pub has_surplus: bool,
     reader: Reader,
     repair: Repair,
     shortage: Shortage,
+    strays: Strays,
     census: Census,
     loads: Loads,
     recycler: Recycler,
@@ -64,9 +69,11 @@ impl Results {
             shelf,
             holders: None,
             ledger: Arc::default(),
+            has_surplus: false,
             reader: Reader::new(settings),
             repair: Repair::default(),
             shortage: Shortage::default(),
+            strays: Strays::default(),
             census: Census::default(),
             loads,
             recycler,
@@ -77,7 +84,9 @@ impl Results {
     /// An epoch begins.
     pub fn start(&mut self, mail: &mut Mail, holders: Holders, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, true);
+        self.note_surplus(&ledger);
         self.repair.restart(mail.me, &holders, &ledger, &mut self.shelf);
+        self.strays = Strays::default();
         self.reader.deaths = Deaths::new(holders.roster.clone());
         (self.holders, self.ledger) = (Some(holders), ledger);
         self.mend(mail);
@@ -85,8 +94,29 @@ impl Results {
 
     pub fn decided(&mut self, ledger: Arc<Ledger>) {
         self.shelf.prune(&ledger, false);
+        self.note_surplus(&ledger);
         self.repair.decided(&ledger);
         self.ledger = ledger;
+    }
+
+    fn note_surplus(&mut self, ledger: &Ledger) {
+        let surplus = ledger.kept().iter().rev().skip(self.settings.terms.keep as usize);
+        self.shelf.surplus = surplus.map(|record| record.block(self.settings.rank)).collect();
+        self.has_surplus = !self.shelf.surplus.is_empty();
+        self.shelf.surplus.iter().for_each(|id| _ = self.shelf.blocks.remove(id));
+    }
+
+    /// Loads those of this rank's blocks that are surplus, and gives up on the lost. True if there is more to do at once.
+    pub fn load_own(&mut self, wanted: impl Iterator<Item = BlockId>) -> bool {
+        let mut has_lost = false;
+        for id in wanted {
+            if self.repair.is_lost(id) {
+                has_lost |= self.shelf.surplus.remove(&id);
+            } else if self.shelf.is_unloaded(id.round) && self.shelf.sealed.contains(&id) {
+                self.loads.want(id);
+            }
+        }
+        has_lost || self.loads.can_begin()
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -159,7 +189,10 @@ impl Results {
             }
             (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
             (Message::Record(nonce, record), _) => self.repair.record(from, nonce, record),
-            (Message::End(nonce, total), _) => self.repair.end_batch(from, nonce, total),
+            (Message::End(nonce, total), _) => {
+                self.repair.end_batch(from, nonce, total);
+                self.hear_about_stray(mail.me, from, nonce, total);
+            }
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
             (Message::FirstIndex(id, first), _) => self.shelf.index(BlockId { owner: from, ..id }, first),
@@ -223,6 +256,9 @@ impl Results {
 
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
         let was_fetched = self.repair.end_sealing(id) && !self.settings.has(Bug::FailedRepair);
+        if result.is_err() && self.shelf.written.contains(&id) {
+            self.ask_about_strays(mail);
+        }
         match result {
             Ok(()) => self.shelf.mark_sealed(id),
             // The store need not finish a block that has been removed since.

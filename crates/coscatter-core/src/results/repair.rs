@@ -99,7 +99,8 @@ impl Repair {
     fn queue(&mut self, me: Rank, holders: &Holders, shelf: &Shelf, want: Want) {
         let Want { id, misses } = want;
         if shelf.sealed.contains(&id) {
-            self.to_load.extend((id.owner == me && shelf.block(id).is_none()).then_some(id));
+            let is_wanted = id.owner == me && shelf.block(id).is_none() && !shelf.surplus.contains(&id);
+            self.to_load.extend(is_wanted.then_some(id));
         } else if shelf.blocks.contains_key(&id) {
             self.to_rewrite.push_back(id);
         } else if let Some(holder) = holders.of(id.owner).into_iter().filter(|&it| it != me).nth(misses) {
@@ -117,6 +118,10 @@ impl Repair {
     pub fn wanted(&self) -> usize {
         let queued: usize = self.to_fetch.values().map(VecDeque::len).sum();
         queued + self.fetching.len() + self.to_rewrite.len() + self.sealing.len() + self.to_retry.len()
+    }
+
+    pub fn is_lost(&self, id: BlockId) -> bool {
+        self.lost.contains(&id)
     }
 
     pub fn lost(&self) -> usize {
@@ -164,6 +169,11 @@ impl Repair {
         is_at_disk || self.to_retry.contains(&id) || wants.any(|want| want.id == id)
     }
 
+    pub fn new_nonce(&mut self) -> Nonce {
+        self.nonce = self.nonce.wrapping_sub(1);
+        self.nonce
+    }
+
     fn in_transit(&self) -> usize {
         self.to_load.len().min(1) + self.fetching.len() + self.sealing.len()
     }
@@ -181,12 +191,12 @@ impl Repair {
                 self.queue(mail.me, holders, shelf, want);
                 continue;
             }
-            self.nonce = self.nonce.wrapping_sub(1);
+            let nonce = self.new_nonce();
             // An earlier writing of it may have been left unfinished.
             shelf.remove_stored(want.id);
-            let assembly =
-                if want.id.owner == mail.me { Assembly::building(recycler) } else { Assembly::checking() };
-            let mut fetch = Fetch { want, nonce: self.nonce, ends: mail.channels.ends(holder), assembly };
+            let is_held = want.id.owner == mail.me && !shelf.surplus.contains(&want.id);
+            let assembly = if is_held { Assembly::building(recycler) } else { Assembly::checking() };
+            let mut fetch = Fetch { want, nonce, ends: mail.channels.ends(holder), assembly };
             fetch.ask(mail, holder);
             self.fetching.insert(holder, fetch);
         }
@@ -252,7 +262,7 @@ impl Repair {
             self.fetching.remove(&holder);
             match outcome {
                 Ok(block) => {
-                    if id.owner == mail.me {
+                    if id.owner == mail.me && !shelf.surplus.contains(&id) {
                         shelf.hold(id, block);
                     }
                     shelf.seal_fetched(id);

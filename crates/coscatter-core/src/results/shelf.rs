@@ -4,7 +4,7 @@ use super::message::Message;
 use crate::channel::{Mail, Topic};
 use crate::combine::Block;
 use crate::model::codec::encode;
-use crate::model::{BlockId, DiskRequest, Ledger, Rank, Spec};
+use crate::model::{BlockId, DiskRequest, Ledger, Rank, Round, Spec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,7 +23,9 @@ pub(crate) struct Label {
 pub(crate) struct Shelf {
     /// This rank's own blocks.
     pub(super) blocks: BTreeMap<BlockId, Arc<Block>>,
-    /// The copy that was read last.
+    /// Its blocks of rounds that an earlier start kept, beyond this one's `keep`. The memory bound has no room for them.
+    pub(super) surplus: BTreeSet<BlockId>,
+    /// The copy, or the surplus block, that was read last.
     pub(super) cached: Option<(BlockId, Arc<Block>)>,
     /// Blocks and copies on the disk, and those of them that are whole and synced.
     pub(super) written: BTreeSet<BlockId>,
@@ -53,7 +55,16 @@ impl Shelf {
 
     /// Holds this rank's block until its round fails or expires.
     pub fn hold(&mut self, id: BlockId, block: Block) {
-        self.blocks.insert(id, Arc::new(block));
+        if self.surplus.contains(&id) {
+            self.cached = Some((id, Arc::new(block)));
+        } else {
+            self.blocks.insert(id, Arc::new(block));
+        }
+    }
+
+    /// Whether this rank's block of a kept round must be loaded before it can be given.
+    pub fn is_unloaded(&self, round: Round) -> bool {
+        self.surplus.iter().any(|&id| id.round == round && self.block(id).is_none())
     }
 
     pub fn begin(&mut self, id: BlockId, label: &Label) {

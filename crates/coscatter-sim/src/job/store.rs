@@ -20,8 +20,8 @@ impl Job {
             }
             DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
             DiskRequest::Load(..) => self.cue(pid, Cue::Load),
-            // Nothing deletes a simulated file while its rank runs.
-            DiskRequest::CheckBlocks => return Ok(()),
+            // Nothing deletes a simulated file while its rank runs, and each disk has one store.
+            DiskRequest::CheckBlocks | DiskRequest::LookBeside => return Ok(()),
             _ => {}
         }
         self.processes[pid].disk.queue.push_back(request);

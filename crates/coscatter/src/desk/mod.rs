@@ -76,6 +76,8 @@ struct Slot {
     open: bool,
     /// Nobody will take the answer.
     abandoned: bool,
+    /// Its caller's deadline has passed.
+    given_up: bool,
     /// A caller has slept for it before.
     slept_for: bool,
 }
@@ -175,6 +177,13 @@ impl Desk {
         }
         drop(state);
         self.changed.notify_all();
+    }
+
+    /// Whether a caller's deadline has passed without an answer, or the engine has been told to stop.
+    pub fn has_given_up(&self) -> bool {
+        let state = self.lock();
+        state.slots.values().any(|slot| slot.given_up && slot.answer.is_none())
+            || state.inbox.iter().any(|message| matches!(message, Message::Halt(_)))
     }
 
     /// Wakes all who wait, and turns away all who come later.

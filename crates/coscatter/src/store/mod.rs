@@ -6,6 +6,7 @@
 //! What cannot be read is never given up, since the error may pass.
 
 mod backlog;
+mod beside;
 mod block;
 mod files;
 mod folder;
@@ -27,7 +28,7 @@ pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};
 use bytes::Bytes;
-use coscatter_core::model::{BlockId, DiskReply, DiskRequest};
+use coscatter_core::model::{BlockId, DiskReply, DiskRequest, OtherStore};
 use files::{Files, is_beyond_repair};
 use folder::{Folder, Standing};
 use job::Claim;
@@ -64,7 +65,13 @@ impl Store {
         let doing = format!("opening the store {}", place.path().display());
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
-            let mut folder = Folder::lock(place)?;
+            let mut folder = Folder::lock(place.clone())?;
+            // Its last process was killed between the close and the removal.
+            if matches!(place, Place::Temporary { .. }) && job::has_closed(&folder) {
+                folder.discard_if_temporary();
+                drop(folder);
+                folder = Folder::lock(place)?;
+            }
             let claimed = format::check(&folder).and_then(|()| Claim::new(&folder, job_name));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
             let (state, saved) = StateFile::open(folder.state_file()?, random()?)?;
@@ -81,6 +88,10 @@ impl Store {
             io::Result::Ok((store, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
+    }
+
+    pub fn look_beside(&self) -> Vec<OtherStore> {
+        beside::look(&self.folder, &self.claim.record.name).unwrap_or_default()
     }
 
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.
@@ -152,10 +163,12 @@ impl Store {
                 self.confirm(&mut sealed, reply);
             }
             // Only a save is reported as failed for this. Blocks can do without it, and the next write tries again.
-            let only_reads = matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks);
+            let only_reads =
+                matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks | DiskRequest::LookBeside);
             let prepared = if only_reads { Ok(()) } else { self.prepare() };
             match request {
                 DiskRequest::CheckBlocks => self.patrol(reply),
+                DiskRequest::LookBeside => reply(DiskReply::Beside(self.look_beside())),
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
                 DiskRequest::Seal(id) => {
                     self.files.finish(&self.folder, id);

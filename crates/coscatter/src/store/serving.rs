@@ -28,12 +28,14 @@ enum Order {
     Work,
     /// See [`Reserve`].
     ReserveHeap(usize),
-    Close,
+    /// With what must be done first.
+    Close(Box<dyn FnOnce() + Send>),
     Stop,
 }
 
 struct Shared {
-    store: Mutex<Store>,
+    /// The thread drops it as it ends, since that too may wait for the disk.
+    store: Mutex<Option<Store>>,
     backlog: Backlog,
     report: Box<dyn Fn(Result<DiskReply>) + Send + Sync>,
 }
@@ -44,22 +46,30 @@ pub(crate) struct Serving {
     shared: Arc<Shared>,
     is_in_memory: bool,
     thread: Option<JoinHandle<()>>,
+    /// Is cut off when the thread has let go of the store.
+    running: Receiver<()>,
 }
 
 impl Store {
     /// Starts the store's thread. It reports each reply, or an error if it has died.
     pub fn serve(self, report: impl Fn(Result<DiskReply>) + Send + Sync + 'static) -> Result<Serving> {
         let ((orders, inbox), is_in_memory) = (channel(), self.folder.is_in_memory());
-        let shared =
-            Arc::new(Shared { store: self.into(), backlog: Backlog::default(), report: Box::new(report) });
+        let shared = Arc::new(Shared {
+            store: Some(self).into(),
+            backlog: Backlog::default(),
+            report: Box::new(report),
+        });
         let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
+        let (is_running, running) = channel();
         let thread = threads::spawn("coscatter-store", move || {
             let _logs = Logs::share(subscriber);
             if let Err(error) = threads::contain(|| its.run(&inbox)).flatten() {
                 (its.report)(Err(error));
             }
+            let store = its.store.lock().unwrap_or_else(PoisonError::into_inner).take();
+            drop((store, is_running));
         })?;
-        Ok(Serving { orders, shared, is_in_memory, thread: Some(thread) })
+        Ok(Serving { orders, shared, is_in_memory, thread: Some(thread), running })
     }
 }
 
@@ -71,7 +81,9 @@ impl Shared {
                 Err(RecvTimeoutError::Timeout) => Order::Work,
                 order => order.unwrap_or(Order::Stop),
             };
-            let store = &mut *self.store.lock().unwrap_or_else(PoisonError::into_inner);
+            let Some(store) = &mut *self.store.lock().unwrap_or_else(PoisonError::into_inner) else {
+                return Ok(());
+            };
             let reply = &mut |reply| (self.report)(Ok(reply));
             store.check_standing()?;
             store.carry_out(self.backlog.take(), reply);
@@ -85,7 +97,10 @@ impl Shared {
                     reserve.want(bytes);
                     reserve.fill();
                 }
-                Order::Close => store.close(),
+                Order::Close(first) => {
+                    first();
+                    store.close();
+                }
                 Order::Stop => {
                     store.stop();
                     return Ok(());
@@ -96,8 +111,8 @@ impl Shared {
 
     /// Carries out the backlog on this thread, if that is quick.
     fn try_here(&self) -> Option<()> {
-        let mut store =
-            self.store.try_lock().ok().filter(|it| it.files.largest_bytes() <= LIGHT_BYTES as u64)?;
+        let mut held = self.store.try_lock().ok()?;
+        let store = held.as_mut().filter(|it| it.files.largest_bytes() <= LIGHT_BYTES as u64)?;
         // A write beyond that limit raises a signal, which this thread may not have blocked.
         getrlimit(Resource::Fsize).current.is_none().then_some(())?;
         store.check_standing().ok()?;
@@ -126,9 +141,26 @@ impl Serving {
         self
     }
 
-    /// The job is over: nobody will look for a temporary store again.
+    /// The job is over: nobody will look for a temporary store again. `first` runs on the store's thread.
+    pub fn close_after(&self, first: impl FnOnce() + Send + 'static) {
+        let _ = self.orders.send(Order::Close(Box::new(first)));
+    }
+
+    #[cfg(test)]
     pub fn close(self) {
-        let _ = self.orders.send(Order::Close);
+        self.close_after(|| {});
+    }
+
+    /// Like dropping it, but once `has_given_up` it waits only for `patience`. A thread that is left behind finishes
+    /// its work when the disk answers, and keeps the lock until then.
+    pub fn stop(mut self, has_given_up: impl Fn() -> bool, patience: Duration) {
+        let _ = self.orders.send(Order::Stop);
+        let runs_after = |time| self.running.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+        while !has_given_up() && runs_after(Duration::from_millis(50)) {}
+        if runs_after(patience) {
+            tracing::warn!("the store's disk does not answer, and is not waited for any longer");
+            self.thread = None;
+        }
     }
 }
 

@@ -94,6 +94,14 @@ impl StateFile {
         Ok((StateFile { file, id, saves, spare: 1 - newest, damaged, image, needs_new_file: false }, saved))
     }
 
+    /// The id and the state in another store's file, if it has one.
+    pub fn peek(file: File) -> Option<(u64, Bytes)> {
+        let mut bytes = Vec::new();
+        file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes).ok()?;
+        let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::decode).max_by_key(|slot| slot.saves)?;
+        Some((slot.id, Bytes::copy_from_slice(slot.state)))
+    }
+
     pub fn is_damaged(&self) -> bool {
         !self.damaged.is_empty()
     }

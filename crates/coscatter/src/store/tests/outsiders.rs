@@ -87,6 +87,32 @@ fn only_a_close_removes_a_temporary_store_that_an_earlier_process_has_left() {
 }
 
 #[test]
+fn a_temporary_store_whose_removal_was_cut_short_is_not_resumed() {
+    let root = tempdir().unwrap();
+    let folder = root.path().join("store");
+    let (mut store, _) = open(&folder);
+    ask(&mut store, [block(1, &["a"]), vec![Save("s".into())]].concat());
+    store.close();
+    drop(store);
+    let (_, found) = Store::open(Place::Temporary { folder, awaits_restart: true }, "job").unwrap();
+    assert_eq!((found.saved, found.blocks), (None, vec![]));
+}
+
+#[test]
+fn the_ranks_of_a_machine_together_see_all_stores_beside_theirs_and_each_only_a_few() {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let store = |rank: u32| open(&root.path().join(format!("rank-{rank}"))).0;
+    for rank in 100..140 {
+        ask(&mut store(rank), [block(1, &["a"]), vec![Save("s".into())]].concat());
+    }
+    let seen = Vec::from_iter((0..4).map(store).collect::<Vec<_>>().iter().map(Store::look_beside));
+    let all = std::collections::BTreeSet::from_iter(seen.iter().flatten().map(|other| other.rank.0));
+    assert!(seen.iter().all(|some| some.len() <= 16) && all.into_iter().eq(100..140));
+    let (other_job, _) = Store::open(Place::Given(root.path().join("rank-4")), "other").unwrap();
+    assert!(other_job.look_beside().is_empty());
+}
+
+#[test]
 fn a_users_own_files_outlast_a_restart_a_repair_and_the_close_of_a_temporary_store() {
     let root = tempdir().unwrap();
     let folder = root.path().join("store");

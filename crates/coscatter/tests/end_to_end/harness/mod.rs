@@ -1,6 +1,7 @@
 //! Starts jobs on pretend hosts, and knows the right answers.
 
 mod clock;
+pub mod hang;
 pub mod peak;
 pub mod processes;
 pub mod rank;

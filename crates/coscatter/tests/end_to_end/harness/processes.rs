@@ -74,6 +74,10 @@ impl Job {
         (0..self.hosts.len()).collect()
     }
 
+    pub fn running(&self) -> Vec<usize> {
+        self.running.keys().copied().collect()
+    }
+
     pub fn all_but(&self, ranks: &[usize]) -> Vec<usize> {
         self.all().into_iter().filter(|rank| !ranks.contains(rank)).collect()
     }

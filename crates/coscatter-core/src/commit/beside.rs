@@ -1,0 +1,64 @@
+//! A job must not pass over its own stores, as it would when its machines have changed places.
+//!
+//! A store is *passed over* if it lies beside a rank's own, and no rank of the roster has it. One from before the epoch
+//! that the job goes on from is only left over: the job has been through a recovery without it.
+
+use super::evidence::Epoch;
+use super::founding::Step;
+use super::{Commit, decode_state};
+use crate::channel::Mail;
+use crate::model::{OtherStore, Stop};
+
+/// How many are named.
+const MOST_NAMED: usize = 4;
+
+impl Commit {
+    /// Whether this process is saving its promise of an epoch that no running log hands over to.
+    pub fn must_look_beside(&self) -> bool {
+        let attempt = self.attempt.as_ref().filter(|_| self.council.is_none());
+        attempt.is_some_and(|it| it.step == Step::Promise && it.handover.is_none())
+    }
+
+    /// The store has looked beside itself. That comes before the promise is saved, so no rank has stored the epoch yet.
+    pub fn found_beside(&mut self, mail: &Mail, stores: Vec<OtherStore>) {
+        self.beside = stores;
+        let Some(attempt) = self.attempt.as_ref().filter(|_| self.must_look_beside()) else { return };
+        let is_current = |its: &Epoch| {
+            attempt.last.as_ref().is_none_or(|last| its.history == last.history && its.number >= last.number)
+        };
+        if let Some(cause) = self.name_passed_over(mail, is_current) {
+            self.attempt = None;
+            self.withdraw(mail.now, cause);
+        }
+    }
+
+    /// A job that stops for want of its stores is told where some are.
+    pub fn explain(&self, mail: &Mail, stop: &Stop) {
+        if matches!(stop, Stop::LogLost { .. })
+            && let Some(cause) = self.name_passed_over(mail, |_| true)
+        {
+            tracing::warn!("{cause}");
+        }
+    }
+
+    fn name_passed_over(&self, mail: &Mail, is_wanted: impl Fn(&Epoch) -> bool) -> Option<String> {
+        let cards = mail.channels.roster()?.cards();
+        let is_passed_over = |store: &&OtherStore| {
+            let epoch = || decode_state(&store.saved).ok()?.0.epoch;
+            cards.get(store.rank.index()).is_some_and(|card| card.store != store.id)
+                && epoch().is_some_and(|its| its.size as usize == cards.len() && is_wanted(&its))
+        };
+        let paths = Vec::from_iter(self.beside.iter().filter(is_passed_over).map(|store| &store.path[..]));
+        let (named, more) = paths.split_at(paths.len().min(MOST_NAMED));
+        (!named.is_empty()).then(|| {
+            format!(
+                "host {} has results of this job in {}{}, whose ranks were started elsewhere. Give the machines \
+                 their old places in the job, or move each such folder to where its rank runs, or remove them all \
+                 to go on without them",
+                self.card().host.name,
+                named.join(", "),
+                if more.is_empty() { "" } else { " and more" },
+            )
+        })
+    }
+}

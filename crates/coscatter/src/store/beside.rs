@@ -1,0 +1,41 @@
+//! Other ranks' stores in the same folder. If machines have changed places in a job, its results are in those.
+
+use super::folder::{Folder, open_in};
+use super::job::JobRecord;
+use super::names::{self, JOB, STATE};
+use super::path;
+use super::state::StateFile;
+use coscatter_core::model::{OtherStore, Rank};
+use rustix::fs::{Dir, OFlags};
+use std::path::Path;
+
+/// In a folder that thousands of ranks share, each looks at only a few. The ranks of a machine are consecutive, and
+/// look at different ones.
+const MOST_LOOKED_AT: usize = 16;
+
+fn rank_of(store: &Path) -> Option<u32> {
+    let name = store.file_name()?.to_str()?;
+    name.strip_prefix("rank-")?.parse().ok().filter(|rank| name == format!("rank-{rank}"))
+}
+
+/// Some stores beside `folder` that hold blocks, and are of no other job than `job`. It takes no lock and writes nothing.
+pub(super) fn look(folder: &Folder, job: &str) -> Option<Vec<OtherStore>> {
+    let own = folder.path();
+    let (me, root) = (rank_of(own)?, own.parent()?);
+    let paths = std::fs::read_dir(root).ok()?.flatten().map(|entry| entry.path());
+    let mut others = Vec::from_iter(paths.filter_map(|path| Some((rank_of(&path)?, path))));
+    others.sort_unstable();
+    let step = others.len().div_ceil(MOST_LOOKED_AT).max(1);
+    let chosen = others.iter().skip(me as usize % step).step_by(step).filter(|(rank, _)| *rank != me);
+    Some(chosen.filter_map(|(rank, path)| read(Rank(*rank), path, job)).collect())
+}
+
+fn read(rank: Rank, store: &Path, job: &str) -> Option<OtherStore> {
+    let directory = path::open(store, false).ok()?;
+    let mut entries = Dir::read_from(&directory).ok()?.flatten();
+    entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
+    let open = |name| open_in(&directory, name, OFlags::RDONLY);
+    JobRecord::read(open(JOB)).ok()?.is_none_or(|record| record.name == job).then_some(())?;
+    let (id, saved) = StateFile::peek(open(STATE).ok()?)?;
+    Some(OtherStore { rank, id, saved, path: store.display().to_string() })
+}

@@ -1,0 +1,168 @@
+//! Jobs that are started again with their machines in other places, or with another `COSCATTER_KEEP`.
+
+use crate::harness::processes::Job;
+use crate::harness::rank::{Got, Order};
+use crate::harness::threads::job_with;
+use crate::harness::wait_until;
+use coscatter::{Config, Error, Fault, Layout, Round, Sum};
+use rustix::process::Resource;
+use std::fs;
+
+/// Starts two ranks on each of these machines, each of which has a disk of its own.
+fn start_on(job: &mut Job, machines: &[&str]) {
+    job.kill(&job.running());
+    for rank in job.all() {
+        job.hosts[rank] = machines[rank / 2].into();
+        job.set("COSCATTER_STORE", job.folder.path().join(machines[rank / 2]).display().to_string());
+        job.spawn(rank);
+    }
+}
+
+#[test]
+fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resumes_in_the_old_order() {
+    // It would start from nothing, call blocks lost, or find too few voters.
+    for (order, passed_over, mended) in [
+        (["spare", "a", "b", "c"], 1..4, ["a", "b", "c", "spare"]),
+        (["a", "b", "d", "spare"], 2..3, ["a", "b", "spare", "d"]),
+        (["a", "c", "d", "spare"], 1..3, ["a", "spare", "c", "d"]),
+    ] {
+        let mut job = Job::new(&[2, 2, 2, 2], &[]);
+        start_on(&mut job, &["a", "b", "c", "d"]);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+        let round = job.commit(1);
+
+        start_on(&mut job, &order);
+        for rank in passed_over.map(|place| 2 * place) {
+            let Got::Other(error) = job.got(rank) else { panic!("{order:?}: rank {rank} has joined") };
+            let names_one =
+                |text: &str| text.contains("has results of this job in") && text.contains("/rank-");
+            wait_until(|| names_one(&error) || names_one(&job.log(rank)));
+        }
+        start_on(&mut job, &mended);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        job.check_kept(round, 1);
+    }
+}
+
+#[test]
+fn stores_that_a_job_has_done_without_since_do_not_stop_it() {
+    let mut job = Job::new(&[2, 2, 2, 2], &[]);
+    let mut round = Round(0);
+    for (step, order) in
+        [(1, ["a", "b", "c", "d"]), (2, ["a", "b", "spare", "d"]), (3, ["a", "b", "spare", "c"])]
+    {
+        start_on(&mut job, &order);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: step > 1 });
+        if step > 1 {
+            job.check_kept(round, step - 1);
+        }
+        round = job.commit(step);
+    }
+}
+
+#[test]
+fn a_job_that_resumes_with_a_lower_keep_stays_within_its_memory_bound() {
+    let mut job = Job::start(&[1], &[("COSCATTER_KEEP", "32"), ("COSCATTER_BUDGET", "16MiB")]);
+    const CELLS: u64 = 1 << 19;
+    (0..32).for_each(|_| assert_eq!(job.ask(&[0], Order::FillSqueezed(CELLS, 1 << 40)), Got::Done));
+    job.kill(&[0]);
+    job.set("COSCATTER_KEEP", "2".into());
+    job.restart(&[0]);
+    let status = fs::read_to_string(format!("/proc/{}/status", job.pid(0).as_raw_nonzero())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_bytes = peak.split_whitespace().next().unwrap().parse::<u64>().unwrap() << 10;
+    // This counts the whole test program too.
+    assert!(peak_bytes < (16 << 20) + (2 + 6) * 8 * CELLS, "{peak_bytes} bytes");
+}
+
+#[test]
+fn rounds_beyond_a_lower_keep_can_be_opened_and_read_until_the_next_commit_also_after_lost_disks() {
+    let (root, layout) = (tempfile::tempdir().unwrap(), Layout::blocks(3, 3));
+    let keeping = |keep| {
+        let root = root.path();
+        move |config: &mut Config| (config.store, config.keep) = (Some(root.into()), keep)
+    };
+    job_with(&[1, 1, 1], keeping(6), |world| {
+        (1..=6).for_each(|value| drop(world.scatter(&layout, Sum, &[0, 1, 2], &[value; 3]).unwrap()));
+    });
+    fs::remove_dir_all(root.path().join("rank-1")).unwrap();
+    job_with(&[1, 1, 1], keeping(2), |world| {
+        std::thread::scope(|scope| {
+            for value in 1..=6 {
+                scope.spawn(move || {
+                    let result = world.open::<i32>(Round(value as u64), &Layout::blocks(3, 3)).unwrap();
+                    assert_eq!(result.local(), [3 * value]);
+                    assert_eq!(result.read(&[0, 1, 2]).unwrap(), [3 * value; 3]);
+                });
+            }
+        });
+        // Nobody reads any more once this has committed.
+        world.gather(&layout, &[0], &[0]).unwrap();
+    });
+    // Rank 0's block and its copy.
+    for rank in [0, 1] {
+        let files = fs::read_dir(root.path().join(format!("rank-{rank}"))).unwrap().flatten();
+        let blocks = files.filter(|file| file.file_name().to_str().unwrap().starts_with("block-"));
+        blocks.for_each(|file| fs::remove_file(file.path()).unwrap());
+    }
+    job_with(&[1, 1, 1], keeping(2), |world| {
+        let first = world.open::<i32>(Round(1), &layout);
+        assert_eq!(matches!(first, Err(Error::Lost { .. })), world.rank() == 0);
+        world.scatter(&layout, Sum, &[0], &[1]).unwrap();
+        assert_eq!(world.kept().len(), 2);
+    });
+}
+
+fn block_files(job: &Job, rank: usize) -> usize {
+    let is_block = |path: &std::path::Path| path.file_name().unwrap().to_str().unwrap().starts_with("block-");
+    // A spare file has no title.
+    let has_title = |bytes: &[u8]| bytes.get(16..44).is_some_and(|title| title != [0; 28]);
+    job.files(rank).iter().filter(|(path, bytes)| is_block(path) && has_title(bytes)).count()
+}
+
+#[test]
+fn a_full_disk_expires_the_rounds_beyond_a_lower_keep() {
+    let mut job = Job::start(&[1, 1], &[("COSCATTER_KEEP", "5")]);
+    let rounds = [1, 2, 3, 4, 5].map(|step| job.commit(step));
+    job.kill(&job.all());
+    job.set("COSCATTER_KEEP", "2".into());
+    job.restart(&job.all());
+    job.check_kept(rounds[0], 1);
+    job.limit(&[1], Resource::Fsize, Some(128 << 10));
+    assert!(matches!(job.fail(&job.all(), 6), Fault::Disk { .. }));
+    wait_until(|| block_files(&job, 1) == 2 * 2);
+    job.kill(&job.all());
+    job.restart(&job.all());
+    assert!(matches!(job.ask(&[0], Order::Open(rounds[2])), Got::Other(error) if error.contains("expired")));
+    job.check_kept(rounds[3], 4);
+}
+
+#[test]
+fn a_full_disk_gives_up_a_stray_copy_only_once_the_proper_holders_have_the_block() {
+    // Rank 2 has the copy of rank 0's block. On four hosts rank 1 is to have that, and rank 2 that of rank 1's.
+    let mut job = Job::start(&[2, 2], &[]);
+    let round = job.commit(1);
+    job.kill(&job.all());
+    job.hosts = ["a", "b", "c", "d"].map(String::from).into();
+    // Nothing is fetched without rank 0. The limit leaves room for the saved state, and not for a block.
+    [1, 2, 3].into_iter().for_each(|rank| job.spawn(rank));
+    job.limit(&[1, 2], Resource::Fsize, Some(128 << 10));
+    job.spawn(0);
+    wait_until(|| [1, 2].iter().all(|&rank| job.log(rank).contains("cannot store them")));
+    // A file's title has the round at byte 16, which is 0 in a spare, and the owner at 32.
+    let is_stray = |it: &[u8]| it.starts_with(b"COSCblok") && it.get(32..36) == Some(&[0; 4]) && it[16] != 0;
+    let has_stray = |job: &Job| job.files(2).iter().any(|(_, bytes)| is_stray(bytes));
+    // Each of these failures has taken one more refusal, and so one more question about the stray.
+    assert_eq!(job.got(0), Got::Joined { restarted: true });
+    (0..3).for_each(|_| assert!(matches!(job.fail(&[0], 2), Fault::Disk { .. })));
+    assert!(has_stray(&job));
+
+    job.limit(&[1], Resource::Fsize, None);
+    wait_until(|| !has_stray(&job));
+    job.limit(&[2], Resource::Fsize, None);
+    assert_eq!(job.agreed(&[1, 2, 3]), Got::Joined { restarted: true });
+    job.kill(&job.all());
+    fs::remove_dir_all(job.store(0)).unwrap();
+    job.restart(&job.all());
+    job.check_kept(round, 1);
+}
