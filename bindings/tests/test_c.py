@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from tools import PROGRAMS, build, launch, run
+from tools import PROGRAMS, build, launch, need, run
 
 
 def contract():
@@ -45,3 +45,26 @@ def test_the_library_exports_just_what_the_header_declares_and_links_no_mpi(pref
     exported = run("nm", "--dynamic", "--defined-only", "--format=just-symbols", library).split()
     assert sorted(exported) == sorted(declared)
     assert "mpi" not in run("ldd", library).lower()
+
+
+def test_the_last_failure_is_known_in_an_atexit_handler():
+    assert run(build("cc", PROGRAMS / "at_exit.c")).split() == ["passed"] * 2
+
+
+@pytest.mark.parametrize("standard", ["c++11", "c++20"])
+@pytest.mark.parametrize(
+    "kind, compiles",
+    [("std::vector<double>", True), ("std::array<double, 3>", True), ("Strided", False), ("Iterable", False)],
+)
+def test_cpp_takes_no_array_that_may_have_strides(standard, kind, compiles, tmp_path, prefix):
+    need("c++")
+    source = tmp_path / "view.cpp"
+    source.write_text(f"""
+        #include <array>
+        #include <coscatter.h>
+        #include <deque>
+        struct Strided {{ const double *data() const; size_t size() const; size_t stride; }};
+        struct Iterable : Strided {{ std::deque<double>::iterator begin() const; }};
+        coscatter_array of(const {kind} &all) {{ return coscatter_array_of(all); }}""")
+    said = run("c++", f"-std={standard}", "-fsyntax-only", f"-I{prefix}/include", source, succeeds=compiles)
+    assert ("may have strides" in said) != compiles

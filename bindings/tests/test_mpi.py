@@ -64,3 +64,31 @@ def test_python_joins_from_an_mpi4py_sub_communicator():
         print("passed")
     """
     assert mpi.run(5, sys.executable, "-c", script).count("passed") == 5
+
+
+def test_fortran_gives_an_error_for_the_null_communicator(mpi, tmp_path):
+    source = tmp_path / "null.f90"
+    source.write_text("""
+        use mpi
+        use coscatter
+        type(coscatter_world) :: world
+        integer :: stat, error
+        call MPI_Init(error)
+        call coscatter_join(MPI_COMM_NULL, world, stat=stat)
+        if (stat == COSCATTER_USAGE) print *, 'passed'
+        call MPI_Finalize(error)
+        end""")
+    assert mpi.run(1, build(mpi.fortran, source)).count("passed") == 1
+
+
+def test_python_refuses_an_intercommunicator():
+    mpi = Mpi("openmpi")
+    need(mpi.launcher)
+    script = """if True:
+        from mpi4py import MPI
+        import coscatter, pytest
+        inter = MPI.COMM_SELF.Create_intercomm(0, MPI.COMM_WORLD, 1 - MPI.COMM_WORLD.rank)
+        with pytest.raises(coscatter.UsageError, match="intercommunicator"):
+            coscatter.join(inter)
+    """
+    mpi.run(2, sys.executable, "-c", script)

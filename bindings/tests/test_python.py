@@ -47,6 +47,20 @@ def test_the_cost_of_local(case):
     assert "passed" in run(*CONTRACT, case)
 
 
+@pytest.mark.parametrize(
+    "case, ranks",
+    [
+        ("a_callback_is_refused_every_call_that_waits", 2),
+        ("every_thread_that_waits_gets_the_outcome", 1),
+        ("a_rank_leaves_after_ctrl_c_in_outcome", 3),
+        ("a_rank_leaves_though_another_thread_is_in_a_call", 3),
+        ("a_failure_behind_an_interruption_is_given_by_the_next_call", 2),
+    ],
+)
+def test_waits(case, ranks, tmp_path):
+    assert launch(ranks, sys.executable, PROGRAMS / "waits.py", case, tmp_path).count("passed") == ranks
+
+
 def test_a_child_is_refused_a_round_that_a_thread_waits_for():
     assert launch(2, *CONTRACT, "a_child_is_refused_a_round_that_a_thread_waits_for").count("passed") == 2
 

@@ -577,6 +577,13 @@ coscatter_status coscatter_read(const struct coscatter_result *result,
                                 void *values,
                                 size_t capacity);
 
+// Like coscatter_read, with indices of any type, which name cells as they do in coscatter_scatter.
+coscatter_status coscatter_read_array(const struct coscatter_result *result,
+                                      struct coscatter_array cells,
+                                      coscatter_type type,
+                                      void *values,
+                                      size_t capacity);
+
 // Gives one figure of what this rank did in a result's round, such as "bytes_sent", "entries_merged" or
 // "exchanging". Times are in seconds. The error for an unknown name lists all names.
 coscatter_status coscatter_stat(const struct coscatter_result *result, const char *name, double *value);
@@ -604,7 +611,8 @@ coscatter_status coscatter_scatter(const struct coscatter_world *world,
 
 // Collective: like coscatter_scatter, but returns at once, so that the caller can compute meanwhile.
 // The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
-// than once, and nothing can guard them: after a change the round may fail, or commit wrong values.
+// than once, and nothing can guard them: after a change each write still counts once, with the index and the value
+// that were read for it, or the round fails as bad input.
 // One round fewer than the setting COSCATTER_KEEP may be open.
 coscatter_status coscatter_begin(const struct coscatter_world *world,
                                  const struct coscatter_layout *layout,
@@ -618,7 +626,7 @@ coscatter_status coscatter_begin(const struct coscatter_world *world,
 coscatter_status coscatter_ready(const struct coscatter_pending *pending, double patience_s, bool *ready);
 
 // Waits for an open round, releases it and sets `*pending` to NULL. The round's arrays are then the caller's
-// again, whatever the status. Only bad arguments to this call leave `*pending` open.
+// again, whatever the status. Only bad arguments, or a call from a callback, leave `*pending` open.
 // `deadline_s`, unless it is 0, replaces that of the round's options.
 coscatter_status coscatter_wait(struct coscatter_pending **pending,
                                 double deadline_s,

@@ -22,7 +22,9 @@ static inline size_t coscatter_position(const coscatter_view *view, int64_t i, i
 
 #ifdef __cplusplus
 #include <complex>
+#include <iterator>
 #include <type_traits>
+#include <vector>
 
 template <typename T> inline coscatter_array coscatter_array_of(const T *data, size_t count) {
     static_assert(std::is_arithmetic<T>::value && (sizeof(T) == 4 || sizeof(T) == 8),
@@ -46,8 +48,23 @@ COSCATTER_ARRAY_OF(coscatter_located_u32, COSCATTER_U32_LOCATED)
 COSCATTER_ARRAY_OF(coscatter_located_u64, COSCATTER_U64_LOCATED)
 #undef COSCATTER_ARRAY_OF
 
-/* The same for a std::vector, std::array or std::span. */
+/* Whether a type is known to hold its items next to each other. A view with strides has data() and size() too. */
+namespace coscatter_detail {
+template <typename T, typename Allocator> std::true_type is_vector(const std::vector<T, Allocator> *);
+std::false_type is_vector(const void *);
+template <typename All> auto is_dense(const All *all) ->
+#ifdef __cpp_lib_ranges
+    std::integral_constant<bool, std::contiguous_iterator<decltype(all->begin())>>;
+#else
+    std::is_pointer<decltype(all->begin())>;
+#endif
+std::false_type is_dense(const void *);
+}
+
+/* The same for a std::vector, std::array, std::span or the like. */
 template <typename Contiguous> inline coscatter_array coscatter_array_of(const Contiguous &all) {
+    static_assert(decltype(coscatter_detail::is_vector(&all))::value || decltype(coscatter_detail::is_dense(&all))::value,
+                  "this type may have strides; if it has none, call coscatter_array_of(all.data(), all.size())");
     return coscatter_array_of(all.data(), all.size());
 }
 

@@ -2,8 +2,8 @@
 
 use crate::args::given;
 use coscatter::{Error, Fault, Rank, with_default_floats};
-use std::cell::RefCell;
-use std::ffi::{CString, c_char};
+use std::cell::{Cell, RefCell};
+use std::ffi::c_char;
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -80,17 +80,22 @@ pub struct Failure {
 /// Why a call did not work.
 pub(crate) struct Trouble {
     failure: Failure,
-    message: CString,
+    message: String,
 }
 
+/// The room for a message, with its final 0. A longer one is cut.
+const MESSAGE_BYTES: usize = 4096;
+const NO_FAILURE: Failure = Failure { round: 0, status: COSCATTER_OK, fault: COSCATTER_FAULT_NONE, rank: -1 };
+
+// Neither has a destructor, so both still serve in an `atexit` handler or a static destructor.
 thread_local! {
-    static LAST: RefCell<Trouble> = RefCell::new(Trouble::plain(COSCATTER_OK, "no error"));
+    static LAST_FAILURE: Cell<Failure> = const { Cell::new(NO_FAILURE) };
+    static LAST_MESSAGE: RefCell<[u8; MESSAGE_BYTES]> = const { RefCell::new([0; MESSAGE_BYTES]) };
 }
 
 impl Trouble {
     fn plain(status: Code, message: &str) -> Trouble {
-        let failure = Failure { round: 0, status, fault: COSCATTER_FAULT_NONE, rank: -1 };
-        Trouble { failure, message: CString::new(message.replace('\0', " ")).unwrap_or_default() }
+        Trouble { failure: Failure { status, ..NO_FAILURE }, message: message.replace('\0', " ") }
     }
 }
 
@@ -158,10 +163,13 @@ pub(crate) fn guard_in_callers_floats(body: impl FnOnce() -> Result<(), Trouble>
             Trouble::plain(COSCATTER_INTERNAL, &format!("a bug in coscatter, please report it: {text}"))
         }
     };
-    let status = trouble.failure.status;
-    // In an `atexit` handler the thread's storage may be gone. The status is still right.
-    let _ = LAST.try_with(|last| last.replace(trouble));
-    status
+    let message = &trouble.message.as_bytes()[..trouble.message.floor_char_boundary(MESSAGE_BYTES - 1)];
+    LAST_MESSAGE.with_borrow_mut(|last| {
+        last[..message.len()].copy_from_slice(message);
+        last[message.len()] = 0;
+    });
+    LAST_FAILURE.set(trouble.failure);
+    trouble.failure.status
 }
 
 /// Drops a handle behind the wall.
@@ -173,14 +181,17 @@ pub(crate) fn free<T>(handle: Option<Box<T>>) {
 /// Never NULL. The text is valid until this thread's next error.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_last_error() -> *const c_char {
-    LAST.try_with(|last| last.borrow().message.as_ptr()).unwrap_or(c"the thread is ending".as_ptr())
+    match LAST_FAILURE.get().status {
+        COSCATTER_OK => c"no error".as_ptr(),
+        _ => LAST_MESSAGE.with(|last| last.as_ptr().cast_const().cast()),
+    }
 }
 
 /// This thread's last error in numbers.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_last_failure(failure: Option<&mut MaybeUninit<Failure>>) -> Code {
     guard(|| {
-        given(failure, "failure")?.write(LAST.with_borrow(|last| last.failure));
+        given(failure, "failure")?.write(LAST_FAILURE.get());
         Ok(())
     })
 }
@@ -192,6 +203,8 @@ mod tests {
     #[test]
     fn a_panic_becomes_a_status_with_its_message() {
         assert_eq!(guard(|| panic!("cell {} is odd", 17)), COSCATTER_INTERNAL);
-        LAST.with_borrow(|last| assert!(last.message.to_string_lossy().ends_with("cell 17 is odd")));
+        // SAFETY: it is a C string until this thread's next error.
+        let message = unsafe { std::ffi::CStr::from_ptr(coscatter_last_error()) };
+        assert!(message.to_string_lossy().ends_with("cell 17 is odd"));
     }
 }

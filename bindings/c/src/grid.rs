@@ -124,7 +124,8 @@ pub extern "C" fn coscatter_layout_grid(
             Checked::Ok((layout?, grid, mine.ranges(world.rank(), shape.len())?, shape, order))
         };
         let (layout, grid, mine, shape, order) = checked().map_err(|why| world.refuse(&why))?;
-        *layout = grid.finish(world.grid(&shape, mine, order, &grid.periodic[..shape.len()])?);
+        let (periodic, components) = (&grid.periodic[..shape.len()], grid.components.max(1));
+        *layout = grid.finish(world.grid_with_components((&shape, &mine), order, periodic, components)?);
         Ok(())
     })
 }

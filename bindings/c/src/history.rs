@@ -113,7 +113,7 @@ fn open<T: Element>(
     layout: &Layout,
     item: Item,
 ) -> Result<Box<ResultHandle>, Trouble> {
-    let result = world.open::<T>(round, &item.flat_layout(layout))?;
+    let result = world.open_items::<T>(round, layout, item)?;
     item.check(result.op())?;
     Ok(ResultHandle::new(result).of_items(item))
 }

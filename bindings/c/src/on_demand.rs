@@ -110,13 +110,14 @@ trait AnyChunk {
 
 impl<T: Element> AnyChunk for Chunk<'_, i64, T> {
     unsafe fn add(&mut self, cells: Array, values: Array) -> Checked<()> {
-        // SAFETY: the caller vouches for the arrays, and each is read as the type that it names, or one of its size.
+        // SAFETY: the caller vouches for the arrays, and each is read as the type that it names.
         unsafe {
             let values = slice(values, "values")?;
             match type_of(cells.r#type)? {
                 Type::I32 => self.extend_widening::<i32>(slice(cells, "cells")?, values),
                 Type::U32 => self.extend_widening::<u32>(slice(cells, "cells")?, values),
-                Type::I64 | Type::U64 => self.extend(slice(cells, "cells")?, values),
+                Type::I64 => self.extend(slice(cells, "cells")?, values),
+                Type::U64 => self.extend_unsigned(slice(cells, "cells")?, values),
                 Type::F32 | Type::F64 => return Err("`cells` must be integers".to_owned()),
             }
         }

@@ -1,13 +1,16 @@
 //! A committed result, whose type is known only at run time.
 
 use crate::args::{self, Checked, given};
-use crate::codes::{TypeCode, item_of};
+use crate::codes::{COSCATTER_I64, COSCATTER_U64, TypeCode, item_of, with_index};
 use crate::error::{Code, Trouble, free, guard};
+use crate::gather::overlap;
+use crate::scatter::Array;
 use crate::world::write_json;
-use coscatter::{Element, Item, Layout, Scattered, Stats};
+use coscatter::{Element, Index, Item, Layout, Scattered, Stats};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ops::Range;
+use std::ptr::NonNull;
 
 /// The result of a committed round.
 pub struct ResultHandle(Box<dyn AnyResult>, Item);
@@ -96,8 +99,8 @@ trait AnyResult: Send + Sync {
     unsafe fn merge_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble>;
     fn stats(&self) -> &Stats;
     /// # Safety
-    /// `values` has room for `capacity` values of this result's type.
-    unsafe fn read_into(&self, cells: &[u64], values: *mut c_void, capacity: usize) -> Result<(), Trouble>;
+    /// `cells` is valid, and `values` has room for `capacity` values of this result's type.
+    unsafe fn read_into(&self, cells: Array, values: *mut c_void, capacity: usize) -> Result<(), Trouble>;
 }
 
 impl<T: Element> AnyResult for Scattered<T> {
@@ -163,30 +166,33 @@ impl<T: Element> AnyResult for Scattered<T> {
         Scattered::stats(self)
     }
 
-    unsafe fn read_into(&self, cells: &[u64], values: *mut c_void, capacity: usize) -> Result<(), Trouble> {
+    unsafe fn read_into(&self, cells: Array, values: *mut c_void, capacity: usize) -> Result<(), Trouble> {
         let room = args::items(values.cast::<T>(), capacity, "values")?;
-        // SAFETY: the two types differ only in their sign.
-        let signed = unsafe { std::slice::from_raw_parts(cells.as_ptr().cast::<i64>(), cells.len()) };
-        let (layout, is_grid) = (self.layout(), self.layout().is_grid());
-        let count = cells.len() / layout.dimensions() * layout.components() as usize;
-        if count > capacity {
-            return Err(format!("`values` has room for {capacity}, but {count} are needed").into());
-        }
-        let (start, asked) = (room.cast::<T>().as_ptr(), cells.as_ptr_range());
-        if start.addr() < asked.end.addr() && asked.start.addr() < start.addr() + count * size_of::<T>() {
-            let read = if is_grid { self.read(signed) } else { self.read(cells) }?;
-            // SAFETY: there is room, `read` is ours alone, and the cells are no longer needed.
-            unsafe { start.copy_from_nonoverlapping(read.as_ptr(), count) };
-            return Ok(());
-        }
-        // SAFETY: there is room, apart from the cells, and it is only written.
-        let out = unsafe { std::slice::from_raw_parts_mut(start, count) };
-        Ok(if is_grid {
-            Scattered::read_into(self, signed, out)
-        } else {
-            Scattered::read_into(self, cells, out)
-        }?)
+        // SAFETY: the caller vouches for both arrays.
+        Ok(unsafe { with_index!(cells.r#type, read::<_, T>(self, cells, room)) }??)
     }
+}
+
+/// # Safety
+/// `cells` holds `I`s, and `room` may be written to.
+unsafe fn read<I: Index, T: Element>(
+    result: &Scattered<T>,
+    cells: Array,
+    room: NonNull<[T]>,
+) -> Checked<coscatter::Result<()>> {
+    let (cells, layout) = (args::items(cells.data.cast::<I>(), cells.count, "cells")?, result.layout());
+    let count = cells.len() / layout.dimensions() * layout.components() as usize;
+    if count > room.len() {
+        return Err(format!("`values` has room for {}, but {count} are needed", room.len()));
+    }
+    let mut out = NonNull::slice_from_raw_parts(room.cast::<T>(), count);
+    // SAFETY: there is room, which is only written. If it overlaps the cells, that is once they are no longer needed.
+    Ok(unsafe {
+        match overlap(out, cells) {
+            true => result.read(cells.as_ref()).map(|read| out.as_mut().copy_from_slice(&read)),
+            false => result.read_into(cells.as_ref(), out.as_mut()),
+        }
+    })
 }
 
 /// Gives this rank's block of a result as a dense array, without a copy. `type` must be the result's.
@@ -283,11 +289,27 @@ pub unsafe extern "C" fn coscatter_read(
     values: *mut c_void,
     capacity: usize,
 ) -> Code {
+    let is_grid = result.is_some_and(|result| result.place().0.is_grid());
+    let cells =
+        Array { data: cells.cast(), count, r#type: if is_grid { COSCATTER_I64 } else { COSCATTER_U64 } };
+    // SAFETY: the same is asked of our caller.
+    unsafe { coscatter_read_array(result, cells, r#type, values, capacity) }
+}
+
+/// Like coscatter_read, with indices of any type, which name cells as they do in coscatter_scatter.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_read_array(
+    result: Option<&ResultHandle>,
+    cells: Array,
+    r#type: TypeCode,
+    values: *mut c_void,
+    capacity: usize,
+) -> Code {
     guard(|| {
         let result = given(result, "result")?;
         let (result, capacity) = (result.holding(r#type)?, result.flat_count(capacity));
-        // SAFETY: the caller has `count` cells, and room for `capacity` values of the type just checked.
-        unsafe { result.read_into(args::items(cells, count, "cells")?.as_ref(), values, capacity) }
+        // SAFETY: the caller has the cells, and room for `capacity` values of the type just checked.
+        unsafe { result.read_into(cells, values, capacity) }
     })
 }
 

@@ -53,13 +53,14 @@ impl Options {
     /// # Safety
     /// The fill is null, or one `item` of `T`s.
     pub(crate) unsafe fn typed<T: Element>(self, item: Item) -> Checked<coscatter::Options<T>> {
+        let options = self.without_fill()?.of_items(item);
         if self.fill.is_null() {
-            return self.without_fill();
+            return Ok(options);
         }
         // SAFETY: the caller vouches for it.
         let parts = (0..item.parts()).map(|nth| unsafe { self.fill.cast::<T>().add(nth).read_unaligned() });
         let fill = item.fill(&Vec::from_iter(parts))?;
-        Ok(self.without_fill()?.fill(fill))
+        Ok(options.fill(fill))
     }
 
     pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
@@ -103,7 +104,8 @@ pub unsafe extern "C" fn coscatter_scatter(
 
 /// Collective: like coscatter_scatter, but returns at once, so that the caller can compute meanwhile.
 /// The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
-/// than once, and nothing can guard them: after a change the round may fail, or commit wrong values.
+/// than once, and nothing can guard them: after a change each write still counts once, with the index and the value
+/// that were read for it, or the round fails as bad input.
 /// One round fewer than the setting COSCATTER_KEEP may be open.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_begin(
@@ -140,7 +142,7 @@ pub extern "C" fn coscatter_ready(
 }
 
 /// Waits for an open round, releases it and sets `*pending` to NULL. The round's arrays are then the caller's
-/// again, whatever the status. Only bad arguments to this call leave `*pending` open.
+/// again, whatever the status. Only bad arguments, or a call from a callback, leave `*pending` open.
 /// `deadline_s`, unless it is 0, replaces that of the round's options.
 #[unsafe(no_mangle)]
 pub extern "C" fn coscatter_wait(
@@ -150,6 +152,7 @@ pub extern "C" fn coscatter_wait(
 ) -> Code {
     guard(|| {
         let (result, deadline) = (cleared(result, "result")?, args::deadline(deadline_s)?);
+        coscatter::check_not_in_callback()?;
         *result = Some(given(given(pending, "pending")?.take(), "*pending")?.wait(deadline)?);
         Ok(())
     })

@@ -22,10 +22,7 @@ pub(crate) struct Array<'py> {
 impl<'py> Array<'py> {
     /// Copies only what is not such an array yet, like a list or a strided view. It never changes a type.
     pub fn new(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Array<'py>> {
-        if given.hasattr("mask")? && given.is_instance_of::<PyUntypedArray>() {
-            return Err(usage(format!("{name} is a masked array; pass only the items that count")));
-        }
-        let array = require(given)?;
+        let array = require(&unmasked(given, name)?)?;
         let Some(item) = item_of(&array.dtype()) else {
             let found = array.dtype();
             let remedy = if found.has_fields() { "coscatter.located" } else { "astype" };
@@ -95,6 +92,17 @@ impl<'py> Array<'py> {
         let items = NonNull::slice_from_raw_parts(start, typed.len());
         let _read_only = ReadOnly::new(&self.array, &self.given);
         Ok(Lent { _owner: self.array.clone().into_any().unbind(), _read_only, items })
+    }
+}
+
+/// What is given as an array, in any order and of any dtype. Converting it would drop a mask, so that is refused.
+pub(crate) fn unmasked<'py>(given: &Bound<'py, PyAny>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    if given.is_exact_instance_of::<PyUntypedArray>() {
+        return Ok(given.clone());
+    }
+    match given.py().import("coscatter._masks")?.call_method1("converted", (given,))?.extract()? {
+        (array, false) => Ok(array),
+        _ => Err(usage(format!("{name} is a masked array, or holds one; pass only the items that count"))),
     }
 }
 

@@ -1,6 +1,6 @@
 //! From the arguments of `gather` to its values.
 
-use crate::arrays::{Array, dtype_of, flat_view, item_of, with_index};
+use crate::arrays::{Array, dtype_of, flat_view, item_of, unmasked, with_index};
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::round::{Argument, Keywords, Value};
@@ -42,7 +42,7 @@ pub(crate) fn arrays<'py>(
     wanted: Option<Argument<'_, 'py>>,
 ) -> PyResult<(Array<'py>, Bound<'py, PyAny>)> {
     let (py, components) = (inputs[0].py(), layout.components() as usize);
-    let block = Array::new(&grid::as_stored(inputs[0], layout, rank)?, "block")?;
+    let block = Array::new(&grid::as_stored(&unmasked(inputs[0], "block")?, layout, rank)?, "block")?;
     // The library checks lengths. Only the shape can tell (k, n) from (n, k).
     if !layout.is_grid() && !matches!(*block.shape(), [_]) && block.shape().get(1..) != Some(&[components]) {
         return Err(usage(format!("block has shape {:?}, not [n, {components}]", block.shape())));

@@ -92,7 +92,8 @@ pub(crate) fn as_stored<'py>(
     rank: usize,
 ) -> PyResult<Bound<'py, PyAny>> {
     let numpy = block.py().import("numpy")?;
-    if !layout.is_grid() {
+    // NumPy would transpose a copy of anything else, and the caller must see that it is no array.
+    if !layout.is_grid() || !block.is_instance_of::<numpy::PyUntypedArray>() {
         return Ok(block.clone());
     }
     let (found, due) =

@@ -1,6 +1,6 @@
 //! The way into a world.
 
-use crate::errors::raise;
+use crate::errors::{raise, usage};
 use crate::waiting;
 use crate::world::World;
 use coscatter::Config;
@@ -42,6 +42,11 @@ fn default_job_name(py: Python<'_>) -> Option<String> {
 
 /// MPI is used only here, on the caller's thread, so any threading level will do.
 fn introduce(config: coscatter::Result<Config>, comm: &Bound<'_, PyAny>) -> PyResult<Config> {
+    if comm.hasattr("Is_inter")? && comm.call_method0("Is_inter")?.is_truthy()? {
+        return Err(usage(
+            "comm is an intercommunicator, whose two groups cannot make one world; merge it first",
+        ));
+    }
     let (rank, size) = (comm.call_method0("Get_rank")?.extract()?, comm.call_method0("Get_size")?.extract()?);
     let allgather = |mine: &[u8], all: &mut [u8]| {
         let received = PyByteArray::new(comm.py(), all);

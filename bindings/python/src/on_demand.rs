@@ -1,6 +1,6 @@
 //! From the arguments of `scatter_from` to its outcome. The GIL is held only while the callback runs.
 
-use crate::arrays::{Array, dtype_of, item_of};
+use crate::arrays::{Array, Lent, dtype_of, item_of};
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
@@ -70,13 +70,21 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
     let interrupt = lock(&signalled).take();
     if let Some(interrupt) = interrupt.or_else(|| raised.take_if(|it| !it.is_instance_of::<PyException>(py)))
     {
-        drop(pending.finish(py));
+        pending.give_up(py);
         return Ok(Err(interrupt));
     }
     Ok(pending.wait(py, None).inspect_err(|error| {
-        drop(pending.finish(py));
+        pending.give_up(py);
         raised.into_iter().for_each(|cause| error.set_cause(py, Some(cause)));
     }))
+}
+
+/// A callback's indices in their own type, which the chunk widens a buffer at a time.
+enum Indices {
+    I32(Lent<i32>),
+    U32(Lent<u32>),
+    I64(Lent<i64>),
+    U64(Lent<u64>),
 }
 
 /// Calls the callback, and copies its arrays without the GIL, since the round may be behind.
@@ -91,8 +99,7 @@ fn make<T: Value>(
         let made = callback.bind(py).call1((range.start, range.end))?;
         let (cells, values): (Bound<PyAny>, Bound<PyAny>) =
             made.extract().map_err(|_| usage("the callback must return the pair (cells, values)"))?;
-        let (cells, values) =
-            (Array::of_cells(&cells, layout)?.cast(Type::I64)?, Array::new(&values, "values")?);
+        let (cells, values) = (Array::of_cells(&cells, layout)?, Array::new(&values, "values")?);
         // NumPy takes an empty list for floats, but a range may well have no writes.
         if values.item != item && !values.shape().contains(&0) {
             let (found, wanted) = (dtype_of(py, values.item), dtype_of(py, item));
@@ -101,9 +108,20 @@ fn make<T: Value>(
             )));
         }
         values.check_rows(cells.shape()[0], layout)?;
-        Ok((cells.lend::<i64>()?, values.cast(T::TYPE)?.lend::<T>()?))
+        let cells = match cells.ty {
+            Type::I32 => Indices::I32(cells.lend()?),
+            Type::U32 => Indices::U32(cells.lend()?),
+            Type::I64 => Indices::I64(cells.lend()?),
+            _ => Indices::U64(cells.lend()?),
+        };
+        Ok((cells, values.cast(T::TYPE)?.lend::<T>()?))
     })?;
-    out.extend(cells.as_ref(), values.as_ref());
+    match &cells {
+        Indices::I32(cells) => out.extend_widening(cells.as_ref(), values.as_ref()),
+        Indices::U32(cells) => out.extend_widening(cells.as_ref(), values.as_ref()),
+        Indices::I64(cells) => out.extend(cells.as_ref(), values.as_ref()),
+        Indices::U64(cells) => out.extend_unsigned(cells.as_ref(), values.as_ref()),
+    }
     Python::attach(|_| drop((cells, values)));
     Ok(())
 }

@@ -51,7 +51,7 @@ impl Pattern {
         match ended {
             Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
                 let (pattern, why) = (self.prepared.clone(), complaint.value(py).to_string());
-                waiting::aside(py, move || Err(pattern.refuse(&why)))
+                waiting::blocking(py, move || Err(pattern.refuse(&why)))
             }
             ended => ended?,
         }

@@ -15,10 +15,18 @@ use std::time::Duration;
 pub(crate) struct Pending {
     /// `None` once the round has been waited for. Locked only without the GIL, so the two cannot deadlock.
     open: Mutex<Option<Box<dyn Open>>>,
-    result: Mutex<Option<Py<Scattered>>>,
+    /// Set before `open` is unlocked, so that every waiter finds it.
+    outcome: Mutex<Option<Outcome>>,
     item: Item,
     deadline: Option<Duration>,
     process: u32,
+}
+
+enum Outcome {
+    /// As the library gave it, without the GIL.
+    Fresh(Box<Scattered>),
+    Shared(Py<Scattered>),
+    Failed(coscatter::Error),
 }
 
 /// An open round of any type.
@@ -26,6 +34,8 @@ trait Open: Send {
     fn ready_within(&self, patience: Duration) -> bool;
     /// Gives the outcome, or gives the round up if there is none yet.
     fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered>;
+    /// The same, for a caller who gets an interruption in its place.
+    fn give_up(self: Box<Self>);
 }
 
 impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
@@ -35,6 +45,10 @@ impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
 
     fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered> {
         self.wait_for(Duration::ZERO).map(|result| Scattered::new(result, item))
+    }
+
+    fn give_up(self: Box<Self>) {
+        drop(self.wait_unheard(Some(Duration::ZERO)));
     }
 }
 
@@ -46,7 +60,7 @@ impl Pending {
     ) -> Pending {
         Pending {
             open: Mutex::new(Some(Box::new(open))),
-            result: Mutex::new(None),
+            outcome: Mutex::new(None),
             item,
             deadline,
             process: std::process::id(),
@@ -65,17 +79,34 @@ impl Pending {
     }
 
     /// Ends the round now, by giving it up unless it has an outcome.
-    pub fn finish(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
-        let finish = || {
-            let open = self.open()?.take();
-            PyResult::Ok(open.map(|open| open.finish(self.item)))
+    fn finish(&self, py: Python<'_>) -> PyResult<Py<Scattered>> {
+        py.detach(|| {
+            let mut open = self.open()?;
+            if let Some(ended) = open.take().map(|open| open.finish(self.item)) {
+                *lock(&self.outcome) = Some(ended.map(Box::new).map_or_else(Outcome::Failed, Outcome::Fresh));
+            }
+            PyResult::Ok(())
+        })?;
+        // Raising runs Python code, which may let another waiter have the GIL, so that comes after the lock.
+        let mut outcome = lock(&self.outcome);
+        let ended = match outcome.take() {
+            Some(Outcome::Fresh(result)) => Ok(Py::new(py, *result)?),
+            Some(Outcome::Shared(result)) => Ok(result),
+            Some(Outcome::Failed(error)) => Err(error),
+            None => Err(coscatter::Error::Usage("this round has been given up".into())),
         };
-        if let Some(outcome) = py.detach(finish)? {
-            let result = Py::new(py, outcome.map_err(raise)?)?;
-            *lock(&self.result) = Some(result);
-        }
-        let result = lock(&self.result).as_ref().map(|result| result.clone_ref(py));
-        result.ok_or_else(|| usage("this round has been waited for already"))
+        *outcome = Some(
+            ended
+                .as_ref()
+                .map_or_else(|it| Outcome::Failed(it.clone()), |it| Outcome::Shared(it.clone_ref(py))),
+        );
+        drop(outcome);
+        ended.map_err(raise)
+    }
+
+    /// Ends the round now, unless it has ended. A failure is kept for this rank's next call.
+    pub fn give_up(&self, py: Python<'_>) {
+        py.detach(|| self.open().ok().and_then(|mut open| open.take()).map(Open::give_up));
     }
 
     fn poll(&self, py: Python<'_>, patience: Option<Duration>) -> PyResult<bool> {
@@ -98,6 +129,7 @@ impl Pending {
     /// After Ctrl-C the round is still open, and can be waited for again.
     #[pyo3(signature = (deadline = None))]
     pub fn wait(&self, py: Python<'_>, deadline: Option<f64>) -> PyResult<Py<Scattered>> {
+        coscatter::check_not_in_callback().map_err(raise)?;
         self.poll(py, deadline.map(convert::duration).transpose()?.or(self.deadline))?;
         self.finish(py)
     }

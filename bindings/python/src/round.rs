@@ -5,7 +5,7 @@ use crate::convert;
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::pending::Pending;
-use coscatter::{Element, Index, Item, Options, World, with_default_floats, with_element};
+use coscatter::{Element, Index, Item, Options, Type, World, with_default_floats, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ impl Keywords<'_, '_> {
     /// Without the deadline, for a call that minds it itself.
     pub fn untimed_options<T: Value>(&self, item: Item) -> PyResult<Options<T>> {
         let options = Options::new()
+            .of_items(item)
             .tag(extract(self.tag, "tag")?.unwrap_or(0))
             .first_index(extract(self.first_index, "first_index")?.unwrap_or(0));
         Ok(fill(self.fill, item)?.map_or(options, |fill| options.fill(fill)))
@@ -91,10 +92,27 @@ fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun 
 
 /// That of located values is a value alone.
 fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
-    let (Some(given), Item::Complex(_)) = (given, item) else { return extract(given, "fill") };
-    let part = |name| extract::<T>(Some(&given.getattr(name)?), "fill");
+    let (Some(given), Item::Complex(_)) = (given, item) else { return fill_part(given) };
+    let part = |name| fill_part::<T>(Some(&given.getattr(name)?));
     let parts = Vec::from_iter(part("real")?.into_iter().chain(part("imag")?));
     item.fill(&parts).map(Some).map_err(usage)
+}
+
+/// Narrowing may round a fill, but not make it infinite.
+fn fill_part<T: Value>(given: Option<Argument>) -> PyResult<Option<T>> {
+    let Some((given, fill)) = given.zip(extract::<T>(given, "fill")?) else { return Ok(None) };
+    let is_infinite = match T::TYPE {
+        Type::F32 => f32::from_bits(fill.to_raw() as u32).is_infinite(),
+        Type::F64 => f64::from_bits(fill.to_raw()).is_infinite(),
+        _ => false,
+    };
+    if is_infinite && given.ne(f64::INFINITY)? && given.ne(f64::NEG_INFINITY)? {
+        return Err(usage(format!(
+            "fill is {given:?}, which is too large for {}",
+            std::any::type_name::<T>()
+        )));
+    }
+    Ok(Some(fill))
 }
 
 pub(crate) fn extract<'py, T: FromPyObjectOwned<'py>>(

@@ -5,6 +5,7 @@
 
 use crate::errors::raise;
 use pyo3::prelude::*;
+use std::cell::RefCell;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -28,7 +29,7 @@ pub(crate) fn poll(
     }
 }
 
-/// For a call that cannot wait in slices: makes it on a thread, which Ctrl-C leaves to finish alone.
+/// For the join, which cannot wait in slices: makes it on a thread, which Ctrl-C leaves to finish alone.
 pub(crate) fn aside<T: Send + 'static>(
     py: Python<'_>,
     call: impl FnOnce() -> coscatter::Result<T> + Send + 'static,
@@ -61,4 +62,25 @@ pub(crate) fn interruptibly<T: Send>(
         })
     });
     interrupt.map_or_else(|| ended.map_err(raise), Err)
+}
+
+thread_local! {
+    /// What a signal's handler has raised during this thread's innermost [`blocking`] call.
+    static INTERRUPT: RefCell<Option<PyErr>> = const { RefCell::new(None) };
+}
+
+/// Makes any call of the world without the GIL. Ctrl-C gives it up, as a deadline does.
+pub(crate) fn blocking<T: Send>(
+    py: Python<'_>,
+    call: impl FnOnce() -> coscatter::Result<T> + Send,
+) -> PyResult<T> {
+    fn go_on() -> bool {
+        // A handler may call the world, and so come here again.
+        let interrupt = INTERRUPT.take().or_else(|| Python::attach(|py| py.check_signals()).err());
+        let is_wanted = interrupt.is_none();
+        INTERRUPT.set(interrupt);
+        is_wanted
+    }
+    let ended = py.detach(|| coscatter::while_wanted(go_on, call));
+    INTERRUPT.take().map_or_else(|| ended.map_err(raise), Err)
 }

@@ -60,7 +60,7 @@ impl World {
             Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
                 let world = self.joined()?;
                 let why = complaint.value(py).to_string();
-                waiting::aside(py, move || Err(world.refuse(&why)))
+                waiting::blocking(py, move || Err(world.refuse(&why)))
             }
             Err(interrupt) => Err(interrupt),
         }
@@ -98,7 +98,7 @@ impl World {
     ) -> PyResult<Py<Scattered>> {
         let pending = self.begin(layout, op, cells, values, tag, fill, deadline, first_index)?;
         // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
-        pending.wait(layout.py(), None).inspect_err(|_| drop(pending.finish(layout.py())))
+        pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py()))
     }
 
     /// Collective: like `scatter`, but returns at once, so that the caller can compute meanwhile.
@@ -106,7 +106,7 @@ impl World {
     /// The arrays are read in place, so they are read-only until the round has been waited for, and a view
     /// that is made of them meanwhile stays so. NumPy cannot guard their memory against other views that
     /// exist already, against the larger array of which one is a slice, or against compiled code.
-    /// Don't write through those: the round may then fail, or commit wrong values.
+    /// Don't write through those: each write then still counts once, as it was read, or the round fails as bad input.
     #[pyo3(signature = (layout, op, cells, values, *, tag = None, fill = None, deadline = None, first_index = None))]
     fn begin<'py>(
         &self,
@@ -174,9 +174,9 @@ impl World {
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
         };
         let checked = checked().map_err(|complaint| complaint.value(py).to_string());
-        waiting::aside(py, move || {
+        waiting::blocking(py, move || {
             let (shape, mine, order, periodic, components) = checked.map_err(|why| world.refuse(&why))?;
-            Ok(Layout(world.grid(shape, mine, order, periodic)?.with_components(components)))
+            world.grid_with_components((&shape, &mine), order, &periodic, components).map(Layout)
         })
     }
 
@@ -207,7 +207,7 @@ impl World {
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.
     fn refuse(&self, py: Python<'_>, why: String) -> PyResult<()> {
         let world = self.joined()?;
-        waiting::aside(py, move || Err(world.refuse(&why)))
+        waiting::blocking(py, move || Err(world.refuse(&why)))
     }
 
     /// Waits for the outcome of a round, such as one in doubt. Raises RoundFailed if it failed.
@@ -215,7 +215,7 @@ impl World {
     #[pyo3(signature = (round, deadline = None))]
     fn outcome(&self, py: Python<'_>, round: u64, deadline: Option<f64>) -> PyResult<Option<Commit>> {
         let (world, deadline) = (self.joined()?, deadline.map(convert::duration).transpose()?);
-        Ok(waiting::aside(py, move || world.outcome(Round(round), deadline))?.map(Commit))
+        Ok(waiting::blocking(py, move || world.outcome(Round(round), deadline))?.map(Commit))
     }
 
     /// The round that committed last, if any has.
@@ -231,11 +231,11 @@ impl World {
     /// The result of a kept round, which had this layout. Not collective.
     fn open(&self, py: Python<'_>, commit: &Commit, layout: &Layout) -> PyResult<Scattered> {
         let (world, commit, layout) = (self.joined()?, commit.0, layout.0.clone());
-        // The log has a complex sum as one of floats. Only the caller's layout shows what it was.
+        // The log has a complex sum as one of floats. The caller's layout tells, and the library checks it.
         let is_doubled = u64::from(commit.components) == 2 * u64::from(layout.components());
         let is_complex = is_doubled && commit.op == Op::Sum && commit.ty.is_float();
         let item = if is_complex { Item::Complex(commit.ty) } else { Item::of(commit.op, commit.ty) };
-        waiting::aside(py, move || with_element!(commit.ty, open(&world, commit.round, &layout, item)))
+        waiting::blocking(py, move || with_element!(commit.ty, open(&world, commit.round, &layout, item)))
     }
 
     /// The number of hosts.
@@ -270,7 +270,7 @@ impl World {
     /// Collective: ends the job. It is a round like any other, so after a failure the world is still open.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let world = self.joined()?;
-        waiting::aside(py, move || world.close())
+        waiting::blocking(py, move || world.close())
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -282,7 +282,8 @@ impl World {
             return self.close(kind.py());
         }
         let world = lock(&self.joined).take();
-        kind.py().detach(|| drop(world));
+        // A call on another thread may still hold it.
+        kind.py().detach(|| world.into_iter().for_each(|world| world.leave()));
         Ok(())
     }
 
@@ -297,5 +298,5 @@ fn open<T: Element + numpy::Element>(
     layout: &coscatter::Layout,
     item: Item,
 ) -> coscatter::Result<Scattered> {
-    world.open::<T>(round, &item.flat_layout(layout)).map(|result| Scattered::new(result, item))
+    world.open_items::<T>(round, layout, item).map(|result| Scattered::new(result, item))
 }

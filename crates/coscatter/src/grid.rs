@@ -10,7 +10,7 @@ use std::ops::Range;
 /// What a rank says of one axis: its extent, whether it wraps, and where the rank's box starts and ends.
 type Axis = [u64; 4];
 
-/// What a rank says of a grid: the number of dimensions and the order, and then each axis.
+/// What a rank says of a grid: the number of dimensions, the order and the components, and then each axis.
 type Claim = [Axis; 4];
 
 /// Grids.
@@ -41,13 +41,25 @@ impl World {
         order: Order,
         periodic: impl AsRef<[bool]>,
     ) -> Result<Layout> {
-        let (shape, mine, periodic) = (shape.as_ref(), my_box.as_ref(), periodic.as_ref());
+        self.grid_with_components((shape.as_ref(), my_box.as_ref()), order, periodic.as_ref(), 1)
+    }
+
+    /// Like [`grid`](World::grid), with components, on which the ranks must agree too.
+    #[doc(hidden)] // For the bindings, which take them in the same call.
+    pub fn grid_with_components(
+        &self,
+        (shape, mine): (&[u64], &[Range<u64>]),
+        order: Order,
+        periodic: &[bool],
+        components: u32,
+    ) -> Result<Layout> {
         if !(1..=3).contains(&shape.len()) || mine.len() != shape.len() || periodic.len() != shape.len() {
             return Err(self.refuse(&format!(
                 "the shape {shape:?}, the box {mine:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
             )));
         }
-        let mut claim: Claim = [[shape.len() as u64, order as u64, 0, 0], [0; 4], [0; 4], [0; 4]];
+        let mut claim: Claim =
+            [[shape.len() as u64, order as u64, components.into(), 0], [0; 4], [0; 4], [0; 4]];
         for (axis, range) in mine.iter().enumerate() {
             claim[1 + axis] = [shape[axis], periodic[axis].into(), range.start, range.end];
         }
@@ -71,18 +83,21 @@ fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
         let order = if claim[0][1] == Order::C as u64 { Order::C } else { Order::Fortran };
         let (shape, periodic): (Vec<u64>, Vec<bool>) =
             axes(claim).map(|axis| (axis[0], axis[1] != 0)).unzip();
-        (shape, order, periodic)
+        (shape, order, periodic, claim[0][2] as u32)
     };
     let agreed = terms(&claims[0]);
     if let Some((rank, its)) = claims.iter().map(terms).enumerate().find(|(_, its)| *its != agreed) {
         return Err((
             rank,
-            format!("its grid's shape, order and periods are {its:?}, but rank 0's are {agreed:?}"),
+            format!(
+                "its grid's shape, order, periods and components are {its:?}, but rank 0's are {agreed:?}"
+            ),
         ));
     }
-    let (shape, order, periodic) = agreed;
+    let (shape, order, periodic, components) = agreed;
     let boxes = claims.iter().map(|claim| Vec::from_iter(axes(claim).map(|axis| axis[2]..axis[3])));
-    Layout::grid(shape, boxes, order).map(|grid| grid.periodic(periodic)).map_err(|error| match error {
+    let grid = Layout::grid(shape, boxes, order);
+    grid.map(|grid| grid.periodic(periodic).with_components(components)).map_err(|error| match error {
         GridError::Outside { rank, .. }
         | GridError::Overlap { other: rank, .. }
         | GridError::Gap { nearest: Some(rank), .. } => (rank, error.to_string()),

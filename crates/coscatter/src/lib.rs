@@ -68,6 +68,8 @@ pub use coscatter_core::model::{
     Policy, Rank, Round, Stats, Timeline, Type,
 };
 pub use coscatter_core::node::{Status, Stop};
+#[doc(hidden)]
+pub use desk::while_wanted;
 pub use error::{Error, Result};
 #[doc(hidden)] // For the bindings, which convert floats too.
 pub use floats::with_default_floats;

@@ -1,5 +1,6 @@
 //! The less common arguments of a scatter.
 
+use crate::item::Item;
 use coscatter_core::combine::{Element, identity};
 use coscatter_core::model::{Layout, Op, Spec};
 use std::time::Duration;
@@ -17,11 +18,12 @@ pub struct Options<T> {
     fill: Option<T>,
     pub(crate) deadline: Option<Duration>,
     pub(crate) first_index: u64,
+    is_complex: bool,
 }
 
 impl<T: Element> Default for Options<T> {
     fn default() -> Self {
-        Options { tag: 0, fill: None, deadline: None, first_index: 0 }
+        Options { tag: 0, fill: None, deadline: None, first_index: 0, is_complex: false }
     }
 }
 
@@ -57,12 +59,24 @@ impl<T: Element> Options<T> {
         Options { first_index: first, ..self }
     }
 
+    /// What the numbers of a scatter stand for.
+    #[doc(hidden)] // For the bindings, which must not open a real sum as a complex one.
+    pub fn of_items(self, item: Item) -> Self {
+        Options { is_complex: matches!(item, Item::Complex(_)), ..self }
+    }
+
     pub(crate) fn gather_spec(&self, layout: &Layout) -> Spec {
         Spec::of_gather(layout, T::TYPE, self.tag)
     }
 
     pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {
         let fill = self.fill.map_or_else(|| identity(op, T::TYPE), T::to_raw);
-        Spec::new(layout, op, T::TYPE, self.tag, fill)
+        let spec = Spec::new(layout, op, T::TYPE, self.tag, fill);
+        if self.is_complex { Spec { layout: complex_digest(layout), ..spec } } else { spec }
     }
+}
+
+/// What the log has for the layout of a complex sum, so that it differs from a real one of twice the components.
+pub(crate) fn complex_digest(flat: &Layout) -> u64 {
+    !flat.digest()
 }

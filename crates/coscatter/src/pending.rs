@@ -1,12 +1,12 @@
 //! A round that has been begun, and not yet waited for.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, InCallback, withheld};
 use crate::error::Result;
 use crate::input::Owner;
 use crate::scattered::Scattered;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Layout, Rank};
-use coscatter_core::node::Ticket;
+use coscatter_core::node::{Answer, Ticket};
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -39,9 +39,23 @@ impl<T: Element> Pending<T> {
     /// Then it drops the round's input.
     ///
     /// # Errors
-    /// Those of [`World::scatter`](crate::World::scatter).
-    pub fn wait(mut self) -> Result<Scattered<T>> {
-        let answer = self.desk.take(self.ticket, self.deadline);
+    /// Those of [`World::scatter`](crate::World::scatter). In a callback that makes writes it is
+    /// [`Usage`](crate::Error::Usage), and the round goes on as if this had been dropped.
+    pub fn wait(self) -> Result<Scattered<T>> {
+        // Whether the callback's own round is cancelled behind a failure would depend on how far it has come.
+        InCallback::check()?;
+        self.end(|answer| answer)
+    }
+
+    /// Like [`wait`](Self::wait), for a caller who will not see the error. A failure waits for its next call.
+    #[doc(hidden)] // For Python, which raises an interruption in its place.
+    pub fn wait_unheard(mut self, deadline: Option<Duration>) -> Result<Scattered<T>> {
+        self.deadline = deadline.or(self.deadline);
+        self.end(withheld)
+    }
+
+    fn end(mut self, heard: fn(Answer) -> Answer) -> Result<Scattered<T>> {
+        let answer = self.desk.take(self.ticket, self.deadline).map(heard);
         let result = answer.and_then(|answer| Scattered::new(&self.desk, self.rank, &self.layout, answer));
         drop(self.take_input());
         result

@@ -1,11 +1,13 @@
 //! One rank's handle on its job.
 
 use crate::config::Config;
+use crate::desk::{End, Message};
 use crate::engine::{self, Running};
 use crate::error::{Error, Result};
 use crate::input::{self, Index, Owner};
+use crate::item::Item;
 use crate::logs::Logs;
-use crate::options::Options;
+use crate::options::{Options, complex_digest};
 use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};
@@ -285,6 +287,12 @@ impl World {
         }
     }
 
+    /// Stops this rank as dropping the world does, though other threads still hold it. Their calls end with an error.
+    #[doc(hidden)] // For Python, whose threads share a world.
+    pub fn leave(&self) {
+        drop(self.engine.desk.send(Message::Halt(End::Dropped)));
+    }
+
     pub(crate) fn expect_scatter(&self, layout: &Layout, values: usize) {
         self.engine.desk.expect_scatter(&self.terms, layout, values);
     }
@@ -349,7 +357,17 @@ impl World {
     /// # Ok::<(), coscatter::Error>(())
     /// ```
     pub fn open<T: Element>(&self, round: Round, layout: &Layout) -> Result<Scattered<T>> {
-        let desk = &self.engine.desk;
+        self.open_items(round, layout, Item::Plain(T::TYPE))
+    }
+
+    /// Like [`open`](World::open), with a layout of `item`s. A complex sum can also be opened as its parts.
+    #[doc(hidden)] // For the bindings.
+    pub fn open_items<T: Element>(&self, round: Round, layout: &Layout, item: Item) -> Result<Scattered<T>> {
+        let (desk, layout) = (&self.engine.desk, &item.flat_layout(layout));
+        let fits = |digest| {
+            digest == complex_digest(layout)
+                || (digest == layout.digest() && !matches!(item, Item::Complex(_)))
+        };
         let refuse = |why: &str| Err(Error::Usage(format!("cannot open round {round}: {why}")));
         if round > desk.ledger()?.decided() {
             return refuse("this rank knows no outcome of it yet; wait for its outcome first");
@@ -359,7 +377,7 @@ impl World {
             Answer::Committed { record, .. } if record.spec.ty != T::TYPE => {
                 refuse(&format!("it holds {:?}, not {:?}", record.spec.ty, T::TYPE))
             }
-            Answer::Committed { record, .. } if record.spec.layout != layout.digest() => {
+            Answer::Committed { record, .. } if !fits(record.spec.layout) => {
                 let (cells, components) = (record.spec.cells, record.spec.components);
                 refuse(&format!("it has another layout, of {cells} cells with {components} component(s)"))
             }

@@ -2,11 +2,14 @@
 
 mod callbacks;
 mod failures;
+mod interrupts;
 mod rounds;
 mod seats;
 mod tickets;
 
 pub(crate) use callbacks::InCallback;
+pub use interrupts::while_wanted;
+pub(crate) use interrupts::withheld;
 pub(crate) use seats::Seats;
 
 use crate::error::{Error, Result};

@@ -58,9 +58,8 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     #[doc(hidden)] // For the bindings, whose callbacks may give indices of any type.
     #[inline]
     pub fn extend_widening<J: Copy + Into<I>>(&mut self, cells: &[J], values: &[T]) {
-        let (indices, components) = self.width;
-        let fits = self.buffer.values.len() + values.len() <= self.most_writes * components;
-        if fits && cells.len() * components == values.len() * indices {
+        let fits = self.buffer.values.len() + values.len() <= self.most_writes * self.width.1;
+        if fits && self.are_whole(cells.len(), values.len()) {
             self.buffer.cells.extend(cells.iter().map(|&cell| cell.into()));
             self.buffer.values.extend_from_slice(values);
         } else {
@@ -68,10 +67,21 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
         }
     }
 
+    /// Whether so many indices and values make whole writes, as many of each.
+    #[inline]
+    fn are_whole(&self, cells: usize, values: usize) -> bool {
+        let (indices, components) = self.width;
+        cells * components == values * indices && (indices == 1 || cells.is_multiple_of(indices))
+    }
+
     #[cold]
     fn spill<J: Copy + Into<I>>(&mut self, mut cells: &[J], mut values: &[T]) {
         let (indices, components) = self.width;
-        if cells.len() * components != values.len() * indices {
+        if !cells.len().is_multiple_of(indices) {
+            return self
+                .fail(BadInput::PartOfACell { indices: cells.len() as u64, dimensions: indices as u8 });
+        }
+        if !self.are_whole(cells.len(), values.len()) {
             let (indices, values) = (cells.len() as u64, values.len() as u64);
             return self.fail(BadInput::UnequalLengths { indices, values, components: components as u32 });
         }
@@ -89,6 +99,28 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             self.hand_over(false);
         }
         self.empty();
+    }
+}
+
+impl<T: Element> Chunk<'_, i64, T> {
+    /// Like [`extend`](Self::extend), with indices that name the same cells as they would in a scatter.
+    #[doc(hidden)] // For the bindings, whose callbacks may give indices of any type.
+    pub fn extend_unsigned(&mut self, cells: &[u64], values: &[T]) {
+        const PIECE: usize = 256;
+        let ((indices, components), (_, layout, _, options)) = (self.width, self.call);
+        // Only along a periodic axis is a vast index another cell than the negative one of the same bits.
+        let wraps = layout.periods().contains(&true) && options.first_index.cast_signed() >= 0;
+        if !wraps || !self.are_whole(cells.len(), values.len()) || cells.iter().all(|&it| it >> 63 == 0) {
+            return self.extend(bytemuck::cast_slice(cells), values);
+        }
+        let (shape, periods) = (layout.shape(), layout.periods());
+        let signed = |(at, &index): (usize, &u64)| match (shape[at % indices], periods[at % indices]) {
+            (extent @ 1.., true) => (index % extent).cast_signed(),
+            _ => index.cast_signed(),
+        };
+        for (cells, values) in cells.chunks(PIECE * indices).zip(values.chunks(PIECE * components)) {
+            self.extend(&Vec::from_iter(cells.iter().enumerate().map(signed)), values);
+        }
     }
 }
 

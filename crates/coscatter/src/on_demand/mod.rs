@@ -60,7 +60,8 @@ impl World {
     /// or gives other writes when it is asked again.
     ///
     /// # Panics
-    /// A panic of the callback goes on from here, once the round has failed.
+    /// A panic of the callback goes on from here, once the round has failed. If that was not for bad input, the next
+    /// collective call is [cancelled](crate::Error::Cancelled) with the round's fault.
     ///
     /// ```
     /// # use coscatter::{Config, Layout, Sum, World};
@@ -107,8 +108,10 @@ impl World {
                 Some(complaint)
             })
         };
-        let result = self.feed((layout, op, options), items, contained, || false).and_then(Pending::wait);
-        panic.map_or(result, |payload| resume_unwind(payload))
+        let pending = self.feed((layout, op, options), items, contained, || false);
+        let Some(payload) = panic else { return pending?.wait() };
+        drop(pending.and_then(|pending| pending.wait_unheard(None)));
+        resume_unwind(payload)
     }
 
     /// Runs `callback`, which gives its complaint if it fails, until the round needs it no more.

@@ -161,6 +161,34 @@ fn a_callback_that_calls_the_world_gets_a_usage_error_and_its_round_commits() {
 }
 
 #[test]
+fn a_wait_in_a_callback_is_refused_and_its_failure_is_not_missed() {
+    job(&[1, 1], |world| {
+        let layout = Layout::blocks(CELLS, 2);
+        let mut earlier = Some(world.begin(&layout, Sum, [-1], [1], Options::new()).unwrap());
+        let result = world.scatter_from(&layout, Sum, 1, |range, out| {
+            assert!(earlier.take().is_none_or(|it| matches!(it.wait(), Err(Error::Usage(_)))));
+            ones(range, out)
+        });
+        assert!(matches!(result, Err(Error::Cancelled { .. })), "{result:?}");
+        assert_is_usable(world);
+    });
+}
+
+#[test]
+fn a_failure_that_a_panic_would_hide_is_given_by_the_next_call() {
+    job(&[1, 1], |world| {
+        let layout = Layout::blocks(CELLS, 2);
+        // Round 1 fails as a mismatch, which the call that panics is the first to be given.
+        drop(world.begin(&layout, Sum, [0], [1], Options::new().tag(world.rank() as u64)));
+        let panics = |_, _: &mut Chunk<u32, u32>| -> () { std::panic::resume_unwind(Box::new(())) };
+        assert!(catch_unwind(AssertUnwindSafe(|| world.scatter_from(&layout, Sum, 1, panics))).is_err());
+        let next = world.scatter(&layout, Sum, &[0], &[1]);
+        assert!(matches!(next, Err(Error::Cancelled { fault: Fault::Mismatch { .. }, .. })), "{next:?}");
+        assert_is_usable(world);
+    });
+}
+
+#[test]
 fn a_rank_whose_callback_is_blocked_answers_and_only_delays_the_round() {
     job_with(&[1, 1, 1], small, |world| {
         let layout = Layout::blocks(CELLS, 3);

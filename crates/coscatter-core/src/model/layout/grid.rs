@@ -143,7 +143,9 @@ impl Grid {
         first: i64,
         is_periodic: bool,
     ) -> Result<u64, BadInput> {
-        let (extent, offset) = (self.shape[axis], index - i128::from(first));
+        // If the top bits of both are set, they have the same sign, as they do for an index within the grid.
+        let signed = if first < 0 { i128::from(index as i64) } else { index };
+        let (extent, offset) = (self.shape[axis], signed - i128::from(first));
         if !is_periodic || extent == 0 {
             return Err(BadInput::OutsideGrid {
                 position: position as u64,

@@ -1,0 +1,22 @@
+"""Finds the masks that NumPy would drop in making a plain array."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+
+def converted(given: Any) -> tuple[Any, bool]:
+    """An array of what is given, unless it has a mask anywhere, and whether it has."""
+    if hasattr(given, "__array__"):
+        given = np.asanyarray(given)  # Only once: it may be read from a disk.
+    return (given, True) if has_mask(given) else (np.asanyarray(given), False)
+
+
+def has_mask(given: Any) -> bool:
+    if hasattr(given, "__array__"):
+        return hasattr(np.asanyarray(given), "mask")
+    if not isinstance(given, Sequence) or isinstance(given, (str, bytes, range, memoryview)):
+        return False
+    are_numbers = all(issubclass(kind, (int, float, complex, np.generic)) for kind in set(map(type, given)))
+    return not are_numbers and any(map(has_mask, given))

@@ -1,0 +1,122 @@
+"""What Python lets a caller pass gives the right answer, or is refused. Each test is a world of one."""
+
+import collections
+import sys
+
+import numpy as np
+import pytest
+from tools import run
+
+import coscatter
+from coscatter import Layout, RoundFailed, UsageError
+
+ONE, TWO, SQUARE = Layout.blocks(4, 1), Layout.blocks(2, 1, components=2), Layout.even_grid([2, 2], [1, 1])
+
+
+class OnDisk:
+    """NumPy can only copy it."""
+
+    def __init__(self, array):
+        self.array, self.shape = array, array.shape
+
+    def __array__(self, dtype=None, copy=None):
+        return self.array.copy()
+
+
+@pytest.fixture
+def world():
+    with coscatter.join(durability="bare") as joined:
+        yield joined
+
+
+def test_a_vast_unsigned_index_names_the_same_cell_in_every_call(world):
+    torus = Layout.even_grid([10, 7], [1, 1], periodic=True)
+    cells = np.random.default_rng(0).integers(0, 2**64, (1000, 2), np.uint64)
+    values, due = np.arange(1000.0), np.zeros((10, 7))
+    where = tuple(np.array([[(int(i) - 1) % 10, (int(j) - 1) % 7] for i, j in cells]).T)
+    np.add.at(due, where, values)
+    made = world.scatter_from(torus, "sum", 1000, lambda a, b: (cells[a:b], values[a:b]), first_index=1)
+    assert (made.local == due).all() and (made.read(cells) == due[where]).all()
+    assert (world.scatter(torus, "sum", cells, values, first_index=1).local == due).all()
+
+
+def test_indices_wrap_round_from_a_vast_first_index(world):
+    ring, first = Layout.even_grid([10], [1], periodic=True), 2**63 + 5
+    cells = np.array([first + 2, first + 12, first - 1], np.uint64)
+    for made in [
+        world.scatter(ring, "sum", cells, [1, 10, 100], first_index=first),
+        world.scatter_from(ring, "sum", 1, lambda *_: (cells, [1, 10, 100]), dtype=int, first_index=first),
+    ]:
+        assert made.local.tolist() == [0, 0, 11, 0, 0, 0, 0, 0, 0, 100]
+
+
+@pytest.mark.parametrize("wrap", [np.ndarray.tolist, list, OnDisk])
+def test_nothing_is_merged_into_a_copy(world, wrap):
+    with pytest.raises(UsageError, match="block must be"):
+        world.scatter(SQUARE, "sum", [[0, 1]], [5.0]).merge_into(wrap(np.zeros((2, 2))))
+
+
+@pytest.mark.parametrize(
+    "wrap", [np.ma.asarray, list, tuple, collections.deque, OnDisk, lambda rows: [OnDisk(row) for row in rows]]
+)
+def test_no_call_drops_a_mask(world, wrap):
+    values, cells = wrap(np.ma.masked_equal([[1.0, -9.0], [2.0, 3.0]], -9)), wrap(np.ma.masked_equal([[0, 1], [0, 0]], 1))
+    for call in [
+        lambda: world.scatter(TWO, "sum", [0, 0], values),
+        lambda: world.scatter(SQUARE, "sum", cells, [1.0, 2.0]),
+        lambda: world.scatter_from(TWO, "sum", 1, lambda *_: ([0, 0], values)),
+        lambda: world.pattern(TWO, [0, 0]).scatter("sum", values),
+        lambda: world.gather(SQUARE, values, [[0, 1]]),
+        lambda: world.scatter(TWO, "minloc", [0, 0], coscatter.located(values, 7)),
+        lambda: world.scatter(TWO, "minloc", [0, 0], coscatter.located(1.0, cells)),
+    ]:
+        with pytest.raises(RoundFailed, match="masked"):
+            call()
+
+
+def test_a_block_that_is_no_array_is_gathered_in_the_grids_order(world):
+    grid, block = Layout.even_grid([2, 3], [1, 1], order="F"), np.arange(6).reshape(2, 3)
+    for given in block.tolist(), OnDisk(block):
+        assert world.gather(grid, given, [[0, 1], [1, 0]]).tolist() == [1, 3]
+
+
+def test_only_a_complex_sum_is_opened_as_complex(world):
+    half = Layout.blocks(2, 1)
+    world.scatter(TWO, "sum", [0], [[1.0, 2.0]])
+    with pytest.raises(UsageError, match="another layout"):
+        world.open(world.last_committed(), half)
+    for scatter in [
+        lambda: world.scatter(half, "sum", [0], [1 + 2j]),
+        lambda: world.pattern(half, [0]).scatter("sum", [1 + 2j]),
+        lambda: world.scatter_from(half, "sum", 1, lambda *_: ([0], [1 + 2j]), dtype=complex),
+    ]:
+        scatter()
+        assert world.open(world.last_committed(), half).local[0] == 1 + 2j
+        assert world.open(world.last_committed(), TWO).local[0].tolist() == [1, 2]
+
+
+def test_a_finite_fill_never_becomes_infinite(world):
+    for dtype, fill in [("f4", 1e300), ("f4", -(10**39)), ("c8", 1e300 + 1e300j)]:
+        with pytest.raises(RoundFailed, match="too large"):
+            world.scatter(ONE, "sum", [0], np.ones(1, dtype), fill=fill)
+    for fill in np.inf, np.float32(-np.inf), 0.1:
+        assert world.scatter(ONE, "sum", [0], np.ones(1, "f4"), fill=fill).local[1] == np.float32(fill)
+
+
+@pytest.mark.parametrize(
+    "call", ["result.read(cells)", "world.scatter_from(grid, 'sum', 1, lambda *_: (cells, values), dtype='f4')"]
+)
+def test_indices_are_not_copied_beyond_the_memory_bound(call):
+    script = f"""if True:
+        import coscatter, numpy as np
+        resident = lambda name: int(open("/proc/self/status").read().split(name + ":")[1].split()[0]) << 10
+        cells, values = np.ones((4_000_000, 3), "i4"), np.ones(4_000_000, "f4")
+        before = resident("VmRSS")
+        with coscatter.join(budget="32MiB") as world:
+            grid = coscatter.Layout.even_grid([8, 8, 8], [1, 1, 1])
+            result = world.scatter(grid, "sum", cells[:1], values[:1])
+            answer = {call}
+            grown = resident("VmHWM") - before - getattr(answer, "nbytes", 0)
+            assert grown <= world.memory_bound_bytes(grid), grown
+    """
+    run(sys.executable, "-c", script)
