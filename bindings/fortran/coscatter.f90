@@ -13,6 +13,9 @@
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
 !>   A table of (n, k) fails the round, and has no room for a read.
+!> - Any array, section, component, pointer, `associate` name or expression will do. One that is not contiguous is copied.
+!>   An assumed size, as in cells(*), is refused: by the compiler for indices, and by the call for values. Pass cells(1:n).
+!>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new.
 !> - For COSCATTER_SUM, values may be complex. For COSCATTER_MINLOC and COSCATTER_MAXLOC they are of a type such as
 !>   coscatter_located_f64, which has a `value` and an integer `payload` of the same width.
 !>
@@ -20,7 +23,7 @@
 !> coscatter_begin(world, layout, op, cells, values, pending [, tag, fill, deadline, first_index, stat])
 !>     Collective. Contiguous arrays are not copied. For coscatter_begin they must be contiguous targets,
 !>     and stay as they are until coscatter_wait. They are read in place, and nothing can guard them:
-!>     after a change the round may fail, or commit wrong values.
+!>     after a change each write still counts once, as it was read, or the round fails as bad input.
 !> coscatter_scatter_from(world, layout, op, type, items, callback, result [, tag, fill, deadline, first_index, stat])
 !>     Collective. callback(first, last, out, stat) makes the writes of the items first to last, which count from 1 and
 !>     have 64 bits, and gives them to coscatter_chunk_add(out, cells, values [, stat]). `type` is the values', such as COSCATTER_F64.
@@ -63,37 +66,18 @@ module coscatter
                              coscatter_layout_box
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
-  use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_new, coscatter_pattern_bytes, coscatter_free
+  use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_bytes, coscatter_free
+  use coscatter_rounds
   use coscatter_local_f32
   use coscatter_local_f64
   use coscatter_local_i32
   use coscatter_local_i64
-  use coscatter_f32_at32
-  use coscatter_f32_at64
-  use coscatter_f64_at32
-  use coscatter_f64_at64
-  use coscatter_i32_at32
-  use coscatter_i32_at64
-  use coscatter_i64_at32
-  use coscatter_i64_at64
   use coscatter_local_f32_complex
-  use coscatter_f32_complex_at32
-  use coscatter_f32_complex_at64
   use coscatter_local_f64_complex
-  use coscatter_f64_complex_at32
-  use coscatter_f64_complex_at64
   use coscatter_local_f32_located
-  use coscatter_f32_located_at32
-  use coscatter_f32_located_at64
   use coscatter_local_f64_located
-  use coscatter_f64_located_at32
-  use coscatter_f64_located_at64
   use coscatter_local_i32_located
-  use coscatter_i32_located_at32
-  use coscatter_i32_located_at64
   use coscatter_local_i64_located
-  use coscatter_i64_located_at32
-  use coscatter_i64_located_at64
   implicit none
   private :: c_int32_t, join_launched, join_mpi_f08, join_mpi
 

@@ -279,6 +279,13 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
     status = c_open(world%handle, commit%round, layout%handle, commit%type, result%handle)
+    ! A commit shows a complex sum as one of floats. Only the layout tells, and the library checks the guess.
+    if (status == COSCATTER_USAGE .and. commit%op == COSCATTER_SUM) then
+      if (commit%type == COSCATTER_F32) status = c_open(world%handle, commit%round, layout%handle, &
+                                                        COSCATTER_F32_COMPLEX, result%handle)
+      if (commit%type == COSCATTER_F64) status = c_open(world%handle, commit%round, layout%handle, &
+                                                        COSCATTER_F64_COMPLEX, result%handle)
+    end if
     call finish_result(status, result, stat)
   end subroutine
 
@@ -353,24 +360,6 @@ contains
     call c_result_free(result%handle)
     result = coscatter_result()
   end subroutine
-
-  !> Where a contiguous array is.
-  type(c_array) function array_of(items, type)
-    type(*), intent(in), target :: items(..)
-    integer(c_int32_t), intent(in) :: type
-    ! gfortran gives an empty constructor such as [real ::] a size of -1 here.
-    array_of = c_array(c_null_ptr, max(size(items, kind=c_size_t), 0_c_size_t), type)
-    if (array_of%count > 0) array_of%data = c_loc(items)
-  end function
-
-  !> Whether a table for `cells` cells is (n, k) in place of (k, n). The library sees only its size.
-  logical function is_transposed(values, cells)
-    type(*), intent(in) :: values(..)
-    integer(c_size_t), intent(in) :: cells
-    is_transposed = .false.
-    if (rank(values) /= 2) return
-    is_transposed = size(values, 1, c_size_t) == cells .and. all(size(values, 2, c_size_t) /= [1_c_size_t, cells])
-  end function
 
   type(c_options) function options_of(tag, fill, deadline, first_index) result(options)
     integer(c_int64_t), intent(in), optional :: tag

@@ -249,13 +249,13 @@ module coscatter_c
       integer(c_size_t), value :: count
     end function
 
-    integer(c_int32_t) function c_read(result, cells, count, type, values, capacity) &
-        bind(C, name='coscatter_read')
+    integer(c_int32_t) function c_read_array(result, cells, type, values, capacity) &
+        bind(C, name='coscatter_read_array')
       import
       type(c_ptr), value :: result, values
-      integer(c_int64_t), intent(in) :: cells(*)
-      integer(c_size_t), value :: count, capacity
+      type(c_array), value :: cells
       integer(c_int32_t), value :: type
+      integer(c_size_t), value :: capacity
     end function
 
     integer(c_int32_t) function c_stat(result, name, value) bind(C, name='coscatter_stat')

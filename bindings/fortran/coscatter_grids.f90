@@ -3,8 +3,6 @@ module coscatter_grids
   use coscatter_base
   implicit none
 
-  character(*), parameter :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
-
   type, bind(C) :: c_grid
     integer(c_int32_t) :: dimensions = 0
     integer(c_int64_t) :: shape(3) = 0
@@ -151,31 +149,5 @@ contains
     type(coscatter_layout), intent(in) :: layout
     integer, intent(in) :: owner
     if (c_layout_view(layout%handle, owner, view) /= COSCATTER_OK) view = c_view(dimensions=0)
-  end function
-
-  !> Whether an array has not the shape of a box. The library sees only its size, which is all that a row has.
-  logical function is_other_box(view, block)
-    type(c_view), intent(in) :: view
-    type(*), intent(in) :: block(..)
-    integer(c_int64_t), allocatable :: extents(:), found(:)
-    is_other_box = .false.
-    if (rank(block) < 2 .or. size(block) <= 0) return
-    extents = view%end(:view%dimensions) - view%start(:view%dimensions)
-    if (view%order /= COSCATTER_ORDER_FORTRAN) extents = extents(size(extents):1:-1)
-    found = shape(block, c_int64_t)
-    ! The components come first.
-    if (size(found) >= size(extents)) then
-      is_other_box = any(found(size(found) - size(extents) + 1:) /= extents)
-    else
-      is_other_box = is_transposed(block, product(extents))
-    end if
-  end function
-
-  !> Whether the indices of a grid, or the values for them, are a table that has the cells first. Indices have rank 1 to 3.
-  logical function is_misshapen(dimensions, cells, values)
-    integer, intent(in) :: dimensions
-    type(*), intent(in) :: cells(..), values(..)
-    is_misshapen = is_transposed(values, size(cells, kind=c_size_t)/dimensions) .or. rank(cells) < 1 .or. rank(cells) > 3
-    if (dimensions > 1 .and. rank(cells) > 1) is_misshapen = is_misshapen .or. size(cells, 1) /= dimensions
   end function
 end module

@@ -14,7 +14,7 @@ module coscatter_mpi
   end type
 
   external :: MPI_Initialized, MPI_Finalized, MPI_Comm_test_inter, MPI_Comm_rank, MPI_Comm_size
-  external :: MPI_Type_create_f90_integer, MPI_Allgather
+  external :: MPI_Comm_get_parent, MPI_Type_create_f90_integer, MPI_Allgather
 
 contains
 
@@ -31,14 +31,18 @@ contains
     type(coscatter_world), intent(out) :: world
     type(coscatter_config), intent(in), optional :: config
     integer, intent(out), optional :: stat
-    integer :: rank, ranks, error
+    integer :: rank, ranks, parent, error
     integer(c_int32_t) :: status
     logical :: started, finished, inter
     rank = -1
     ranks = 0 ! The library reports this as an error.
     call MPI_Initialized(started, error)
     call MPI_Finalized(finished, error)
-    if (started .and. .not. finished) then
+    ! MPI would end the program over MPI_COMM_NULL, which is another number in each MPI. It is the parent of a process
+    ! that was not spawned. Any other parent is an intercommunicator, which is refused too.
+    parent = comm
+    if (started .and. .not. finished) call MPI_Comm_get_parent(parent, error)
+    if (comm /= parent) then
       call MPI_Comm_test_inter(comm, inter, error)
       call MPI_Comm_rank(comm, rank, error)
       if (.not. inter) call MPI_Comm_size(comm, ranks, error)

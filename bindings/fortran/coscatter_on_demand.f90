@@ -1,6 +1,6 @@
 ! Rounds whose writes a callback makes. The module `coscatter` describes the calls.
 module coscatter_on_demand
-  use coscatter_base
+  use coscatter_grids
   implicit none
   private
   public :: coscatter_chunk, coscatter_callback, coscatter_scatter_from, c_chunk_add
@@ -8,6 +8,8 @@ module coscatter_on_demand
   !> Takes the writes of a callback, through coscatter_chunk_add.
   type :: coscatter_chunk
     type(c_ptr) :: handle = c_null_ptr
+    !> The number of indices that name a cell.
+    integer :: dimensions = 1
   end type
 
   abstract interface
@@ -22,6 +24,7 @@ module coscatter_on_demand
 
   type :: context
     procedure(coscatter_callback), pointer, nopass :: callback
+    integer :: dimensions
   end type
 
   interface coscatter_scatter_from
@@ -56,7 +59,7 @@ contains
     integer :: stat
     call c_f_pointer(held, given)
     stat = 0
-    call given%callback(int(start + 1, c_int64_t), int(end, c_int64_t), coscatter_chunk(out), stat)
+    call given%callback(int(start + 1, c_int64_t), int(end, c_int64_t), coscatter_chunk(out, given%dimensions), stat)
     call_back = stat
   end function
 
@@ -77,6 +80,7 @@ contains
     type(c_options) :: options
     integer(c_int32_t) :: status
     held%callback => callback
+    held%dimensions = dimensions_of(layout)
     options = options_of(tag, deadline=deadline, first_index=first_index)
     if (present(fill)) options%fill = address_if(type, fill)
     if (present(fill) .and. .not. c_associated(options%fill)) then

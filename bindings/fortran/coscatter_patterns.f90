@@ -1,4 +1,4 @@
-! Patterns: indices that are given once, for many rounds. patterns.inc has the calls that take values.
+! Patterns: indices that are given once, for many rounds. coscatter_calls.f90 has the calls that take arrays.
 module coscatter_patterns
   use coscatter_grids
   implicit none
@@ -12,9 +12,6 @@ module coscatter_patterns
     type(c_view) :: view = c_view(dimensions=0)
   end type
 
-  interface coscatter_pattern_new
-    module procedure pattern_new32, pattern_new64
-  end interface
   interface coscatter_free
     module procedure free_pattern
   end interface
@@ -64,47 +61,6 @@ module coscatter_patterns
   end interface
 
 contains
-
-  subroutine pattern_new32(world, layout, cells, pattern, first_index, stat)
-    type(coscatter_world), intent(in) :: world
-    type(coscatter_layout), intent(in) :: layout
-    integer(c_int32_t), intent(in), contiguous, target :: cells(..)
-    type(coscatter_pattern), intent(out) :: pattern
-    integer, intent(in), optional :: first_index
-    integer, intent(out), optional :: stat
-    call prepare(world, layout, array_of(cells, COSCATTER_I32), shape(cells), pattern, first_index, stat)
-  end subroutine
-
-  subroutine pattern_new64(world, layout, cells, pattern, first_index, stat)
-    type(coscatter_world), intent(in) :: world
-    type(coscatter_layout), intent(in) :: layout
-    integer(c_int64_t), intent(in), contiguous, target :: cells(..)
-    type(coscatter_pattern), intent(out) :: pattern
-    integer, intent(in), optional :: first_index
-    integer, intent(out), optional :: stat
-    call prepare(world, layout, array_of(cells, COSCATTER_I64), shape(cells), pattern, first_index, stat)
-  end subroutine
-
-  subroutine prepare(world, layout, cells, extents, pattern, first_index, stat)
-    type(coscatter_world), intent(in) :: world
-    type(coscatter_layout), intent(in) :: layout
-    type(c_array), value :: cells
-    integer, intent(in) :: extents(:)
-    type(coscatter_pattern), intent(inout) :: pattern
-    integer, intent(in), optional :: first_index
-    integer, intent(out), optional :: stat
-    type(c_options) :: options
-    integer :: dimensions
-    options = options_of(first_index=first_index)
-    dimensions = dimensions_of(layout)
-    ! A table of (n, D) fails every round: the library finds that an index is left over.
-    if (dimensions > 1 .and. size(extents) > 1) then
-      if (extents(1) /= dimensions) cells%count = min(cells%count, 1_c_size_t)
-    end if
-    pattern%cells = cells%count/dimensions
-    pattern%view = view_of(layout, world%rank)
-    call finish(c_pattern_new(world%handle, layout%handle, cells, options%first_index, pattern%handle), stat)
-  end subroutine
 
   !> The memory that a pattern holds between rounds.
   integer(c_size_t) function coscatter_pattern_bytes(pattern, stat) result(bytes)

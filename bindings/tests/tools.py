@@ -63,13 +63,13 @@ def launch(ranks, *command, options=()):
 
 
 @functools.cache
-def build(compiler, source, *packages):
+def build(compiler, source, *packages, options=()):
     """Compiles one file as the documents say to, and with warnings as errors."""
     need(compiler, "pkg-config")
     strict = {".c": ["-std=gnu11", "-Wextra"], ".cpp": ["-std=c++20"], ".f90": ["-std=f2018", "-fcheck=all"]}
     flags = run("pkg-config", "--cflags", "--libs", "coscatter", *packages).split() + ["-lm"]
     program = Path.cwd() / f"{source.name}-{compiler}"
-    run(compiler, "-O2", "-Wall", "-Werror", *strict[source.suffix], source, *flags, "-o", program)
+    run(compiler, "-O2", "-Wall", "-Werror", *strict[source.suffix], *options, source, *flags, "-o", program)
     return program
 
 

@@ -5,13 +5,18 @@ use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use xshell::{Shell, cmd};
 
-/// In the order in which they use each other.
-const FORTRAN_SOURCES: [&str; 8] = [
+/// In the order in which they use each other. The Fortran compiler also gets the C file, which needs its own header.
+const FORTRAN_SOURCES: [&str; 13] = [
+    "descriptors.c",
     "coscatter_c.f90",
     "coscatter_base.f90",
-    "coscatter_on_demand.f90",
     "coscatter_grids.f90",
+    "coscatter_on_demand.f90",
     "coscatter_patterns.f90",
+    "coscatter_arguments.f90",
+    "coscatter_calls.f90",
+    "coscatter_rounds.F90",
+    "coscatter_bodies.F90",
     "coscatter_typed.F90",
     "coscatter_mpi.f90",
     "coscatter.f90",

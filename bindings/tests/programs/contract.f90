@@ -25,6 +25,7 @@ program contract
   case ('a_transposed_table_is_never_misread'); call a_transposed_table_is_never_misread
   case ('index_zero_fails_the_round_on_all'); call index_zero_fails_the_round_on_all
   case ('open_rounds_can_be_found_again'); call open_rounds_can_be_found_again
+  case ('a_complex_sum_is_opened_again'); call a_complex_sum_is_opened_again
   case ('print_statistics'); call print_statistics
   case ('a_deadline_ends_in_one_outcome'); call a_deadline_ends_in_one_outcome
   case ('a_crashed_rank_resumes'); call a_crashed_rank_resumes
@@ -226,6 +227,22 @@ contains
     call coscatter_open(world, last, grid, result)
     call coscatter_read(result, [4], got)
     call expect(nint(got(1)) == world%size, 'the exact sum')
+  end subroutine
+
+  subroutine a_complex_sum_is_opened_again
+    type(coscatter_layout) :: pairs
+    type(coscatter_commit) :: last
+    complex :: got(1)
+    call coscatter_scatter(world, grid, COSCATTER_SUM, [3], [(1.0, 2.0)], result)
+    call coscatter_last_committed(world, last)
+    call coscatter_open(world, last, grid, result)
+    call coscatter_read(result, [3], got)
+    call expect(nint(got(1)%re) == world%size .and. nint(got(1)%im) == 2*world%size, 'both parts')
+    call coscatter_layout_blocks(world, 10, pairs, components=2)
+    call coscatter_scatter(world, pairs, COSCATTER_SUM, [3], [1.0, 2.0], result)
+    call coscatter_last_committed(world, last)
+    call coscatter_open(world, last, grid, result, stat)
+    call expect(stat == COSCATTER_USAGE, 'a real sum of two components')
   end subroutine
 
   subroutine a_deadline_ends_in_one_outcome

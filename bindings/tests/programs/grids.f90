@@ -12,6 +12,7 @@ program grids
   call coscatter_join(world)
   call a_pointer_has_the_bounds_of_the_box
   call components_come_first_and_c_order_reverses_the_axes
+  call a_line_has_the_bounds_of_its_box_in_any_order_of_the_ranks
   call coscatter_close(world)
   print '(a)', 'passed'
 
@@ -90,5 +91,15 @@ contains
     call coscatter_scatter(world, grid, COSCATTER_SUM, [last(1), 2, first(3)], [7.0_real64], result)
     call coscatter_local(result, box)
     call expect(all(lbound(box) == first(3:1:-1)) .and. nint(box(first(3), 2, last(1))) == 7, 'C order')
+  end subroutine
+
+  subroutine a_line_has_the_bounds_of_its_box_in_any_order_of_the_ranks
+    integer, pointer :: line(:)
+    integer :: first, i
+    first = 10 - 3*world%rank
+    call coscatter_layout_grid(world, [12], [first], [first + 2], grid)
+    call coscatter_scatter(world, grid, COSCATTER_MAX, [(i, i=1, 12)], [(i, i=1, 12)], result)
+    call coscatter_local(result, line)
+    call expect(lbound(line, 1) == first .and. all(line == [(i, i=first, first + 2)]), 'the bounds of a line')
   end subroutine
 end program

@@ -1,0 +1,175 @@
+! The calls that take arrays, once for all types. The typed procedures only describe their arrays, and come here.
+module coscatter_calls
+  use coscatter_arguments
+  use coscatter_on_demand, only: coscatter_chunk, c_chunk_add
+  use coscatter_patterns
+  implicit none
+
+  character(*), parameter, private :: TRANSPOSED = 'a table has the shape (n, k), but must be (k, n) for n cells'
+  character(*), parameter, private :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
+  character(*), parameter, private :: NO_SIZE = 'an array is empty, or has an assumed size: pass a section such as a(1:n)'
+
+contains
+
+  !> What is wrong with the values, or the room, for some cells. It is blank if only the library could tell.
+  function complaint(dimensions, cells, values)
+    integer, intent(in) :: dimensions
+    type(argument), intent(in) :: cells, values
+    character(max(len(TRANSPOSED), len(NO_SIZE))) :: complaint
+    complaint = ''
+    if (is_misshapen(dimensions, cells, values)) complaint = TRANSPOSED
+    if (cells%count > 0 .and. values%count == 0) complaint = NO_SIZE
+  end function
+
+  integer(c_int32_t) function scatter(world, layout, op, cells, values, options, result) result(status)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer(c_int32_t), intent(in) :: op
+    type(argument), intent(inout) :: cells, values
+    type(c_options), intent(in) :: options
+    type(coscatter_result), intent(inout) :: result
+    character(:), allocatable :: why
+    why = complaint(dimensions_of(layout), cells, values)
+    if (why /= '') then
+      status = c_refuse(world%handle, c_text(why))
+      return
+    end if
+    call pack_row(cells)
+    call pack_row(values)
+    status = c_scatter(world%handle, layout%handle, op, row_of(cells), row_of(values), options, result%handle)
+    call release_row(cells, INPUT)
+    call release_row(values, INPUT)
+  end function
+
+  !> It cannot copy, since the description of a component that is passed as a pointer has a wrong address.
+  integer(c_int32_t) function begin(world, layout, op, cells, values, options, pending) result(status)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    integer(c_int32_t), intent(in) :: op
+    type(argument), intent(in) :: cells, values
+    type(c_options), intent(in) :: options
+    type(coscatter_pending), intent(inout) :: pending
+    character(:), allocatable :: why
+    why = complaint(dimensions_of(layout), cells, values)
+    if (.not. (cells%is_dense .and. values%is_dense)) why = 'coscatter_begin needs contiguous arrays'
+    if (why /= '') then
+      status = c_refuse(world%handle, c_text(why))
+    else
+      status = c_begin(world%handle, layout%handle, op, row_of(cells), row_of(values), options, pending%handle)
+    end if
+  end function
+
+  integer(c_int32_t) function gather(world, layout, block, cells, values, options) result(status)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    type(argument), intent(inout) :: block, cells, values
+    type(c_options), intent(in) :: options
+    character(:), allocatable :: why
+    why = complaint(dimensions_of(layout), cells, values)
+    if (is_other_box(view_of(layout, world%rank), block)) why = OTHER_BOX
+    if (why /= '') then
+      status = c_refuse(world%handle, c_text(why))
+      return
+    end if
+    call pack_row(block)
+    call pack_row(cells)
+    call pack_row(values)
+    status = c_gather(world%handle, layout%handle, row_of(block), row_of(cells), values%row, values%count, options)
+    call release_row(block, INPUT)
+    call release_row(cells, INPUT)
+    call release_row(values, OUTPUT)
+  end function
+
+  integer(c_int32_t) function chunk_add(out, cells, values) result(status)
+    type(coscatter_chunk), intent(in) :: out
+    type(argument), intent(inout) :: cells, values
+    type(c_array) :: given
+    call pack_row(cells)
+    call pack_row(values)
+    given = row_of(values)
+    if (is_misshapen(out%dimensions, cells, values)) given%count = 0 ! The library makes bad input of too few values.
+    status = c_chunk_add(out%handle, row_of(cells), given)
+    call release_row(cells, INPUT)
+    call release_row(values, INPUT)
+  end function
+
+  integer(c_int32_t) function read_cells(result, cells, values) result(status)
+    type(coscatter_result), intent(in) :: result
+    type(argument), intent(inout) :: cells, values
+    integer(c_size_t) :: room
+    room = values%count
+    if (is_misshapen(dimensions_of(result=result), cells, values)) room = 0 ! The library makes an error of that.
+    call pack_row(cells)
+    call pack_row(values)
+    status = c_read_array(result%handle, row_of(cells), values%type, values%row, room)
+    call release_row(cells, INPUT)
+    call release_row(values, OUTPUT)
+  end function
+
+  integer(c_int32_t) function merge_into(result, values) result(status)
+    type(coscatter_result), intent(in) :: result
+    type(argument), intent(inout) :: values
+    type(c_view) :: view
+    logical :: misfits
+    misfits = .false.
+    if (c_local_view(result%handle, view) == COSCATTER_OK) then
+      ! A row of cells says nothing of the shape of the field that the caller has numbered so.
+      misfits = is_transposed(values, view%end(1) - view%start(1))
+      if (view%dimensions > 1) misfits = is_other_box(view, values)
+    end if
+    call pack_row(values)
+    ! The library makes an error of a count that is not its block's.
+    status = c_merge_into(result%handle, values%type, values%row, &
+                          merge(0_c_size_t, values%count, misfits .and. all(view%end > view%start)))
+    call release_row(values, OUTPUT)
+  end function
+
+  integer(c_int32_t) function pattern_new(world, layout, cells, options, pattern) result(status)
+    type(coscatter_world), intent(in) :: world
+    type(coscatter_layout), intent(in) :: layout
+    type(argument), intent(inout) :: cells
+    type(c_options), intent(in) :: options
+    type(coscatter_pattern), intent(inout) :: pattern
+    type(c_array) :: given
+    call pack_row(cells)
+    given = row_of(cells)
+    ! A table of (n, D) fails every round: the library finds that an index is left over.
+    if (splits_cells(dimensions_of(layout), cells)) given%count = 1
+    pattern%cells = given%count/dimensions_of(layout)
+    pattern%view = view_of(layout, world%rank)
+    status = c_pattern_new(world%handle, layout%handle, given, options%first_index, pattern%handle)
+    call release_row(cells, INPUT)
+  end function
+
+  integer(c_int32_t) function pattern_scatter(pattern, op, values, options, result) result(status)
+    type(coscatter_pattern), intent(in) :: pattern
+    integer(c_int32_t), intent(in) :: op
+    type(argument), intent(inout) :: values
+    type(c_options), intent(in) :: options
+    type(coscatter_result), intent(inout) :: result
+    if (is_transposed(values, pattern%cells)) then
+      status = c_pattern_refuse(pattern%handle, c_text(TRANSPOSED))
+      return
+    end if
+    call pack_row(values)
+    status = c_pattern_scatter(pattern%handle, op, row_of(values), options, result%handle)
+    call release_row(values, INPUT)
+  end function
+
+  integer(c_int32_t) function pattern_gather(pattern, block, values, options) result(status)
+    type(coscatter_pattern), intent(in) :: pattern
+    type(argument), intent(inout) :: block, values
+    type(c_options), intent(in) :: options
+    if (is_transposed(values, pattern%cells)) then
+      status = c_pattern_refuse(pattern%handle, c_text(TRANSPOSED))
+    else if (is_other_box(pattern%view, block)) then
+      status = c_pattern_refuse(pattern%handle, c_text(OTHER_BOX))
+    else
+      call pack_row(block)
+      call pack_row(values)
+      status = c_pattern_gather(pattern%handle, row_of(block), values%row, values%count, options)
+      call release_row(block, INPUT)
+      call release_row(values, OUTPUT)
+    end if
+  end function
+end module

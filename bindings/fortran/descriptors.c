@@ -1,0 +1,71 @@
+/* Judges a Fortran array by its C descriptor, which has its strides in bytes. Fortran's own means can't be trusted:
+ * gfortran's `is_contiguous` ignores the other components of a structure, and `contiguous` copies no `associate` name. */
+#include <ISO_Fortran_binding.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define MOST_AXES 15
+
+/* The type `argument` of coscatter_arguments.f90. */
+typedef struct {
+    char *first, *row;
+    size_t count, item_bytes;
+    int32_t type, rank;
+    bool is_dense;
+    int64_t extents[MOST_AXES], strides[MOST_AXES];
+} argument;
+
+/* An array of assumed size has no last extent, and counts as empty. So it fits no indices but none. */
+void coscatter_fortran_describe(const CFI_cdesc_t *items, size_t item_bytes, int32_t type, argument *it) {
+    it->first = items->base_addr;
+    it->count = it->first != NULL;
+    it->item_bytes = item_bytes;
+    it->type = type;
+    it->rank = it->first ? items->rank : 1;
+    it->extents[0] = 0;
+    /* The stride of an axis of one item counts too. Only it shows a component that is passed as a pointer,
+     * to which gfortran gives the address of the whole structure. */
+    it->is_dense = true;
+    for (int axis = 0; it->first && axis < it->rank; axis++) {
+        it->extents[axis] = items->dim[axis].extent > 0 ? items->dim[axis].extent : 0;
+        it->strides[axis] = items->dim[axis].sm;
+        it->is_dense &= it->strides[axis] == (int64_t)(it->count * item_bytes);
+        it->count *= (size_t)it->extents[axis];
+    }
+    it->is_dense |= it->count == 0;
+    it->row = it->is_dense ? it->first : NULL;
+}
+
+/* Copies the items to the row, or back, in the order of the array's elements. */
+static void copy(const argument *it, bool back) {
+    int64_t at[MOST_AXES] = {0}, offset = 0;
+    for (char *place = it->row; place < it->row + it->count * it->item_bytes; place += it->item_bytes) {
+        char *to = back ? it->first + offset : place, *from = back ? place : it->first + offset;
+        /* Constant sizes need no call. */
+        if (it->item_bytes == 4) memcpy(to, from, 4);
+        else if (it->item_bytes == 8) memcpy(to, from, 8);
+        else memcpy(to, from, it->item_bytes);
+        for (int axis = 0; axis < it->rank; axis++) {
+            offset += it->strides[axis];
+            if (++at[axis] < it->extents[axis]) break;
+            offset -= at[axis] * it->strides[axis];
+            at[axis] = 0;
+        }
+    }
+}
+
+/* Gives an array that is not dense a row of its own. Without the memory that stays NULL, which the library refuses. */
+void coscatter_fortran_pack(argument *it) {
+    if (it->is_dense) return;
+    it->row = malloc(it->count * it->item_bytes);
+    if (it->row) copy(it, false);
+}
+
+void coscatter_fortran_release(argument *it, bool is_output) {
+    if (it->is_dense || !it->row) return;
+    if (is_output) copy(it, true);
+    free(it->row);
+    it->row = NULL;
+}
