@@ -12,7 +12,8 @@
 !>   in reads and in the bounds of coscatter_local, also after coscatter_open. Ranks count from 0, as in MPI.
 !> - Every call takes an optional `stat`. Without it, an error ends the program with its message.
 !> - Values are real or integer, and indices integer, of 32 or 64 bits. With k components, values are (k, n).
-!>   A table of (n, k) fails the round, and has no room for a read.
+!>   A table of (n, k) fails the round, and has no room for a read. So does any shape that lies across that of the
+!>   indices, as (n, 8) does for (8, n). A square table can't be told from its transpose.
 !> - Any array, section, component, pointer, `associate` name or expression will do. One that is not contiguous is copied.
 !>   An assumed size, as in cells(*), is refused: by the compiler for indices, and by the call for values. Pass cells(1:n).
 !>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new.

@@ -1,6 +1,6 @@
 ! The caller's arrays. Every one goes through `describe`, and is then known only by its description.
 module coscatter_arguments
-  use coscatter_grids
+  use coscatter_patterns
   implicit none
 
   !> Where an array's items are. If they are dense, `row` is the array itself.
@@ -44,16 +44,43 @@ contains
     row_of = c_array(it%row, it%count, it%type)
   end function
 
-  !> Whether a table for `cells` cells has their k values last, and not first. The library sees only its size.
-  logical function is_transposed(values, cells)
+  !> The numbers of items after which an axis of an array begins again, in order, and filled up with 1.
+  function cuts_of(it) result(cuts)
+    type(argument), intent(in) :: it
+    integer(c_int64_t) :: cuts(MOST_CUTS)
+    integer :: axis
+    cuts = 1
+    do axis = 1, min(it%rank - 1, MOST_CUTS)
+      cuts(axis) = product(it%extents(:axis))
+    end do
+  end function
+
+  !> Whether values have a shape that does not fit so many cells, such as (n, k) for (k, n). The library sees only sizes.
+  !> `cell_cuts` are those of the indices, counted in cells. The values may join some axes of the shape (k, cells), or
+  !> split some, but not both.
+  logical function is_transposed(values, cells, cell_cuts)
     type(argument), intent(in) :: values
     integer(c_size_t), intent(in) :: cells
-    integer(c_int64_t) :: k
+    integer(c_int64_t), intent(in), optional :: cell_cuts(MOST_CUTS)
+    integer(c_int64_t) :: k, due(MOST_CUTS + 1), found(MOST_CUTS)
     is_transposed = .false.
-    if (values%rank < 2 .or. values%count == 0) return
-    k = values%extents(values%rank)
-    if (k == 1 .or. values%count /= k*cells) return
-    is_transposed = values%extents(1) /= k .and. (values%rank == 2 .or. mod(values%extents(1), k) /= 0)
+    if (values%rank < 2 .or. values%count == 0 .or. cells == 0) return
+    if (mod(values%count, cells) /= 0) return
+    k = values%count/cells
+    due = k
+    if (present(cell_cuts)) due(2:) = k*cell_cuts
+    found = cuts_of(values)
+    ! A cell's components may have any shape, as those of a tensor do.
+    if (any(found == k)) found = max(found, k)
+    is_transposed = .not. (are_among(found, due) .or. are_among(due, found))
+
+  contains
+
+    logical function are_among(some, others)
+      integer(c_int64_t), intent(in) :: some(:), others(:)
+      integer :: i
+      are_among = all([(some(i) == 1 .or. some(i) == values%count .or. any(others == some(i)), i=1, size(some))])
+    end function
   end function
 
   !> Whether a table of a grid's indices has not those of a cell first.
@@ -68,13 +95,9 @@ contains
   logical function is_misshapen(dimensions, cells, values)
     integer, intent(in) :: dimensions
     type(argument), intent(in) :: cells, values
-    integer :: last
-    is_misshapen = splits_cells(dimensions, cells) .or. is_transposed(values, cells%count/dimensions)
-    ! Values of (n, 8) for cells of (8, n), or of (D, 8, n).
-    last = cells%rank
-    if (values%rank /= 2 .or. last /= merge(2, 3, dimensions == 1) .or. values%count == 0) return
-    if (any(values%extents(:2) == 1) .or. values%extents(1) == values%extents(2)) return
-    is_misshapen = is_misshapen .or. all(values%extents(:2) == cells%extents([last, last - 1]))
+    is_misshapen = splits_cells(dimensions, cells)
+    if (is_misshapen .or. values%rank < 2) return
+    is_misshapen = is_transposed(values, cells%count/dimensions, max(cuts_of(cells)/dimensions, 1_c_int64_t))
   end function
 
   !> Whether an array has not the shape of a box. The library sees only its size, which is all that a row has.

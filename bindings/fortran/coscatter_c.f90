@@ -212,6 +212,13 @@ module coscatter_c
       character(kind=c_char), intent(in) :: why(*)
     end function
 
+    integer(c_int32_t) function c_refuse_with(world, pattern, why, options) bind(C, name='coscatter_refuse_with')
+      import
+      type(c_ptr), value :: world, pattern
+      character(kind=c_char), intent(in) :: why(*)
+      type(c_options), intent(in) :: options
+    end function
+
     integer(c_int32_t) function c_local(result, type, block) bind(C, name='coscatter_local')
       import
       type(c_ptr), value :: result

@@ -5,7 +5,7 @@ module coscatter_calls
   use coscatter_patterns
   implicit none
 
-  character(*), parameter, private :: TRANSPOSED = 'a table has the shape (n, k), but must be (k, n) for n cells'
+  character(*), parameter, private :: TRANSPOSED = 'a table lies the wrong way: it must be (k, n) for n cells, as they lie'
   character(*), parameter, private :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
   character(*), parameter, private :: NO_SIZE = 'an array is empty, or has an assumed size: pass a section such as a(1:n)'
 
@@ -31,7 +31,7 @@ contains
     character(:), allocatable :: why
     why = complaint(dimensions_of(layout), cells, values)
     if (why /= '') then
-      status = c_refuse(world%handle, c_text(why))
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
       return
     end if
     call pack_row(cells)
@@ -53,7 +53,7 @@ contains
     why = complaint(dimensions_of(layout), cells, values)
     if (.not. (cells%is_dense .and. values%is_dense)) why = 'coscatter_begin needs contiguous arrays'
     if (why /= '') then
-      status = c_refuse(world%handle, c_text(why))
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
     else
       status = c_begin(world%handle, layout%handle, op, row_of(cells), row_of(values), options, pending%handle)
     end if
@@ -68,7 +68,7 @@ contains
     why = complaint(dimensions_of(layout), cells, values)
     if (is_other_box(view_of(layout, world%rank), block)) why = OTHER_BOX
     if (why /= '') then
-      status = c_refuse(world%handle, c_text(why))
+      status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
       return
     end if
     call pack_row(block)
@@ -96,9 +96,18 @@ contains
   integer(c_int32_t) function read_cells(result, cells, values) result(status)
     type(coscatter_result), intent(in) :: result
     type(argument), intent(inout) :: cells, values
+    type(c_block) :: block
     integer(c_size_t) :: room
-    room = values%count
-    if (is_misshapen(dimensions_of(result=result), cells, values)) room = 0 ! The library makes an error of that.
+    integer :: dimensions
+    logical :: misfits
+    dimensions = dimensions_of(result=result)
+    misfits = is_misshapen(dimensions, cells, values)
+    ! A table with room to spare cannot have the shape of the cells, but must still have the components first.
+    if (c_describe(result%handle, block) == COSCATTER_OK .and. values%rank > 1) then
+      if (values%count > block%components*(cells%count/dimensions)) &
+        misfits = splits_cells(dimensions, cells) .or. (block%components > 1 .and. all(cuts_of(values) /= block%components))
+    end if
+    room = merge(0_c_size_t, values%count, misfits) ! The library makes an error of too little.
     call pack_row(cells)
     call pack_row(values)
     status = c_read_array(result%handle, row_of(cells), values%type, values%row, room)
@@ -136,6 +145,7 @@ contains
     ! A table of (n, D) fails every round: the library finds that an index is left over.
     if (splits_cells(dimensions_of(layout), cells)) given%count = 1
     pattern%cells = given%count/dimensions_of(layout)
+    pattern%cuts = max(cuts_of(cells)/dimensions_of(layout), 1_c_int64_t)
     pattern%view = view_of(layout, world%rank)
     status = c_pattern_new(world%handle, layout%handle, given, options%first_index, pattern%handle)
     call release_row(cells, INPUT)
@@ -147,8 +157,8 @@ contains
     type(argument), intent(inout) :: values
     type(c_options), intent(in) :: options
     type(coscatter_result), intent(inout) :: result
-    if (is_transposed(values, pattern%cells)) then
-      status = c_pattern_refuse(pattern%handle, c_text(TRANSPOSED))
+    if (is_transposed(values, pattern%cells, pattern%cuts)) then
+      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(TRANSPOSED), options)
       return
     end if
     call pack_row(values)
@@ -160,10 +170,10 @@ contains
     type(coscatter_pattern), intent(in) :: pattern
     type(argument), intent(inout) :: block, values
     type(c_options), intent(in) :: options
-    if (is_transposed(values, pattern%cells)) then
-      status = c_pattern_refuse(pattern%handle, c_text(TRANSPOSED))
+    if (is_transposed(values, pattern%cells, pattern%cuts)) then
+      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(TRANSPOSED), options)
     else if (is_other_box(pattern%view, block)) then
-      status = c_pattern_refuse(pattern%handle, c_text(OTHER_BOX))
+      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(OTHER_BOX), options)
     else
       call pack_row(block)
       call pack_row(values)

@@ -84,7 +84,7 @@ contains
     options = options_of(tag, deadline=deadline, first_index=first_index)
     if (present(fill)) options%fill = address_if(type, fill)
     if (present(fill) .and. .not. c_associated(options%fill)) then
-      status = c_refuse(world%handle, c_text('fill must be a number of the type of the values'))
+      status = c_refuse_with(world%handle, c_null_ptr, c_text('fill must be a number of the type of the values'), options)
     else
       status = c_scatter_from(world%handle, layout%handle, op, type, int(items, c_size_t), c_funloc(call_back), &
                               c_loc(held), options, result%handle)

@@ -3,11 +3,15 @@ module coscatter_patterns
   use coscatter_grids
   implicit none
 
+  integer, parameter :: MOST_CUTS = 14
+
   !> One rank's indices, prepared for any number of rounds of any operation and type.
   type :: coscatter_pattern
     type(c_ptr) :: handle = c_null_ptr
     !> How many cells it names, with their repeats.
     integer(c_size_t) :: cells = 0
+    !> The shape that they had, which values must fit: see is_transposed.
+    integer(c_int64_t) :: cuts(MOST_CUTS) = 1
     !> This rank's box, which a gather's block must fit.
     type(c_view) :: view = c_view(dimensions=0)
   end type
@@ -45,12 +49,6 @@ module coscatter_patterns
       type(c_array), value :: block
       integer(c_size_t), value :: count
       type(c_options), intent(in) :: options
-    end function
-
-    integer(c_int32_t) function c_pattern_refuse(pattern, why) bind(C, name='coscatter_pattern_refuse')
-      import
-      type(c_ptr), value :: pattern
-      character(kind=c_char), intent(in) :: why(*)
     end function
 
     integer(c_int32_t) function c_pattern_bytes(pattern, bytes) bind(C, name='coscatter_pattern_bytes')

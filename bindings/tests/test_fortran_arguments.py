@@ -193,6 +193,8 @@ def verdicts(procedure, array, kind, n):
     """Those that are allowed."""
     if n == 0 and array not in ("part", "field"):
         return {"right"}
+    if kind == "wrong_way" and n == 1 and array in ("values", "room"):  # Its items lie in the same order.
+        return {"refused", "right"}
     if kind == "wrong_way" or "assumed_size" in kind:
         return {"refused"}
     if procedure == "begin" and kind not in ("plain", "negative_bounds"):

@@ -51,6 +51,7 @@ def test_the_cost_of_local(case):
     "case, ranks",
     [
         ("a_callback_is_refused_every_call_that_waits", 2),
+        ("a_call_that_is_refused_keeps_its_deadline", 2),
         ("every_thread_that_waits_gets_the_outcome", 1),
         ("a_rank_leaves_after_ctrl_c_in_outcome", 3),
         ("a_rank_leaves_though_another_thread_is_in_a_call", 3),

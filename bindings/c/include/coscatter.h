@@ -636,6 +636,12 @@ coscatter_status coscatter_wait(struct coscatter_pending **pending,
 // For a rank that cannot make its input. It never returns COSCATTER_OK.
 coscatter_status coscatter_refuse(const struct coscatter_world *world, const char *why);
 
+// Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
+coscatter_status coscatter_refuse_with(const struct coscatter_world *world,
+                                       const struct coscatter_pattern *pattern,
+                                       const char *why,
+                                       const struct coscatter_options *options);
+
 // Gives this rank's place in the world.
 coscatter_status coscatter_info(const struct coscatter_world *world, struct coscatter_world_info *info);
 

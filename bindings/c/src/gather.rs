@@ -36,7 +36,8 @@ pub unsafe extern "C" fn coscatter_gather(
             with_element!(item.ty(), gather_with_values(&call))
         };
         // Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
-        Ok(checked().unwrap_or_else(|why: String| Err(world.refuse(&why)))?)
+        Ok(checked()
+            .unwrap_or_else(|why: String| Err(world.refuse_within(&why, Options::deadline_of(options))))?)
     })
 }
 

@@ -44,7 +44,7 @@ pub unsafe extern "C" fn coscatter_scatter_from(
     guard_in_callers_floats(|| {
         let result = cleared(result, "result");
         let world = &given(world, "world")?.0;
-        let result = result.map_err(|why| world.refuse(&why))?;
+        let result = result.map_err(|why| world.refuse_within(&why, Options::deadline_of(options)))?;
         let checked = || {
             if isize::try_from(items).is_err() {
                 return Err(format!("there cannot be {items} items; is their count negative?"));
@@ -60,7 +60,9 @@ pub unsafe extern "C" fn coscatter_scatter_from(
                 scatter((world, &item.flat_layout(layout), op, item), options, items, make)
             )
         };
-        *result = Some(checked().unwrap_or_else(|why| Err(world.refuse(&why)))?);
+        *result = Some(
+            checked().unwrap_or_else(|why| Err(world.refuse_within(&why, Options::deadline_of(options))))?,
+        );
         Ok(())
     })
 }

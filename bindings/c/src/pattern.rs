@@ -49,7 +49,7 @@ pub unsafe extern "C" fn coscatter_pattern_scatter(
     guard(|| {
         let result = cleared(result, "result");
         let pattern = &given(pattern, "pattern")?.0;
-        let result = result.map_err(|why| pattern.refuse(&why))?;
+        let result = result.map_err(|why| pattern.refuse_within(&why, Options::deadline_of(options)))?;
         let checked = || {
             let (op, (item, values), options) =
                 (op_of(op)?, values.flat()?, options.copied().unwrap_or_default());
@@ -57,7 +57,10 @@ pub unsafe extern "C" fn coscatter_pattern_scatter(
             // SAFETY: the array and the fill outlive this call, which waits for the round.
             unsafe { with_element!(item.ty(), scatter(pattern, op, (item, values), options)) }
         };
-        *result = Some(checked().unwrap_or_else(|why| Err(pattern.refuse(&why)))?);
+        *result = Some(
+            checked()
+                .unwrap_or_else(|why| Err(pattern.refuse_within(&why, Options::deadline_of(options))))?,
+        );
         Ok(())
     })
 }
@@ -80,7 +83,7 @@ pub unsafe extern "C" fn coscatter_pattern_gather(
             // SAFETY: the arrays outlive this call, which waits for the round.
             unsafe { with_element!(item.ty(), gather(pattern, (item, block), out, options)) }
         };
-        Ok(checked().unwrap_or_else(|why| Err(pattern.refuse(&why)))?)
+        Ok(checked().unwrap_or_else(|why| Err(pattern.refuse_within(&why, Options::deadline_of(options))))?)
     })
 }
 

@@ -4,9 +4,12 @@ use crate::args::{self, Checked, cleared, given};
 use crate::codes::{OpCode, TypeCode, item_of, op_of, type_code, with_index};
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
+use crate::pattern::PatternHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{Element, Index, Item, Layout, Op, Pending, Scattered, World, with_element};
+use coscatter::{
+    Element, Index, Item, Layout, Op, Pending, Scattered, World, with_default_floats, with_element,
+};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ptr::NonNull;
@@ -50,6 +53,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// For the refusal that takes a call's place. A deadline that is no number of seconds counts as none.
+    pub(crate) fn deadline_of(options: Option<&Options>) -> Option<Duration> {
+        with_default_floats(|| args::deadline(options?.deadline_s).ok()?)
+    }
+
     /// # Safety
     /// The fill is null, or one `item` of `T`s.
     pub(crate) unsafe fn typed<T: Element>(self, item: Item) -> Checked<coscatter::Options<T>> {
@@ -94,7 +102,7 @@ pub unsafe extern "C" fn coscatter_scatter(
     guard(|| {
         let result = cleared(result, "result");
         let world = &given(world, "world")?.0;
-        let result = result.map_err(|why| world.refuse(&why))?;
+        let result = result.map_err(|why| world.refuse_within(&why, Options::deadline_of(options)))?;
         // SAFETY: the arrays outlive this call, which waits for the round.
         let pending = unsafe { begin(world, layout, op, (cells, values), options, Until::Decided) }?;
         *result = Some(pending.wait(None)?);
@@ -120,7 +128,7 @@ pub unsafe extern "C" fn coscatter_begin(
     guard(|| {
         let pending = cleared(pending, "pending");
         let world = &given(world, "world")?.0;
-        let pending = pending.map_err(|why| world.refuse(&why))?;
+        let pending = pending.map_err(|why| world.refuse_within(&why, Options::deadline_of(options)))?;
         // SAFETY: the caller keeps the arrays until it has waited.
         *pending =
             Some(Box::new(unsafe { begin(world, layout, op, (cells, values), options, Until::Begun) }?));
@@ -165,6 +173,22 @@ pub unsafe extern "C" fn coscatter_refuse(world: Option<&WorldHandle>, why: *con
     // SAFETY: it is the caller's C string, used only during this call.
     let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
     guard(|| Err(given(world, "world")?.0.refuse(why).into()))
+}
+
+/// Collective: coscatter_refuse with the deadline of `options`, for a `world`, or else for that of a `pattern`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_refuse_with(
+    world: Option<&WorldHandle>,
+    pattern: Option<&PatternHandle>,
+    why: *const c_char,
+    options: Option<&Options>,
+) -> Code {
+    // SAFETY: it is the caller's C string, used only during this call.
+    let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
+    guard(|| match (pattern.filter(|_| world.is_none()), Options::deadline_of(options)) {
+        (Some(pattern), deadline) => Err(pattern.0.refuse_within(why, deadline).into()),
+        (None, deadline) => Err(given(world, "world")?.0.refuse_within(why, deadline).into()),
+    })
 }
 
 trait AnyPending: Send {
@@ -225,7 +249,7 @@ unsafe fn begin(
         let call = Call { world, layout: &item.flat_layout(layout), op, cells, values, item, options, until };
         Ok(with_element!(item.ty(), begin_with_values(&call))?.map(|open| PendingHandle(open, item)))
     };
-    checked().unwrap_or_else(|why: String| Err(world.refuse(&why)))
+    checked().unwrap_or_else(|why: String| Err(world.refuse_within(&why, Options::deadline_of(options))))
 }
 
 /// Arguments whose pointers are as valid as [`begin`] demands. Only it makes one.

@@ -90,7 +90,7 @@ impl<'py> Array<'py> {
         // NumPy calls any empty array aligned, whatever its address.
         let start = NonNull::new(typed.data()).filter(|_| !typed.is_empty()).unwrap_or(NonNull::dangling());
         let items = NonNull::slice_from_raw_parts(start, typed.len());
-        let _read_only = ReadOnly::new(&self.array, &self.given);
+        let _read_only = Some(ReadOnly::new(&self.array, &self.given));
         Ok(Lent { _owner: self.array.clone().into_any().unbind(), _read_only, items })
     }
 }
@@ -149,8 +149,14 @@ pub(crate) fn item_view<'py>(
 /// An array's items, which the library's thread can read without the GIL. The array is read-only meanwhile.
 pub(crate) struct Lent<T> {
     _owner: Py<PyAny>,
-    _read_only: ReadOnly,
+    _read_only: Option<ReadOnly>,
     items: NonNull<[T]>,
+}
+
+impl<T> Lent<T> {
+    pub fn writeable(self) -> Lent<T> {
+        Lent { _read_only: None, ..self }
+    }
 }
 
 // SAFETY: the items are only read, like a shared slice, and a `Py` may be dropped on any thread.

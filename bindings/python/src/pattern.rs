@@ -47,11 +47,16 @@ impl Pattern {
     }
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
-    fn unless_refused<T: Send + 'static>(&self, py: Python<'_>, ended: Ended<T>) -> PyResult<T> {
+    fn unless_refused<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        keywords: Keywords,
+        ended: Ended<T>,
+    ) -> PyResult<T> {
         match ended {
             Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
-                let (pattern, why) = (self.prepared.clone(), complaint.value(py).to_string());
-                waiting::blocking(py, move || Err(pattern.refuse(&why)))
+                let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
+                waiting::blocking(py, || Err(self.prepared.refuse_within(&why, deadline)))
             }
             ended => ended?,
         }
@@ -94,12 +99,12 @@ impl Pattern {
         fill: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Scattered> {
+        let keywords = Keywords { tag, fill, deadline, first_index: None };
         let ended = Array::new(values, "values").and_then(|values| {
             values.check_rows(self.rows, self.prepared.layout())?;
-            let keywords = Keywords { tag, fill, deadline, first_index: None };
             with_element!(values.ty, scatter(self, op, &values, &keywords))
         });
-        self.unless_refused(op.py(), ended)
+        self.unless_refused(op.py(), keywords, ended)
     }
 
     /// Collective: `World.gather`, with this pattern's layout, cells and first index.
@@ -112,11 +117,11 @@ impl Pattern {
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
         let arrays = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out);
+        let keywords = Keywords { tag, fill: None, deadline, first_index: None };
         let ended = arrays.and_then(|(block, out)| {
-            let keywords = Keywords { tag, fill: None, deadline, first_index: None };
             Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))
         });
-        self.unless_refused(block.py(), ended)
+        self.unless_refused(block.py(), keywords, ended)
     }
 
     /// The layout that it was made for.

@@ -21,6 +21,7 @@ pub(crate) struct Call<'a, 'py> {
 }
 
 /// The keyword arguments that rounds have in common, as unchecked. A call that lacks one has `None` for it.
+#[derive(Clone, Copy)]
 pub(crate) struct Keywords<'a, 'py> {
     pub tag: Option<Argument<'a, 'py>>,
     pub fill: Option<Argument<'a, 'py>>,
@@ -41,6 +42,11 @@ impl Keywords<'_, '_> {
             .tag(extract(self.tag, "tag")?.unwrap_or(0))
             .first_index(extract(self.first_index, "first_index")?.unwrap_or(0));
         Ok(fill(self.fill, item)?.map_or(options, |fill| options.fill(fill)))
+    }
+
+    /// For the refusal that takes a call's place. A deadline that is no number of seconds counts as none.
+    pub fn deadline_if_sound(&self) -> Option<Duration> {
+        self.deadline().ok()?
     }
 
     pub fn deadline(&self) -> PyResult<Option<Duration>> {

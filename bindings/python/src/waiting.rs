@@ -29,7 +29,7 @@ pub(crate) fn poll(
     }
 }
 
-/// For the join, which cannot wait in slices: makes it on a thread, which Ctrl-C leaves to finish alone.
+/// For the join and for reads, which are no rounds and hold no world: makes it on a thread, which Ctrl-C leaves to finish alone.
 pub(crate) fn aside<T: Send + 'static>(
     py: Python<'_>,
     call: impl FnOnce() -> coscatter::Result<T> + Send + 'static,
@@ -69,7 +69,7 @@ thread_local! {
     static INTERRUPT: RefCell<Option<PyErr>> = const { RefCell::new(None) };
 }
 
-/// Makes any call of the world without the GIL. Ctrl-C gives it up, as a deadline does.
+/// Makes a call of the world without the GIL. Ctrl-C gives it up, as a deadline does.
 pub(crate) fn blocking<T: Send>(
     py: Python<'_>,
     call: impl FnOnce() -> coscatter::Result<T> + Send,

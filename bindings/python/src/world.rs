@@ -51,16 +51,22 @@ impl World {
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
     fn begin_call(&self, call: Call) -> PyResult<Pending> {
-        self.unless_refused(call.layout.py(), call.begin(&*self.joined()?, self.deadline))?.map_err(raise)
+        self.unless_refused(call.layout.py(), call.keywords, call.begin(&*self.joined()?, self.deadline))?
+            .map_err(raise)
     }
 
-    fn unless_refused<T: Send + 'static>(&self, py: Python<'_>, checked: PyResult<T>) -> PyResult<T> {
+    fn unless_refused<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        keywords: Keywords,
+        checked: PyResult<T>,
+    ) -> PyResult<T> {
         match checked {
             Ok(begun) => Ok(begun),
             Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
                 let world = self.joined()?;
-                let why = complaint.value(py).to_string();
-                waiting::blocking(py, move || Err(world.refuse(&why)))
+                let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
+                waiting::blocking(py, move || Err(world.refuse_within(&why, deadline)))
             }
             Err(interrupt) => Err(interrupt),
         }
@@ -144,7 +150,7 @@ impl World {
     ) -> PyResult<Py<Scattered>> {
         let keywords = Keywords { tag, fill, deadline, first_index };
         let call = OnDemand { layout, op, items, callback, dtype, keywords };
-        self.unless_refused(layout.py(), call.run(&*self.joined()?, self.deadline))?
+        self.unless_refused(layout.py(), keywords, call.run(&*self.joined()?, self.deadline))?
     }
 
     /// Prepares `cells` that stay the same for many rounds. They are not needed afterwards. Not collective.
@@ -201,7 +207,7 @@ impl World {
     ) -> PyResult<Py<PyAny>> {
         let keywords = Keywords { tag, fill: None, deadline, first_index };
         let call = gather::Call { layout, block, cells, out, keywords };
-        self.unless_refused(layout.py(), call.gather(&*self.joined()?))?
+        self.unless_refused(layout.py(), keywords, call.gather(&*self.joined()?))?
     }
 
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.

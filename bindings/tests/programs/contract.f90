@@ -26,6 +26,7 @@ program contract
   case ('index_zero_fails_the_round_on_all'); call index_zero_fails_the_round_on_all
   case ('open_rounds_can_be_found_again'); call open_rounds_can_be_found_again
   case ('a_complex_sum_is_opened_again'); call a_complex_sum_is_opened_again
+  case ('values_must_lie_as_their_cells_do'); call values_must_lie_as_their_cells_do
   case ('print_statistics'); call print_statistics
   case ('a_deadline_ends_in_one_outcome'); call a_deadline_ends_in_one_outcome
   case ('a_crashed_rank_resumes'); call a_crashed_rank_resumes
@@ -173,6 +174,29 @@ contains
     call coscatter_scatter(world, pairs, COSCATTER_MAX, cells, by_cell, result)
     call coscatter_read(result, cells, by_component, stat)
     call expect(stat == COSCATTER_USAGE, 'read')
+  end subroutine
+
+  subroutine values_must_lie_as_their_cells_do
+    type(coscatter_layout) :: fours
+    type(coscatter_pattern) :: mesh
+    integer :: cells(2, 3), ones(24), spare(4, 12)
+    cells = 1
+    ones = 1
+    call coscatter_scatter(world, grid, COSCATTER_SUM, cells(:0, :), cells(:0, :), result)
+    call coscatter_scatter(world, grid, COSCATTER_SUM, [cells], transpose(cells), result)
+    call coscatter_scatter(world, grid, COSCATTER_SUM, cells, transpose(cells), result, stat=stat)
+    call expect(stat == COSCATTER_FAILED, 'values across their cells')
+    call coscatter_layout_blocks(world, 10, fours, components=4)
+    call coscatter_pattern_new(world, fours, cells, mesh)
+    call coscatter_pattern_scatter(mesh, COSCATTER_SUM, reshape(ones, [4, 3, 2]), result, stat=stat)
+    call expect(stat == COSCATTER_FAILED, 'values across the cells of a pattern')
+    call coscatter_scatter(world, fours, COSCATTER_SUM, cells, reshape(ones, [2, 3, 4]), result, stat=stat)
+    call expect(stat == COSCATTER_FAILED, 'the components last')
+    call coscatter_pattern_scatter(mesh, COSCATTER_SUM, reshape(ones, [4, 2, 3]), result)
+    call coscatter_scatter(world, fours, COSCATTER_SUM, cells, reshape(ones, [8, 3]), result)
+    call coscatter_scatter(world, fours, COSCATTER_SUM, cells, reshape(ones, [2, 2, 6]), result)
+    call coscatter_read(result, cells, spare)
+    call expect(all(spare(:, :6) == 6*world%size), 'room to spare')
   end subroutine
 
   subroutine index_zero_fails_the_round_on_all

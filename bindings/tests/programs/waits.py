@@ -112,6 +112,24 @@ def a_failure_behind_an_interruption_is_given_by_the_next_call(world, grid):
     world.close()
 
 
+def a_call_that_is_refused_keeps_its_deadline(world, grid):
+    halves, mesh = np.ones(1, "f2"), world.pattern(grid, [0])
+    calls = [
+        lambda: world.scatter(grid, "sum", [0], halves, deadline=0.1),
+        lambda: world.gather(grid, halves, [0], deadline=0.1),
+        lambda: mesh.scatter("sum", halves, deadline=0.1),
+    ]
+    for round, call in enumerate(calls, 1):
+        if world.rank == 0:
+            with pytest.raises(coscatter.InDoubt):
+                call()
+            announce(f"doubted-{round}")
+        wait_for(f"doubted-{round}")
+        with pytest.raises(RoundFailed):
+            world.scatter(grid, "sum", [0], [1.0]) if world.rank else world.outcome(round)
+    world.close()
+
+
 if __name__ == "__main__":
     joined = coscatter.join(durability="bare")
     globals()[sys.argv[1]](joined, Layout.blocks(4 * joined.size, joined.size))

@@ -52,7 +52,8 @@ impl Pattern {
     /// It takes as long to make as this one did, and remembers its own rounds.
     #[must_use]
     pub fn with_components(&self, components: u32) -> Pattern {
-        Pattern::new(self.desk.clone(), (self.rank, self.terms), self.prepared.with_components(components))
+        let prepared = crate::with_default_floats(|| self.prepared.with_components(components));
+        Pattern::new(self.desk.clone(), (self.rank, self.terms), prepared)
     }
 
     pub(crate) fn doubled(&self) -> &Pattern {
@@ -143,6 +144,12 @@ impl Pattern {
     /// Like [`World::refuse`](crate::World::refuse), for a caller that has only the pattern at hand. Collective.
     pub fn refuse(&self, why: &str) -> Error {
         self.desk.refuse(why)
+    }
+
+    /// Like [`refuse`](Self::refuse), with the deadline of the call whose place it takes.
+    #[doc(hidden)] // For the bindings.
+    pub fn refuse_within(&self, why: &str, deadline: Option<std::time::Duration>) -> Error {
+        self.desk.refuse_within(why, deadline)
     }
 
     /// The layout that it was made for.

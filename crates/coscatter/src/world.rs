@@ -263,8 +263,9 @@ impl World {
     pub fn pattern_with<I: Index>(&self, layout: &Layout, cells: &[I], first_index: u64) -> Result<Pattern> {
         let (desk, host) = (self.engine.desk.clone(), self.roster().topology().host(self.rank));
         desk.ledger()?;
-        let prepared =
-            coscatter_core::Pattern::new((&self.terms, host), layout, input::cells(cells), first_index);
+        let prepared = crate::with_default_floats(|| {
+            coscatter_core::Pattern::new((&self.terms, host), layout, input::cells(cells), first_index)
+        });
         Ok(Pattern::new(desk, (self.rank, self.terms), prepared))
     }
 
@@ -273,6 +274,12 @@ impl World {
     /// It is for a caller that finds its own arguments wrong, and must not leave the others waiting.
     pub fn refuse(&self, why: &str) -> Error {
         self.engine.desk.refuse(why)
+    }
+
+    /// Like [`refuse`](Self::refuse), with the deadline of the call whose place it takes.
+    #[doc(hidden)] // For the bindings.
+    pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
+        self.engine.desk.refuse_within(why, deadline)
     }
 
     /// Ends the job, and removes a temporary store. Collective. Closing again does nothing.

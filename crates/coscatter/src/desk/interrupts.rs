@@ -10,21 +10,18 @@ use std::time::{Duration, Instant};
 /// How long an interruption can go unnoticed.
 const SLICE: Duration = Duration::from_millis(50);
 
-/// Whether to go on, and when that was last asked between two waits.
-type Question = (fn() -> bool, Instant);
-
 thread_local! {
-    static GO_ON: Cell<Option<Question>> = const { Cell::new(None) };
+    static GO_ON: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
 }
 
 /// Runs `call`, whose waits ask `go_on` now and then, and give up if that says no.
 #[doc(hidden)] // For Python, which must run its signal handlers.
 pub fn while_wanted<T>(go_on: fn() -> bool, call: impl FnOnce() -> T) -> T {
-    with_question(Some((go_on, Instant::now())), call)
+    with_question(Some(go_on), call)
 }
 
-fn with_question<T>(go_on: Option<Question>, call: impl FnOnce() -> T) -> T {
-    struct Restore(Option<Question>);
+fn with_question<T>(go_on: Option<fn() -> bool>, call: impl FnOnce() -> T) -> T {
+    struct Restore(Option<fn() -> bool>);
     impl Drop for Restore {
         fn drop(&mut self) {
             GO_ON.set(self.0);
@@ -41,14 +38,7 @@ impl Desk {
         ticket: Ticket,
         deadline: Option<Duration>,
     ) -> Option<Result<Answer>> {
-        let (mut go_on, asked) = GO_ON.get()?;
-        // A long read is many short waits, none of which lasts a slice.
-        if asked.elapsed() >= SLICE {
-            if !with_question(None, go_on) {
-                return Some(with_question(None, || self.take(ticket, Some(Duration::ZERO)).map(withheld)));
-            }
-            GO_ON.set(Some((go_on, Instant::now())));
-        }
+        let mut go_on = GO_ON.get()?;
         Some(with_question(None, || self.take_while(ticket, deadline, &mut go_on)))
     }
 

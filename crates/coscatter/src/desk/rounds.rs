@@ -34,7 +34,11 @@ impl Desk {
 
     /// Takes this rank's place in the next round, and fails it as bad input.
     pub fn refuse(&self, why: &str) -> Error {
-        match self.call(Call::Refuse(BadInput::Refused { why: Fault::brief(why) }), None, None) {
+        self.refuse_within(why, None)
+    }
+
+    pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
+        match self.call(Call::Refuse(BadInput::Refused { why: Fault::brief(why) }), deadline, None) {
             Ok(answer) => self.hand_over(answer),
             Err(error) => error,
         }
