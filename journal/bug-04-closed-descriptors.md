@@ -10,4 +10,4 @@
 
 **Cost.** One `poll` for each such open. Not measured.
 
-**Tests.** `test_what_a_program_prints_to_a_closed_output_does_not_reach_its_store` in `bindings/tests/test_launchers.py`.
+**Tests.** `test_what_a_program_prints_to_a_closed_output_does_not_reach_its_store` in `bindings/tests/test_launchers.py`. It failed without the fix.

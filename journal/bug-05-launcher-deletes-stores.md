@@ -10,4 +10,4 @@
 
 **Cost.** A walk of the folder at the launcher's end.
 
-**Tests.** `an_unclosed_store_is_kept_at_any_depth_and_beside_a_closed_one` in `crates/coscatter-cli/tests/resuming.rs`.
+**Tests.** `an_unclosed_store_is_kept_at_any_depth_and_beside_a_closed_one` in `crates/coscatter-cli/tests/resuming.rs`. It failed without the fix.

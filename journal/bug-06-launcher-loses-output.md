@@ -12,4 +12,4 @@ A line over 64 KiB was broken by a label. It now waits in a nameless temporary f
 
 **Cost.** A job whose ranks leave children behind ends up to 2 s later. `coscatter run ... | head` now gives 141. Speed not measured.
 
-**Tests.** The first six in `crates/coscatter-cli/tests/ending.rs`, and `long_lines_come_out_whole_and_lose_nothing` in `launcher.rs`. That replaces `an_endless_line_is_broken_and_loses_nothing`, which demanded that a line of 1 MB be broken; the same check is now made at the limit, in `run/output.rs`.
+**Tests.** The first six in `crates/coscatter-cli/tests/ending.rs`, and `long_lines_come_out_whole_and_lose_nothing` in `launcher.rs`. That replaces `an_endless_line_is_broken_and_loses_nothing`, which demanded that a line of 1 MB be broken; the same check is now made at the limit, in `run/output.rs`. All but the last failed without the fix.

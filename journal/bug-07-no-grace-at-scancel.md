@@ -10,4 +10,4 @@
 
 **Cost.** A rank that is killed by SIGTERM, SIGINT, SIGHUP or SIGQUIT is restarted 0.5 s later. A second Ctrl-C within 0.2 s is ignored.
 
-**Tests.** In `crates/coscatter-cli/tests/ending.rs`: `a_signal_to_every_process_is_one_request_and_leaves_ranks_their_grace`, `signals_that_come_together_are_one_request`, `a_program_has_its_grace_though_its_wrapper_script_dies_at_once` and `a_rank_that_dies_of_sigterm_is_not_restarted_before_the_supervisor_could_have_its_own`. `a_second_request_does_not_wait` holds what was true before.
+**Tests.** In `crates/coscatter-cli/tests/ending.rs`: `a_signal_to_every_process_is_one_request_and_leaves_ranks_their_grace`, `signals_that_come_together_are_one_request`, `a_program_has_its_grace_though_its_wrapper_script_dies_at_once` and `a_rank_that_dies_of_sigterm_is_not_restarted_before_the_supervisor_could_have_its_own`. `a_second_request_does_not_wait` holds what was true before. The first four failed without the fix.

@@ -12,4 +12,4 @@
 
 **Cost.** A script that restarts a rank within one `srun` or `mpirun` now needs a key or a store. MPICH's kin whose proxy has no `--control-port` need a key on several machines. Open MPI 5 was not tried.
 
-**Tests.** `a_derived_key_that_recurs_resumes_no_temporary_store` and `the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last` in `crates/coscatter-cli/tests/resuming.rs`; `test_two_mpich_jobs_on_several_machines_get_different_keys` in `bindings/tests/test_launchers.py`; `a_requeued_job_gets_other_keys`, `no_key_is_derived_for_a_job_that_nothing_names` and `a_secret_that_another_user_can_read_or_has_made_is_refused` in `config/launch.rs`.
+**Tests.** `a_derived_key_that_recurs_resumes_no_temporary_store` and `the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last` in `crates/coscatter-cli/tests/resuming.rs`; `test_two_mpich_jobs_on_several_machines_get_different_keys` in `bindings/tests/test_launchers.py`; `a_requeued_job_gets_other_keys`, `no_key_is_derived_for_a_job_that_nothing_names` and `a_secret_that_another_user_can_read_or_has_made_is_refused` in `config/launch.rs`. All failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_launcher_that_inherits_blocked_signals_ends_with_its_ranks` in `crates/coscatter-cli/tests/ending.rs`.
+**Tests.** `a_launcher_that_inherits_blocked_signals_ends_with_its_ranks` in `crates/coscatter-cli/tests/ending.rs`. It failed without the fix.

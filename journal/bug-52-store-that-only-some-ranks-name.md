@@ -10,4 +10,4 @@
 
 **Cost.** The wire: one byte more in a greeting. A job that mixed the two kinds on purpose must now name a store on every rank.
 
-**Tests.** `a_world_in_which_only_some_ranks_name_a_store_is_refused` and `a_rank_that_comes_back_without_the_jobs_named_store_is_refused_alone`, in `crates/coscatter/tests/end_to_end/jobs.rs`.
+**Tests.** `a_world_in_which_only_some_ranks_name_a_store_is_refused` and `a_rank_that_comes_back_without_the_jobs_named_store_is_refused_alone`, in `crates/coscatter/tests/end_to_end/jobs.rs`. Both failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a program's old store is refused until `COSCATTER_JOB` gives the old name, which the error says. A program that loads its solver as a plug-in needs that setting to resume.
 
-**Tests.** `test_scripts_that_call_the_c_library_resume_themselves_and_not_each_other` in `bindings/tests/test_launchers.py`, and two in `config/program.rs`.
+**Tests.** `test_scripts_that_call_the_c_library_resume_themselves_and_not_each_other` in `bindings/tests/test_launchers.py`, and two in `config/program.rs`. The first failed without the fix.

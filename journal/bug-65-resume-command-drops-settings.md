@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `the_printed_command_has_the_jobs_settings_but_not_its_key` in `crates/coscatter-cli/tests/resuming.rs`, which runs the printed line.
+**Tests.** `the_printed_command_has_the_jobs_settings_but_not_its_key` in `crates/coscatter-cli/tests/resuming.rs`, which runs the printed line. It failed without the fix.

@@ -12,4 +12,4 @@ The report and `coscatter status` also printed a host name's escape codes. Contr
 
 **Cost.** The recording's `place` has a new field, `history`, and so has `observe::Place`. Older recordings are read as before. The report reads the files once more; not measured.
 
-**Tests.** `of_two_jobs_that_share_a_key_only_the_latest_is_shown` in `crates/coscatter-cli/tests/report.rs`; `a_host_name_cannot_send_escape_codes_to_the_terminal` there and in `status/finding.rs`.
+**Tests.** `of_two_jobs_that_share_a_key_only_the_latest_is_shown` in `crates/coscatter-cli/tests/report.rs`; `a_host_name_cannot_send_escape_codes_to_the_terminal` there and in `status/finding.rs`. All failed without the fix.

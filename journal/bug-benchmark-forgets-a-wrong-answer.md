@@ -10,4 +10,4 @@
 
 **Cost.** One more read of a report at a restart.
 
-**Tests.** `a_wrong_answer_is_not_forgotten_by_later_runs_on_the_same_store` in `crates/coscatter-cli/tests/bench.rs`.
+**Tests.** `a_wrong_answer_is_not_forgotten_by_later_runs_on_the_same_store` in `crates/coscatter-cli/tests/bench.rs`. It failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** A launcher keeps such a store even if it holds no commit.
 
-**Tests.** `a_store_of_another_format_or_with_a_file_set_aside_is_worth_keeping` in `store/job.rs`.
+**Tests.** `a_store_of_another_format_or_with_a_file_set_aside_is_worth_keeping` in `store/job.rs`. It failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None in a start that gets its lock. A holder in another process namespace, or on another machine, can't be looked up.
 
-**Tests.** `a_predecessor_that_is_slow_to_die_is_waited_for` in `store/holder.rs`.
+**Tests.** `a_predecessor_that_is_slow_to_die_is_waited_for` in `store/holder.rs`. It failed without the fix.

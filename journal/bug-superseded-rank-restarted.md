@@ -10,4 +10,4 @@
 
 **Cost.** One more variable in the ranks' environment, if `--max-restarts` is given, and `observe::Superseded` in the API.
 
-**Tests.** `a_superseded_rank_is_not_restarted_and_the_others_go_on` in `crates/coscatter-cli/tests/resuming.rs`.
+**Tests.** `a_superseded_rank_is_not_restarted_and_the_others_go_on` in `crates/coscatter-cli/tests/resuming.rs`. It failed without the fix.

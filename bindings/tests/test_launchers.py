@@ -49,6 +49,13 @@ def test_a_program_without_mpi_starts_under_srun(shape):
     assert (ranks_heard(output), digests(output)) == ([0, 1, 2, 3], [exact_digest()])
 
 
+def test_a_job_that_a_rank_submits_does_not_take_that_ranks_place_for_its_own():
+    mpi = Mpi("openmpi")
+    submit = ["sbatch", "--wait", "--nodes=2", "--ntasks=4", "--output=nested.out", f"--wrap=srun {deposit()}"]
+    on_slurm(mpi.launcher, "-n", 1, *submit)
+    assert ranks_heard(open("nested.out").read()) == [0, 1, 2, 3]
+
+
 def test_an_mpi_program_joins_across_nodes_that_have_a_decoy_interface():
     mpi = Mpi("openmpi")
     program = build(mpi.cxx, DEPOSIT / "deposit.cpp")

@@ -20,14 +20,12 @@ def test_mpi(case, mpi):
     assert mpi.run(5, build(mpi.cc, PROGRAMS / "beside_mpi.c"), case).count("passed") == 5
 
 
-@pytest.mark.parametrize("durability, stores, warnings", [("", 0, 1), ("stored", 3, 0)])
-def test_a_world_is_bare_and_leaves_no_store_unless_one_is_asked_for(
-    mpi, tmp_path, durability, stores, warnings
-):
+@pytest.mark.parametrize("is_named, stores, warnings", [(False, 0, 1), (True, 3, 0)])
+def test_a_world_is_bare_and_leaves_no_store_unless_one_is_asked_for(mpi, tmp_path, is_named, stores, warnings):
     program = build(mpi.cc, PROGRAMS / "beside_mpi.c")
-    settings = [f"TMPDIR={tmp_path}", f"COSCATTER_DURABILITY={durability}"]
+    settings = [f"TMPDIR={tmp_path}", f"COSCATTER_STORE={tmp_path if is_named else ''}"]
     output = mpi.run(3, "env", *settings, program, "a_world_ends_without_closing")
-    assert (len(list(tmp_path.glob("coscatter-*"))), output.count("is bare")) == (stores, warnings)
+    assert (len(list(tmp_path.glob("*rank-*"))), output.count("is bare")) == (stores, warnings)
 
 
 def test_fortran_joins_from_an_integer_sub_communicator(mpi, tmp_path):

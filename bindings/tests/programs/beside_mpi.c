@@ -24,7 +24,11 @@ static void a_stored_and_a_bare_world_share_a_process(void) {
     coscatter_config *config;
     coscatter_world *bare;
     OK(coscatter_config_new(&config));
-    if (rank == 1) OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "stored")); /* It speaks for all. */
+    char store[] = "store-XXXXXX";
+    EXPECT(rank > 0 || mkdtemp(store));
+    MPI_Bcast(store, sizeof store, MPI_CHAR, 0, MPI_COMM_WORLD);
+    OK(coscatter_config_set(config, "COSCATTER_STORE", store));
+    if (rank == 1) OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "stored"));
     OK(coscatter_join_mpi(MPI_COMM_WORLD, config, &world));
     OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "bare"));
     OK(coscatter_join_mpi(MPI_COMM_WORLD, config, &bare));

@@ -119,6 +119,24 @@ fn only_rank_0_reads_the_input() {
 }
 
 #[test]
+fn a_restarted_rank_0_reads_its_input_from_the_beginning() {
+    let rank =
+        "[ $COSCATTER_RESTARTS = 2 ] && exec cksum; head -c ${COSCATTER_RESTARTS}5000 >/dev/null; kill -9 $$";
+    let launcher = format!("{COSCATTER} run -n 1 --max-restarts 2 --no-labels -- sh -c '{rank}'");
+    let folder = tempfile::tempdir().unwrap();
+    let output =
+        |script: &str| Job::start(Command::new("sh").args(["-c", script]).current_dir(&folder)).wait().stdout;
+    let expected = output("seq 30000 >input; cksum <input");
+    assert_eq!(output(&format!("{launcher} <input")), expected);
+    assert_eq!(output(&format!("cat input | {launcher}")), expected);
+    // What no rank reads is left for the script.
+    assert_eq!(
+        output(&format!("cat input | {{ {COSCATTER} run -n 1 --max-restarts 2 sleep 0.1; cksum; }}")),
+        expected
+    );
+}
+
+#[test]
 fn a_missing_program_is_named_once() {
     let ended = Job::start(run("-n 4").arg("/no/such/program")).wait();
     assert_eq!((ended.code, ended.stderr.matches("/no/such/program").count()), (Some(127), 1));

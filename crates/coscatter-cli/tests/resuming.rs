@@ -41,6 +41,12 @@ fn rank() {
             Command::new("sh").args(["-c", "cp -a rank-$COSCATTER_RANK $HOME"]).status().unwrap();
             world.close().unwrap()
         }
+        "spawn-and-close" => {
+            let mut child = Command::new(this_program());
+            child.args(["--exact", "rank", "--ignored", "--nocapture"]).env("END", "close");
+            assert!(!child.env("COSCATTER_JOIN_TIMEOUT", "20s").status().unwrap().success());
+            world.close().unwrap()
+        }
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
         "hang" => loop {
             std::thread::park();
@@ -245,4 +251,16 @@ fn a_superseded_rank_is_not_restarted_and_the_others_go_on() {
     eventually("the old rank ends", || job.stderr().contains("rank 1 ended"));
     let said = job.stderr();
     assert!(said.contains("a newer process has its place") && !said.contains("still running"), "{said}");
+}
+
+#[test]
+fn a_ranks_subprocess_that_joins_is_refused_and_does_not_take_its_place() {
+    let temporary = tempdir().unwrap();
+    let ended =
+        start_script("", temporary.path(), "COSCATTER_DURABILITY=bare END=spawn-and-close rank").wait();
+    assert_eq!(
+        (ended.code, ended.stderr.matches("inherited from process").count()),
+        (Some(0), 3),
+        "{ended:?}"
+    );
 }

@@ -68,6 +68,13 @@ impl World {
             config.durability = Durability::Bare;
         }
         let settings = config.settings()?;
+        if let Some(pid) = crate::observe::ancestor_in_place_of(&config) {
+            let problem = format!(
+                "is inherited from process {pid}, which is running as that rank, and would be shut out; start a \
+                 rank's own subprocesses without its launcher's variables"
+            );
+            return Err(Error::bad_setting("COSCATTER_RANK", problem));
+        }
         config.force_simd()?;
         let engine = engine::start(&config, settings)?;
         let patience = config.join_timeout.saturating_sub(called.elapsed());
@@ -80,6 +87,13 @@ impl World {
             let problem = "is not set, and ranks of an earlier run in this launch are still there; \
                            to restart a rank into their job, give all ranks a key, or COSCATTER_STORE";
             return Err(Error::bad_setting("COSCATTER_KEY", problem));
+        }
+        if is_derived && config.rank == 0 && config.store.is_none() && config.durability == Durability::Stored
+        {
+            tracing::warn!(
+                "no later start will find this world's temporary stores. Set COSCATTER_STORE to keep its \
+                 results, or COSCATTER_DURABILITY=bare to do without this warning"
+            );
         }
         let world = World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {

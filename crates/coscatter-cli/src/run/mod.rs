@@ -9,6 +9,7 @@
 //! ```
 
 mod args;
+mod input;
 mod launcher;
 mod output;
 mod port;

@@ -1,11 +1,12 @@
 //! The ranks' parent. It starts them, restarts those that crash, and ends the job when one is gone for good.
 
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
+use super::input::Input;
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use coscatter::observe::Superseded;
+use coscatter::observe::{LAUNCHED_RANK, Superseded};
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
     test_kill_process_group,
@@ -104,6 +105,7 @@ struct Job<'a> {
     /// Groups that were asked to end and have outlived their leader, as a program outlives its wrapper script.
     headless: Vec<Pid>,
     superseded: Option<Superseded>,
+    input: Input,
     is_asked_to_stop: bool,
     phase: Phase,
     deadline: Option<Instant>,
@@ -119,9 +121,13 @@ impl<'a> Job<'a> {
             .filter(|name| !name.is_empty())
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
         let superseded = (args.max_restarts > 0).then(Superseded::new).transpose();
+        let place = args.place()?;
+        let may_restart_reader = args.max_restarts > 0 && place.first_rank == 0;
+        let input = if may_restart_reader { Input::for_restarts() } else { Ok(Input::Inherited) };
         Ok(Job {
             args,
-            place: args.place()?,
+            place,
+            input: input.context("cannot keep the input for a restart")?,
             machine,
             output,
             alive: HashMap::new(),
@@ -246,7 +252,9 @@ impl<'a> Job<'a> {
         }
         let restartable = self.phase == Phase::Running
             && (self.args.restart_on == RestartOn::Failure || matches!(code, 101 | 129..=159));
-        if restartable && restarts < limit {
+        if restartable && rank == 0 && !self.input.can_be_repeated() {
+            self.output.note(format_args!("rank 0 ended with {status}, and there was no room to keep its input for a restart; give it a file"));
+        } else if restartable && restarts < limit {
             let restarts = restarts + 1;
             self.output.note(format_args!("rank {rank} ended with {status}; restart {restarts} of {limit}"));
             if self.start(Incarnation { rank, restarts }) {
@@ -266,7 +274,8 @@ impl<'a> Job<'a> {
     /// Returns whether the rank started.
     fn start(&mut self, incarnation: Incarnation) -> bool {
         let rank = incarnation.rank;
-        match self.command(incarnation).spawn() {
+        let input = if rank == 0 { self.input.open() } else { Ok(Stdio::null()) };
+        match input.and_then(|input| self.command(incarnation).stdin(input).spawn()) {
             Ok(mut child) => {
                 if let Some((out, err)) = child.stdout.take().zip(child.stderr.take()) {
                     let label = format!("[{rank:>0$}] ", (self.place.size - 1).to_string().len());
@@ -290,13 +299,11 @@ impl<'a> Job<'a> {
         let mut command = Command::new(&self.args.program[0]);
         command.args(&self.args.program[1..]).process_group(0);
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
+        command.env(LAUNCHED_RANK, rank.to_string());
         command.envs(self.superseded.as_ref().map(Superseded::variable));
         if let Some(hosts) = self.args.hosts {
             let local = rank - self.place.first_rank;
             command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));
-        }
-        if rank != 0 {
-            command.stdin(Stdio::null());
         }
         if !self.args.no_labels {
             command.stdout(Stdio::piped()).stderr(Stdio::piped());

@@ -3,6 +3,7 @@
 //! A launcher's variables tell which job this is and where it runs, but hold no secret. So the job's name
 //! picks the seeds' ports, and the key is that name mixed with a secret that the user keeps at home.
 
+use super::ancestry::{ancestors, field};
 use super::text::{self, Parsed};
 use crate::key::Key;
 use rustix::process::geteuid;
@@ -165,12 +166,7 @@ fn first_node(list: &str) -> String {
 
 /// The process id of the nearest ancestor that is MPICH's proxy.
 fn hydra_proxy() -> Option<String> {
-    let field = |pid: &str, name: &str| {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        Some(status.lines().find_map(|line| line.strip_prefix(name))?.trim().to_owned())
-    };
-    std::iter::successors(field("self", "PPid:"), |pid| field(pid, "PPid:"))
-        .find(|pid| field(pid, "Name:").is_some_and(|name| name.starts_with("hydra_")))
+    ancestors().find(|pid| field(pid, "Name:").is_some_and(|name| name.starts_with("hydra_")))
 }
 
 /// Tells a process from all others of this boot. Its id alone recurs, later and in other containers.

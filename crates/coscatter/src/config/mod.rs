@@ -1,17 +1,24 @@
 //! A rank's settings, and how they come from the environment.
 
+mod ancestry;
 mod launch;
 mod program;
+mod seeds;
 mod table;
 #[cfg(test)]
 mod tests;
 mod text;
+
+pub use ancestry::LAUNCHED_RANK;
+pub(crate) use ancestry::ancestors_below_launcher;
+pub(crate) use seeds::MovedSeeds;
 
 use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::store::MAX_NAME_BYTES;
 use crate::temporary::TEMPORARY_STORE;
+use ancestry::{Launcher, Nearest};
 use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
@@ -96,6 +103,12 @@ pub struct Config {
     pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
+    /// Why the launcher's rank and size can't be trusted. A communicator has its own.
+    pub(crate) unknown_place: Option<&'static str>,
+    /// It comes from [`Config::introduce`], and no rank had a store then.
+    pub(crate) is_introduced_without_store: bool,
+    /// The text of `COSCATTER_SEEDS`, and the seeds that it gave.
+    seed_names: Option<(String, Vec<SocketAddr>)>,
     /// Why some seeds were left out. The join warns of them.
     pub(crate) unresolved_seeds: Vec<String>,
     /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
@@ -131,6 +144,9 @@ impl Default for Config {
             durability_is_set: false,
             is_bare_by_default: false,
             held_port: None,
+            unknown_place: None,
+            is_introduced_without_store: false,
+            seed_names: None,
             unresolved_seeds: Vec::new(),
             temporary_folder: None,
             launch: None,
@@ -155,7 +171,7 @@ impl Config {
     /// Like [`from_env`](Config::from_env), for a program that sets the rest itself, such as the key
     /// and the seeds. Whether the settings work together is then checked when it joins.
     pub fn partly_from_env() -> Result<Config> {
-        Config::from_variables(std::env::vars_os())
+        Config::from_variables(std::env::vars_os(), Nearest::find())
     }
 
     /// Sets one setting from text, by its variable's name.
@@ -170,11 +186,18 @@ impl Config {
         table::find(name)?(self, value.trim()).map_err(|problem| Error::bad_setting(name, problem))
     }
 
-    fn from_variables(variables: impl Iterator<Item = (OsString, OsString)>) -> Result<Config> {
-        let variables: BTreeMap<String, OsString> = variables
+    fn from_variables(
+        variables: impl Iterator<Item = (OsString, OsString)>,
+        nearest: Option<Nearest>,
+    ) -> Result<Config> {
+        let mut variables: BTreeMap<String, OsString> = variables
             .filter(|(_, value)| !value.is_empty())
             .map(|(name, value)| (name.to_string_lossy().into_owned(), value))
             .collect();
+        let inherited = nearest.as_ref().map_or(Vec::new(), |nearest| nearest.inherited(&variables));
+        let is_ours_inherited = inherited.contains(&LAUNCHED_RANK)
+            && variables.get(LAUNCHED_RANK) == variables.get("COSCATTER_RANK");
+        variables.retain(|name, _| !inherited.contains(&name.as_str()));
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
         let mut config = Config { temporary_folder, ..Config::default() };
@@ -194,6 +217,22 @@ impl Config {
             text::number(variables[name].to_string_lossy().trim())
                 .map_err(|why| Error::bad_setting(name, why))
         };
+        // A launcher of one process may be a rank's wrapper.
+        let is_wrapper = nearest.is_some_and(|it| it.launcher != Launcher::SlurmBatch)
+            && LAUNCHERS[1..]
+                .iter()
+                .any(|(rank, size)| has(rank) && has(size) && number(size).is_ok_and(|it: usize| it == 1));
+        if is_ours_inherited && !is_wrapper {
+            config.unknown_place = Some(
+                "is inherited from the `coscatter run` of another job, as its seeds and key may be; unset the \
+                 COSCATTER_* variables before you start a job from a rank",
+            );
+        } else if has("PMI_ID") && has("PMI_PORT") && !LAUNCHERS[..3].iter().any(|(rank, _)| has(rank)) {
+            config.unknown_place = Some(
+                "is needed, since `mpiexec -pmi-port` does not say how many ranks it starts; leave that option \
+                 out, or join from a communicator",
+            );
+        }
         match LAUNCHERS.iter().find(|(rank, size)| has(rank) && has(size)) {
             Some((rank, size)) => {
                 (config.rank, config.size) = (number(rank)?, number(size)?);
@@ -215,6 +254,9 @@ impl Config {
 
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
     pub(crate) fn completed(mut self) -> Result<Config> {
+        if let Some(problem) = self.unknown_place {
+            return Err(Error::bad_setting("COSCATTER_RANK", problem));
+        }
         let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
         if self.seeds.is_empty() {
             let seeds = launch.seeds(self.ports.clone());
@@ -262,6 +304,11 @@ impl Config {
             refuse("COSCATTER_TIMEOUT", &format!("is {timeout:?}, but must be from 10ms to 720h"))
         } else if self.ports.as_ref().is_some_and(RangeInclusive::is_empty) {
             refuse("COSCATTER_PORTS", "holds no port; put the lower one first")
+        } else if self.is_introduced_without_store && durability == Durability::Stored && self.store.is_none()
+        {
+            let problem = "is needed for a stored world that joins from a communicator, since its key is new each \
+                           time, and no restart could find a temporary store; or set COSCATTER_DURABILITY=bare";
+            refuse("COSCATTER_STORE", problem)
         } else if size > 1 && self.key.is_none() {
             let problem = "several ranks need a secret; give all of them the same one, here or in \
                            COSCATTER_KEY_FILE, or start them with `coscatter run`";

@@ -13,7 +13,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_RANK", |config, text| number(text).map(|rank| config.rank = rank)),
     ("COSCATTER_SIZE", |config, text| number(text).map(|size| config.size = size)),
     ("COSCATTER_SEEDS", |config, text| {
-        text::addresses(text).map(|seeds| (config.seeds, config.unresolved_seeds) = seeds)
+        (config.seeds, config.unresolved_seeds) = text::addresses(text)?;
+        config.seed_names = Some((text.to_owned(), config.seeds.clone()));
+        Ok(())
     }),
     ("COSCATTER_KEY", |config, text| text::key(text.as_bytes()).map(|key| config.key = Some(key))),
     ("COSCATTER_KEY_FILE", |config, text| text::key_file(text).map(|key| config.key = Some(key))),

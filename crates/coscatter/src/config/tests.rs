@@ -3,8 +3,12 @@ use proptest::prelude::*;
 
 /// The settings in `NAME=value` words.
 fn parse(words: &str) -> Result<Config> {
+    parse_under(None, words)
+}
+
+fn parse_under(nearest: Option<Nearest>, words: &str) -> Result<Config> {
     let pairs = words.split_whitespace().map(|word| word.split_once('=').unwrap());
-    Config::from_variables(pairs.map(|(name, value)| (name.into(), value.into())))
+    Config::from_variables(pairs.map(|(name, value)| (name.into(), value.into())), nearest)
 }
 
 fn complaint(words: &str) -> String {
@@ -37,6 +41,29 @@ fn the_rank_comes_from_the_innermost_launcher() {
     assert_eq!(place(&format!("{srun} {mpich}")), (3, 4));
     assert_eq!(place(&format!("{srun} OMPI_COMM_WORLD_RANK=5 OMPI_COMM_WORLD_SIZE=6")), (5, 6));
     assert_eq!(place(&format!("{srun} {mpich} COSCATTER_RANK=7 COSCATTER_SIZE=8")), (7, 8));
+}
+
+#[test]
+fn variables_that_a_launcher_only_passed_on_are_not_believed() {
+    let under = |launcher, handed_down: &str, set_below: &str| {
+        let nearest = Nearest { launcher, handed_down: handed_down.replace(' ', "\0").into() };
+        let config = parse_under(
+            Some(nearest),
+            &format!("{handed_down} {set_below} COSCATTER_KEY=k COSCATTER_SEEDS=[::1]:7"),
+        );
+        config.unwrap().completed().map(|config| (config.rank, config.size)).ok()
+    };
+    let (srun, mpich) = ("SLURM_PROCID=1 SLURM_STEP_NUM_TASKS=4", "PMI_RANK=0 PMI_SIZE=1");
+    let ours = "COSCATTER_RANK=2 COSCATTER_SIZE=3";
+    let all = format!("{srun} {mpich} OMPI_COMM_WORLD_RANK=5 OMPI_COMM_WORLD_SIZE=6");
+    assert_eq!(under(Launcher::SlurmStep, &all, ""), Some((1, 4)));
+    assert_eq!(under(Launcher::Mpich, &all, ""), Some((0, 1)));
+    assert_eq!(under(Launcher::SlurmBatch, &all, ""), Some((0, 1)));
+    assert_eq!(under(Launcher::SlurmBatch, srun, "PMI_RANK=1 PMI_SIZE=2"), Some((1, 2)));
+    assert_eq!(under(Launcher::SlurmStep, &format!("{srun} {ours}"), ""), Some((2, 3)));
+    assert_eq!(under(Launcher::SlurmStep, &format!("{srun} {ours} {LAUNCHED_RANK}=2"), ""), None);
+    assert_eq!(under(Launcher::Mpich, &format!("{mpich} {ours} {LAUNCHED_RANK}=2"), ""), Some((2, 3)));
+    assert_eq!(under(Launcher::Mpich, &format!("{srun} PMI_ID=1 PMI_PORT=n:7"), ""), None);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use super::demand::Demand;
 use super::headroom::Headroom;
 use super::linger::Linger;
 use super::spin::{Driver, Spin};
+use crate::config::MovedSeeds;
 use crate::desk::{Desk, End, Message};
 use crate::error::Error;
 use crate::heap::{self, Reserve};
@@ -48,6 +49,7 @@ enum Admission {
 pub(super) struct Engine {
     pub node: Node,
     net: Net,
+    pub moved_seeds: Option<MovedSeeds>,
     pub store: Option<Serving>,
     desk: Arc<Desk>,
     clock: Clock,
@@ -82,6 +84,7 @@ impl Engine {
         Engine {
             node,
             net,
+            moved_seeds: None,
             store,
             desk,
             clock,
@@ -214,7 +217,12 @@ impl Engine {
             match action {
                 Action::Send(to, frame, urgency) => self.net.send(&self.node, to, frame, urgency),
                 Action::Disconnect(peer) => self.net.disconnect(peer),
-                Action::Post(to, message) => self.net.post(to, message),
+                Action::Post(to, message) => {
+                    for moved in self.moved_seeds.iter_mut().flat_map(|seeds| seeds.beside(to)) {
+                        self.net.post(moved, message.clone());
+                    }
+                    self.net.post(to, message);
+                }
                 Action::Disk(request) => for_disk.push(request),
                 Action::Notice(notice) => self.pass_on(notice, driver),
             }

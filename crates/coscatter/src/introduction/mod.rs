@@ -19,7 +19,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// What each rank adds to an allgather: room for a [`Machine`] and a flag, or for a complaint.
+/// What each rank adds to an allgather: room for a [`Machine`] and two flags, or for a complaint.
 const SLOT_BYTES: usize = 512;
 /// Keeps a nonsense size from becoming a huge allocation.
 const MAX_SIZE: usize = 1 << 20;
@@ -36,7 +36,7 @@ impl Config {
     ///
     /// The key is new each time, so no later job could find a temporary store. Unless some rank has a
     /// [`store`](Config::store), or has [`set`](Config::set) `COSCATTER_DURABILITY`, the world is therefore
-    /// [bare](crate::Durability::Bare), and rank 0 warns of that when it joins.
+    /// [bare](crate::Durability::Bare), and rank 0 warns of that when it joins. A stored one needs a store.
     pub fn introduce(
         config: Result<Config>,
         rank: usize,
@@ -48,11 +48,16 @@ impl Config {
         }
         let mut group = Group { size, allgather };
         let here = config.as_ref().map_err(Error::clone).and_then(|config| {
-            Ok((Machine::here(config.interface.as_deref())?, config.has_chosen_storage()))
+            Ok((
+                Machine::here(config.interface.as_deref())?,
+                [config.has_chosen_storage(), config.store.is_some()],
+            ))
         });
-        let (machines, chosen): (Vec<Machine>, Vec<bool>) = group.share(here)?.into_iter().unzip();
+        let (machines, chosen): (Vec<Machine>, Vec<[bool; 2]>) = group.share(here)?.into_iter().unzip();
         let mut config = config?;
-        config.is_bare_by_default = !chosen.contains(&true);
+        config.is_bare_by_default = !chosen.iter().any(|[storage, _]| *storage);
+        (config.is_introduced_without_store, config.unknown_place) =
+            (!chosen.iter().any(|[_, store]| *store), None);
 
         let reserved =
             (rank == 0).then(|| reserve(addresses::seed(&machines)?, config.ports.clone())).transpose();

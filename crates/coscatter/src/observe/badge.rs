@@ -4,7 +4,7 @@
 //! Only those who may read the rank's environment can open it, through `/proc`, and it ends with the rank.
 
 use crate::close_on_fork::CloseOnFork;
-use crate::config::Config;
+use crate::config::{Config, ancestors_below_launcher};
 use crate::key::Key;
 use coscatter_core::model::codec::{decode, encode};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -45,8 +45,25 @@ struct Badge {
 pub(super) fn wear(config: &Config) -> Option<CloseOnFork<File>> {
     let badge =
         Badge { key: config.key.as_ref()?.to_bytes(), seeds: config.seeds.clone(), size: config.size };
-    let file = CloseOnFork::open(|| memfd_create(NAME, MemfdFlags::CLOEXEC).map(File::from)).ok()?;
+    let file = CloseOnFork::open(|| memfd_create(name(config), MemfdFlags::CLOEXEC).map(File::from)).ok()?;
     (&*file).write_all(&encode(&badge)).ok().map(|()| file)
+}
+
+fn name(config: &Config) -> String {
+    format!("{NAME}-{}", config.rank)
+}
+
+/// The ancestor of this process that is running as this very rank. Its child has inherited its settings.
+pub(crate) fn ancestor_in_place_of(config: &Config) -> Option<String> {
+    let key = config.key.as_ref().filter(|_| config.size > 1)?.to_bytes();
+    let target = format!("/memfd:{} (deleted)", name(config));
+    let is_ours = |descriptor: &Path| {
+        fs::read_link(descriptor).is_ok_and(|it| it.as_os_str() == &*target)
+            && read(descriptor)
+                .is_some_and(|it| it.key == key && it.size == config.size && it.seeds == config.seeds)
+    };
+    ancestors_below_launcher()
+        .find(|pid| entries(Path::new(&format!("/proc/{pid}/fd"))).any(|it| is_ours(&it.path())))
 }
 
 /// The jobs of this user that have a rank on this machine, by their lowest process id. Paused ranks count.

@@ -10,8 +10,10 @@ mod observer;
 mod recorder;
 mod superseded;
 
+pub use crate::config::LAUNCHED_RANK;
 pub use crate::net::{ask, ranks_here};
 pub use crate::temporary::{TEMPORARY_STORE, holds_unclosed_job};
+pub(crate) use badge::ancestor_in_place_of;
 pub use badge::{Job, jobs_here};
 pub use coscatter_core::model::{Busy, Finish, Limit, Straggler, before_unmap};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};

@@ -130,3 +130,12 @@ fn a_rank_that_comes_back_without_the_jobs_named_store_is_refused_alone() {
     job.hear_of_restart(&[2], round);
     job.commit(2);
 }
+
+#[test]
+fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
+    let mut config = Config::default();
+    config.set("COSCATTER_DURABILITY", "stored").unwrap();
+    let alone = |mine: &[u8], all: &mut [u8]| std::io::Write::write_all(&mut &mut *all, mine);
+    let refusal = World::join(Config::introduce(Ok(config), 0, 1, alone).unwrap()).err().unwrap();
+    assert!(refusal.to_string().contains("COSCATTER_STORE: is needed"), "{refusal}");
+}

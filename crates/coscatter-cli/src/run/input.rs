@@ -1,0 +1,129 @@
+//! Rank 0's input. Each start of that rank reads it from the beginning, or a restart would run with other parameters.
+//!
+//! A file is rewound. A pipe can't be, so what rank 0 has read of one is kept, and given to its successor first. Only
+//! what it has read is taken out of the pipe: the rest may be for the script that started us.
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, SeekFrom, fstat, seek};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::pipe::{PIPE_BUF, SpliceFlags, fcntl_setpipe_size, tee};
+use rustix::stdio::stdin;
+use std::fs::File;
+use std::io::{self, PipeWriter};
+use std::os::unix::fs::FileExt;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+/// An endless input must not fill a disk that the stores need.
+const MAX_KEPT_BYTES: u64 = 1 << 30;
+/// How often the feeder looks for a new start. A daemon of the old one may be holding its pipe open.
+const LOOK_GAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+
+pub enum Input {
+    /// A terminal, for one. Or there will be no restart.
+    Inherited,
+    File {
+        start: u64,
+    },
+    Pipe {
+        starts: Sender<PipeWriter>,
+        is_kept: Arc<AtomicBool>,
+    },
+}
+
+impl Input {
+    pub fn for_restarts() -> io::Result<Input> {
+        if FileType::from_raw_mode(fstat(stdin())?.st_mode) != FileType::Fifo {
+            return Ok(
+                seek(stdin(), SeekFrom::Current(0)).map_or(Input::Inherited, |start| Input::File { start })
+            );
+        }
+        let ((starts, inbox), is_kept) = (mpsc::channel(), Arc::new(AtomicBool::new(true)));
+        let feeder = Feeder { inbox, next: None, kept: None, kept_bytes: 0, is_kept: is_kept.clone() };
+        thread::Builder::new().name("input".into()).spawn(move || feeder.run())?;
+        Ok(Input::Pipe { starts, is_kept })
+    }
+
+    pub fn can_be_repeated(&self) -> bool {
+        !matches!(self, Input::Pipe { is_kept, .. } if !is_kept.load(Ordering::SeqCst))
+    }
+
+    /// For the next start of rank 0.
+    pub fn open(&self) -> io::Result<Stdio> {
+        match self {
+            Input::Inherited => {}
+            Input::File { start } => _ = seek(stdin(), SeekFrom::Start(*start))?,
+            Input::Pipe { starts, .. } => {
+                let (reader, writer) = io::pipe()?;
+                // With room for one piece, it is writable only once that has been read.
+                fcntl_setpipe_size(&writer, PIPE_BUF)?;
+                starts.send(writer).map_err(io::Error::other)?;
+                return Ok(reader.into());
+            }
+        }
+        Ok(Stdio::inherit())
+    }
+}
+
+struct Feeder {
+    inbox: Receiver<PipeWriter>,
+    /// The pipe of a start that came while the last one's was being fed.
+    next: Option<PipeWriter>,
+    kept: Option<File>,
+    kept_bytes: u64,
+    is_kept: Arc<AtomicBool>,
+}
+
+impl Feeder {
+    fn run(mut self) {
+        while let Some(pipe) = self.next.take().or_else(|| self.inbox.recv().ok()) {
+            self.feed(&pipe);
+        }
+    }
+
+    /// Ends with the input, or with the reader.
+    fn feed(&mut self, pipe: &PipeWriter) -> Option<()> {
+        let mut piece = [0; PIPE_BUF];
+        for at in (0..self.kept_bytes).step_by(PIPE_BUF) {
+            let piece = &mut piece[..PIPE_BUF.min((self.kept_bytes - at) as usize)];
+            self.kept.as_ref()?.read_exact_at(piece, at).ok()?;
+            retry_on_intr(|| rustix::io::write(pipe, piece)).ok()?;
+            self.wait(PollFd::new(pipe, PollFlags::OUT))?;
+        }
+        loop {
+            self.wait(PollFd::from_borrowed_fd(stdin(), PollFlags::IN))?;
+            let length = match tee(stdin(), pipe, PIPE_BUF, SpliceFlags::NONBLOCK) {
+                Err(Errno::AGAIN | Errno::INTR) => continue,
+                copied => copied.ok().filter(|&length| length > 0)?,
+            };
+            self.wait(PollFd::new(pipe, PollFlags::OUT))?;
+            let length = retry_on_intr(|| rustix::io::read(stdin(), &mut piece[..length])).ok()?;
+            if !self.is_kept.load(Ordering::SeqCst) || self.keep(&piece[..length]).is_none() {
+                self.is_kept.store(false, Ordering::SeqCst);
+                self.kept = None;
+            }
+        }
+    }
+
+    fn keep(&mut self, piece: &[u8]) -> Option<()> {
+        if self.kept.is_none() {
+            self.kept = tempfile::tempfile().ok();
+        }
+        self.kept.as_ref()?.write_all_at(piece, self.kept_bytes).ok()?;
+        self.kept_bytes += piece.len() as u64;
+        (self.kept_bytes <= MAX_KEPT_BYTES).then_some(())
+    }
+
+    /// Gives nothing if the pipe has lost its reader, or the rank has been started again.
+    fn wait(&mut self, fd: PollFd<'_>) -> Option<()> {
+        let mut polled = [fd];
+        while retry_on_intr(|| poll(&mut polled, Some(&LOOK_GAP))).ok()? == 0 {
+            self.next = self.inbox.try_recv().ok();
+            self.next.is_none().then_some(())?;
+        }
+        (!polled[0].revents().contains(PollFlags::ERR)).then_some(())
+    }
+}
