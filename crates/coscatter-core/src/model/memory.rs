@@ -6,9 +6,10 @@
 use super::Allowance;
 use super::fork::SetOnce;
 use super::memory_file::MemoryFile;
+use super::mman::{madvise, mmap_anonymous, munmap};
 use super::region::HUGE_PAGE_BYTES;
 use bytemuck::Pod;
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::param::page_size;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;

@@ -6,11 +6,12 @@
 //! Invariant: the array does not change while there is such a copy, or once a forked child may share the file.
 
 use super::fork::Mark;
+use super::mman::mmap;
 use super::region::{HUGE_PAGE_BYTES, MADV_COLLAPSE, Region};
 use rustix::fd::OwnedFd;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::pwrite;
-use rustix::mm::{MapFlags, ProtFlags, mmap};
+use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 use std::ffi::c_void;
 use std::sync::atomic::Ordering::SeqCst;

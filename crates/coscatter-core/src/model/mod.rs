@@ -12,6 +12,7 @@ mod layout;
 mod ledger;
 pub(crate) mod memory;
 mod memory_file;
+mod mman;
 mod region;
 mod roster;
 mod seconds;

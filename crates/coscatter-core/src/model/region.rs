@@ -1,7 +1,8 @@
 //! The memory of a page pool: a mapping that one process writes, and the other ranks of its host read in place.
 
+use super::mman::{madvise, mmap, mmap_anonymous, munmap};
 use rustix::fd::BorrowedFd;
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
