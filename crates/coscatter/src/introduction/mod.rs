@@ -1,15 +1,17 @@
 //! Joining ranks that can already talk, as those of an MPI communicator can.
 //!
 //! Two allgathers replace the seeds and the key. In the first, the ranks show their addresses. In the
-//! second, rank 0 names a seed among its own, and a fresh secret.
+//! second, rank 0 names a seed among its own. Both also carry the `agreement` on a fresh secret.
 
 mod addresses;
+mod agreement;
 
 use crate::close_on_fork::CloseOnFork;
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use addresses::Machine;
+use agreement::{Agreement, Bits};
 use coscatter_core::model::Fault;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use serde::Serialize;
@@ -19,7 +21,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// What each rank adds to an allgather: room for a [`Machine`] and two flags, or for a complaint.
+/// What each rank adds to an allgather: room for a [`Machine`], two flags and a public key, or for a complaint.
 const SLOT_BYTES: usize = 512;
 /// Keeps a nonsense size from becoming a huge allocation.
 const MAX_SIZE: usize = 1 << 20;
@@ -29,7 +31,7 @@ impl Config {
     /// can [`join`](crate::World::join) with neither configured.
     ///
     /// `allgather(mine, all)` must fill `all` with every rank's `mine`, in rank order, as `MPI_Allgather`
-    /// does. It is called on this thread, and the job's key passes through it.
+    /// does. It is called on this thread, and the job's key does not pass through it.
     ///
     /// `config` gives all settings but the rank, size, seeds and key. It is a `Result`, as from
     /// [`Config::partly_from_env`], so that an error on one rank fails the call on all and leaves none waiting.
@@ -47,14 +49,15 @@ impl Config {
             return Err(Error::Usage(format!("cannot join as rank {rank} of {size}")));
         }
         let mut group = Group { size, allgather };
+        let agreement = Agreement::new(rank);
         let here = config.as_ref().map_err(Error::clone).and_then(|config| {
-            Ok((
-                Machine::here(config.interface.as_deref())?,
-                [config.has_chosen_storage(), config.store.is_some()],
-            ))
+            let public_key = agreement.as_ref().map_err(Error::clone)?.public_key();
+            let chosen = [config.has_chosen_storage(), config.store.is_some()];
+            Ok((Machine::here(config.interface.as_deref())?, chosen, public_key))
         });
-        let (machines, chosen): (Vec<Machine>, Vec<[bool; 2]>) = group.share(here)?.into_iter().unzip();
-        let mut config = config?;
+        let (machines, chosen, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<Bits>) =
+            group.share(here)?.into_iter().collect();
+        let (mut config, agreement) = (config?, agreement?);
         config.is_bare_by_default = !chosen.iter().any(|[storage, _]| *storage);
         (config.is_introduced_without_store, config.unknown_place) =
             (!chosen.iter().any(|[_, store]| *store), None);
@@ -64,11 +67,13 @@ impl Config {
         let invitation = reserved
             .as_ref()
             .map_err(Error::clone)
-            .map(|reserved| reserved.as_ref().map(|(_, seed)| (*seed, Key::new_secret())));
-        let (seed, secret) = group.share(invitation)?.swap_remove(0).ok_or_else(|| garbled(0))?;
+            .map(|reserved| (reserved.as_ref().map(|(_, seed)| *seed), agreement.difference(&public_keys)));
+        let (seeds, differences): (Vec<_>, Vec<Bits>) = group.share(invitation)?.into_iter().unzip();
+        let (seed, secret) =
+            (seeds[0].ok_or_else(|| garbled(0))?, agreement.secret(&public_keys, &differences));
 
         (config.rank, config.size) = (rank, size);
-        (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(secret.as_bytes())));
+        (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(&secret)));
         config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
         Ok(config)
     }
@@ -127,6 +132,39 @@ fn trouble(error: String) -> Error {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+    use std::sync::{Barrier, Mutex};
+
+    #[test]
+    fn ranks_agree_on_a_new_key_that_follows_from_no_run_of_bytes_that_they_sent() {
+        let mut known = Vec::new();
+        for size in [1, 2, 3, 7] {
+            let (sent, barrier) = (Mutex::new(vec![0; 2 * size * SLOT_BYTES]), Barrier::new(size));
+            let introduce = |rank: usize| {
+                let mut start = 0;
+                let allgather = |mine: &[u8], all: &mut [u8]| {
+                    sent.lock().unwrap()[start + rank * SLOT_BYTES..][..SLOT_BYTES].copy_from_slice(mine);
+                    barrier.wait();
+                    all.copy_from_slice(&sent.lock().unwrap()[start..][..all.len()]);
+                    start += all.len();
+                    Ok(())
+                };
+                Config::introduce(Ok(Config::default()), rank, size, allgather)
+                    .unwrap()
+                    .key
+                    .unwrap()
+                    .to_bytes()
+            };
+            let keys: Vec<_> = std::thread::scope(|scope| {
+                let ranks: Vec<_> = (0..size).map(|rank| scope.spawn(move || introduce(rank))).collect();
+                ranks.into_iter().map(|rank| rank.join().unwrap()).collect()
+            });
+            assert!(keys.iter().all(|key| *key == keys[0]) && !known.contains(&keys[0]));
+            let sent = sent.into_inner().unwrap();
+            let reveals = |run: &[u8]| run == keys[0] || Key::from_secret(run).to_bytes() == keys[0];
+            assert!(!sent.windows(32).chain(sent.windows(64)).any(reveals), "the secret was sent");
+            known.push(keys[0]);
+        }
+    }
 
     proptest! {
         #[test]
