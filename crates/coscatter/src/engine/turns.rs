@@ -170,7 +170,8 @@ impl Engine {
         let (Some(hosts), ranks_on_host) = (self.node.hosts(), self.node.ranks_on_host()) else {
             return Ok(());
         };
-        check_descriptors(hosts, ranks_on_host).and(self.net.check_room_for_pools(ranks_on_host))
+        check_descriptors(hosts, ranks_on_host, self.node.rails().len())
+            .and(self.net.check_room_for_pools(ranks_on_host))
     }
 
     /// Turns on a caller's thread, for no longer than a brief round. Gives how long the engine's own may then sleep.
@@ -263,6 +264,7 @@ impl Engine {
         match notice {
             Notice::Roster(roster) => {
                 self.admission = Admission::Begun;
+                self.net.set_rails(self.node.rails());
                 self.spin.share_host(self.node.ranks_on_host());
                 self.linger.share_host(self.node.ranks_on_host());
                 match self.check_limits() {

@@ -14,6 +14,8 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
+/// The kernel does not say when more descriptors may be passed, so we ask again this often.
+const BETWEEN_PASSES: Duration = Duration::from_millis(20);
 
 /// What the network asks of a [`Node`]. Tests answer from a table.
 pub(crate) trait Directory {
@@ -92,6 +94,8 @@ pub(super) struct Context {
     pub now: Instant,
     /// A connection has failed for want of address space.
     pub is_out_of_room: Cell<bool>,
+    /// No descriptors are passed before this.
+    pub passes_at: Cell<Instant>,
     warned: Cell<Option<Instant>>,
 }
 
@@ -106,6 +110,7 @@ impl Context {
             poll,
             now: Instant::now(),
             is_out_of_room: Cell::new(false),
+            passes_at: Cell::new(Instant::now()),
             warned: Cell::new(None),
         }
     }
@@ -124,6 +129,30 @@ impl Context {
             }
             result => result,
         }
+    }
+
+    /// Runs `pass`, which sends descriptors. False if it must be tried again at `passes_at`.
+    ///
+    /// All processes of an ordinary user together may have only `ulimit -n` descriptors sent and not yet received. Many ranks
+    /// that link at once reach that, and it passes as they read. To dial afresh instead would only make more work for all.
+    pub fn try_passing(&self, pass: impl FnOnce() -> io::Result<()>) -> io::Result<bool> {
+        if self.now < self.passes_at.get() {
+            return Ok(false);
+        }
+        match pass() {
+            Err(error) if error.raw_os_error() == Some(libc::ETOOMANYREFS) => {
+                self.passes_at.set(self.now + BETWEEN_PASSES);
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    /// A handshake has waited in vain to pass its descriptors.
+    pub fn warn_of_passing(&self) {
+        self.warn(format_args!(
+            "cannot link to a rank of this host: this user's processes have too many descriptors in flight; raise the limit (ulimit -n)"
+        ));
     }
 
     /// Warns, but seldom: the cause usually comes back with every attempt.

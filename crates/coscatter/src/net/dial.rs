@@ -17,6 +17,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 enum Stage {
     Connecting,
     Greeted,
+    /// The proof is to be sent, which with a pool may have to wait until then.
+    Challenged(Instant),
     Proven,
 }
 
@@ -63,6 +65,11 @@ impl Dial {
         self.started + if self.stage == Stage::Connecting { CONNECT_TIMEOUT } else { HANDSHAKE_TIMEOUT }
     }
 
+    /// When it can go on without any event of its socket.
+    pub fn resumes_at(&self) -> Option<Instant> {
+        if let Stage::Challenged(at) = self.stage { Some(at) } else { None }
+    }
+
     /// Goes as far as it can. True once the acceptor has proved the key, and has been sent our proof.
     pub fn advance(&mut self, context: &Context) -> Result<bool, Failure> {
         let key = &context.key;
@@ -83,9 +90,14 @@ impl Dial {
                 ));
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
+            self.stage = Stage::Challenged(context.now);
+        }
+        if self.resumes_at().is_some() {
             let pool = context.pool_file.as_ref().filter(|_| self.reach == Reach::Local).map(AsFd::as_fd);
-            self.handshake.say(key, &Message::of(Word::Proof), pool.as_slice())?;
-            self.stage = Stage::Proven;
+            let mut prove = || self.handshake.say(key, &Message::of(Word::Proof), pool.as_slice());
+            let is_sent =
+                if pool.is_some() { context.try_passing(prove)? } else { prove().map(|()| true)? };
+            self.stage = if is_sent { Stage::Proven } else { Stage::Challenged(context.passes_at.get()) };
         }
         Ok(self.stage == Stage::Proven)
     }

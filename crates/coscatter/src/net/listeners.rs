@@ -30,6 +30,8 @@ pub(super) struct Listeners {
     /// The seeds of this machine that another process holds.
     wanted_seeds: Vec<SocketAddr>,
     retry_at: Option<Instant>,
+    /// Local connections are left waiting for now.
+    pub defers_local: bool,
 }
 
 impl Listeners {
@@ -59,8 +61,13 @@ impl Listeners {
             })?,
         };
         let address = own.address().map_err(failed)?;
-        let mut listeners =
-            Listeners { all: Vec::new(), cursor: 0, wanted_seeds: seed_addresses(ip, seeds), retry_at: None };
+        let mut listeners = Listeners {
+            all: Vec::new(),
+            cursor: 0,
+            wanted_seeds: seed_addresses(ip, seeds),
+            retry_at: None,
+            defers_local: false,
+        };
         listeners.add(context, own).map_err(failed)?;
         if let Err(error) = listeners.listen_locally(context, address) {
             context.warn(format_args!("no local socket ({error}), so this rank is a host of its own"));
@@ -127,7 +134,7 @@ impl Listeners {
     }
 
     pub fn any_ready(&self) -> bool {
-        self.all.iter().any(|listener| listener.ready)
+        self.all.iter().any(|listener| listener.ready && !(listener.local && self.defers_local))
     }
 
     /// A waiting connection, and whether it is local.
@@ -135,7 +142,9 @@ impl Listeners {
         for _ in 0..self.all.len() {
             self.cursor = (self.cursor + 1) % self.all.len();
             let listener = &mut self.all[self.cursor];
-            if let Some(socket) = listener.accept()? {
+            if !(listener.local && self.defers_local)
+                && let Some(socket) = listener.accept()?
+            {
                 return Ok(Some((socket, listener.local)));
             }
         }

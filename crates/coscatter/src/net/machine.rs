@@ -14,6 +14,8 @@ const FAR_AWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(203, 0, 113, 1));
 const MOST_PLACES: u64 = 256;
 /// Beside its links, a rank needs listeners, its store, and a few connections in the making.
 const OTHER_FILES: u64 = 48;
+/// Of those, so many are not for connections.
+const KEPT_FILES: u64 = 32;
 
 pub(super) fn io_error(doing: &str, error: &io::Error) -> Error {
     let exhausted = error.raw_os_error() == Some(libc::EMFILE);
@@ -98,9 +100,10 @@ pub(super) fn reserve_descriptors(size: u32) -> Result<usize, Error> {
     })
 }
 
-/// Checks the descriptor limit again, once the hosts are known.
-pub(crate) fn check_descriptors(hosts: usize, ranks_on_host: usize) -> Result<(), Error> {
-    let (limit, needed) = (getrlimit(Resource::Nofile).current, (hosts + ranks_on_host) as u64 + OTHER_FILES);
+/// Checks the descriptor limit again, once the hosts are known. On a host with fewer ranks than others, a rank has more `rails`.
+pub(crate) fn check_descriptors(hosts: usize, ranks_on_host: usize, rails: usize) -> Result<(), Error> {
+    let (limit, needed) =
+        (getrlimit(Resource::Nofile).current, rails.max(hosts + ranks_on_host) as u64 + OTHER_FILES);
     let Some(limit) = limit.filter(|&limit| limit < needed && hosts * ranks_on_host > 1) else {
         return Ok(());
     };
@@ -111,6 +114,13 @@ pub(crate) fn check_descriptors(hosts: usize, ranks_on_host: usize) -> Result<()
             2 * needed
         ),
     })
+}
+
+/// The places for each kind of short-lived connection, and the most links off the rails, beside so many on them.
+pub(super) fn spare_descriptors(rails: usize) -> (usize, usize) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let share = limit.saturating_sub(rails as u64 + KEPT_FILES).max(OTHER_FILES - KEPT_FILES) / 4;
+    (share.min(limit / 8).clamp(1, MOST_PLACES) as usize, share as usize)
 }
 
 fn places_within(limit: u64, size: u32) -> Option<usize> {

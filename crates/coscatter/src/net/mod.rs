@@ -132,6 +132,17 @@ impl Net {
         pool::check_room(ranks_on_host.saturating_sub(1 + self.links.mapped_pools()), &self.context.terms)
     }
 
+    /// Shares out the descriptors that the links to `rails` leave, so that no burst of connections takes the store's.
+    pub fn set_rails(&mut self, rails: Vec<Rank>) {
+        if self.address.port() == 0 {
+            return;
+        }
+        let (places, off_rails) = machine::spare_descriptors(rails.len());
+        self.door.set_places(places);
+        self.posts.set_places(places);
+        self.links.set_rails(rails, off_rails);
+    }
+
     /// The size of a pool, if a link has failed since the last call for want of room to map one.
     pub fn take_denied_bytes(&mut self) -> Option<usize> {
         self.context.is_out_of_room.take().then(|| self.pool.bytes())
@@ -207,6 +218,7 @@ impl Net {
         self.context.now = Instant::now();
         self.posts.run_due(&self.context);
         self.links.run_due(&self.context, node);
+        self.door.defer_local(self.links.welcomes_at().is_some());
         self.links.write();
     }
 
@@ -247,6 +259,8 @@ impl Net {
                 Source::Post(number) => self.posts.notify(context, number),
             }
         }
+        self.links.welcome_due(context, node);
+        self.door.defer_local(self.links.welcomes_at().is_some());
         self.door.run_due(context, node);
         for arrival in self.door.arrivals() {
             match arrival {

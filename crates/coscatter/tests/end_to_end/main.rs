@@ -20,6 +20,7 @@ mod inputs;
 mod jobs;
 mod located;
 mod on_demand;
+mod ordinary_users;
 mod outsiders;
 mod patterns;
 mod peaks;

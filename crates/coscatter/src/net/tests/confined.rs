@@ -4,7 +4,8 @@ use super::*;
 use crate::net::handshake::HANDSHAKE_TIMEOUT;
 use crate::net::socket::Socket;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::io::Write;
+use std::io::{IoSlice, Write};
+use std::os::fd::AsFd;
 use std::process::Command;
 
 const NAMESPACE: &str = "unshare --user --map-root-user --net";
@@ -135,4 +136,37 @@ fn ranks_that_can_have_no_shared_memory_become_hosts_of_their_own() {
     let peers = linked(["a", "a"]);
     assert!(peers[0].card.host != peers[1].card.host && peers[1].pools.is_empty());
     assert_eq!(peers[0].net.pool().bytes(), TERMS.staging_bytes());
+}
+
+/// Sends descriptors that nobody receives, until this user may send no more. Dropping the sockets makes room again.
+fn fill_with_descriptors() -> (Socket, Socket) {
+    let (ends, file) = (Socket::pair(), std::fs::File::open("/dev/null").unwrap());
+    let error = (0..).find_map(|_| ends.0.send(&[IoSlice::new(b"x")], &[file.as_fd(); 2]).err());
+    assert_eq!(error.unwrap().raw_os_error(), Some(libc::ETOOMANYREFS));
+    ends
+}
+
+#[test]
+fn a_link_waits_while_an_ordinary_user_has_too_many_descriptors_in_flight() {
+    if !confined("", "a_link_waits_while_an_ordinary") {
+        return;
+    }
+    if rustix::process::geteuid().is_root() {
+        super::other_users::become_user(61_003);
+    }
+    setrlimit(Resource::Nofile, Rlimit { current: Some(128), maximum: Some(128) }).unwrap();
+    // The way is full when the dialler has its pool to pass, or only when the acceptor has.
+    for turns_before in [0, 3] {
+        let mut peers = job(&["a", "a"]);
+        peers[0].send(1, frame(7, 0), ORDINARY);
+        (0..turns_before).for_each(|turn| peers[turn % 2].turn(Duration::ZERO));
+        let in_flight = fill_with_descriptors();
+        // Receiving the dialler's pool makes room for one. This takes that away.
+        setrlimit(Resource::Nofile, Rlimit { current: Some(100), maximum: Some(128) }).unwrap();
+        settle(&mut peers);
+        assert_eq!((peers[1].numbers(), &peers[0].losses), (vec![], &vec![]));
+        drop(in_flight);
+        run(&mut peers, |peers| peers[1].numbers() == [7]);
+        assert!(peers.iter().all(|peer| peer.losses.is_empty() && peer.pools.len() <= 1));
+    }
 }

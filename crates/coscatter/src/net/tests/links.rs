@@ -384,3 +384,20 @@ fn a_connection_is_given_up_if_its_bytes_stand_still_but_not_if_they_move_or_hav
     peers[0].send(1, frame(4, 10), ORDINARY);
     run(&mut peers, |peers| peers[1].numbers().contains(&4));
 }
+
+#[test]
+fn links_off_the_rails_make_room_for_each_other_whoever_dials_and_those_on_them_stay() {
+    let mut peers = job(&["a", "b", "c", "d", "e", "f"]);
+    peers[0].net.links.set_rails(vec![Rank(1)], 2);
+    for rank in 1..6 {
+        peers[rank].send(0, frame(rank as u32, 0), ORDINARY);
+        run(&mut peers, |peers| peers[0].frames.len() == rank);
+    }
+    run(&mut peers, |peers| peers[2..4].iter().all(|peer| peer.losses == [(0, false)]));
+    // A link that is in use outlasts a newer one that is not.
+    for to in [4, 2] {
+        peers[0].send(to, frame(0, 0), ORDINARY);
+        run(&mut peers, |peers| peers[to as usize].frames.len() == 1);
+    }
+    assert_eq!(peers[0].losses, [(2, false), (3, false), (5, false)]);
+}

@@ -14,7 +14,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::mpsc::{Sender, channel};
 
-pub(super) const OWNER: u32 = 61_001;
+const OWNER: u32 = 61_001;
 const STRANGER: u32 = 61_002;
 /// How long a rank would stand still. Nothing else in these tests takes a hundredth of it.
 const LINGER: Duration = Duration::from_secs(30);

@@ -9,7 +9,7 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};
 use rustix::param::page_size;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 pub const MARK: &str = "END_TO_END_RANK";
 /// Set to the address space that a rank has to spare as it joins.
 pub const SPARE_MIB: &str = "END_TO_END_SPARE_MIB";
+/// Set to the hard limit on descriptors of a rank that is to be an ordinary user's, even if the tests are root's.
+pub const ORDINARY_USERS_FILES: &str = "END_TO_END_FILES";
 /// The cells of each block.
 pub const BLOCK: u64 = 30_000;
 const WRITES: usize = 60_000;
@@ -58,6 +60,10 @@ pub enum Order {
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
+    /// Reads one cell of such a round.
+    ReadOne(Round, u64),
+    /// Makes a round with one write to cell 0, and holds it.
+    Tick,
     Outcome(Round),
     LastCommitted,
     /// Asks the status which ranks are short of copies.
@@ -132,6 +138,7 @@ fn main() {
         return;
     }
     super::clock::set();
+    std::env::var(ORDINARY_USERS_FILES).into_iter().for_each(|files| become_ordinary(files.parse().ok()));
     let line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned().unwrap());
     let join = || Config::from_env().and_then(World::join);
     let spare_mib = std::env::var(SPARE_MIB).ok().and_then(|text| text.parse::<u64>().ok());
@@ -146,6 +153,21 @@ fn main() {
     let mut caller = Caller { world, layout, held: BTreeMap::new() };
     while let Ok(order) = receive(&line) {
         send(&line, &caller.obey(order).unwrap_or_else(Got::from)).unwrap();
+    }
+}
+
+/// Root is exempt from several of the kernel's limits, so a test that runs as root would not meet them.
+fn become_ordinary(files: Option<u64>) {
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+    if rustix::process::geteuid().is_root() {
+        // A user for each job, since some limits count all of a user's processes.
+        let seeds = std::env::var("COSCATTER_SEEDS").unwrap();
+        let user = 62_000 + codec::checksum(seeds.as_bytes()) % 3000;
+        std::os::unix::fs::chown(std::env::temp_dir(), Some(user), None).unwrap();
+        // SAFETY: it takes no pointers. The C library changes the user of all threads.
+        assert_eq!(unsafe { libc::setuid(user) }, 0);
+        // As if it had been started by that user.
+        set_dumpable_behavior(DumpableBehavior::Dumpable).unwrap();
     }
 }
 
@@ -207,6 +229,13 @@ impl Caller {
             Order::ReadAll(round) => {
                 let values = self.held[&round].read(&(0..self.layout.cells()).collect::<Vec<_>>())?;
                 Ok(Got::Values(Bits(bits(&values))))
+            }
+            Order::ReadOne(round, cell) => Ok(Got::Values(Bits(bits(&self.held[&round].read(&[cell])?)))),
+            Order::Tick => {
+                let result = self.world.scatter(&self.layout, Sum, &[0], &[1.0])?;
+                let (round, tag) = (result.round(), result.tag());
+                self.held.insert(round, result);
+                Ok(Got::Commit { round, tag })
             }
             Order::Outcome(round) => Ok(self.world.outcome(round, None)?.map_or(Got::Done, commit)),
             Order::LastCommitted => Ok(self.world.last_committed().map_or(Got::Done, commit)),
