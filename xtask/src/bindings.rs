@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 const DEBIAN_PACKAGES: &str = "cmake g++ gfortran iproute2 libmpich-dev libopenmpi-dev libpetsc-real-dev make \
-                               mpich munge openmpi-bin pkgconf python3-venv slurm-client slurmctld slurmd";
+                               mpich munge openmpi-bin pkgconf python3-venv slurm-client slurmctld slurmd \
+                               valgrind";
 
 #[derive(clap::Args, Default)]
 pub struct Args {

@@ -36,7 +36,8 @@ pub(crate) fn aside<T: Send + 'static>(
 ) -> PyResult<T> {
     coscatter::check_not_in_callback().map_err(raise)?;
     let (sender, mut receiver) = mpsc::channel();
-    std::thread::Builder::new().name("coscatter-call".into()).spawn(move || drop(sender.send(call())))?;
+    let builder = std::thread::Builder::new().stack_size((2 << 20) + coscatter::thread_local_bytes());
+    builder.name("coscatter-call".into()).spawn(move || drop(sender.send(call())))?;
     loop {
         let receiver = &mut receiver; // Only a unique borrow of it is `Send`.
         match py.detach(move || receiver.recv_timeout(SLICE)) {

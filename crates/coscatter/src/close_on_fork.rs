@@ -6,6 +6,7 @@
 //! Invariant: such a descriptor is opened and closed under the registry's lock, which `fork` takes too. So the
 //! registry is exact in every child.
 
+use crate::signals::Blocked;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::mem::ManuallyDrop;
@@ -65,7 +66,7 @@ impl<F: AsFd> CloseOnFork<F> {
         });
         // The join has done this, and has failed if it can't be done. But a program can close its output later.
         let _ = crate::standard_streams::occupy();
-        let mut registry = registry();
+        let (_blocked, mut registry) = (Blocked::new(), registry());
         let file = ManuallyDrop::new(open()?);
         let is_new = registry.open.insert(file.as_fd().as_raw_fd());
         debug_assert!(is_new, "a descriptor was closed behind its owner's back");
@@ -85,7 +86,7 @@ impl<F: AsFd> CloseOnFork<F> {
 
 impl<F: AsFd> Drop for CloseOnFork<F> {
     fn drop(&mut self) {
-        let mut registry = registry();
+        let (_blocked, mut registry) = (Blocked::new(), registry());
         if registry.generation == self.generation {
             registry.open.remove(&self.file.as_fd().as_raw_fd());
             // SAFETY: this is its last use.

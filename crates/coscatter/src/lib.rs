@@ -53,6 +53,7 @@ mod pattern;
 mod pending;
 mod read;
 mod scattered;
+mod signals;
 mod standard_streams;
 mod store;
 mod temporary;
@@ -84,4 +85,6 @@ pub use options::Options;
 pub use pattern::Pattern;
 pub use pending::Pending;
 pub use scattered::{Commit, Scattered};
+#[doc(hidden)] // For the bindings, which start a thread too.
+pub use threads::thread_local_bytes;
 pub use world::World;

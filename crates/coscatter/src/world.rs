@@ -49,7 +49,7 @@ impl World {
         crate::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
-        let _logs = Logs::enter(config.rank, config.log);
+        let logs = Logs::enter(config.rank, config.log);
         for problem in &config.unresolved_seeds {
             tracing::warn!("{problem}, so this rank does without it");
         }
@@ -76,7 +76,7 @@ impl World {
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
         config.force_simd()?;
-        let engine = engine::start(&config, settings)?;
+        let engine = engine::start(&config, settings, &logs)?;
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.desk.joined_within(patience)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });

@@ -13,11 +13,13 @@ pub(crate) use interrupts::withheld;
 pub(crate) use seats::Seats;
 
 use crate::error::{Error, Result};
+use crate::logs;
+use crate::signals::{Guard, Monitor};
 use coscatter_core::model::{Ledger, Roster, Round};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::ThreadId;
 use std::time::Duration;
 
@@ -119,8 +121,9 @@ pub(crate) trait Drive: Send + Sync {
 
 pub(crate) struct Desk {
     engine: OnceLock<Weak<dyn Drive>>,
-    state: Mutex<State>,
-    changed: Condvar,
+    state: Monitor<State>,
+    /// Where the engine logs.
+    logs: tracing::Dispatch,
     waker: Arc<mio::Waker>,
     process: u32,
     pub default_deadline: Option<Duration>,
@@ -133,9 +136,9 @@ pub(crate) struct Desk {
 impl Desk {
     pub fn new(waker: Arc<mio::Waker>, default_deadline: Option<Duration>) -> Desk {
         let process = std::process::id();
-        let (engine, state) = (OnceLock::new(), Mutex::default());
-        let (changed, long_reads, short_reads) = (Condvar::new(), Seats::new(1), Seats::new(SHORT_READS));
-        Desk { engine, state, changed, waker, process, default_deadline, long_reads, short_reads }
+        let (engine, state) = (OnceLock::new(), Monitor::default());
+        let (logs, long_reads, short_reads) = (logs::current(), Seats::new(1), Seats::new(SHORT_READS));
+        Desk { engine, state, logs, waker, process, default_deadline, long_reads, short_reads }
     }
 
     /// From now on, callers drive `engine` while they wait.
@@ -150,8 +153,8 @@ impl Desk {
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> Guard<'_, State> {
+        self.state.lock()
     }
 
     /// Swaps the waiting messages into `empty`.
@@ -169,7 +172,7 @@ impl Desk {
 
     pub fn set_joined(&self, restarted: bool) {
         self.lock().restarted = Some(restarted);
-        self.changed.notify_all();
+        self.state.notify_all();
     }
 
     pub fn answer(&self, ticket: Ticket, answer: Answer) {
@@ -179,7 +182,7 @@ impl Desk {
             _ => drop(state.slots.remove(&ticket)),
         }
         drop(state);
-        self.changed.notify_all();
+        self.state.notify_all();
     }
 
     /// Whether a caller's deadline has passed without an answer, or the engine has been told to stop.
@@ -195,7 +198,7 @@ impl Desk {
         state.end = Some(end);
         let unread = std::mem::take(&mut state.inbox);
         drop(state);
-        self.changed.notify_all();
+        self.state.notify_all();
         drop(unread);
     }
 }
@@ -207,7 +210,7 @@ impl Desk {
         std::process::id() != self.process
     }
 
-    fn enter(&self) -> Result<MutexGuard<'_, State>> {
+    fn enter(&self) -> Result<Guard<'_, State>> {
         if self.is_forked() {
             let text = "this world belongs to the process that joined it, and cannot be used after a fork";
             return Err(Error::Usage(text.into()));
@@ -220,7 +223,7 @@ impl Desk {
         self.push(self.enter()?, message, Wake::Now)
     }
 
-    fn push(&self, mut state: MutexGuard<'_, State>, message: Message, wake: Wake) -> Result<()> {
+    fn push(&self, mut state: Guard<'_, State>, message: Message, wake: Wake) -> Result<()> {
         if let Some(error) = state.end.as_ref().map(End::error) {
             drop(state);
             return Err(error);
@@ -235,9 +238,8 @@ impl Desk {
         Ok(())
     }
 
-    fn wait_until(&self, patience: Duration, done: impl Fn(&State) -> bool) -> Result<MutexGuard<'_, State>> {
-        let waited = self.changed.wait_timeout_while(self.enter()?, patience, |state| !done(state));
-        Ok(waited.unwrap_or_else(PoisonError::into_inner).0)
+    fn wait_until(&self, patience: Duration, done: impl Fn(&State) -> bool) -> Result<Guard<'_, State>> {
+        Ok(self.state.wait(self.enter()?, patience, done))
     }
 
     /// Waits until the node has joined. Gives the roster, and whether the job has a history.

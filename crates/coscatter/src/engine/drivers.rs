@@ -11,6 +11,7 @@ use crate::error::Error;
 use crate::floats::with_default_floats;
 use crate::heap::Reserve;
 use crate::logs::Logs;
+use crate::signals::Blocked;
 use crate::threads;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,6 +20,8 @@ use tracing::Dispatch;
 
 /// How often the engine looks whether the program has installed a subscriber for logs.
 const LOGS_CHECK: Duration = Duration::from_secs(1);
+/// A turn has been seen to need over 32 KiB of stack. A caller with less than this leaves the work to the thread.
+const LEAST_STACK_BYTES: usize = 128 << 10;
 
 /// What the engine's thread shares with the callers who stand in for it.
 pub(super) struct Shared {
@@ -87,9 +90,10 @@ impl Drive for Shared {
         self.reserves[Driver::Caller as usize].fill();
         let began = Instant::now();
         let gives_up = || is_done() || began.elapsed() > BRIEF_ROUND;
-        if !self.is_brisk.load(Relaxed) {
+        if !self.is_brisk.load(Relaxed) || threads::free_stack_bytes() < LEAST_STACK_BYTES {
             return;
         }
+        let _blocked = Blocked::new();
         with_default_floats(|| {
             self.helm.take_over(gives_up, |engine| {
                 let Some(engine) = engine else { return };

@@ -2,24 +2,24 @@
 //!
 //! That core is known to be free. Left to itself, the kernel often wakes several ranks' engines on one core.
 
+use crate::signals::Monitor;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
-use std::sync::{Mutex, PoisonError};
 
 pub(super) struct Loan {
     borrower: Pid,
     /// The cores that it may use, while it is tied to one.
-    allowed: Mutex<Option<CpuSet>>,
+    allowed: Monitor<Option<CpuSet>>,
 }
 
 impl Loan {
     /// For the thread that calls this.
     pub fn new() -> Loan {
-        Loan { borrower: gettid(), allowed: Mutex::new(None) }
+        Loan { borrower: gettid(), allowed: Monitor::new(None) }
     }
 
     /// Ties the borrower to this thread's core, if it may run there. It only saves time, so failures are ignored.
     pub fn lend(&self) {
-        let (mut kept, core) = (self.allowed.lock().unwrap_or_else(PoisonError::into_inner), sched_getcpu());
+        let (mut kept, core) = (self.allowed.lock(), sched_getcpu());
         let allowed = kept.or_else(|| sched_getaffinity(Some(self.borrower)).ok());
         if allowed.is_some_and(|allowed| core < CpuSet::MAX_CPU && allowed.is_set(core)) {
             let mut only = CpuSet::new();
@@ -31,7 +31,7 @@ impl Loan {
 
     /// For the borrower, once it runs: it stays where it is, and is free to move again.
     pub fn untie(&self) {
-        let mut kept = self.allowed.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut kept = self.allowed.lock();
         if let Some(allowed) = kept.take() {
             let _ = sched_setaffinity(None, &allowed);
         }

@@ -27,7 +27,7 @@ impl Observer {
         let start = |folder: &std::path::PathBuf| {
             let job = key.tag(&[b"recording", config.size.to_string().as_bytes()]).to_hex();
             let name = format!("{}.{}.{}.jsonl", &job[..12], config.rank, micros_now());
-            Recorder::start(folder.join(name), config.rank, config.log)
+            Recorder::start(folder.join(name))
         };
         let recorder = config.record.as_ref().map(start).transpose()?;
         Ok(Observer {

@@ -2,14 +2,13 @@
 
 use super::line::Line;
 use crate::error::Result;
-use crate::logs::Logs;
+use crate::logs::{self, Logs};
 use crate::threads;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tracing::level_filters::LevelFilter;
 
 /// Lines gather for this long, so that a round costs no system call. A crash loses as much.
 const PERIOD: Duration = Duration::from_millis(250);
@@ -42,12 +41,12 @@ struct Shared {
 pub(super) struct Recorder(Arc<Shared>);
 
 impl Recorder {
-    pub fn start(path: PathBuf, rank: usize, level: LevelFilter) -> Result<Recorder> {
+    pub fn start(path: PathBuf) -> Result<Recorder> {
         let shared = Arc::new(Shared::default());
-        let recorder = Recorder(shared.clone());
+        let (recorder, subscriber) = (Recorder(shared.clone()), logs::current());
         threads::spawn("coscatter-record", move || {
             if let Err(error) = shared.write_to(&path, SPARED_DISK_BYTES) {
-                let _logs = Logs::enter(rank, level);
+                let _logs = Logs::share(subscriber);
                 tracing::warn!("cannot record to {}: {error}; the job goes on unrecorded", path.display());
             }
             *shared.lock() = Queue { is_closed: true, is_done: true, ..Queue::default() };

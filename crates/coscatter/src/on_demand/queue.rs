@@ -3,10 +3,11 @@
 //! Invariant: at most `MOST_QUEUED + 2` buffers exist: the one being filled, those in the queue, and the one being read.
 
 use crate::input::Index;
+use crate::signals::{Guard, Monitor};
 use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Input, Next, Writes};
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// With two, neither side has to be woken for every chunk.
@@ -40,8 +41,7 @@ struct State<I, T> {
 }
 
 pub(super) struct Queue<I, T> {
-    state: Mutex<State<I, T>>,
-    changed: Condvar,
+    state: Monitor<State<I, T>>,
 }
 
 /// The caller's side.
@@ -49,21 +49,19 @@ impl<I, T> Queue<I, T> {
     /// `is_reading` says whether more follows the first chunk, which the [`Reader`] has from the start.
     pub fn new(is_reading: bool) -> Arc<Queue<I, T>> {
         let (full, empty, is_starved, is_closed, failure) = Default::default();
-        let state = Mutex::new(State { full, empty, is_reading, is_starved, is_closed, failure });
-        Arc::new(Queue { state, changed: Condvar::new() })
+        let state = Monitor::new(State { full, empty, is_reading, is_starved, is_closed, failure });
+        Arc::new(Queue { state })
     }
 
-    fn lock(&self) -> MutexGuard<'_, State<I, T>> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> Guard<'_, State<I, T>> {
+        self.state.lock()
     }
 
     /// Waits at most `patience` to hear whether the engine takes another chunk, or never will.
     pub fn wants_more(&self, patience: Duration) -> Option<bool> {
-        let is_open = |state: &mut State<I, T>| !state.is_closed;
-        let waits = |it: &mut State<I, T>| is_open(it) && (!it.is_reading || it.full.len() >= MOST_QUEUED);
-        let waited = self.changed.wait_timeout_while(self.lock(), patience, waits);
-        let (mut state, _) = waited.unwrap_or_else(PoisonError::into_inner);
-        (!waits(&mut state)).then(|| is_open(&mut state))
+        let is_known = |it: &State<I, T>| it.is_closed || (it.is_reading && it.full.len() < MOST_QUEUED);
+        let state = self.state.wait(self.lock(), patience, is_known);
+        is_known(&state).then(|| !state.is_closed)
     }
 
     /// Takes a full buffer, for which there is room. Gives an empty one, and whether the engine must be woken.
@@ -120,7 +118,7 @@ impl<I: Index, T: Element> Input for Reader<I, T> {
         state.empty.extend(next.map(|next| std::mem::replace(&mut self.in_hand, next)));
         drop(state);
         if is_asked_again || answer == Next::Chunk {
-            self.queue.changed.notify_one();
+            self.queue.state.notify_all();
         }
         Ok(answer)
     }
@@ -129,6 +127,6 @@ impl<I: Index, T: Element> Input for Reader<I, T> {
 impl<I, T> Drop for Reader<I, T> {
     fn drop(&mut self) {
         self.queue.lock().is_closed = true;
-        self.queue.changed.notify_one();
+        self.queue.state.notify_all();
     }
 }
