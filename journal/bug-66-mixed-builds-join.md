@@ -17,3 +17,6 @@ The digests see neither a change of meaning alone, nor the raw spans, sets and a
 
 **Tests.** The tests of `coscatter-core` whose names end in `wires_digest`, and `the_handshake_is_that_of_the_wires_version` in `net/handshake.rs`.
 With a field of `RaftMessage` widened, the council's failed.
+
+**The false *lost* that was suspected of builds between a518a6c and ff2198e** is of this kind. The second changed how a read's places and values are encoded and kept the wire's version, 10, so a holder could misread a question and say that it lacked the block.
+That was read from the two commits, and not run. No build since this fix talks to either.

@@ -5,8 +5,8 @@
 
 use super::Results;
 use super::assembly::{Assembly, Quantum};
-use super::message::{Message, Nonce};
-use crate::channel::Mail;
+use super::message::{Message, Nonce, Refusal};
+use crate::channel::{Mail, Topic};
 use crate::combine::{Block, BlockError};
 use crate::model::{Batch, BlockId, DiskRequest, Rank, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -161,13 +161,20 @@ impl Results {
     /// A build has ended. Without a block, that has expired or been set aside.
     fn built(&mut self, mail: &mut Mail, id: BlockId, block: Option<Block>) {
         self.loads.stop_building();
+        // Such a block is judged once an epoch has begun. Its readers ask again, and must not have it loaded at once.
+        let is_put_off = block.is_none() && self.holders.is_none();
         match block {
             Some(block) if id.owner != mail.me => self.shelf.cached = Some((id, Arc::new(block))),
             Some(block) if self.shelf.block(id).is_none() => self.shelf.hold(id, block),
             Some(_) | None => {}
         }
         for (from, read) in self.loads.wanted.remove(&id).unwrap_or_default() {
-            self.serve(mail, from, read);
+            match read {
+                Message::Read { nonce, .. } if is_put_off => {
+                    mail.send(from, Topic::Results, &Message::Refusal(nonce, Refusal::NotYet));
+                }
+                read => self.serve(mail, from, read),
+            }
         }
         if let Some(holders) = &self.holders {
             self.repair.loaded(mail.me, holders, &self.shelf, id);

@@ -216,7 +216,12 @@ impl Results {
                 return self.loads.wait(mail.now, Load { id, first, purpose: Purpose::Fetch(from, nonce) });
             }
             Message::Fetch(nonce, ..) => Message::End(nonce, 0),
-            Message::Read { nonce, .. } if self.holders.is_none() => Message::Refusal(nonce, Refusal::NotYet),
+            // Before its first epoch a rank knows neither what has expired nor what it will fetch.
+            Message::Read { nonce, block, .. }
+                if self.holders.is_none() && !self.shelf.sealed.contains(&block) =>
+            {
+                Message::Refusal(nonce, Refusal::NotYet)
+            }
             Message::Read { nonce, block: id, components, ref places } => {
                 let newest = self
                     .shelf

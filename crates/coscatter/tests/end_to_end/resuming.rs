@@ -1,4 +1,4 @@
-//! Jobs that are started again with their machines in other places, or with another `COSCATTER_KEEP`.
+//! Ranks that are started again: in other places, with another `COSCATTER_KEEP`, or while others are still away.
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
@@ -165,4 +165,14 @@ fn a_full_disk_gives_up_a_stray_copy_only_once_the_proper_holders_have_the_block
     fs::remove_dir_all(job.store(0)).unwrap();
     job.restart(&job.all());
     job.check_kept(round, 1);
+}
+
+#[test]
+fn a_partner_that_has_restarted_serves_its_copy_while_it_waits_for_the_owner() {
+    let mut job = Job::start(&[1; 6], &[]);
+    let (round, owner, partner) = (job.commit(1), 3, 5);
+    job.kill(&[owner, partner]);
+    job.spawn(partner);
+    wait_until(|| matches!(job.ask(&[0], Order::ReadAll(round)), Got::Values(_)));
+    job.check_read(&[0], round, 1);
 }
