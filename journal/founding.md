@@ -17,7 +17,7 @@ paused. A voter is harmless if it has obeyed the seal, or if its successor holds
 dead. Either way the store named in the old charter is on the new roster, and that store has its log. One
 comparison of ids thus gives both things needed: if such voters meet every majority, the rest can decide nothing
 new, and the newest of their logs has all that was decided. A *copy* of a store has its id and not its lock, which
-is why old disks count against the tolerance, and cannot always be noticed.
+is why old disks count against the tolerance. See [copied stores](bug-copied-voter-stores.md), and [descent](bug-01-woken-predecessor.md) for histories that fork.
 
 **The undecided tail is adopted.** Nobody can know whether a majority had the last entry. Adopting it is always
 right: a commit is proposed only with every vote, so its blocks are stored.
@@ -33,7 +33,7 @@ already heard proves that no commit is missing. It proves nothing about failures
 
 **Labels.** Each block carries what its writer had heard. The block is written anyway, so this is free, and it
 makes every rank's disk evidence, not only the voters'. A log that lacks what a label knows is old, which turns
-most rollbacks into errors. No label knows its own round's outcome, so the last commit is not covered.
+most rollbacks into errors. No label knows its own round's outcome, so each rank also [saves a commit](bug-02-old-voter-disks.md) before it tells its caller.
 
 **Four voters on two hosts.** Of five, one host would hold three. It could decide a round alone, and then lose the
 only disks that say so. A majority of four is three, so it spans both hosts, and either may be lost. The price is

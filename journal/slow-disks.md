@@ -38,5 +38,5 @@ no second epoch, no warning. With the cure it passes. Nobody timed the disk in t
 
 ## Left
 
-- If the old log takes over 10 s to hand over, rank 0 calls the roll again. With syncs of 8 s and more, one restart so failed three or four rounds, not two.
+- If the old log takes over 10 s to hand over, rank 0 calls the roll again. With syncs of 8 s and more, one restart so failed round after round, until [bug 27](bug-27-epochs-for-ever.md) was fixed.
 - Only an open round warns. A rank that waits in `World::join` says nothing until its timeout.

@@ -238,7 +238,7 @@ fn flawed() -> Vec<Case> {
     let flaws = [
         (Flaw::Trusting, RUN(2, 2, 1, 0).beyond_tolerance(), LostCommit),
         (Flaw::CarelessWitness, RUN(1, 2, 1, 0).with_non_voter().beyond_tolerance(), LostCommit),
-        (Flaw::NoPromise, RUN(2, 3, 1, 0).with_sleeper(), LostCommit),
+        (Flaw::NoPromise, RUN(2, 4, 1, 0).with_sleeper().sealed(), LostCommit),
         (Flaw::NoSeal, RUN(2, 1, 1, 0), LostCommit),
         (Flaw::NoTail, RUN(2, 1, 1, 0), LostCommit),
         (Flaw::EarlyAck, RUN(2, 2, 1, 0), LostCommit),

@@ -87,6 +87,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             let at = state.last_epoch();
             start(state, bounds, at);
             state.members[..bounds.ranks].iter_mut().for_each(|member| serve(member, at));
+            (0..bounds.ranks).for_each(|rank| state.give(bounds, rank));
         }
         (Step::Promise { .. } | Step::Adopt { .. }, _) => unreachable!("offered only while ranks promise"),
     }
@@ -117,10 +118,10 @@ fn adopt(state: &mut State, bounds: &Bounds, first: usize, number: u8) {
         return state.enter(Stage::Erased);
     }
     let at = draft(state, number);
-    let Some((history, ledger)) = real::adopt(state, bounds, first) else {
+    let Some((history, parent, ledger)) = real::adopt(state, bounds, first) else {
         return state.enter(Stage::Stopped);
     };
-    state.epochs[at].history = history;
+    (state.epochs[at].history, state.epochs[at].parent) = (history, parent);
     state.epochs[at].begin_with(ledger);
     let has_begun =
         |it: &&Process| it.memory.epoch.is_some_and(|epoch| state.epochs[usize::from(epoch)].started);

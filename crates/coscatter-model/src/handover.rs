@@ -46,6 +46,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             let at = founding::draft(state, number);
             (state.epochs[at].history, state.epochs[at].from) =
                 (state.epochs[usize::from(from)].history, Some(from));
+            state.epochs[at].parent = Some(from);
             state.members[..bounds.ranks].iter_mut().for_each(|member| member.process.heirs |= 1 << at);
             state.charters += 1;
             state.enter(Stage::HandOver);
@@ -57,6 +58,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             founding::serve(member, heir);
             member.process.heirs &= u8::MAX << (heir + 1);
             member.process.unsaved.charter = !bounds.bare;
+            state.give(bounds, rank);
         }
         (Step::Reopen, _) => state.enter(Stage::RollCall),
     }

@@ -18,6 +18,8 @@ pub(crate) struct Memory {
     pub heard: Digits,
     /// How many of the last rounds that it has heard were not on most voters' disks then.
     pub heard_unsaved: u8,
+    /// The round and the epoch of the last commit that it has given its caller.
+    pub given: Option<(u8, u8)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -119,6 +121,8 @@ pub(crate) struct Epoch {
     pub number: u8,
     /// The epoch whose log was asked to hand over to it, if it is an heir.
     pub from: Option<u8>,
+    /// The epoch whose log it takes over, by a handover or under seal.
+    pub parent: Option<u8>,
     /// An heir has started once it is named, even if nobody has heard that.
     pub started: bool,
     /// The length of its first ledger.
@@ -197,6 +201,14 @@ impl State {
         if let (Some(epoch), Memory { position, tail, .. }) = (process.served(), process.memory) {
             self.note_saved(bounds, rank, epoch, position, tail);
         }
+    }
+
+    /// A rank's caller may be told all that the rank has heard.
+    ///
+    /// A real rank saves a new commit first. Here that save comes with a later one or never, as on a disk that fails.
+    pub fn give(&mut self, bounds: &Bounds, rank: usize) {
+        self.members[rank].process.memory =
+            crate::real::give(self, bounds, self.members[rank].process.memory);
     }
 
     pub fn note_saved(

@@ -2,7 +2,7 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest};
+use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest, LockId, Outcome, Round};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -16,6 +16,10 @@ pub struct Image {
     pub sealed: BTreeMap<BlockId, Rc<[Bytes]>>,
     /// The blocks whose files are set aside.
     pub damaged: Vec<BlockId>,
+    /// Those of other histories, which are left to the user.
+    pub orphans: Vec<BlockId>,
+    /// For the judge: the last commit that a caller was given while this store could record it.
+    pub given: Option<(Round, Outcome)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -40,10 +44,12 @@ pub enum Fate {
 #[derive(Default)]
 pub struct Disk {
     pub image: Image,
+    pub lock: LockId,
     pub health: Health,
     /// What each wait for the device takes, beyond the usual.
     pub stall: Duration,
     pub queue: VecDeque<DiskRequest>,
+    pub has_refused_last_save: bool,
     /// Blocks that are being written: their records, or none after an error.
     drafts: BTreeMap<BlockId, Option<Vec<Bytes>>>,
     /// Removals are not synced, so a power loss can bring these back.
@@ -53,7 +59,10 @@ pub struct Disk {
 
 impl Disk {
     pub fn empty(rng: &mut Rng) -> Disk {
-        let image = Image { id: rng.u64(..), ..Image::default() };
+        Disk::of(Image { id: rng.u64(..), ..Image::default() })
+    }
+
+    pub fn of(image: Image) -> Disk {
         Disk { backups: vec![image.clone()], image, ..Disk::default() }
     }
 
@@ -85,6 +94,10 @@ impl Disk {
                 self.image.damaged.extend(self.image.sealed.remove(&id).map(|_| id));
                 None
             }
+            DiskRequest::Orphan(id) => {
+                self.image.orphans.extend(self.image.sealed.remove(&id).map(|_| id));
+                None
+            }
             DiskRequest::DropDamaged | DiskRequest::KeepDamaged => {
                 self.image.damaged.clear();
                 None
@@ -100,6 +113,7 @@ impl Disk {
                 Some(DiskReply::Sealed(id, Ok(())))
             }
             DiskRequest::Save(state) => {
+                self.has_refused_last_save = failing;
                 // A write whose sync fails may have reached the disk all the same.
                 if !failing || rng.one_in(4) {
                     self.back_up();
@@ -152,7 +166,7 @@ impl Disk {
                 let damaged = self.image.sealed.extract_if(.., |_, _| !rng.bool());
                 self.image.damaged.extend(damaged.map(|(id, _)| id));
                 if rng.bool() {
-                    (self.image.id, self.image.saved) = (rng.u64(..), None);
+                    (self.image.id, self.image.saved, self.image.given) = (rng.u64(..), None, None);
                 }
             }
         }

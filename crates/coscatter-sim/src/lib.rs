@@ -29,6 +29,7 @@ pub use umpire::Ending;
 use agenda::Due;
 use anyhow::{Result, anyhow, ensure};
 use job::Job;
+use judge::forks::Dropped;
 use nemesis::Nemesis;
 use scenario::Scenario;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -99,18 +100,19 @@ fn play(job: &mut Job, nemesis: &mut Nemesis) -> Result<Ending> {
         counted_values += progress;
         steps = steps.saturating_sub(STEPS_A_VALUE * progress) + 1;
         let due = job.agenda.advance().expect("the umpire is always due");
-        if due == Due::Nemesis {
-            nemesis.attend(job)?;
-        } else if due == Due::Umpire
-            && let Some(ending) = umpire.attend(job, nemesis.is_done())?
+        let ending = match due {
+            Due::Nemesis => nemesis.attend(job).map(|()| None),
+            Due::Umpire => umpire.attend(job, nemesis.is_done()),
+            _ => Ok(None),
+        };
+        match ending
+            .and_then(|ending| if ending.is_none() { job.attend(due).map(|()| None) } else { Ok(ending) })
         {
-            return Ok(ending);
+            Ok(None) => {}
+            Ok(Some(ending)) => return Ok(ending),
+            Err(error) if job.judge.is_void() && !error.is::<Dropped>() => return Ok(Ending::BeyondPromises),
+            Err(error) => return Err(error),
         }
-        let checked = job.attend(due);
-        if (checked.is_err() || due == Due::Nemesis || due == Due::Umpire) && job.judge.is_void() {
-            return Ok(Ending::BeyondPromises);
-        }
-        checked?;
     }
     ensure!(job.scenario.weather == Weather::Hostile, "the job is spinning");
     Ok(Ending::BeyondPromises)

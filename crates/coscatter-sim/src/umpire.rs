@@ -50,6 +50,11 @@ impl Umpire {
                 (faults_are_over && job.agenda.now > 4 * job.habits.think).then_some(Ending::BeyondPromises)
             );
         }
+        // The rivals get time to meet, for the one check that is left.
+        if job.judge.is_void() {
+            self.since = if faults_are_over { self.since } else { job.agenda.now };
+            return Ok((job.agenda.now > self.since + ms(10_000)).then_some(Ending::BeyondPromises));
+        }
         for &pid in &newest {
             if let Some(ending) = look_after(job, pid)? {
                 return Ok(Some(ending));
@@ -111,6 +116,13 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     let twin = (0..pid).find(is_twin);
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
+        // As the error says to. Nobody else may have cause to restart.
+        Stop::Forked { ranks, .. } if job.judge.may_have_forked => {
+            let fate = if ranks.contains(&job.net.ends[pid].rank) { Fate::Empty } else { Fate::Intact };
+            restart(job, pid, fate, true);
+            Ok(None)
+        }
+        Stop::MayHaveClosed { round } if job.judge.may_have_closed(*round) => Ok(Some(Ending::Closed)),
         Stop::Superseded { .. } if twin.is_some() => {
             twin.into_iter().for_each(|twin| job.kill(twin));
             restart(job, pid, Fate::Intact, true);

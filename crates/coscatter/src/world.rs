@@ -403,7 +403,7 @@ impl World {
                 refuse(&format!("it has another layout, of {cells} cells with {components} component(s)"))
             }
             Answer::Committed { .. } => Scattered::new(desk, self.rank, layout, answer),
-            Answer::Gathered(..) => refuse("it was a gather, which keeps no result"),
+            Answer::Gathered(..) => refuse("it was a gather, or a close, and keeps no result"),
             _ => Err(desk.error_of(answer)),
         }
     }

@@ -13,14 +13,14 @@ use crate::model::{OtherStore, Stop};
 const MOST_NAMED: usize = 4;
 
 impl Commit {
-    /// Whether this process is saving its promise of an epoch that no running log hands over to.
+    /// Whether this process is saving its promise of an epoch that no running log hands over to, or is about to stop.
     pub fn must_look_beside(&self) -> bool {
         let attempt = self.attempt.as_ref().filter(|_| self.council.is_none());
-        attempt.is_some_and(|it| it.step == Step::Promise && it.handover.is_none())
+        attempt.is_some_and(|it| matches!(it.step, Step::Look | Step::Promise) && it.handover.is_none())
     }
 
     /// The store has looked beside itself. That comes before the promise is saved, so no rank has stored the epoch yet.
-    pub fn found_beside(&mut self, mail: &Mail, stores: Vec<OtherStore>) {
+    pub fn found_beside(&mut self, mail: &mut Mail, stores: Vec<OtherStore>) {
         self.beside = stores;
         let Some(attempt) = self.attempt.as_ref().filter(|_| self.must_look_beside()) else { return };
         let is_current = |its: &Epoch| {
@@ -30,6 +30,7 @@ impl Commit {
             self.attempt = None;
             self.withdraw(mail.now, cause);
         }
+        self.done(mail, mail.me, Step::Look, None);
     }
 
     /// A job that stops for want of its stores is told where some are.

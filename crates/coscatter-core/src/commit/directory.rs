@@ -1,12 +1,14 @@
 //! How ranks find each other. A rank outside an epoch posts its card to the seeds, and whoever holds
 //! a seed's address passes the cards on to rank 0. Posts may be lost, so they are repeated.
 
+mod announce;
+
 use super::evidence::Epoch;
 use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
 use crate::model::codec::{decode, encode};
-use crate::model::{Card, Fault, Incarnation, Rank, Stop, Time, mix};
+use crate::model::{Card, EpochId, Fault, Incarnation, Rank, Stop, Time, mix};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,12 +39,14 @@ enum Post {
         away: Vec<Rank>,
         store: StoreKind,
     },
-    /// A claim that the sender holds in place of the receiver's, and the stamp of the one that it refused.
-    Taken(Claim, Stamp),
+    /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch.
+    Taken(Claim, Stamp, Option<Box<Epoch>>),
     Waiting(Vec<Rank>),
     Refused(Stop),
     /// To the seeds, in place of a hello: the sender cannot join.
     Withdrawn(Stop),
+    /// A running job takes no process of this name for the receiver's rank. Another may have that address by now.
+    OtherJob(u64),
 }
 
 /// How much a rank has to announce.
@@ -63,6 +67,8 @@ pub(super) struct Directory {
     seats: BTreeMap<Rank, Box<Seat>>,
     /// Some members of the last epoch, as this rank's disk has them, until it joins another.
     pub recalled: Vec<Held>,
+    /// That epoch and its ancestors. The disk may be of another history, and says nothing of a member of any other.
+    pub lineage: Vec<EpochId>,
     /// The incarnations in the last roster, which rank 0 need not be told of.
     enrolled: Vec<Incarnation>,
     /// Since the last roster, a seat has changed hands, or a process has settled with a rival.
@@ -90,6 +96,9 @@ pub(super) struct Directory {
     /// The greatest name that others hold for a process that this one succeeds, if its own is not above it.
     pub name_to_pass: Option<Incarnation>,
     is_superseded: bool,
+    /// The last epoch that this process has begun, and that of a rank which takes another process for this one's.
+    epoch: Option<Box<Epoch>>,
+    pub rivals_epoch: Option<Box<Epoch>>,
     /// Why the job can't begin, and when to stop saying so.
     refusal: Option<(Stop, Time)>,
     /// This rank is the reason.
@@ -99,13 +108,14 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    pub fn new(card: Card, seeds: Vec<SocketAddr>) -> Directory {
+    pub fn new(card: Card, job: u64, seeds: Vec<SocketAddr>) -> Directory {
         Directory {
             seats: BTreeMap::new(),
             turn: card.rank,
-            own: Contender::new(card),
+            own: Contender::new(card, job),
             seeds,
             recalled: Vec::new(),
+            lineage: Vec::new(),
             enrolled: Vec::new(),
             changed: true,
             amended: false,
@@ -122,6 +132,8 @@ impl Directory {
             said_away: BTreeMap::new(),
             name_to_pass: None,
             is_superseded: false,
+            epoch: None,
+            rivals_epoch: None,
             refusal: None,
             has_withdrawn: false,
             store: StoreKind::Either,
@@ -182,6 +194,9 @@ impl Directory {
 
     /// Takes in a claim that another rank holds, and says whether it holds its seat here too.
     fn overhear(&mut self, now: Time, claim: &Claim) -> bool {
+        if self.refuses_name(claim) {
+            return false;
+        }
         if !self.learn(now, claim) {
             return true;
         }
@@ -189,9 +204,25 @@ impl Directory {
         let holder = seat.claim(now);
         // Whoever has seen the greater name drops the holder's frames, until it takes a greater one still.
         if claim.name() > holder.name() {
-            self.post(holder.card.address, &Post::Taken(claim.as_hearsay(), holder.stamp()));
+            self.post(
+                holder.card.address,
+                &Post::Taken(claim.as_hearsay(), holder.stamp(), self.epoch.clone()),
+            );
         }
         false
+    }
+
+    /// Whether `claim` would replace a member under another job's name. Its process is then told.
+    fn refuses_name(&mut self, claim: &Claim) -> bool {
+        let rank = claim.card.rank;
+        let is_foreign = match self.seats.get(&rank) {
+            Some(seat) => seat.is_of_another_job(claim),
+            None => rank == self.card().rank && self.own.is_of_another_job(claim),
+        };
+        if is_foreign {
+            self.post(claim.card.address, &Post::OtherJob(claim.job));
+        }
+        is_foreign
     }
 
     pub fn objects(&self) -> bool {
@@ -217,6 +248,7 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch) {
         self.own.begin(epoch);
+        self.epoch = Some(epoch.clone().into());
         self.store.begin();
     }
 
@@ -229,7 +261,11 @@ impl Directory {
         }
         // Whoever has a member's store is that member, or has outlived it: the store has a lock.
         let is_rival = |member: &Claim| member.card.rank == rank && member.card.store != claim.card.store;
-        let mut recalled = self.recalled.iter().map(|held| held.at(now));
+        let mut recalled = self
+            .recalled
+            .iter()
+            .map(|held| held.at(now))
+            .filter(|_| !claim.has_joined_outside(&self.lineage));
         let member = recalled.find(|member| is_rival(member) && !claim.has_settled_with(member));
         let change = match self.seats.get_mut(&rank) {
             _ if let Some(member) = member => Change::Refused(member.into()),
@@ -242,7 +278,7 @@ impl Directory {
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return false };
-        self.post(address, &Post::Taken(*rival, stamp));
+        self.post(address, &Post::Taken(*rival, stamp, self.epoch.clone()));
         true
     }
 
@@ -343,11 +379,16 @@ impl Directory {
                     self.post(address, &Post::Waiting(missing));
                 }
             }
-            Ok(Post::Taken(rival, stamp)) if self.is_rival(&rival) => {
+            Ok(Post::Taken(rival, stamp, epoch)) if self.is_rival(&rival) => {
+                self.rivals_epoch = epoch.or(self.rivals_epoch.take());
                 self.contest(now, &rival, self.own.date(stamp))
             }
             Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
             Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
+            Ok(Post::OtherJob(job)) if !joined && job == self.own.claim(now).job => {
+                let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
+                self.refusal = Some((Stop::Disagreement { rank: self.card().rank, its, jobs }, now));
+            }
             Ok(Post::Withdrawn(stop)) if !joined => self.refuse_all(now, stop),
             _ => {}
         }
@@ -378,6 +419,9 @@ impl Directory {
         if let Some(stop) = refusal {
             return self.post(card.address, &Post::Refused(stop));
         }
+        if self.refuses_name(&claim) {
+            return;
+        }
         self.store.follow(store);
         let me = self.card().rank;
         // What a refused process knows is out of date, and could make every rank take a new name.
@@ -387,12 +431,13 @@ impl Directory {
         }
         if self.is_rival(&claim) {
             self.meet(now, &claim, Time::ZERO);
-            return self.post(card.address, &Post::Taken(self.own.claim(now), claim.stamp()));
+            return self
+                .post(card.address, &Post::Taken(self.own.claim(now), claim.stamp(), self.epoch.clone()));
         }
         for claim in &others {
             if claim.card.rank != me {
                 self.overhear(now, claim);
-            } else if self.is_rival(claim) {
+            } else if self.is_rival(claim) && !self.own.is_of_another_job(claim) {
                 // A rank 0 that is the only seed hears of its predecessor in this way alone.
                 self.contest(now, &claim.as_hearsay(), now);
             }
@@ -438,49 +483,6 @@ impl Directory {
             return Some(Stop::Superseded { rank: self.card().rank });
         }
         self.refusal.as_ref().filter(|(_, until)| *until <= now).map(|(stop, _)| stop.clone())
-    }
-
-    fn next_few_claims(&mut self, now: Time) -> Vec<Claim> {
-        let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
-        let few: Vec<Claim> = ring.take(FEW_CARDS).map(|(_, seat)| seat.claim(now)).collect();
-        self.turn = few.last().map_or(self.turn, |last| last.card.rank);
-        few
-    }
-
-    /// Many ranks may post all their claims at once, so between times only those in dispute go.
-    fn all_claims_if_due(&mut self, now: Time) -> Vec<Claim> {
-        let disputed: Vec<Claim> = self.disputed.iter().map(|held| held.at(now)).collect();
-        let is_due = now >= self.all_claims_at;
-        if is_due {
-            self.all_claims_at = now + (GAP_PER_CLAIM * self.card().terms.size).min(MAX_CLAIMS_GAP);
-        }
-        let goes = |rank: Rank| is_due || disputed.iter().any(|claim| claim.card.rank == rank);
-        let known = self.seats.iter().filter(|(rank, _)| goes(**rank)).flat_map(|(_, seat)| seat.claims(now));
-        known.chain(disputed.iter().cloned()).collect()
-    }
-
-    fn announce(&mut self, now: Time, voice: Voice, founder: Option<SocketAddr>, away: Option<Vec<Rank>>) {
-        let others = match voice {
-            Voice::OwnCard => self.next_few_claims(now),
-            Voice::AllCards => self.all_claims_if_due(now),
-            Voice::Quiet => Vec::new(),
-        };
-        // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
-        let impatient = away.is_none() && self.gap > 30 * FIRST_GAP;
-        let away = away.unwrap_or_default();
-        let hello = match &self.refusal {
-            Some((stop, _)) if self.has_withdrawn => Post::Withdrawn(stop.clone()),
-            _ => Post::Hello { claim: self.own.claim(now), others, impatient, away, store: self.store },
-        };
-        self.owes_hello = false;
-        for to in self.seeds.clone().into_iter().chain(founder) {
-            self.post(to, &hello);
-        }
-        // The seeds take about a thousand posts a second from the whole job, however large it is.
-        let per_rank = Duration::from_millis(self.card().terms.size.into());
-        self.gap = (2 * self.gap).max(per_rank / 4).min(per_rank.max(Duration::from_millis(500)));
-        let jitter = (mix(self.card().incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
-        (self.announced_at, self.hello_at) = (now, Some(now + self.gap * (768 + jitter) / 1024));
     }
 
     pub fn wake_at(&self) -> Option<Time> {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Handover {
     /// The epoch that is to end.
     pub from: EpochId,
-    /// The one that is to begin.
+    /// The one that is to begin. How many commits it takes over is known only once the old log has ended.
     pub to: Epoch,
     /// Some of the ranks that have restarted.
     pub fresh: Vec<Rank>,
@@ -29,7 +29,8 @@ impl Handover {
 
     /// How the new epoch begins, if `decided` is that entry.
     pub fn charter(&self, decided: &Ledger) -> Option<Charter> {
-        let (epoch, strays) = (self.to.clone(), self.strays.clone());
+        let (mut epoch, strays) = (self.to.clone(), self.strays.clone());
+        epoch.ancestors.iter_mut().take(1).for_each(|parent| parent.last_commit = decided.last_commit());
         (decided.successor() == Some(epoch.id)).then(|| Charter { epoch, ledger: decided.resumed(), strays })
     }
 }

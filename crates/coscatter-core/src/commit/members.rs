@@ -5,7 +5,7 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::succession::{Claim, Held};
-use crate::model::{Rank, Time, Uptime};
+use crate::model::{LockId, Rank, Time, Uptime};
 use serde::{Deserialize, Serialize};
 
 /// How many ranks remember each member. A voter writes their claims with each entry of its log.
@@ -16,6 +16,9 @@ const WITNESSES: u32 = 3;
 pub(super) struct SavedMembers {
     pub at: Uptime,
     pub claims: Vec<Claim>,
+    /// The lock that its writer held, and whether the store had been copied since it stored its last epoch.
+    pub lock: LockId,
+    pub is_copy: bool,
 }
 
 impl SavedMembers {

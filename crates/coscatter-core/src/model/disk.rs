@@ -38,6 +38,8 @@ pub enum DiskRequest {
     Remove(BlockId),
     /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
     SetAside(BlockId),
+    /// Forget a sealed block of another history, and leave its bytes to the user for good.
+    Orphan(BlockId),
     /// Delete the damaged files: every rank has all that it must hold, durably.
     DropDamaged,
     /// Leave the damaged files to the user for good: they may be all that is left of something.
@@ -89,4 +91,20 @@ pub enum DiskReply {
     Gone(BlockId, String),
     /// Answers [`DiskRequest::LookBeside`]. A store that has looked as it opened says this unasked.
     Beside(Vec<OtherStore>),
+}
+
+/// What tells a store's lock from that of a copy, which has the same id. It outlasts a reboot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockId {
+    /// A digest of the machine's name and the folder's inode.
+    pub place: u64,
+    /// When the folder was made, if its file system says.
+    pub born: Option<u64>,
+}
+
+impl LockId {
+    /// Whether a process could hold `other` while another holds this.
+    pub fn differs_from(self, other: LockId) -> bool {
+        self.place != other.place || self.born.zip(other.born).is_some_and(|(ours, theirs)| ours != theirs)
+    }
 }

@@ -1,5 +1,6 @@
 //! Why a rank cannot go on. Unlike a fault, this concerns no round, and no retry helps.
 
+use super::fault::name_ranks;
 use super::ids::{Rank, Round};
 use serde::{Deserialize, Serialize};
 
@@ -23,4 +24,28 @@ pub enum Stop {
     /// The system denies a rank something that it needs in order to join, so the job cannot begin.
     #[error("rank {rank} cannot join: {cause}")]
     CannotJoin { rank: Rank, cause: String },
+    /// Some ranks have a commit that the others' history lacks, so that going on would drop it.
+    #[error(
+        "the history of {} has a commit (round {round}) that the other ranks' lacks: it is of another run, or the job has \
+         been restored or rolled back since. No result has been changed. To go on without that commit, move the store of \
+         each such rank away, and start it on an empty one; to go on from it, start the job on the stores that belong with it",
+        name_ranks(.ranks)
+    )]
+    Forked { ranks: Vec<Rank>, round: Round },
+    /// These processes have run in a history without commits, which the job does not go on from.
+    #[error(
+        "{} ran apart from the job, and may have heard other outcomes; start each again, on the same store",
+        name_ranks(.ranks)
+    )]
+    Diverged { ranks: Vec<Rank> },
+    /// Other ranks have been started again while this one's `close` was in doubt, and may be the program's next run.
+    #[error("the job may have closed in round {round}, and other ranks have been started again since; exit")]
+    MayHaveClosed { round: Round },
+    /// Most voters have restarted on copies of their stores, whose locks do not show that the old processes are dead.
+    #[error(
+        "the outcome of round {round} cannot be known: the stores of {} have been copied or moved, and their old processes \
+         could still commit it. Make sure that those are dead, and then start all ranks again, on the newest stores",
+        name_ranks(.ranks)
+    )]
+    Unfenced { ranks: Vec<Rank>, round: Round },
 }

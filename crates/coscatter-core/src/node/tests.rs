@@ -43,6 +43,8 @@ impl Alone {
         let boot = Boot {
             pool: Arc::new(Region::anonymous(card.terms.staging_bytes()).unwrap()),
             card,
+            job: 0,
+            lock: Default::default(),
             seeds: Vec::new(),
             saved: store.saved.clone(),
             blocks,

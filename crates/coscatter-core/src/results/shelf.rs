@@ -4,7 +4,7 @@ use super::message::Message;
 use crate::channel::{Mail, Topic};
 use crate::combine::Block;
 use crate::model::codec::encode;
-use crate::model::{BlockId, DiskRequest, Ledger, Rank, Round, Spec};
+use crate::model::{BlockId, DiskRequest, EpochId, Ledger, Rank, Round, Spec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -135,6 +135,15 @@ impl Shelf {
     /// The blocks on the disk that a restart would find.
     pub fn stored(&self) -> impl Iterator<Item = BlockId> {
         self.sealed.iter().copied()
+    }
+
+    /// Leaves to the user the blocks of epochs that the job does not descend from. They may be of commits that no
+    /// disk here shows.
+    pub fn orphan_others(&mut self, ledger: &Ledger, is_ancestor: impl Fn(EpochId) -> bool) {
+        for id in self.sealed.extract_if(.., |id| !is_ancestor(id.epoch) && !is_kept(ledger, *id)) {
+            self.written.remove(&id);
+            self.disk.push_back(DiskRequest::Orphan(id));
+        }
     }
 
     /// Drops what `ledger` has failed or expired; and, when an epoch begins, all that it does not keep.

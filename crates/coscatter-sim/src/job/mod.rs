@@ -97,6 +97,8 @@ pub struct Job {
     /// Differs between runs that differ in any frame or its time.
     pub digest: u64,
     pub trace: u8,
+    /// The job's name, for the processes that start from now on.
+    pub job_name: u64,
     /// The frames between hosts, while they are counted.
     pub traffic: Option<Traffic>,
 }
@@ -117,6 +119,7 @@ impl Job {
             orphans: Vec::new(),
             digest: 0,
             trace,
+            job_name: 0,
             traffic: None,
             scenario,
         }
@@ -179,6 +182,8 @@ impl Job {
         let boot = Boot {
             pool,
             card,
+            job: self.job_name,
+            lock: disk.lock,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),
             blocks: disk.image.sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect(),

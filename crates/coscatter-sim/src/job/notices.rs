@@ -2,7 +2,9 @@
 
 use super::{Cue, Exit, Job};
 use crate::agenda::{Due, Pid, us};
+use crate::judge::forks::{check_kept, last_commit};
 use crate::net::Cards;
+use crate::scenario::Weather;
 use crate::trace::summarise;
 use anyhow::{Result, ensure};
 use coscatter_core::model::{Card, Finish, Ledger, Roster, Round, mix};
@@ -79,6 +81,13 @@ impl Job {
         let (roster, earlier) =
             (process.roster.clone().expect("a roster comes first"), &process.caller.ledger);
         let (topology, had_losses) = (roster.topology(), !self.judge.losses.is_empty());
+        if self.scenario.weather != Weather::Hostile {
+            check_kept(rank, last_commit(earlier).as_ref(), &ledger)?;
+            check_kept(rank, process.disk.image.given.as_ref(), &ledger)?;
+        }
+        if self.scenario.is_stored() && !process.disk.has_refused_last_save {
+            process.disk.image.given = last_commit(&ledger);
+        }
         let commits = self.judge.heard((pid, rank), [earlier, &ledger], &roster)?;
         process.caller.hear(ledger.clone());
         self.check_pools(pid)?;

@@ -3,8 +3,11 @@
 use super::Job;
 use crate::agenda::{Draw, Pid};
 use crate::disk::{Disk, Fate, Health};
+use crate::judge::Witness;
 use crate::mangle;
-use coscatter_core::model::Topology;
+use crate::scale::Trial;
+use crate::scenario::Weather;
+use coscatter_core::model::{Round, Topology};
 
 /// Starts `old`'s rank again, unless that has been done. A living `old` keeps its disk.
 pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
@@ -25,6 +28,19 @@ pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
     let mut disk = if is_locked { Disk::empty(rng) } else { std::mem::take(&mut job.processes[old].disk) };
     disk.health = Health::Sound;
     disk.suffer(rng, fate);
+    // The machine may have the store of an earlier run. Its rank is refused, and then gets the empty one.
+    let is_healthy = |it: &Witness| it.pid == old || (it.is_alive && it.committed > Round(0));
+    let may_be_stale =
+        job.scenario.weather == Weather::Storm && job.scenario.seed % 4 == 3 && places.len() > 2;
+    if may_be_stale
+        && stored
+        && fate == Fate::Empty
+        && !job.judge.may_have_forked
+        && job.judge.losses.is_empty()
+        && job.judge.witnesses.iter().all(is_healthy)
+    {
+        (disk, job.judge.may_have_forked) = (Trial::store_of_another_run(&job.scenario, rank), true);
+    }
     if job.forger.is_some() && rng.one_in(3) {
         disk.image.saved = disk.image.saved.map(|saved| mangle::mutate(rng, &saved));
     }

@@ -21,7 +21,11 @@ impl Job {
             DiskRequest::Seal(_) => self.cue(pid, Cue::Seal),
             DiskRequest::Load(..) => self.cue(pid, Cue::Load),
             // Nothing deletes a simulated file while its rank runs, and each disk has one store.
-            DiskRequest::CheckBlocks | DiskRequest::LookBeside => return Ok(()),
+            DiskRequest::CheckBlocks => return Ok(()),
+            DiskRequest::LookBeside => {
+                self.give(pid, Event::Disk(DiskReply::Beside(Vec::new())));
+                return Ok(());
+            }
             _ => {}
         }
         self.processes[pid].disk.queue.push_back(request);

@@ -51,14 +51,16 @@ impl Losses {
     /// All ranks have caught up, and committed `round` while placed as in `topology`.
     pub fn recovered(&mut self, round: Round, topology: &Topology) {
         self.failing.retain(|_, still| *still);
-        let doomed: Vec<Rank> = self.lost.iter().copied().filter(|&owner| self.dooms(owner)).collect();
+        let doomed: Vec<Rank> = topology.ranks().filter(|&owner| self.dooms(owner)).collect();
         self.doomed.extend(doomed.into_iter().map(|owner| (owner, round)));
         (self.lost, self.any_old, self.topologies) = (BTreeSet::new(), false, vec![topology.clone()]);
     }
 
     fn dooms(&self, owner: Rank) -> bool {
         let no_copy = |it: &Topology| it.partner(owner).is_none_or(|partner| self.lost.contains(&partner));
-        self.lost.contains(&owner) && (self.bare || self.topologies.iter().any(no_copy))
+        // Disks that were not rolled back have removed what had expired.
+        self.may_roll_back()
+            || (self.lost.contains(&owner) && (self.bare || self.topologies.iter().any(no_copy)))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -97,7 +99,7 @@ impl Losses {
         voters.any(|voters| voters.iter().filter(&is_bad).count() > voters.len() / 2)
     }
 
-    /// Whether old disks may have rolled the job back. Nothing is promised then.
+    /// Whether old disks may have rolled the job back, as they can if no other disk or process has heard more.
     pub fn may_roll_back(&self) -> bool {
         self.any_old && self.exceed_the_log()
     }

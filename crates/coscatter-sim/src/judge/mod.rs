@@ -1,6 +1,7 @@
 //! Holds what callers submit and get back against the promises of docs/guarantees.md, by their numbers.
 
 mod block;
+pub mod forks;
 mod gathers;
 mod losses;
 mod outcasts;
@@ -87,6 +88,10 @@ pub struct Judge {
     pub beaten: BTreeSet<Pid>,
     /// An older incarnation runs, and nothing can show which history or process is the job's.
     is_split: bool,
+    /// At some time so much was lost that disks may be of two histories, or a disk came from another run.
+    pub may_have_forked: bool,
+    /// The rounds that failed for a restart while most voters' disks were lost or had been failing.
+    restarts_without_disks: BTreeSet<Round>,
     /// At some time, more voters' disks were lost than the log tolerates.
     has_outlived_log: bool,
     /// Ranks whose disks have ever been full or failing, and whether any rank has ever restarted.
@@ -131,6 +136,8 @@ impl Judge {
             joined_as_newest: BTreeSet::new(),
             beaten: BTreeSet::new(),
             is_split: false,
+            may_have_forked: false,
+            restarts_without_disks: BTreeSet::new(),
             has_outlived_log: false,
             bad_disks: BTreeSet::new(),
             any_restart: false,
@@ -175,25 +182,24 @@ impl Judge {
         let newest = self.enrolled[rank.index()].map_or(pid, |known| known.max(pid));
         self.enrolled[rank.index()] = Some(newest);
         if pid < newest {
-            self.losses.lose(rank, true);
+            self.lose_disk(rank, true, true);
         }
         pid < newest
     }
 
     pub fn lose_disk(&mut self, rank: Rank, is_old: bool, older_ones_run: bool) {
         self.losses.lose(rank, is_old);
-        self.has_outlived_log |= self.losses.exceed_the_log();
-        self.is_split |= older_ones_run && self.losses.may_forget();
+        self.note_losses(older_ones_run);
     }
 
-    /// Whether so much has been lost that nothing is promised any more.
+    /// Whether there is no one history any more, so that only [`forks`] can still be judged.
     pub fn is_void(&self) -> bool {
-        self.is_split || self.losses.may_roll_back()
+        self.is_split
     }
 
     /// Whether answers must be right. Peers that have the key can make them wrong.
     pub fn checks_answers(&self) -> bool {
-        self.scenario.weather != Weather::Hostile
+        self.scenario.weather != Weather::Hostile && !self.is_split
     }
 
     pub fn called(&mut self, pid: Pid, rank: Rank, round: Round, call: Submission) {
@@ -244,6 +250,10 @@ impl Judge {
         let is_outcast = is_left_over && self.outcasts.include(rank, roster);
         for round in (first..=ledger.decided().0).map(Round) {
             let Some(outcome) = ledger.outcome(round) else { continue };
+            self.is_split |= self.is_revived(round, &outcome);
+            if self.is_split || self.is_late_veto((pid, rank), round, ledger) {
+                continue;
+            }
             // Such a failure needs a cause, and binds the writes of those who hear it, but not the job's numbers.
             if let (true, Outcome::Failed(fault)) =
                 (is_outcast && !self.outcomes.contains_key(&round), &outcome)
@@ -303,7 +313,8 @@ impl Judge {
         let may_recur = !is_remembered
             && (may_differ
                 || (may_be_unsaved && self.losses.include_a_voter())
-                || (is_told && self.losses.may_forget()));
+                || (is_told && self.losses.may_forget())
+                || self.losses.may_roll_back());
         // A majority of replaced voters that still run can fail rounds among themselves, but none that
         // committed with their writes.
         let is_left_over = self.has_outlived_log && self.witnesses[rank.index()].pid != pid && !is_commit;
@@ -316,6 +327,7 @@ impl Judge {
         let is_last = self.outcomes.last_key_value().is_some_and(|(last, _)| *last == round);
         let was_unsaved = may_be_unsaved && is_last && matches!(outcome, Outcome::Failed(_));
         if ((may_differ && is_remembered) || was_unsaved) && !self.witnesses.iter().any(has_heard) {
+            self.restarts_without_disks.extend(was_unsaved.then_some(round));
             self.outcomes.insert(round, outcome.clone());
             self.hearers.remove(&round);
             return Ok(false);
@@ -347,6 +359,9 @@ impl Judge {
             }
             Outcome::Failed(fault) => {
                 self.failures += 1;
+                if fault.is_restart() && self.losses.may_lack_a_failure() {
+                    self.restarts_without_disks.insert(round);
+                }
                 ensure!(self.has_cause(round, fault, &calls), "it failed without cause");
                 return Ok(());
             }

@@ -130,6 +130,18 @@ impl Trial {
         Ok(trial.now() - start)
     }
 
+    /// What `rank` has on its disk after another job like `scenario`'s has committed two rounds.
+    pub(crate) fn store_of_another_run(scenario: &Scenario, rank: Rank) -> Disk {
+        let Terms { policy, budget_bytes, .. } = scenario.terms;
+        let other = Scenario { seed: !scenario.seed, ..idle(scenario.places.clone(), policy, budget_bytes) };
+        let mut trial = Trial::start(other).expect("a job without faults joins");
+        for _ in 0..2 {
+            let round = trial.call();
+            trial.commit(round).expect("a job without faults commits");
+        }
+        Disk::of(trial.job.processes[rank.index()].disk.image.clone())
+    }
+
     /// The simulated time so far.
     pub fn now(&self) -> Duration {
         self.job.agenda.now

@@ -53,9 +53,9 @@ fn on_a_fast_link_a_pattern_sends_eight_bytes_for_a_write_and_not_ten() {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_stale_dictionary_is_caught_when_a_rank_uses_another_pattern_than_the_rest() {
-    let first_failure = |planted| {
+    let first_failure = |seed, planted| {
         let scenario =
-            Scenario { has_patterns: true, planted, ..idle(vec![0, 1, 2], Policy::Direct, 256 << 20) };
+            Scenario { seed, has_patterns: true, planted, ..idle(vec![0, 1, 2], Policy::Direct, 256 << 20) };
         let mut trial = Trial::start(scenario).unwrap();
         (1..=80).find_map(|round| {
             trial.job.judge.prescribe(Round(round), Shape::sum(Pattern::Calm, 1000, 30_000, 3));
@@ -63,9 +63,12 @@ fn a_stale_dictionary_is_caught_when_a_rank_uses_another_pattern_than_the_rest()
             trial.commit(round).err().map(|error| format!("{error:#}"))
         })
     };
-    assert_eq!(first_failure(None), None);
-    let failure = first_failure(Some(Bug::StalePattern));
-    assert!(failure.as_ref().is_some_and(|it| it.contains("promise 1:")), "{failure:?}");
+    // Where the stale dictionary has another length, the round fails before there is a wrong cell to catch.
+    let gives_a_wrong_cell = |seed| {
+        assert_eq!(first_failure(seed, None), None);
+        first_failure(seed, Some(Bug::StalePattern)).expect("the bug shows in no way").contains("promise 1:")
+    };
+    assert!((1..=8).any(gives_a_wrong_cell));
 }
 
 #[test]

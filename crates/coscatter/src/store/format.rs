@@ -15,9 +15,9 @@ use std::io::{self, Read};
 use std::path::Path;
 
 /// The slots of the saved state, and the core's encoding of what they hold.
-pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 4 };
+pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 5 };
 /// A block's file, and the core's encoding of its records. The label holds a copy of the saved state.
-pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 4 };
+pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 5 };
 /// The job's name, and whether it has closed.
 pub(super) const JOB_FORMAT: Format = Format { magic: *b"COSCjob ", version: 1 };
 

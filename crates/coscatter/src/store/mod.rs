@@ -22,13 +22,12 @@ mod state;
 mod tests;
 
 pub(crate) use folder::Place;
-pub(crate) use job::MAX_NAME_BYTES;
-pub(crate) use job::holds_unclosed_job;
+pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
 pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};
 use bytes::Bytes;
-use coscatter_core::model::{BlockId, DiskReply, DiskRequest, OtherStore};
+use coscatter_core::model::{BlockId, DiskReply, DiskRequest, LockId, OtherStore};
 use files::{Files, is_beyond_repair};
 use folder::{Folder, Standing};
 use job::Claim;
@@ -40,6 +39,7 @@ use std::io;
 #[derive(Debug, PartialEq)]
 pub(crate) struct Found {
     pub id: u64,
+    pub lock: LockId,
     pub saved: Option<Bytes>,
     /// The sealed blocks, each with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
@@ -81,7 +81,7 @@ impl Store {
                 || state.is_damaged()
                 || files.has_damaged()
                 || !quarantine.is_empty();
-            let found = Found { id: state.id(), saved, blocks, has_damaged };
+            let found = Found { id: state.id(), lock: folder.lock_id()?, saved, blocks, has_damaged };
             let mut store =
                 Store { claim, is_prepared: false, is_ousted: false, files, state, quarantine, folder };
             if store.claim.has_history { store.state.sync(&store.folder) } else { store.prepare() }?;
@@ -176,6 +176,7 @@ impl Store {
                 }
                 DiskRequest::Remove(id) => self.files.remove(&self.folder, id),
                 DiskRequest::SetAside(id) => self.files.set_aside(&self.folder, &mut self.quarantine, id),
+                DiskRequest::Orphan(id) => self.files.orphan(&self.folder, &mut self.quarantine, id),
                 DiskRequest::DropDamaged => self.quarantine.delete(&self.folder),
                 DiskRequest::KeepDamaged => self.quarantine.keep(&self.folder),
                 DiskRequest::Save(state) => {

@@ -43,6 +43,16 @@ impl Quarantine {
         self.names.extend(folder.rename(name, &aside).ok().map(|()| aside));
     }
 
+    /// Leaves a block of another history to the user. One that can't be renamed stays, and is met again at the next start.
+    pub fn leave(&mut self, folder: &Folder, name: &str) {
+        let aside = self.new_name(name).replacen(DAMAGED, ORPHANED, 1);
+        let name = folder.rename(name, &aside).map_or(name, |()| &aside);
+        let path = folder.path().display();
+        tracing::warn!(
+            "{path}/{name} is a block of another history than the job's, and stays until you remove it"
+        );
+    }
+
     /// Sets aside, durably, the bytes of a file that must keep its name.
     pub fn copy(&mut self, folder: &Folder, name: &str, bytes: &[u8]) -> io::Result<()> {
         let aside = self.new_name(name);

@@ -110,6 +110,33 @@ fn a_whole_job_restarts_after_a_crash_or_a_close() {
 }
 
 #[test]
+fn a_close_that_went_through_is_no_failure_in_later_runs() {
+    let mut job = after_two_steps(&[1, 1], &[]);
+    let all = job.all();
+    for _ in 0..2 {
+        job.close();
+        job.kill(&all);
+        job.restart(&all);
+        assert_eq!(job.ask(&all, Order::Outcome(Round(3))), Got::Done);
+    }
+}
+
+#[test]
+fn a_rank_of_another_name_on_an_empty_store_is_refused_by_a_running_job() {
+    let mut job = after_two_steps(&[1, 1, 1], &[("COSCATTER_JOB", "tide")]);
+    job.kill(&[2]);
+    fs::remove_dir_all(job.store(2)).unwrap();
+    job.set("COSCATTER_JOB", "ebb".into());
+    job.spawn(2);
+    let got = job.got(2);
+    assert!(matches!(&got, Got::Other(text) if text.contains("another COSCATTER_JOB")), "{got:?}");
+    job.kill(&[2]);
+    job.set("COSCATTER_JOB", "tide".into());
+    job.restart(&[2]);
+    job.check_kept(Round(2), 2);
+}
+
+#[test]
 fn copies_are_made_again_so_that_one_disk_after_another_can_be_lost() {
     let mut job = Job::start(&[1, 1, 1], &[]);
     let round = job.commit(1);

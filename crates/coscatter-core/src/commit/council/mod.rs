@@ -5,6 +5,8 @@
 
 mod alarm;
 mod suspects;
+#[cfg(test)]
+mod tests;
 
 use super::evidence::{Charter, Handover, Tail, may_vote_yes};
 use super::log::{self, Log};

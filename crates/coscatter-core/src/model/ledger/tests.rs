@@ -83,3 +83,18 @@ fn a_ledger_without_gathers_has_the_bytes_that_older_stores_hold() {
         assert_eq!((ledger.successor(), encode(&ledger)), (successor, old));
     }
 }
+
+#[test]
+fn every_close_is_given_as_one_or_has_expired_and_never_as_a_failure() {
+    let (mut ledger, mut closes) = (Ledger::default(), Vec::new());
+    for _ in 0..3 * REASONS_KEPT {
+        ledger.push(Outcome::Closed, 2);
+        assert!(ledger.is_closed());
+        closes.push(ledger.decided());
+        ledger.push(Outcome::Failed(Fault::Restarted { ranks: Vec::new() }), 2);
+        assert!(!ledger.is_closed());
+        for (age, &close) in closes.iter().rev().enumerate() {
+            assert_eq!(ledger.outcome(close), (age < REASONS_KEPT).then_some(Outcome::Closed));
+        }
+    }
+}

@@ -41,6 +41,9 @@ fn roll_back_a_commit_after(pause: Duration, bystander_restarts: bool, between: 
     set_health(&mut trial, VOTERS, Health::Sound);
     trial.pass(pause);
     let round = trial.call();
+    // A caller is told only after one more save. Meanwhile the bystander's parent must not pass the news on.
+    trial.step_until(|job| job.processes[0].node.as_ref().unwrap().status().decided == round);
+    trial.job.set_paused(BYSTANDER - 1, true);
     while trial.job.judge.witnesses.iter().all(|it| it.decided < round) {
         trial.advance().unwrap();
     }
@@ -149,4 +152,38 @@ fn labels_that_tell_of_unsaved_vetoes_do_not_stop_a_job_that_has_lost_one_disk()
     }
     let founder = trial.job.newest(Rank(0));
     trial.await_join(founder);
+}
+
+/// No disk can save a veto. Rank 1 is paused before it reads the news, and replaced, and all that have heard it die.
+#[test]
+fn a_replaced_process_that_wakes_to_a_veto_which_no_disk_took_hears_a_failure_and_is_shut_out() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.pass(ms(500));
+    let states: Vec<_> = (0..3).map(|pid| trial.job.processes[pid].disk.image.saved.clone()).collect();
+    set_health(&mut trial, 0..3, Health::Failing);
+    let round = trial.call();
+    trial.pass(ms(50));
+    trial.job.set_paused(1, true);
+    trial.until("a veto", |job| job.processes[0].caller.ledger.is_vetoed(round)).unwrap();
+    trial.pass(ms(50));
+    for pid in [0, 2] {
+        trial.job.kill(pid);
+        trial.job.processes[pid].disk.image.saved = states[pid].clone();
+        restart(&mut trial.job, pid, Fate::Intact, false);
+    }
+    let successor = trial.start_afresh(1, 3);
+    trial.await_join(successor);
+    assert!(!trial.job.processes[successor].caller.ledger.is_vetoed(round));
+    trial.job.set_paused(1, false);
+    trial.until("a stop", |job| job.processes[1].exit.is_some()).unwrap();
+    let late = trial.job.processes[1].caller.ledger.clone();
+    assert!(late.is_vetoed(round));
+    assert_eq!(trial.stop_of(1), Some(Stop::Superseded { rank: Rank(1) }));
+
+    // The same is caught of a veto that most voters had saved, and of a process that is still its rank.
+    let (saved, roster) = (late.resumed(), trial.job.processes[successor].roster.clone().unwrap());
+    for (pid, ledger) in [(1, &saved), (successor, &*late)] {
+        let heard = trial.job.judge.heard((pid, Rank(1)), [&Ledger::default(), ledger], &roster);
+        assert!(format!("{:#}", heard.unwrap_err()).contains("promise 4"));
+    }
 }

@@ -231,6 +231,29 @@ fn a_block_that_is_set_aside_keeps_its_bytes_while_its_replacement_is_written() 
     assert!(has_file(folder.path(), "damaged-block", &bytes));
 }
 
+#[test]
+fn a_block_of_another_history_is_left_to_the_user_for_good() {
+    let folder = tempdir().unwrap();
+    let (mut store, _) = open(folder.path());
+    ask(&mut store, block(1, &["of another history"]));
+    let bytes = fs::read(&names(folder.path())[0]).unwrap();
+    assert_eq!(ask(&mut store, [DiskRequest::Orphan(id(1)), DropDamaged, Load(id(1), 0)]), ["error"]);
+    drop(store);
+    let (mut store, found) = open(folder.path());
+    ask(&mut store, [DropDamaged]);
+    assert!(found.blocks.is_empty() && has_file(folder.path(), "orphaned-block", &bytes));
+}
+
+#[test]
+fn a_copy_of_a_store_has_its_id_and_another_lock() {
+    let (folder, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    ask(&mut open(folder.path()).0, [Save("state".into())]);
+    fs::copy(folder.path().join("state"), copy.path().join("state")).unwrap();
+    let [first, again, copied] = [&folder, &folder, &copy].map(|it| open(it.path()).1);
+    assert!(first.id == copied.id && first.lock.differs_from(copied.lock));
+    assert!(!first.lock.differs_from(again.lock));
+}
+
 fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {
     names(folder).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect()
 }

@@ -1,0 +1,117 @@
+//! Which epoch the job goes on from, when ranks remember different ones.
+//!
+//! Within the tolerance of the log that is the newest, and it has every commit. But histories can fork: by a restore from
+//! a backup, by a replaced process that wakes when nobody remembers its successor, or with the store of another run.
+//!
+//! Invariant: no rank takes part in an epoch that lacks a commit which its disk or its process has given to a caller.
+//! It is an *outsider*, and stops before any rank has saved anything.
+
+use super::{CommitId, Epoch, Evidence, Memory};
+use crate::model::{EpochId, Rank, Round, Stop};
+use serde::{Deserialize, Serialize};
+
+/// All that is remembered of one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Branch {
+    pub memory: Memory,
+    /// Of the ranks that have been running since they stored it: the least of their last yes votes.
+    pub witness: Option<Round>,
+}
+
+impl Branch {
+    pub fn of(memory: Memory, witness: Option<Round>) -> Option<Branch> {
+        memory.epoch.is_some().then_some(Branch { memory, witness })
+    }
+
+    /// Whether anybody could miss it. A founding that never finished leaves a history that nobody would.
+    fn matters(&self) -> bool {
+        self.witness.is_some_and(|yes| yes > Round(0))
+            || self.memory.heard.last_commit().max(self.memory.tail.ledger.last_commit()) > Round(0)
+    }
+}
+
+/// What one rank says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Account {
+    pub promised: u64,
+    /// The last commit that it has given, and those that the labels of other epochs in its store show.
+    pub given: Vec<CommitId>,
+    /// Its store has been copied or moved since it stored its last epoch.
+    pub is_copy: bool,
+    /// The history and the id of the last epoch that this process has begun.
+    pub running: Option<(EpochId, EpochId)>,
+    /// The last round in which this process has agreed to close.
+    pub last_close: Option<Round>,
+}
+
+impl Account {
+    fn lacking_in(&self, branch: &Branch) -> Option<CommitId> {
+        self.given.iter().copied().find(|&commit| !branch.memory.has(commit))
+    }
+}
+
+impl Evidence {
+    fn epochs(&self) -> impl Iterator<Item = (&Epoch, &Branch)> {
+        self.branches.iter().filter_map(|branch| Some((branch.memory.epoch.as_ref()?, branch)))
+    }
+
+    fn count(&self, is_wanted: impl Fn(&Account) -> bool) -> usize {
+        self.accounts.iter().filter(|(account, _)| is_wanted(account)).map(|(_, ranks)| ranks.len()).sum()
+    }
+
+    pub(super) fn ranks(&self, is_wanted: impl Fn(&Account) -> bool) -> Vec<Rank> {
+        let wanted = self.accounts.iter().filter(|(account, _)| is_wanted(account));
+        let mut ranks: Vec<Rank> = wanted.flat_map(|(_, ranks)| ranks).copied().collect();
+        ranks.sort();
+        ranks
+    }
+
+    /// Whether any of these processes has begun an epoch.
+    pub fn is_running(&self) -> bool {
+        self.count(|it| it.running.is_some()) > 0
+    }
+
+    /// The epoch that the job goes on from.
+    pub(super) fn choose(&self) -> Option<(&Epoch, &Branch)> {
+        if self.branches.len() < 2 {
+            return self.epochs().next();
+        }
+        self.epochs().max_by_key(|&(epoch, branch)| {
+            // A job that is running is the job, whatever a newcomer's store says.
+            let is_served = |(it, _): &(&Epoch, _)| self.has_working_log(it) && epoch.descends_from(it.id);
+            let members = self.count(|it| it.running.is_some_and(|(history, _)| history == epoch.history));
+            let running = (self.epochs().filter(is_served).count(), members);
+            // Then the one that leaves the fewest ranks outside.
+            let has_all = |it: &Account| it.lacking_in(branch).is_none();
+            let insiders = (self.count(|it| it.running.is_some() && has_all(it)), self.count(has_all));
+            // Numbers compare only within a history. A stale one without commits must not beat the job's by its number.
+            let kin = || self.epochs().filter(|(it, _)| it.history == epoch.history);
+            let has_voters = kin().any(|(it, _)| self.is_known_to_most(it));
+            let history = (kin().any(|(_, it)| it.matters()), has_voters);
+            // Two epochs have one number only if no disk took part in both foundings.
+            let has_begun = self.count(|it| it.running.is_some_and(|(_, id)| id == epoch.id)) > 0;
+            (running, insiders, history, epoch.number, has_begun, epoch.id)
+        })
+    }
+
+    /// Whether most ranks have promised the number of `epoch`, as all had when it was founded.
+    fn is_known_to_most(&self, epoch: &Epoch) -> bool {
+        self.count(|it| it.promised >= epoch.number) > self.count(|_| true) / 2
+    }
+
+    /// From the evidence of *all* ranks: those that cannot go on from the chosen epoch, and why.
+    pub fn outsiders(&self) -> Option<(Vec<Rank>, Stop)> {
+        let (epoch, branch) = self.choose()?;
+        if let Some(commit) = self.accounts.iter().filter_map(|(it, _)| it.lacking_in(branch)).max() {
+            let ranks = self.ranks(|it| it.lacking_in(branch).is_some());
+            return Some((ranks.clone(), Stop::Forked { ranks, round: commit.round }));
+        }
+        // Their callers have heard of failures that the job lacks. A process that has missed the epoch has been
+        // replaced, and stops as superseded when it is asked to promise.
+        let ranks = self.ranks(|it| {
+            let has_missed = |history| history == epoch.history && it.promised < epoch.number;
+            it.running.is_some_and(|(history, id)| !epoch.descends_from(id) && !has_missed(history))
+        });
+        (!ranks.is_empty()).then(|| (ranks.clone(), Stop::Diverged { ranks }))
+    }
+}
