@@ -1,0 +1,13 @@
+# Bug 34: a hung disk outlasted the join's timeout, the deadline of `close`, and a drop
+
+**Found by** the review that opened this round.
+
+**How it showed.** With syncs of 15 s, a join with a timeout of 1 s returned after 46 s and blamed the seeds. A `close` with a deadline of 1 s returned after 15 s.
+
+**Cause.** The store was opened on the caller's thread, and its own thread was waited for without limit.
+
+**Fix.** The store is opened on a thread of its own (`engine/opening.rs`), and the error names the disk. A `close` waits for the disk until its caller gives up, and then for 3 s. A drop waits for 3 s. The thread that is left behind finishes when the disk answers, and keeps the lock until then.
+
+**Cost.** One short-lived thread in a join; not measured. A process that exits while its disk still hangs may leave a temporary store.
+
+**Tests.** `a_join_ends_at_its_timeout_and_blames_the_disk`, `a_close_ends_at_its_deadline` and `a_world_is_dropped_and_its_commits_stay` in `crates/coscatter/tests/end_to_end/hung_disks.rs`. Seen to fail without the fix.

@@ -1,0 +1,15 @@
+# Bug 53: a job whose machines had changed places started from nothing beside its own stores
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A spare machine shifted the ranks of the others. The job began anew without a word, or called blocks *lost* whose copies lay in the next folder.
+
+**Cause.** Rank r opened `rank-r`, and nothing looked at the folders beside it.
+
+**Fix.** When no running log hands over, each new process looks at those folders before it promises the epoch. If one has blocks of this job, is on no rank's card, and was in the epoch that the job goes on from, or the job has none, all stop with `Stop::CannotJoin`, which names the folders and the host.
+No rank has stored the new epoch by then, so the old order resumes with everything. A job that stops with *log lost* names such folders in a warning. Folders from earlier epochs, or of another history, stop nothing.
+The job does not use the folders itself: a process would have to hold several ranks' locks and logs.
+
+**Cost.** A job now stops also where the copies would have been enough to go on. A start lists the store's parent and reads up to 16 states, twice; not measured. The ranks of a machine see all of its folders only if it has at most 16 for each of them.
+
+**Tests.** `a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resumes_in_the_old_order` in `crates/coscatter/tests/end_to_end/resuming.rs`. Seen to fail without the fix. `stores_that_a_job_has_done_without_since_do_not_stop_it` guards the fix.
