@@ -63,6 +63,7 @@ def test_cpp_takes_no_array_that_may_have_strides(standard, kind, compiles, tmp_
         #include <array>
         #include <coscatter.h>
         #include <deque>
+        #include <vector>
         struct Strided {{ const double *data() const; size_t size() const; size_t stride; }};
         struct Iterable : Strided {{ std::deque<double>::iterator begin() const; }};
         coscatter_array of(const {kind} &all) {{ return coscatter_array_of(all); }}""")

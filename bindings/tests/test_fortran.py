@@ -19,6 +19,7 @@ def contract():
         "strided_arrays_are_never_misread",
         "a_transposed_table_is_never_misread",
         "values_must_lie_as_their_cells_do",
+        "a_committed_block_is_no_output",
         "index_zero_fails_the_round_on_all",
         "a_complex_sum_is_opened_again",
         "open_rounds_can_be_found_again",

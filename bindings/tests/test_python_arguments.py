@@ -1,5 +1,6 @@
 """What Python lets a caller pass gives the right answer, or is refused. Each test is a world of one."""
 
+import array
 import collections
 import sys
 
@@ -95,6 +96,14 @@ def test_only_a_complex_sum_is_opened_as_complex(world):
         assert world.open(world.last_committed(), TWO).local[0].tolist() == [1, 2]
 
 
+def test_an_open_round_holds_no_buffer_that_cannot_be_made_read_only(world):
+    values = array.array("d", [1.0])
+    pending = world.begin(ONE, "sum", [0], values)
+    values[0] = 2.0
+    values.append(3.0)  # It raises BufferError while anything has a view of it.
+    assert pending.wait().local[0] == 1
+
+
 def test_a_finite_fill_never_becomes_infinite(world):
     for dtype, fill in [("f4", 1e300), ("f4", -(10**39)), ("c8", 1e300 + 1e300j)]:
         with pytest.raises(RoundFailed, match="too large"):
@@ -120,3 +129,32 @@ def test_indices_are_not_copied_beyond_the_memory_bound(call):
             assert grown <= world.memory_bound_bytes(grid), grown
     """
     run(sys.executable, "-c", script)
+
+
+def holding_every_kept_local(limit):
+    """A program that must stay within the bound, though it holds the `local` of each of 64 blocks of 1 MiB."""
+    return f"""if True:
+        import coscatter, numpy as np, resource
+        def resident():
+            fields = dict(line.split()[:2] for line in open("/proc/self/smaps_rollup"))
+            return (int(fields["Pss_Anon:"]) + int(fields["Pss_Shmem:"])) << 10
+        cells, values = np.arange(1 << 17), np.ones(1 << 17)
+        before = resident()
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+        with coscatter.join(budget="32MiB", keep=64) as world:
+            {limit}
+            grid = coscatter.Layout.blocks(len(cells), 1)
+            held = [world.scatter(grid, "sum", cells, values) for _ in range(64)]
+            assert all((result.local == 1).all() for result in held)
+            print("within" if resident() - before <= world.memory_bound_bytes(grid) else "beyond")
+    """
+
+
+def test_the_locals_of_small_blocks_stay_within_the_memory_bound():
+    assert "within" in run(sys.executable, "-c", holding_every_kept_local(""))
+
+
+@pytest.mark.xfail(strict=True, reason="without a file in memory, `local` is a plain copy")
+def test_known_issue_locals_stay_within_the_memory_bound_under_a_limit_on_files():
+    limit = "resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))"
+    assert "within" in run(sys.executable, "-c", holding_every_kept_local(limit))

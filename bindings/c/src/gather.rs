@@ -4,6 +4,7 @@ use crate::args::{self, Checked, given};
 use crate::codes::with_index;
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
+use crate::lent_blocks::writeable;
 use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Layout, World, with_element};
@@ -62,7 +63,7 @@ fn gather_with_values<T: Element>(call: &Call) -> Gathered {
 fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
     let block = args::items(call.block.data.cast::<T>(), call.block.count, "block")?;
     let cells = args::items(call.cells.data.cast::<I>(), call.cells.count, "cells")?;
-    let mut values = args::items(call.values.cast::<T>(), call.count, "values")?;
+    let mut values = writeable(args::items(call.values.cast::<T>(), call.count, "values")?)?;
     if overlap(values, block) || overlap(values, cells) {
         return Err("`values` overlaps `block` or `cells`".to_owned());
     }

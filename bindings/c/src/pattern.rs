@@ -5,6 +5,7 @@ use crate::codes::{OpCode, op_of, with_index};
 use crate::error::{Code, free, guard};
 use crate::gather::overlap;
 use crate::layout::LayoutHandle;
+use crate::lent_blocks::writeable;
 use crate::result::ResultHandle;
 use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
@@ -154,7 +155,7 @@ unsafe fn gather<T: Element>(
     options: Options,
 ) -> Checked<coscatter::Result<()>> {
     let block = args::items(block.data.cast::<T>(), block.count, "block")?;
-    let mut values = args::items(values.cast::<T>(), count, "values")?;
+    let mut values = writeable(args::items(values.cast::<T>(), count, "values")?)?;
     if overlap(values, block) {
         return Err("`values` overlaps `block`".to_owned());
     }

@@ -4,6 +4,7 @@ use crate::args::{self, Checked, given};
 use crate::codes::{COSCATTER_I64, COSCATTER_U64, TypeCode, item_of, with_index};
 use crate::error::{Code, Trouble, free, guard};
 use crate::gather::overlap;
+use crate::lent_blocks::{self, writeable};
 use crate::scatter::Array;
 use crate::world::write_json;
 use coscatter::{Element, Index, Item, Layout, Scattered, Stats};
@@ -11,9 +12,21 @@ use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The result of a committed round.
-pub struct ResultHandle(Box<dyn AnyResult>, Item);
+pub struct ResultHandle(Box<dyn AnyResult>, Item, AtomicBool);
+
+/// The flag says whether its block has been lent.
+impl Drop for ResultHandle {
+    fn drop(&mut self) {
+        if *self.2.get_mut()
+            && let Ok(values) = self.0.local()
+        {
+            lent_blocks::remove(values.addr());
+        }
+    }
+}
 
 /// This rank's part of a result.
 #[repr(C)]
@@ -39,7 +52,7 @@ pub struct Block {
 impl ResultHandle {
     pub(crate) fn new<T: Element>(result: Scattered<T>) -> Box<ResultHandle> {
         let item = Item::of(result.op(), T::TYPE);
-        Box::new(ResultHandle(Box::new(result), item))
+        Box::new(ResultHandle(Box::new(result), item, AtomicBool::new(false)))
     }
 
     /// The same numbers, as the parts of the caller's items.
@@ -158,7 +171,7 @@ impl<T: Element> AnyResult for Scattered<T> {
     unsafe fn merge_into(&self, values: *mut c_void, count: usize) -> Result<(), Trouble> {
         // SAFETY: the values are the caller's, and lent to this call alone.
         Ok(Scattered::merge_into(self, unsafe {
-            args::items(values.cast::<T>(), count, "values")?.as_mut()
+            writeable(args::items(values.cast::<T>(), count, "values")?)?.as_mut()
         })?)
     }
 
@@ -167,7 +180,7 @@ impl<T: Element> AnyResult for Scattered<T> {
     }
 
     unsafe fn read_into(&self, cells: Array, values: *mut c_void, capacity: usize) -> Result<(), Trouble> {
-        let room = args::items(values.cast::<T>(), capacity, "values")?;
+        let room = writeable(args::items(values.cast::<T>(), capacity, "values")?)?;
         // SAFETY: the caller vouches for both arrays.
         Ok(unsafe { with_index!(cells.r#type, read::<_, T>(self, cells, room)) }??)
     }
@@ -205,7 +218,11 @@ pub extern "C" fn coscatter_local(
 ) -> Code {
     guard(|| {
         let (block, result) = (given(block, "block")?, given(result, "result")?);
-        block.write(Block { values: result.holding(r#type)?.local()?, ..result.block() });
+        let values = result.holding(r#type)?.local()?;
+        if !result.2.swap(true, Relaxed) {
+            lent_blocks::add(values.addr(), result.0.block().count * result.1.ty().bytes());
+        }
+        block.write(Block { values, ..result.block() });
         Ok(())
     })
 }

@@ -114,6 +114,8 @@ pub unsafe extern "C" fn coscatter_scatter(
 /// The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
 /// than once, and nothing can guard them: after a change each write still counts once, with the index and the value
 /// that were read for it, or the round fails as bad input.
+/// Arguments that can make no round are refused as by coscatter_refuse, which waits and gives the failure. The other
+/// ranks hear it only from their wait, and what they begin meanwhile is cancelled: so begin nothing more of that step.
 /// One round fewer than the setting COSCATTER_KEEP may be open.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_begin(

@@ -81,6 +81,14 @@ impl<'py> Array<'py> {
         )
     }
 
+    /// For a round that stays open: a copy of a buffer that NumPy's flag cannot guard, such as an `array.array`.
+    pub fn guarded(mut self) -> PyResult<Array<'py>> {
+        if !self.given.hasattr("__array__")? && !self.array.getattr("base")?.is_none() {
+            self.array = self.array.call_method0("copy")?.cast_into()?;
+        }
+        Ok(self)
+    }
+
     pub fn shape(&self) -> &[usize] {
         &self.shape
     }

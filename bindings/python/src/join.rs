@@ -19,6 +19,7 @@ pub(crate) fn join(
     comm: Option<&Bound<'_, PyAny>>,
     settings: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<World> {
+    coscatter::expect_copies();
     let config = Config::partly_from_env().and_then(|mut config| {
         if std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty()) {
             config.job = default_job_name(py).unwrap_or_default();

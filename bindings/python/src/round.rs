@@ -62,9 +62,11 @@ pub(crate) trait Value: Element + numpy::Element + for<'py> FromPyObjectOwned<'p
 impl<T: Element + numpy::Element + for<'py> FromPyObjectOwned<'py>> Value for T {}
 
 impl Call<'_, '_> {
-    pub fn begin(&self, world: &World, default_deadline: Option<Duration>) -> Begun {
+    pub fn begin(&self, world: &World, default_deadline: Option<Duration>, stays_open: bool) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
         let (cells, values) = (Array::of_cells(self.cells, layout)?, Array::new(self.values, "values")?);
+        let (cells, values) =
+            if stays_open { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
         values.check_rows(cells.shape()[0], layout)?;
         let deadline = self.keywords.deadline()?;
         let checked =

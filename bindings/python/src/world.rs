@@ -50,9 +50,13 @@ impl World {
     }
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
-    fn begin_call(&self, call: Call) -> PyResult<Pending> {
-        self.unless_refused(call.layout.py(), call.keywords, call.begin(&*self.joined()?, self.deadline))?
-            .map_err(raise)
+    fn begin_call(&self, call: Call, stays_open: bool) -> PyResult<Pending> {
+        self.unless_refused(
+            call.layout.py(),
+            call.keywords,
+            call.begin(&*self.joined()?, self.deadline, stays_open),
+        )?
+        .map_err(raise)
     }
 
     fn unless_refused<T: Send + 'static>(
@@ -102,7 +106,8 @@ impl World {
         deadline: Option<Argument<'_, 'py>>,
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<Scattered>> {
-        let pending = self.begin(layout, op, cells, values, tag, fill, deadline, first_index)?;
+        let keywords = Keywords { tag, fill, deadline, first_index };
+        let pending = self.begin_call(Call { layout, op, cells, values, keywords }, false)?;
         // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
         pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py()))
     }
@@ -126,7 +131,7 @@ impl World {
         first_index: Option<Argument<'_, 'py>>,
     ) -> PyResult<Pending> {
         let keywords = Keywords { tag, fill, deadline, first_index };
-        self.begin_call(Call { layout, op, cells, values, keywords })
+        self.begin_call(Call { layout, op, cells, values, keywords }, true)
     }
 
     /// Collective: like `scatter`, but `callback(start, stop)` makes the writes of those of the `items`, and returns

@@ -27,6 +27,7 @@ program contract
   case ('open_rounds_can_be_found_again'); call open_rounds_can_be_found_again
   case ('a_complex_sum_is_opened_again'); call a_complex_sum_is_opened_again
   case ('values_must_lie_as_their_cells_do'); call values_must_lie_as_their_cells_do
+  case ('a_committed_block_is_no_output'); call a_committed_block_is_no_output
   case ('print_statistics'); call print_statistics
   case ('a_deadline_ends_in_one_outcome'); call a_deadline_ends_in_one_outcome
   case ('a_crashed_rank_resumes'); call a_crashed_rank_resumes
@@ -197,6 +198,19 @@ contains
     call coscatter_scatter(world, fours, COSCATTER_SUM, cells, reshape(ones, [2, 2, 6]), result)
     call coscatter_read(result, cells, spare)
     call expect(all(spare(:, :6) == 6*world%size), 'room to spare')
+  end subroutine
+
+  subroutine a_committed_block_is_no_output
+    integer, pointer :: mine(:)
+    integer :: i
+    call coscatter_scatter(world, grid, COSCATTER_MAX, [(i, i=1, 10)], [(i, i=1, 10)], result)
+    call coscatter_local(result, mine)
+    call coscatter_merge_into(result, mine, stat)
+    call expect(stat == COSCATTER_USAGE, 'a merge')
+    call coscatter_read(result, [5], mine, stat)
+    call expect(stat == COSCATTER_USAGE, 'a read')
+    call coscatter_gather(world, grid, -mine, [(1, i=1, size(mine))], mine, stat=stat)
+    call expect(stat == COSCATTER_FAILED .and. all(mine == [(i, i=lbound(mine, 1), ubound(mine, 1))]), 'a gather')
   end subroutine
 
   subroutine index_zero_fails_the_round_on_all

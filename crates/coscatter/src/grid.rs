@@ -1,17 +1,25 @@
 //! Grids: learning the boxes of all ranks, and a result in the terms of its grid.
 
 use crate::error::{Error, Result};
+use crate::options::Options;
 use crate::scattered::Scattered;
 use crate::world::World;
 use coscatter_core::combine::Element;
-use coscatter_core::model::{Cells, GridError, Layout, Order};
+use coscatter_core::model::{Cells, GridError, Layout, Order, Round};
 use std::ops::Range;
+use std::sync::PoisonError;
 
 /// What a rank says of one axis: its extent, whether it wraps, and where the rank's box starts and ends.
 type Axis = [u64; 4];
 
 /// What a rank says of a grid: the number of dimensions, the order and the components, and then each axis.
 type Claim = [Axis; 4];
+
+/// A gather of claims that was left in doubt. Its output is whole if it has committed.
+pub(crate) struct DoubtedClaims {
+    round: Round,
+    claims: Vec<u64>,
+}
 
 /// Grids.
 impl World {
@@ -23,7 +31,8 @@ impl World {
     ///
     /// # Errors
     /// Those of a gather. It is bad input, on every rank, if boxes overlap, leave a gap or stick out, or if ranks
-    /// differ in the other arguments. It is a second round that then fails.
+    /// differ in the other arguments. It is a second round that then fails. If the gather was in doubt, and
+    /// [`outcome`](World::outcome) says that it committed, call this again at once: it gives the layout without a round.
     ///
     /// ```
     /// # use coscatter::{Config, Order, World};
@@ -65,12 +74,34 @@ impl World {
         }
         let (claim, ranks) = (claim.as_flattened(), Vec::from_iter(0..self.size()));
         let table = Layout::blocks(ranks.len() as u64, ranks.len()).with_components(claim.len() as u32);
-        let claims = self.gather(&table, claim, &ranks)?;
+        let claims = self.gather_claims(&table, claim, &ranks)?;
         // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
         judge(bytemuck::cast_slice(&claims)).map_err(|(culprit, why)| {
             let failure = (culprit != self.rank()).then(|| self.gather(&table, claim, &ranks[..0]).err());
             failure.map_or_else(|| self.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
         })
+    }
+
+    fn gather_claims(&self, table: &Layout, claim: &[u64], ranks: &[usize]) -> Result<Vec<u64>> {
+        let desk = &self.engine.desk;
+        // It turns a forked child away before the lock, which may be held there.
+        desk.ledger()?;
+        let doubted = || self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_this_call = |it: &DoubtedClaims| {
+            desk.gathered_last_in_doubt(it.round) && it.claims[self.rank() * claim.len()..].starts_with(claim)
+        };
+        let earlier = doubted().take();
+        if let Some(earlier) = earlier.filter(is_this_call) {
+            return Ok(earlier.claims);
+        }
+        let mut claims = desk.output(ranks.len() * claim.len())?;
+        match self.gather_into(table, claim, ranks, &mut claims, Options::new()) {
+            Err(error @ Error::InDoubt { round, .. }) => {
+                *doubted() = Some(DoubtedClaims { round, claims });
+                Err(error)
+            }
+            gathered => gathered.map(|_| claims),
+        }
     }
 }
 
@@ -171,5 +202,20 @@ impl<T: Element> Scattered<T> {
 
     fn index(&self, coordinate: u64) -> i64 {
         coordinate.wrapping_add(self.first_index()) as i64
+    }
+}
+
+#[test]
+fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
+    use coscatter_core::node::Answer;
+    let world = World::join(crate::Config::default()).unwrap();
+    let make = || world.grid([4, 2], [0..4, 0..2], Order::C, [false; 2]).unwrap();
+    // No real doubt can be made to end in a commit every time, so this stages one after the gather.
+    let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4]];
+    let layout = make();
+    world.engine.desk.hand_over(Answer::InDoubt(Round(1), Vec::new()));
+    *world.doubted_claims.lock().unwrap() = Some(DoubtedClaims { round: Round(1), claims: claim.concat() });
+    for rounds in [1, 2] {
+        assert_eq!((make(), world.engine.desk.ledger().unwrap().decided()), (layout.clone(), Round(rounds)));
     }
 }

@@ -64,6 +64,8 @@ pub use config::Config;
 pub use coscatter_core::combine::{Element, LocalCopy, Located};
 pub use coscatter_core::model::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
 pub use coscatter_core::model::cpu::Simd;
+#[doc(hidden)] // For Python, whose `local` is a copy.
+pub use coscatter_core::model::expect_copies;
 pub use coscatter_core::model::{
     BadInput, Durability, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order,
     Policy, Rank, Round, Stats, Timeline, Type,

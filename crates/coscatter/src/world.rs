@@ -4,6 +4,7 @@ use crate::config::Config;
 use crate::desk::{End, Message};
 use crate::engine::{self, Running};
 use crate::error::{Error, Result};
+use crate::grid::DoubtedClaims;
 use crate::input::{self, Index, Owner};
 use crate::item::Item;
 use crate::logs::Logs;
@@ -16,7 +17,7 @@ use coscatter_core::model::{Durability, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// One rank's handle on its job.
@@ -33,6 +34,7 @@ pub struct World {
     restarted: bool,
     /// Stands in for the current roster in a forked child.
     first_roster: Arc<Roster>,
+    pub(crate) doubted_claims: Mutex<Option<DoubtedClaims>>,
 }
 
 /// Joining, and who is in the job.
@@ -95,7 +97,14 @@ impl World {
                  results, or COSCATTER_DURABILITY=bare to do without this warning"
             );
         }
-        let world = World { engine, rank: settings.rank, terms: settings.terms, restarted, first_roster };
+        let world = World {
+            engine,
+            rank: settings.rank,
+            terms: settings.terms,
+            restarted,
+            first_roster,
+            doubted_claims: Mutex::default(),
+        };
         if let Some(Commit { round, tag, .. }) = world.last_committed().filter(|_| config.rank == 0) {
             tracing::warn!("resuming the job `{}` from round {round}, which has the tag {tag}", config.job);
         }

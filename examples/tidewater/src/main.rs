@@ -55,7 +55,7 @@ fn main() -> anyhow::Result<()> {
     let resume = || Fields::open(&world, &grid, &if stored { world.kept() } else { Vec::new() });
     let mut fields = resume()?;
 
-    while let Err(trouble) = run(&args, &world, &coast, &grid, &mut fields) {
+    while let Err(trouble) = run(&args, &world, (&coast, &grid), stored, &mut fields) {
         match trouble.downcast_ref::<Error>() {
             Some(error) if error.fault().is_some_and(Fault::is_restart) => fields = resume()?,
             Some(error) if may_pass(error) => std::thread::sleep(Duration::from_millis(500)),
@@ -75,7 +75,13 @@ fn may_pass(error: &Error) -> bool {
 }
 
 /// Takes the job from wherever the fields stand to its end. After a failure, call it again.
-fn run(args: &Args, world: &World, coast: &Coast, grid: &Layout, fields: &mut Fields) -> anyhow::Result<()> {
+fn run(
+    args: &Args,
+    world: &World,
+    (coast, grid): (&Coast, &Layout),
+    stored: bool,
+    fields: &mut Fields,
+) -> anyhow::Result<()> {
     // Particles need no checkpoint: each is a function of its number and the step.
     let mine = Layout::blocks(args.particles, world.size()).block(world.rank());
     let mut particles = Particles::new(coast, mine, args.steps);
@@ -101,7 +107,7 @@ fn run(args: &Args, world: &World, coast: &Coast, grid: &Layout, fields: &mut Fi
     particles.advance_to(last);
     fields.crowds.deposit(0, &particles.all, |_| 1)?;
 
-    if world.rank() == 0 {
+    let report = || {
         let (flood, crowds) = (fields.read_all()?, fields.crowds.read_all()?);
         flood.check_mass(particles::mass_dropped_by_all(args.particles, args.steps))?;
         picture::write(&args.picture, coast, &flood)?;
@@ -109,8 +115,19 @@ fn run(args: &Args, world: &World, coast: &Coast, grid: &Layout, fields: &mut Fi
         crowding::print(&crowds, grid);
         timing::print(&times);
         println!("picture: {}", args.picture.display());
+        anyhow::Ok(())
+    };
+    loop {
+        let is_done = match if world.rank() == 0 { report() } else { Ok(()) } {
+            Err(trouble) if !stored && matches!(trouble.downcast_ref(), Some(Error::Lost { .. })) => false,
+            reported => reported.map(|()| true)?,
+        };
+        // Only rank 0 knows that a bare block has died. All ask it, and so hear of the restart together.
+        let flags = Layout::blocks(world.size() as u64, world.size());
+        if stored || world.gather(&flags, &[u32::from(is_done)], &[0_u32])? == [1] {
+            return Ok(world.close()?);
+        }
     }
-    Ok(world.close()?)
 }
 
 /// What the water has done to each cell so far, in the order in which a step deposits it.

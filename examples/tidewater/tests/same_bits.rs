@@ -9,6 +9,7 @@ use tempfile::TempDir;
 /// Real processes on up to three pretend hosts. The test is their launcher, so that it can kill them.
 struct Job {
     size: usize,
+    width: u32,
     steps: u32,
     settings: &'static [(&'static str, &'static str)],
     seeds: String,
@@ -18,11 +19,20 @@ struct Job {
 
 impl Job {
     fn start(size: usize, steps: u32, settings: &'static [(&'static str, &'static str)]) -> Job {
+        Job::start_with_width(size, 96, steps, settings)
+    }
+
+    fn start_with_width(
+        size: usize,
+        width: u32,
+        steps: u32,
+        settings: &'static [(&'static str, &'static str)],
+    ) -> Job {
         // The ports are free now. There are three in case somebody takes one before a rank does.
         let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let seeds = free.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
         let mut job =
-            Job { size, steps, settings, seeds, folder: TempDir::new().unwrap(), ranks: Vec::new() };
+            Job { size, width, steps, settings, seeds, folder: TempDir::new().unwrap(), ranks: Vec::new() };
         job.ranks = (0..size).map(|rank| job.spawn(rank)).collect();
         job
     }
@@ -30,7 +40,11 @@ impl Job {
     fn spawn(&self, rank: usize) -> Child {
         let heard = || if rank == 0 { Stdio::piped() } else { Stdio::inherit() };
         Command::new(env!("CARGO_BIN_EXE_tidewater"))
-            .args(["--width=96", "--particles=6000", &format!("--steps={}", self.steps)])
+            .args([
+                &format!("--width={}", self.width),
+                "--particles=6000",
+                &format!("--steps={}", self.steps),
+            ])
             .current_dir(&self.folder)
             .env("COSCATTER_RANK", rank.to_string())
             .env("COSCATTER_SIZE", self.size.to_string())
@@ -125,4 +139,21 @@ fn a_bare_job_begins_again_after_a_crash_and_ends_with_the_same_bits() {
     job.next_step_shown();
     job.kill_and_restart(&[2]);
     assert_eq!(job.digest(), Job::start(1, 100, &[]).digest());
+}
+
+#[test]
+fn a_bare_job_begins_again_if_a_rank_dies_while_rank_0_reads() {
+    let mut job = Job::start_with_width(3, 2000, 1, &[("COSCATTER_DURABILITY", "bare")]);
+    // Rank 0 can't end the job while its picture is a pipe that nobody reads.
+    let picture = job.folder.path().join("flood.png");
+    let pipe = job.folder.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&picture).status().unwrap().success());
+    job.next_step_shown();
+    // One small round is left, and then the long reads. A kill at any other moment must do no harm either.
+    std::thread::sleep(Duration::from_millis(100));
+    job.ranks[2].kill().and_then(|()| job.ranks[2].wait()).unwrap();
+    std::fs::rename(&picture, &pipe).unwrap();
+    std::thread::spawn(|| std::fs::read(pipe));
+    job.ranks[2] = job.spawn(2);
+    job.digest();
 }

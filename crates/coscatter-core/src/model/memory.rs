@@ -14,6 +14,7 @@ use rustix::param::page_size;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 static BEFORE_UNMAP: OnceLock<fn(usize)> = OnceLock::new();
 
@@ -22,6 +23,13 @@ static BEFORE_UNMAP: OnceLock<fn(usize)> = OnceLock::new();
 /// Such arrays bypass the allocator, so a memory profiler needs this beside it. The hook runs where the allocator does, under its rules.
 pub fn before_unmap(hook: fn(usize)) {
     BEFORE_UNMAP.get_or_init(|| hook);
+}
+
+static EXPECTS_COPIES: AtomicBool = AtomicBool::new(false);
+
+/// Says that this process will ask for copies of its blocks. Small ones are then mapped too, so that a copy can share their pages.
+pub fn expect_copies() {
+    EXPECTS_COPIES.store(true, Relaxed);
 }
 
 /// An array in a mapping of its own. Pages are resident from their first write until they are given up.
@@ -143,6 +151,13 @@ pub enum Freed {
     MayBeCached,
     /// It may not, beyond a few pages: the same share of the budget is about to be used for something else.
     GoesToKernel,
+}
+
+impl Freed {
+    /// For a block's dense array. A copy of one on the heap would take as much memory again.
+    pub fn for_a_block() -> Freed {
+        if EXPECTS_COPIES.load(Relaxed) { Freed::GoesToKernel } else { Freed::MayBeCached }
+    }
 }
 
 /// An array of any size. A small one is on the heap, since a mapping costs two system calls and a whole page.

@@ -22,7 +22,11 @@ const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 /// results must not use up the descriptors that its sockets need.
 const MOST_FILES: usize = 64 + 6;
 
-static FILES: AtomicUsize = AtomicUsize::new(0);
+/// Small arrays get files only if the process may have so many descriptors.
+const AMPLE_DESCRIPTORS: u64 = 1024;
+
+/// Those of large arrays and of small ones, which must not take the files that save the most.
+static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 
 #[derive(Debug)]
 pub(super) struct MemoryFile {
@@ -30,6 +34,7 @@ pub(super) struct MemoryFile {
     /// Where the array begins in the file. A huge page can be mapped only where address and offset are both aligned.
     offset: usize,
     made: Mark,
+    is_small: bool,
     is_whole: AtomicBool,
 }
 
@@ -40,13 +45,16 @@ impl MemoryFile {
         // Writing beyond `ulimit -f` raises a signal.
         let is_too_large =
             getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < (offset + pages.len()) as u64);
-        if is_too_large || FILES.load(SeqCst) >= MOST_FILES {
+        let is_small = pages.len() < HUGE_PAGE_BYTES;
+        let is_short =
+            is_small && getrlimit(Resource::Nofile).current.is_some_and(|it| it < AMPLE_DESCRIPTORS);
+        if is_too_large || is_short || FILES[usize::from(is_small)].load(SeqCst) >= MOST_FILES {
             return None;
         }
         let made = Mark::now();
         let file = memfd_create("block of coscatter", MemfdFlags::CLOEXEC).ok()?;
-        FILES.fetch_add(1, SeqCst);
-        Some(MemoryFile { file, offset, made, is_whole: false.into() })
+        FILES[usize::from(is_small)].fetch_add(1, SeqCst);
+        Some(MemoryFile { file, offset, made, is_small, is_whole: false.into() })
     }
 
     /// Writes the array to the file, and maps the file in its place. Other threads may read it meanwhile.
@@ -98,6 +106,6 @@ impl MemoryFile {
 
 impl Drop for MemoryFile {
     fn drop(&mut self) {
-        FILES.fetch_sub(1, SeqCst);
+        FILES[usize::from(self.is_small)].fetch_sub(1, SeqCst);
     }
 }

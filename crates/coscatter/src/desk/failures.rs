@@ -37,6 +37,14 @@ impl Desk {
             && self.enter().is_ok_and(|it| it.ledger.decided() == round && !it.cancelled.contains(&round))
     }
 
+    /// Whether the last round that was decided is this one: a gather that committed after it had been left in doubt.
+    pub fn gathered_last_in_doubt(&self, round: Round) -> bool {
+        self.enter().is_ok_and(|it| {
+            let has_gathered = matches!(it.ledger.outcome(round), Some(Outcome::Gathered(_)));
+            has_gathered && it.ledger.decided() == round && it.doubted.contains(&round)
+        })
+    }
+
     fn doubt(&self, round: Round) {
         let Ok(mut state) = self.enter() else { return };
         let State { doubted, cancelled, ledger, .. } = &mut *state;

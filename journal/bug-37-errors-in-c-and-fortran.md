@@ -1,0 +1,14 @@
+# Bug 37: Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit`
+
+**Found by** the review that opened this round.
+
+**How it showed.** `coscatter_open` said "another layout". `coscatter_join(MPI_COMM_NULL, ...)` ended the job in spite of `stat`. `coscatter_last_failure` gave an internal error at exit.
+
+**Cause.** A commit shows a complex sum as floats. The module knows no constant of MPI's. The last error had a destructor, which had run.
+
+**Fix.** `coscatter_open` tries the complex type too, which the log now confirms ([bug 60](bug-60-python-takes-what-it-should-refuse.md)). The null handle is the parent communicator of a process that was not
+spawned; in a spawned one, MPI still ends the job. The last error lies in storage without a destructor.
+
+**Cost.** An error's text is cut at 4 KiB.
+
+**Tests.** `a_complex_sum_is_opened_again` in `contract.f90`, `test_fortran_gives_an_error_for_the_null_communicator` and `test_the_last_failure_is_known_in_an_atexit_handler`. All fail without the fix.

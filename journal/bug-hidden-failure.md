@@ -1,0 +1,13 @@
+# A panic or Ctrl-C hid the failure of its round
+
+**Found by** the review that opened this round, as a suspicion. A tester of the clients reproduced it.
+
+**How it showed.** A survivor's call met Ctrl-C and failed as *restarted*. It saw only the interruption, so it did not go back to its checkpoint, and a wrong sum committed.
+
+**Cause.** The failure counted as given, and was then dropped in favour of the panic or the exception.
+
+**Fix.** Such a call is left in doubt: the next collective call is cancelled with the fault, or `outcome` gives it. Bad input is still given, since a callback that broke has caused it, and all ranks go on from it alike.
+
+**Cost.** None seen.
+
+**Tests.** `a_failure_behind_an_interruption_is_given_by_the_next_call` in `waits.py`, which fails without the fix. `a_failure_that_a_panic_would_hide_is_given_by_the_next_call` in `end_to_end/on_demand.rs` was not run without it.

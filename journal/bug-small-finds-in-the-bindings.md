@@ -1,0 +1,18 @@
+# Five small faults of the bindings' calls
+
+**Found by** a tester of the clients.
+
+**How it showed.** (1) A call whose arguments a binding refused ignored its deadline. (2) A `World::grid` that committed after a doubt left its rank without the layout.
+(3) Fortran's pointer from `coscatter_local`, given as an output, changed the committed block. (4) An `array.array` could be written to under `begin`. (5) Making a pattern raised the *inexact* flag.
+
+**Cause.** (1) The refusal had no deadline. (2) The gather's output was dropped. (3) Fortran has no pointer to constants. (4) NumPy's flag guards only its own arrays. (5) It ran in the caller's floating-point mode.
+
+**Fix.** (1) It has the call's. (2) The output is kept, and the next call gives the layout without a round. (3) The C library refuses such a block as an output. It can't stop an assignment through the pointer,
+nor the copying back of a section with strides. (4) `begin` copies such a buffer. (5) It runs in the default mode.
+
+A refused `begin` still waits and gives its failure at once. By promise 6 its caller has then heard, and its next call is the next round; `coscatter.h` now says so.
+
+**Cost.** A lock for each output in C and Fortran; not measured.
+
+**Tests.** (1) `a_call_that_is_refused_keeps_its_deadline` in `waits.py`, (3) `a_committed_block_is_no_output` in `contract.f90` and (4) `test_an_open_round_holds_no_buffer_that_cannot_be_made_read_only` fail without the fix.
+(2) `a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round` stages the doubt. (5) has no test.
