@@ -10,4 +10,4 @@
 
 **Cost.** With restarts, piped input is copied, in one more thread; not measured.
 
-**Tests.** `a_restarted_rank_0_reads_its_input_from_the_beginning` in `crates/coscatter-cli/tests/launcher.rs`.
+**Tests.** `a_restarted_rank_0_reads_its_input_from_the_beginning` in `crates/coscatter-cli/tests/launcher.rs`. It failed without the fix.

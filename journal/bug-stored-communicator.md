@@ -10,4 +10,4 @@
 
 **Cost.** A setting that was accepted is refused. Two cases of `bindings/tests/test_mpi.py` used it, and now name a store.
 
-**Tests.** `a_communicators_world_is_not_stored_where_no_restart_could_find_it` in `crates/coscatter/tests/end_to_end/jobs.rs`.
+**Tests.** `a_communicators_world_is_not_stored_where_no_restart_could_find_it` in `crates/coscatter/tests/end_to_end/jobs.rs`. It failed without the fix.
