@@ -68,15 +68,15 @@ pub enum Error {
         /// The owner's host.
         host: String,
     },
-    /// This rank's block of a committed round is too large to be one dense slice.
+    /// There is no memory for this rank's block of a committed round as one dense slice, or for a read.
     #[error(
-        "this rank's block of round {round} needs {bytes} bytes as a dense array, which the system refused; \
-         walk its touched cells or read some, or use more ranks"
+        "the values of round {round} that this rank asked for need {bytes} bytes as a dense array, which the system refused; \
+         walk its touched cells or read fewer at a time, use more ranks, or raise ulimit -v"
     )]
     NoMemory {
         /// The round.
         round: Round,
-        /// The size of the slice.
+        /// The size of the slice, or of the read's buffers.
         bytes: u64,
     },
     /// A mistake that concerns this rank alone and makes no round: a read out of range, too many

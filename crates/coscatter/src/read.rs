@@ -3,6 +3,7 @@
 //! The engine fetches one batch while the caller makes the next. It takes in a batch at one go, so a long one would make its rank seem dead.
 
 use crate::desk::{Desk, InCallback, ReadBuffers};
+use crate::engine::lacking_bytes;
 use crate::error::{Error, Result};
 use crate::input::Index;
 use crate::scattered::Scattered;
@@ -10,6 +11,7 @@ use coscatter_core::combine::{Element, Lookup};
 use coscatter_core::model::cpu::prefetch;
 use coscatter_core::model::{BadInput, Cells, Layout, Rank};
 use coscatter_core::node::{Answer, Request, Ticket};
+use std::collections::TryReserveError;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -19,6 +21,8 @@ const SPANS: usize = 16;
 const PIECE: usize = 1024;
 /// A read is short if so many like it would fit one batch.
 const SHORT_READS_A_BATCH: usize = 64;
+/// The buffers and messages for so many remote values need no more than the engine's emergency reserve.
+const FEW_VALUES: usize = 4096;
 /// How far ahead each owner's run is fetched. They are too many for the processor to follow by itself.
 const AHEAD: usize = 16;
 
@@ -30,10 +34,12 @@ impl<T: Element> Scattered<T> {
     ///
     /// # Errors
     /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
-    /// passes), or [`Error::Usage`] for a cell that the array does not have.
+    /// passes), [`Error::NoMemory`], or [`Error::Usage`] for a cell that the array does not have.
     pub fn read<I: Index>(&self, cells: &[I]) -> Result<Vec<T>> {
         let count = self.layout().count(I::as_cells(cells));
-        let mut values = bytemuck::zeroed_vec(count * self.layout().components() as usize);
+        let len = count.saturating_mul(self.layout().components() as usize);
+        let mut values =
+            bytemuck::try_zeroed_vec(len).map_err(|()| self.no_memory(len.saturating_mul(size_of::<T>())))?;
         self.read_into(cells, &mut values).map(|()| values)
     }
 
@@ -88,6 +94,10 @@ impl<T: Element> Scattered<T> {
         self.desk.error_for(self.round(), Answer::Unavailable(owner))
     }
 
+    fn no_memory(&self, bytes: usize) -> Error {
+        Error::NoMemory { round: self.round(), bytes: bytes as u64 }
+    }
+
     fn unfit(&self, what: BadInput) -> Error {
         let (round, first) = (self.round(), self.first_index());
         Error::Usage(format!("cannot read round {round}, whose cells are counted from {first}: {what}"))
@@ -111,7 +121,15 @@ impl<T: Element> Scattered<T> {
             (front, back) = (front + usize::from(is_own), back - usize::from(!is_own));
         }
         let (mine, others) = order.split_at(front);
-        batch.add(self.layout(), (piece.start, numbers), others);
+        // The batch could otherwise take the last bytes, and leave the engine none for its messages.
+        if (batch.len() * width..(batch.len() + others.len()) * width).contains(&FEW_VALUES)
+            && let Some(bytes) = self.desk.roster().and_then(|roster| lacking_bytes(&roster.cards()[0].terms))
+        {
+            return Err(self.no_memory(bytes));
+        }
+        batch
+            .add(self.layout(), (piece.start, numbers), others)
+            .map_err(|_| self.no_memory(2 * size_of::<u64>() * (batch.len() + others.len())))?;
         for component in 0..width {
             let place =
                 |at: usize| (numbers[usize::from(mine[at])] - block.start) * width as u64 + component as u64;
@@ -172,22 +190,30 @@ impl<'a> Batch<'a> {
     }
 
     /// Adds some of the `cells` of the piece that begins at `start`. They are listed from the last to the first.
-    fn add(&mut self, layout: &Layout, (start, cells): (usize, &[u64]), chosen: &[u16]) {
+    fn add(
+        &mut self,
+        layout: &Layout,
+        (start, cells): (usize, &[u64]),
+        chosen: &[u16],
+    ) -> Result<(), TryReserveError> {
         assert!(layout.ranks() <= u32::MAX as usize / PIECE, "a tag has room for any rank");
         // Blocks are usually of one size, so a multiplication guesses the owner, and a search is rare.
         let reciprocal = u64::MAX / layout.cells().div_ceil(layout.ranks() as u64).max(1);
         let ReadBuffers { runs, tags, pieces } = self.buffers;
-        tags.extend(chosen.iter().rev().map(|&nth| {
+        tags.try_reserve(chosen.len()).and_then(|()| pieces.try_reserve(1))?;
+        for &nth in chosen.iter().rev() {
             let cell = cells[usize::from(nth)];
             let guess = ((u128::from(cell) * u128::from(reciprocal)) >> 64) as usize;
             let owner =
                 if layout.block(guess).contains(&cell) { guess } else { layout.owner(cell).unwrap_or(0) };
             let run = &mut runs[owner];
             prefetch(run.as_ptr(), run.len() + AHEAD);
+            run.try_reserve(1)?;
             run.push(cell);
-            (owner * PIECE) as u32 + u32::from(nth)
-        }));
+            tags.push((owner * PIECE) as u32 + u32::from(nth));
+        }
         pieces.extend((!chosen.is_empty()).then_some((start, chosen.len())));
+        Ok(())
     }
 }
 

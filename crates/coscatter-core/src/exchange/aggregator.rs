@@ -45,6 +45,8 @@ struct Job {
 #[derive(Default)]
 pub(super) struct Aggregator {
     job: Option<Job>,
+    /// A job's entries were lost for want of memory.
+    has_failed: bool,
     run: Run,
     encoded: Vec<u8>,
 }
@@ -74,7 +76,7 @@ impl Aggregator {
                     Form::Raw if job.is_tagged => job.copy_tagged(context, outbox, inbox)?,
                     Form::Raw => job.copy(context, outbox, inbox)?,
                     _ if job.is_draining => self.drain(context, outbox, &mut job),
-                    _ => job.add(context, inbox, accumulators)?,
+                    _ => job.add(context, inbox, accumulators).inspect_err(|_| self.has_failed = true)?,
                 };
             if job.added > 0 || inbox.count(turn, 1) > 0 {
                 self.job = Some(job);
@@ -89,6 +91,17 @@ impl Aggregator {
     pub fn has_more(&self, context: &Context, outbox: &Outbox, inboxes: &Inboxes) -> bool {
         let is_under_way = self.job.is_some() || inboxes.is_starved();
         !outbox.is_full() && (is_under_way || next_turn(context, outbox, inboxes).is_some())
+    }
+
+    /// Whether it has entries that the sources have counted, and that it has not delivered.
+    pub fn is_awaited(&self, inboxes: &Inboxes) -> bool {
+        let has_entries =
+            |inbox: &Inbox| inbox.first(u32::MAX, u32::MAX).is_some_and(|(turn, _)| inbox.count(turn, 1) > 0);
+        self.has_failed
+            || self.job.is_some()
+            || [Stage::Relay, Stage::Gateway, Stage::Rail]
+                .into_iter()
+                .any(|stage| has_entries(&inboxes[stage]))
     }
 
     /// Sends one record from the job's table. Its last delivers all that was added.

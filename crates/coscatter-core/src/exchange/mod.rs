@@ -384,6 +384,11 @@ impl Exchange {
         Some((self.owner.take_block()?, self.routed.outbox.balance.sum))
     }
 
+    /// Whether some merger lacks entries that must pass through this rank. It cannot have voted then.
+    pub fn is_awaited(&self) -> bool {
+        self.routed.aggregator.is_awaited(&self.routed.inboxes)
+    }
+
     /// The ranks whose credit is being waited for.
     pub fn debtors(&self) -> impl Iterator<Item = Rank> {
         self.routed.outbox.debtors()

@@ -62,6 +62,8 @@ pub enum Next {
     Chunk,
     /// One that is still being made. Its maker gives the node a turn when it is ready.
     NotYet,
+    /// One for whose so many bytes its maker found no memory.
+    NoMemory(usize),
     /// Nothing. The chunk in hand is now empty.
     End,
 }

@@ -48,6 +48,18 @@ pub(super) struct Headroom {
     statm: Option<File>,
 }
 
+/// For a caller: what a turn needs, if that is not free.
+pub(crate) fn lacking_bytes(terms: &Terms) -> Option<usize> {
+    let (turn_bytes, limits) = (terms.turn_bytes(), limits());
+    let mut headroom =
+        Headroom { turn_bytes, reserve: None, limits, limits_expire_at: Time::ZERO, statm: None };
+    headroom.free_bytes().filter(|&free| free < turn_bytes as u64).map(|_| turn_bytes)
+}
+
+fn limits() -> [Option<u64>; 2] {
+    [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current)
+}
+
 impl Headroom {
     pub fn new(terms: &Terms) -> Headroom {
         Headroom {
@@ -71,7 +83,7 @@ impl Headroom {
     /// Call it before a turn allocates: it gives up the reserve, or takes it back.
     pub fn measure(&mut self, now: Time) -> Room {
         if now >= self.limits_expire_at {
-            self.limits = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
+            self.limits = limits();
             self.limits_expire_at = now + LIMITS_LIFE;
         }
         let needed = self.turn_bytes + if self.reserve.is_some() { 0 } else { RESERVE_BYTES };

@@ -10,7 +10,7 @@ use crate::input::Index;
 use crate::options::Options;
 use crate::world::World;
 use coscatter_core::combine::Element;
-use coscatter_core::model::{BadInput, Layout, Op};
+use coscatter_core::model::{BadInput, Layout, Next, Op};
 use coscatter_core::node::{Call, Request, Ticket};
 use std::fmt;
 use std::sync::Arc;
@@ -59,7 +59,7 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     #[inline]
     pub fn extend_widening<J: Copy + Into<I>>(&mut self, cells: &[J], values: &[T]) {
         let fits = self.buffer.values.len() + values.len() <= self.most_writes * self.width.1;
-        if fits && self.are_whole(cells.len(), values.len()) {
+        if fits && self.are_whole(cells.len(), values.len()) && self.has_room(cells.len(), values.len()) {
             self.buffer.cells.extend(cells.iter().map(|&cell| cell.into()));
             self.buffer.values.extend_from_slice(values);
         } else {
@@ -72,6 +72,12 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     fn are_whole(&self, cells: usize, values: usize) -> bool {
         let (indices, components) = self.width;
         cells * components == values * indices && (indices == 1 || cells.is_multiple_of(indices))
+    }
+
+    /// Makes room in the buffer for so many more indices and values, if there is memory.
+    #[inline]
+    fn has_room(&mut self, cells: usize, values: usize) -> bool {
+        self.buffer.cells.try_reserve(cells).is_ok() && self.buffer.values.try_reserve(values).is_ok()
     }
 
     #[cold]
@@ -91,6 +97,9 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
             let (some_cells, some_values);
             (some_cells, cells) = cells.split_at(for_cells.min(cells.len()));
             (some_values, values) = values.split_at(for_values.min(values.len()));
+            if !self.has_room(some_cells.len(), some_values.len()) {
+                return self.stop(Ok(Next::NoMemory(self.call.0.terms.chunk_bytes())));
+            }
             self.buffer.cells.extend(some_cells.iter().map(|&cell| cell.into()));
             self.buffer.values.extend_from_slice(some_values);
             if values.is_empty() {
@@ -215,8 +224,9 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
         self.buffer.cells.clear();
         self.buffer.values.clear();
         if !self.has_stopped {
-            self.buffer.cells.reserve_exact(self.most_writes * self.width.0);
-            self.buffer.values.reserve_exact(self.most_writes * self.width.1);
+            // If this fails, the next write finds out.
+            let _ = self.buffer.cells.try_reserve_exact(self.most_writes * self.width.0);
+            let _ = self.buffer.values.try_reserve_exact(self.most_writes * self.width.1);
         }
     }
 
@@ -239,6 +249,10 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
 
     /// Fails the round everywhere, unless it needs no more writes.
     fn fail(&mut self, failure: BadInput) {
+        self.stop(Err(failure));
+    }
+
+    fn stop(&mut self, failure: Result<Next, BadInput>) {
         if !std::mem::replace(&mut self.has_stopped, true) && !self.desk().is_forked() {
             self.empty();
             self.begin(false).1.fail(failure);

@@ -37,7 +37,8 @@ struct State<I, T> {
     is_starved: bool,
     /// The engine has dropped its end.
     is_closed: bool,
-    failure: Option<BadInput>,
+    /// What the engine is told in place of the next chunk.
+    failure: Option<Result<Next, BadInput>>,
 }
 
 pub(super) struct Queue<I, T> {
@@ -74,7 +75,7 @@ impl<I, T> Queue<I, T> {
     }
 
     /// The reading can't go on. The engine hears so when it next asks for a chunk.
-    pub fn fail(&self, failure: BadInput) {
+    pub fn fail(&self, failure: Result<Next, BadInput>) {
         self.lock().failure = Some(failure);
     }
 }
@@ -109,7 +110,7 @@ impl<I: Index, T: Element> Input for Reader<I, T> {
         }
         let mut state = self.queue.lock();
         if let Some(failure) = &state.failure {
-            return Err(failure.clone());
+            return failure.clone();
         }
         let is_asked_again = std::mem::take(&mut self.has_ended);
         let next = state.full.pop_front();

@@ -2,10 +2,13 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order, SPARE_MIB};
+use crate::harness::squeeze::Call;
 use coscatter::{Fault, Rank};
+use std::process::Command;
 
 /// Otherwise each thread has 64 MiB set aside, in which malloc goes on for a while.
 const ONE_ARENA: (&str, &str) = ("MALLOC_ARENA_MAX", "1");
+const DEFAULT_BUDGET: (&str, &str) = ("COSCATTER_BUDGET", "256MiB");
 
 #[test]
 fn with_any_address_space_left_a_round_commits_or_fails_everywhere_with_the_cause_and_the_retry_commits() {
@@ -74,4 +77,90 @@ fn a_rank_without_room_for_its_neighbours_pools_has_every_rank_give_the_cause_at
             }
         }
     }
+}
+
+/// Has a new job make `call` for each amount that one rank has to spare. It must give the right answer, or the cause.
+fn sweep(call: Call, (shape, squeezed): (&[usize], usize), setting: (&'static str, &str), spare_kib: &[u64]) {
+    let mut refusals = 0;
+    for &kib in spare_kib {
+        let job = Job::start(shape, &[ONE_ARENA, setting, ("COSCATTER_DURABILITY", "bare")]);
+        job.order(&job.all_but(&[squeezed]), Order::Squeeze(call, None));
+        let got = job.ask(&[squeezed], Order::Squeeze(call, Some(kib << 10)));
+        let names_cause = match &got {
+            Got::Failed { fault: Fault::OutOfMemory { rank, .. }, .. } => rank.index() == squeezed,
+            Got::Other(error) => matches!(call, Call::Read) && error.contains("ulimit -v"),
+            _ => false,
+        };
+        assert!(names_cause || got == Got::Done, "with {kib} KiB: {got:?}");
+        refusals += usize::from(names_cause);
+        let of_others = if matches!(call, Call::Read) { Got::Done } else { got };
+        job.all_but(&[squeezed]).into_iter().for_each(|rank| assert_eq!(job.got(rank), of_others));
+        job.commit(1);
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
+fn a_streamed_scatter_without_room_gives_the_cause() {
+    sweep(
+        Call::Streamed,
+        (&[1], 0),
+        ("COSCATTER_BUDGET", "16MiB"),
+        &[12 << 10, 24 << 10, 36 << 10, 48 << 10],
+    );
+}
+
+#[test]
+fn a_scatter_on_demand_without_room_gives_the_cause() {
+    sweep(Call::OnDemand, (&[1, 1], 1), DEFAULT_BUDGET, &[0, 256, 1 << 10, 2 << 10, 4 << 10, 1 << 20]);
+}
+
+#[test]
+fn a_pattern_without_room_gives_the_cause() {
+    sweep(
+        Call::Pattern,
+        (&[1, 1], 1),
+        DEFAULT_BUDGET,
+        &[0, 4000, 8000, 8500, 9000, 9500, 10_000, 12_000, 1 << 20],
+    );
+}
+
+#[test]
+fn a_read_without_room_gives_the_cause() {
+    sweep(
+        Call::Read,
+        (&[1, 1], 1),
+        DEFAULT_BUDGET,
+        &[0, 256, 1 << 10, 2 << 10, 4 << 10, 8 << 10, 16 << 10, 24 << 10, 40 << 10, 1 << 20],
+    );
+}
+
+#[test]
+fn a_rank_that_runs_out_of_room_after_its_vote_in_a_gather_gives_the_cause() {
+    sweep(Call::GatherPast(3), (&[3, 3], 3), DEFAULT_BUDGET, &[0, 17 << 10, 18 << 10, 20 << 10]);
+}
+
+#[test]
+fn a_rank_that_runs_out_of_room_after_its_vote_in_a_scatter_gives_the_cause() {
+    // Only for a slow link does an aggregator merge, and outlast its own vote. So this runs again on one.
+    const LINK: &str =
+        "ip link set lo up mtu 9000 && tc qdisc add dev lo root tbf rate 80mbit burst 128k latency 100ms";
+    if std::env::var_os("ON_A_SLOW_LINK").is_some() {
+        return sweep(
+            Call::ScatterPast,
+            (&[2, 2], 1),
+            ("COSCATTER_POLICY", "direct"),
+            &[0, 20 << 10, 24 << 10],
+        );
+    }
+    let run = |then: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "sh", "-c", &format!("{LINK} && {then}")]);
+        command.arg(std::env::current_exe().unwrap()).env("ON_A_SLOW_LINK", "1").output()
+    };
+    if !run("true").is_ok_and(|trial| trial.status.success()) {
+        return eprintln!("skipped: it needs user namespaces and iproute2");
+    }
+    let said = String::from_utf8(run("exec \"$0\" after_its_vote_in_a_scatter").unwrap().stdout).unwrap();
+    assert!(said.contains("ok. 1 passed"), "{said}");
 }

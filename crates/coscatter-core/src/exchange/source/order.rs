@@ -47,6 +47,14 @@ fn reserve<T>(vector: &mut Vec<T>, more: usize) -> Result<(), Trouble> {
     vector.try_reserve(more).map_err(|_| Trouble::NoMemory(more.saturating_mul(size_of::<T>())))
 }
 
+/// The sampler's tables are small, and so not allocated fallibly. This makes sure that there is room for them.
+fn check_room_for_sample() -> Result<(), Trouble> {
+    let mut trial = Vec::<u8>::new();
+    reserve(&mut trial, 2 << 20)?;
+    drop(std::hint::black_box(trial));
+    Ok(())
+}
+
 impl Order {
     /// `number` gives the cells of the `indices`, from some position on. The layout must suit the job.
     pub fn new(
@@ -58,6 +66,7 @@ impl Order {
         let tiling = budget::tiling(terms, &Spec::new(layout, Op::Sum, Type::F64, 0, 0), layout)
             .ok_or_else(|| Trouble::too_large(layout))?;
         let is_sampled = terms.policy == Policy::Adaptive && terms.size > 1;
+        is_sampled.then(check_room_for_sample).transpose()?;
         // The ranks of a host need one hash, whenever each of them makes its pattern.
         let mut sampler = is_sampled.then(|| Sampler::new(host, Round(0), indices));
         let (tiles, picks, stretches, firsts) = Default::default();
@@ -70,6 +79,7 @@ impl Order {
                 let (numbers, before) = (&mut numbers[..BATCH.min(indices - read)], positions.len());
                 number(read, numbers)?;
                 sampler.iter_mut().for_each(|sampler| sampler.add_all(numbers));
+                reserve(&mut positions, numbers.len() * layout.components() as usize)?;
                 positions.resize(before + numbers.len() * layout.components() as usize, 0);
                 order.tiling.locate(numbers, &mut positions[before..]);
                 read += numbers.len();
@@ -79,16 +89,19 @@ impl Order {
             positions.drain(..count);
         }
         order.number_tiles(&tiles)?;
+        drop((positions, tiles));
+        is_sampled.then(check_room_for_sample).transpose()?;
         order.sample = sampler.map(Sampler::finish);
         Ok(order)
     }
 
     /// Also appends the position of each stretch's tile to `tiles`.
     fn add_chunk(&mut self, positions: &[u64], tiles: &mut Vec<u64>) -> Result<(), Trouble> {
-        let (mask, mut sorted) =
-            (self.tiling.slots() as u64 - 1, Vec::from_iter(positions.iter().zip(0u32..)));
-        // Not by slot: a merger adds fastest if the writes to one cell lie apart.
-        sorted.sort_by_key(|&(position, _)| position & !mask);
+        let (mask, mut sorted) = (self.tiling.slots() as u64 - 1, Vec::new());
+        reserve(&mut sorted, positions.len()).and_then(|()| reserve(&mut self.firsts, 1))?;
+        sorted.extend(positions.iter().zip(0u32..));
+        // Not by slot: a merger adds fastest if the writes to one cell lie apart. A stable sort would allocate, and could abort.
+        sorted.sort_unstable_by_key(|&(position, place)| (position & !mask, place));
         self.firsts.push(self.stretches.len());
         for same in sorted.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
             let tile = same[0].0 & !mask;

@@ -16,7 +16,8 @@ use crate::combine::{Accumulator, Entry};
 use crate::exchange::Conditions;
 use crate::exchange::context::Context;
 use crate::exchange::message::Extent;
-use crate::model::{BadInput, Gathering, Input, Policy, Region, Round, Stats, Values, Writes};
+use crate::exchange::trouble::Trouble;
+use crate::model::{Gathering, Input, Policy, Region, Round, Stats, Values, Writes};
 use crate::plan::Sampler;
 use std::sync::Arc;
 
@@ -87,7 +88,7 @@ impl Stager {
         (context, conditions): (&Context, Conditions),
         arrays: &mut dyn Gathering,
         stats: &mut Stats,
-    ) -> Result<(bool, Option<Staged>), BadInput> {
+    ) -> Result<(bool, Option<Staged>), Trouble> {
         self.pool.stock();
         let (first_index, (cells, block, output)) = (arrays.first_index(), arrays.parts());
         super::radix::finish_writing();

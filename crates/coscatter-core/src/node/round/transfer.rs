@@ -99,6 +99,10 @@ impl Transfer {
         either!(self, it => it.is_done())
     }
 
+    pub fn is_awaited(&self) -> bool {
+        either!(self, it => it.is_awaited())
+    }
+
     /// As many as a fault lists.
     pub fn debtors(&self) -> Vec<Rank> {
         either!(self, it => it.debtors().take(Fault::MAX_LISTED).collect())

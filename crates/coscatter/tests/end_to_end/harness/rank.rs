@@ -43,6 +43,8 @@ pub enum Order {
     StepSqueezed(u64, u64),
     /// Writes to every cell of an array of so many, with so many bytes to spare.
     FillSqueezed(u64, u64),
+    /// Makes a call, perhaps with only so many bytes to spare.
+    Squeeze(super::squeeze::Call, Option<u64>),
     /// Gathers the cells that a step writes, from an array of that step, and checks the values.
     Gather(u64),
     /// Makes this many small rounds, and holds none of them.
@@ -194,6 +196,7 @@ impl Caller {
                 let (cells, masses) = (Vec::from_iter(0..count), masses(1, count as usize));
                 squeezed(spare_bytes, || self.world.scatter(&layout, Sum, &cells, &masses)).map(|_| Got::Done)
             }
+            Order::Squeeze(call, spare_bytes) => call.make(&self.world, spare_bytes),
             Order::Gather(step) => {
                 let (rank, value) = (self.world.rank(), |cell: u64| cell << 16 | step);
                 let (cells, _) = input(step, rank, self.world.size());
@@ -289,7 +292,7 @@ impl Caller {
 }
 
 /// Runs `body` with only so many bytes of address space beyond what is mapped now.
-fn squeezed<T>(spare_bytes: u64, body: impl FnOnce() -> T) -> T {
+pub(super) fn squeezed<T>(spare_bytes: u64, body: impl FnOnce() -> T) -> T {
     let (before, counts) = (getrlimit(Resource::As), std::fs::read_to_string("/proc/self/statm").unwrap());
     let mapped_bytes = counts.split(' ').next().unwrap().parse::<u64>().unwrap() * page_size() as u64;
     setrlimit(Resource::As, Rlimit { current: Some(mapped_bytes + spare_bytes), ..before }).unwrap();

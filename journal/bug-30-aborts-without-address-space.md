@@ -1,0 +1,23 @@
+# Bug 30: calls aborted the process when address space ran out
+
+**Found by** the review that opened this round.
+
+**How it showed.** Under `ulimit -v` or `-d`, a streamed scatter, a gather, making a pattern, `scatter_from`, a read or Python's `touched`
+died with "memory allocation failed". A rank that ran out after its vote in a scatter had the round fail as *inconsistent*.
+
+**Cause.** Allocations that could not fail and that no allowance covered: the merger's lists, an intermediate's cache, and all that these calls
+allocate on the caller's thread. And a rank that had voted yes was not stopped when its room ran out, though it went on passing others' data.
+
+**Fix.** Those allocations are fallible, and fail the round as *out of memory*, or a read as *no memory*. A rank that has voted takes its yes back,
+but only while it holds a request or counted entries that another rank still needs: that rank cannot have voted, so no commit can have been proposed.
+Sibling, found by the new sweep: the engine aborted on the messages of a long read. Like a round, that now begins only with the room for a turn.
+
+The notes' other suspects (`Thin::add`, results in the outbox, the lists of a hand-over) are unchanged. No sweep made them abort.
+A limit that a running program lowers to what it has mapped may still abort an engine that is serving other ranks' long reads:
+the engine reads the limits only at a call, or every 100 ms. An owner under a steady limit was not swept.
+
+**Cost.** A read of over 4,096 remote values needs a sixteenth of the budget free. Making a pattern tries 2 MiB twice, and sorts by an unstable sort with a longer key.
+A read and a chunk check their capacity for each cell or write. Speed was not measured.
+
+**Tests.** In `tests/end_to_end/address_space.rs`, the six whose names end in `gives_the_cause` sweep the limit over each call. All failed without the fix.
+Python's `touched` has no test in the project.
