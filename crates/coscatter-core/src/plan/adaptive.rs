@@ -35,18 +35,50 @@ const MANY_PHASES: usize = 4;
 const HOT: f64 = 1.5;
 /// A donor's cells must save its link this part of their entries. The rest comes back as results.
 const DONOR_RELIEF: f64 = 0.8;
+/// Weights may add so much to the busiest link, beyond its part of one spared host's share.
+const TOLERATED_GROWTH: f64 = 0.02;
+/// Each try takes as long as a plan does.
+const WEIGHED_TRIES: usize = 3;
 const GOLDEN_RATIO: f64 = 1.618;
 
-/// The ranges to move, in order.
+/// The ranges to move, in order, and the weights that are granted.
+///
+/// What a spared host sheds, the other links must take. So weights are drawn towards 1 until the busiest link takes
+/// little more than it would without them.
 pub(super) fn moves(
+    (summary, mut weights): (&Summary, Weights),
+    blocks: (&Layout, u64),
+    topology: &Topology,
+    durability: Durability,
+) -> (Vec<HotRange>, Weights) {
+    let plan = |weights: &Weights| level((summary, weights), blocks, topology, durability);
+    let (unweighted, busiest) = plan(&Weights::default());
+    let most = busiest * (1.0 + 1.0 / (topology.hosts().max(2) - 1) as f64 + TOLERATED_GROWTH);
+    for _ in 0..WEIGHED_TRIES {
+        if weights == Weights::default() {
+            break;
+        }
+        match plan(&weights) {
+            (moves, busiest) if busiest <= most => return (moves, weights),
+            _ => weights = weights.halved(),
+        }
+    }
+    (unweighted, Weights::default())
+}
+
+/// The ranges to move under these weights, and about how many entries the busiest link then takes.
+fn level(
     (summary, weights): (&Summary, &Weights),
     (layout, sweep_cells): (&Layout, u64),
     topology: &Topology,
     durability: Durability,
-) -> Vec<HotRange> {
+) -> (Vec<HotRange>, f64) {
     let whole = Loads::new(summary, weights, &Phase::whole(layout), topology);
+    let busiest = |moved: &[f64]| {
+        whole.links.iter().zip(moved).map(|(link, moved)| link.entries + moved).fold(0.0, f64::max)
+    };
     if !whole.are_uneven(summary, topology) {
-        return Vec::new();
+        return (Vec::new(), busiest(&vec![0.0; whole.links.len()]));
     }
     let smallest = SMALLEST_PIECE.max(SMALLEST_PIECE_OF_SHARE * whole.least_share());
     let excess: f64 = whole.ranks.iter().map(Load::excess).sum();
@@ -104,7 +136,7 @@ pub(super) fn moves(
             moves.push((stretch.owner, HotRange { start: cells.start, end: cells.end, merger }));
         }
     }
-    joined(moves)
+    (joined(moves), busiest(&to_links))
 }
 
 /// Puts a host's ranks far apart, and begins `turn` of the way round. Otherwise one link would get all of a thin

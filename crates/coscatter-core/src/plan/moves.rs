@@ -79,8 +79,8 @@ impl Plan {
                 Plan { form: Form::Dealt { runs_per_block }, ..Plan::default() }
             }
             Policy::Adaptive => {
-                let moves =
-                    adaptive::moves((summary, &weights), (layout, sweep_cells), topology, terms.durability);
+                let (moves, weights) =
+                    adaptive::moves((summary, weights), (layout, sweep_cells), topology, terms.durability);
                 Plan { weights, ..Plan::listing(&moves) }
             }
         }

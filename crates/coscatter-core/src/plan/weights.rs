@@ -27,7 +27,7 @@ const TOLERATED_DELAY: f64 = 0.05;
 /// mostly less, so the weight settles from above: a host that is spared too much would end early and get all back.
 const GAIN: f64 = 2.0;
 /// Sampling can't see to less than this.
-const LEAST_PERCENT: u8 = 10;
+const LEAST_PERCENT: u8 = 5;
 
 /// How some hosts finished one round.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,6 +72,15 @@ impl Weights {
             .keys()
             .chain(others.0.keys())
             .any(|&host| (self.of(host) - others.of(host)).abs() > GAIN * TOLERATED_DELAY)
+    }
+
+    /// Those that shed half as much.
+    pub(super) fn halved(&self) -> Weights {
+        let halved = self
+            .0
+            .iter()
+            .map(|(&host, &percent)| (host, 100 - (100 - percent.clamp(LEAST_PERCENT, 100)) / 2));
+        Weights(halved.filter(|&(_, percent)| percent < 100).collect())
     }
 
     /// The weight of `host`: above 0, and at most 1.
