@@ -15,8 +15,13 @@ const VOTERS: usize = 5;
 pub struct HostName {
     /// The name shown to people.
     pub name: String,
-    /// Tells apart machines and network namespaces that go by one name.
+    /// Tells apart machines and network namespaces that go by one name. The bits of [`KERNEL`](Self::KERNEL) name only the machine.
     pub machine: u64,
+}
+
+impl HostName {
+    /// These bits of `machine` are the same for all ranks under one running kernel.
+    pub const KERNEL: u64 = u64::MAX << 32;
 }
 
 /// How one incarnation of a rank introduces itself.
@@ -47,7 +52,14 @@ impl Roster {
     /// The roster of `cards`, if they are those of ranks 0, 1, 2 and so on.
     pub fn new(cards: Vec<Card>) -> Option<Roster> {
         let in_order = cards.iter().enumerate().all(|(at, card)| card.rank.index() == at);
-        let topology = Topology::new(cards.iter().map(|card| &card.host));
+        let hosts = || cards.iter().map(|card| &card.host);
+        let mut topology = Topology::new(hosts());
+        // Ranks that can't share memory or a link may still share a disk. On one kernel, names stand for machines.
+        let kernels = || hosts().map(|host| host.machine & HostName::KERNEL);
+        let domains = [grouped(kernels()).1, grouped(hosts().map(|host| &host.name)).1];
+        if let Some(domains) = domains.into_iter().find(|domains| domains.len() > 1) {
+            topology.spread_over(domains);
+        }
         (in_order && !cards.is_empty()).then_some(Roster { cards, topology })
     }
 
@@ -75,20 +87,22 @@ pub struct Topology {
     places: Vec<(Host, u32)>,
     members: Vec<Vec<Rank>>,
     partners: Vec<Rank>,
+    voters: Vec<Rank>,
     arity: usize,
 }
 
 impl Topology {
     /// From each rank's host, in rank order.
     pub fn new<Name: Ord>(hosts: impl IntoIterator<Item = Name>) -> Topology {
-        let (mut known, mut places, mut members) = (BTreeMap::new(), Vec::new(), Vec::<Vec<Rank>>::new());
-        for (rank, name) in hosts.into_iter().enumerate() {
-            let host = *known.entry(name).or_insert(members.len());
-            members.resize(members.len().max(host + 1), Vec::new());
-            places.push((Host(host as u32), members[host].len() as u32));
-            members[host].push(Rank(rank as u32));
-        }
-        Topology { partners: partners(&members), places, members, arity: ARITY }
+        let (places, members) = grouped(hosts);
+        Topology { partners: partners(&members), voters: voters(&members), places, members, arity: ARITY }
+    }
+
+    /// Places copies and voters by failure domains, each of which has whole hosts.
+    fn spread_over(&mut self, mut domains: Vec<Vec<Rank>>) {
+        self.partners = partners(&domains);
+        domains.iter_mut().for_each(|ranks| ranks.sort_by_key(|&rank| self.seat(rank)));
+        self.voters = voters(&domains);
     }
 
     /// The number of ranks.
@@ -168,19 +182,33 @@ impl Topology {
 
     /// The ranks that keep the log, spread over the hosts. Rank 0 is the first.
     pub fn voters(&self) -> Vec<Rank> {
-        let spread = self.hosts().min(VOTERS);
-        let hosts: Vec<_> = (0..spread).map(|n| &self.members[n * self.hosts() / spread]).collect();
-        let by_seat = (0..VOTERS).flat_map(|seat| hosts.iter().filter_map(move |members| members.get(seat)));
-        let mut voters: Vec<Rank> = by_seat.take(VOTERS).copied().collect();
-        // A majority on one host could decide a round, and then lose the only disks that say so.
-        if let [.., last] = voters[..] {
-            let beside = |rank: &&Rank| self.host(**rank) == self.host(last);
-            if voters.len() == VOTERS && voters.iter().filter(beside).count() == VOTERS / 2 + 1 {
-                voters.pop();
-            }
-        }
-        voters
+        self.voters.clone()
     }
+}
+
+/// Groups the ranks that have one name, in the order of their first. Also gives each rank's group, and its place in that.
+fn grouped<Name: Ord>(names: impl IntoIterator<Item = Name>) -> (Vec<(Host, u32)>, Vec<Vec<Rank>>) {
+    let (mut known, mut places, mut members) = (BTreeMap::new(), Vec::new(), Vec::<Vec<Rank>>::new());
+    for (rank, name) in names.into_iter().enumerate() {
+        let host = *known.entry(name).or_insert(members.len());
+        members.resize(members.len().max(host + 1), Vec::new());
+        places.push((Host(host as u32), members[host].len() as u32));
+        members[host].push(Rank(rank as u32));
+    }
+    (places, members)
+}
+
+fn voters(domains: &[Vec<Rank>]) -> Vec<Rank> {
+    let spread = domains.len().min(VOTERS);
+    let chosen: Vec<_> = (0..spread).map(|n| &domains[n * domains.len() / spread]).collect();
+    let by_seat =
+        (0..VOTERS).flat_map(|seat| chosen.iter().filter_map(move |ranks| Some((seat, *ranks.get(seat)?))));
+    let mut voters: Vec<(usize, Rank)> = by_seat.take(VOTERS).collect();
+    // A majority on one host could decide a round, and then lose the only disks that say so.
+    if voters.get(VOTERS - 1).is_some_and(|&(seat, _)| seat == VOTERS / 2) {
+        voters.pop();
+    }
+    voters.into_iter().map(|(_, rank)| rank).collect()
 }
 
 /// In a ring of the ranks, host by host, a step as long as the largest host always leaves one's own.
@@ -216,6 +244,28 @@ mod tests {
     fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
         let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
         assert_eq!([1, 2, 9, 10, 73, 74, 585, 586].map(depth), [0, 1, 1, 2, 2, 3, 3, 4]);
+    }
+
+    #[test]
+    fn copies_and_most_voters_leave_a_machine_whose_ranks_count_as_several_hosts() {
+        let (durability, policy) = Default::default();
+        let terms = crate::model::Terms { size: 12, budget_bytes: 0, durability, keep: 2, policy };
+        let name = |name: u32, machine: u64| HostName { name: name.to_string(), machine };
+        let hosts: [&dyn Fn(u32) -> HostName; 3] = [
+            // Two cards a machine, no shared memory, and containers with names of their own.
+            &|rank| name(rank / 6, (rank / 3).into()),
+            &|rank| name(rank / 6, rank.into()),
+            &|rank| name(rank, u64::from(rank / 6) << 32 | u64::from(rank)),
+        ];
+        for host in hosts {
+            let (incarnation, address) = (Incarnation(1), ([127, 0, 0, 1], 1).into());
+            let card =
+                |rank| Card { rank: Rank(rank), incarnation, address, host: host(rank), store: 0, terms };
+            let roster = Roster::new((0..12).map(card).collect()).unwrap();
+            let topology = roster.topology();
+            assert!(topology.ranks().all(|owner| topology.partner(owner).unwrap().0 / 6 != owner.0 / 6));
+            assert_eq!(Vec::from_iter(topology.voters().iter().map(|voter| voter.0 / 6)), [0, 1, 0, 1]);
+        }
     }
 
     #[test]

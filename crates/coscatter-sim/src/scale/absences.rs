@@ -87,3 +87,20 @@ fn a_crash_late_in_a_long_close_fails_it_and_leaves_nobody_in_doubt() {
     };
     trial.until("a failure", has_heard).unwrap();
 }
+
+#[test]
+fn a_partner_that_has_restarted_serves_its_copy_while_it_waits_for_the_owner() {
+    let mut trial = job(&[0, 0, 1, 1, 2, 2, 3, 3], 0);
+    // Rank 7 keeps the copy of rank 5, and rank 1 that of rank 7.
+    trial.job.kill(5);
+    trial.pass(ms(1000));
+    trial.job.kill(7);
+    restart(&mut trial.job, 7, Fate::Intact, false);
+    trial.pass(ms(1000));
+    let Job { processes, agenda, judge, .. } = &mut trial.job;
+    let record = processes[0].caller.ledger.kept()[0];
+    (0..20).for_each(|_| processes[0].caller.read(&mut agenda.rng, judge, record, true));
+    trial.job.agenda.after(Duration::ZERO, Due::Caller(0));
+    let took = trial.until("the reads", |job| !job.processes[0].caller.has_errands()).unwrap();
+    assert!(took < ms(2000), "{took:?}");
+}

@@ -78,8 +78,11 @@ pub(super) fn host_name(configured: Option<String>, ip: IpAddr) -> HostName {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let namespace = std::fs::metadata("/proc/thread-self/ns/net").map_or(0, |file| file.ino());
     let user = rustix::process::geteuid().as_raw();
-    let hash = blake3::hash(format!("{boot} {namespace} {user} {ip}").as_bytes());
-    let machine = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
+    let hash = |text: &str| {
+        u64::from_le_bytes(std::array::from_fn(|at| blake3::hash(text.as_bytes()).as_bytes()[at]))
+    };
+    let kernel = hash(&boot) & HostName::KERNEL;
+    let machine = kernel | hash(&format!("{boot} {namespace} {user} {ip}")) & !HostName::KERNEL;
     HostName { name: configured.unwrap_or(own_name), machine }
 }
 

@@ -35,7 +35,7 @@ use crate::key::Key;
 use bytes::Bytes;
 use context::{Context, Source};
 use coscatter_core::channel::{Frame, Urgency};
-use coscatter_core::model::{HostName, Rank, Region, Terms, mix};
+use coscatter_core::model::{HostName, Rank, Region, Terms};
 use coscatter_core::node::Event;
 use door::{Arrival, Door};
 use links::Links;
@@ -283,6 +283,6 @@ fn share_memory(context: &mut Context, listeners: &Listeners) {
         }
     }
     if context.pool_file.is_none() {
-        context.host.machine = mix(context.host.machine ^ u64::from(context.rank.0));
+        context.host.machine ^= u64::from(context.rank.0) + 1;
     }
 }
