@@ -129,6 +129,15 @@ fn memory_stays_within_its_bound_over_many_rounds_with_nearly_the_least_budget()
     assert!(is_within_bound(&bench("-n 4 --hosts 2", "BUDGET=10MiB", options)));
 }
 
+#[test]
+fn memory_stays_within_its_bound_with_small_budgets_and_blocks_that_add_little_to_it() {
+    let _alone = alone();
+    for budget in ["8300KiB", "11MiB", "16MiB"] {
+        let options = "binades --writes 5e5 --cells 3e4 --steps 6";
+        assert!(is_within_bound(&bench("-n 4 --hosts 4", &format!("BUDGET={budget}"), options)), "{budget}");
+    }
+}
+
 /// Keeps rank 5 stopped but for moments. Stopping it once could miss the exchange, or come before the plan.
 fn with_a_stalling_receiver(settings: &str) -> Outcome {
     const STALLS: u32 = 30;

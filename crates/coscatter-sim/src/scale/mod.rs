@@ -41,9 +41,14 @@ impl Size {
     /// Its scenario, with the ranks on the machines in `places`.
     fn scenario(self, places: Vec<usize>) -> Scenario {
         let Size { writes, policy, planted, .. } = self;
-        let (cells, budget_bytes) = (50 * writes as u64, Terms::min_budget_bytes(places.len() as u32));
+        let (cells, budget_bytes) = (50 * writes as u64, small_budget_bytes(places.len()));
         Scenario { cells, writes, inputs: Inputs::Shoreline, planted, ..idle(places, policy, budget_bytes) }
     }
+}
+
+/// The budget that leaves the shares 8 MiB and a little for each rank. The scenes' inputs are sized for those.
+fn small_budget_bytes(ranks: usize) -> u64 {
+    Terms::min_budget_bytes(ranks as u32) + Terms::CODE_BYTES
 }
 
 /// A stored job on Tidewater's links, with no faults and no input. Its callers wait to be let make each call.

@@ -1,6 +1,6 @@
 //! What a pattern's rounds put on the links, beside rounds that are given their indices.
 
-use super::{HARDWARE, Trial, idle};
+use super::{HARDWARE, Trial, idle, small_budget_bytes};
 use crate::scenario::{Hardware, Inputs, Scenario};
 use crate::workload::{Pattern, Shape};
 use coscatter_core::model::{Bug, Durability, Policy, Round, Spec, Terms};
@@ -81,7 +81,7 @@ fn a_patterns_gather_sends_no_positions_from_its_second_round_on() {
 #[test]
 fn a_pattern_gathers_on_a_crowded_host() {
     let places = Vec::from_iter((0..66).map(|rank| rank / 64));
-    let scenario = idle(places, Policy::Adaptive, Terms::min_budget_bytes(66));
+    let scenario = idle(places, Policy::Adaptive, small_budget_bytes(66));
     let mut trial =
         Trial::start(Scenario { has_patterns: true, inputs: Inputs::Shoreline, ..scenario }).unwrap();
     for round in 1..=2 {

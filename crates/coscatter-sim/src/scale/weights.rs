@@ -13,7 +13,7 @@ fn job(turn: Duration, link_bytes_per_s: u64) -> Trial {
     let size = Size { hosts: HOSTS, writes: 150_000, policy: Policy::Adaptive, planted: None };
     let mut scenario = size.scenario((0..HOSTS).collect());
     (scenario.cells, scenario.hardware.link_bytes_per_s) = (600_000, link_bytes_per_s);
-    scenario.terms.budget_bytes = Terms::min_budget_bytes(HOSTS as u32);
+    scenario.terms.budget_bytes = small_budget_bytes(HOSTS);
     let mut trial = Trial::start(scenario).unwrap();
     trial.job.net.machines.iter_mut().for_each(|machine| machine.turn = Some(turn));
     assert_eq!(steps(&mut trial, 2), [false; 2], "equal hosts have equal weights");

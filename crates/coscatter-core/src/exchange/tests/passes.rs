@@ -199,7 +199,9 @@ fn an_only_pass_that_overflows_after_all_keeps_nothing_that_no_checksum_covers()
     let aim = |n: u64, random: u64| {
         (if n.is_multiple_of(91) { n % 3 } else { (n - n / 91) % 81 }) << 14 | random >> 50
     };
-    let job = Job { ranks: 1, writes: |_| 671_088, cells: 81 << 14, aim, budget_bytes: 22 << 20, ..USUAL };
+    // Of this budget, 22 MiB are shared out.
+    let budget_bytes = (22 * 8 + 32 * 5) * (1 << 20) / 13 + 8;
+    let job = Job { ranks: 1, writes: |_| 671_088, cells: 81 << 14, aim, budget_bytes, ..USUAL };
     let stats = &job.run()[0];
     assert!(stats.narrowings == 2 && stats.passes == 3, "{stats:?}");
 }

@@ -132,7 +132,7 @@ fn many_ranks_that_all_dial_at_once_each_hear_from_all() {
 #[test]
 fn a_turn_is_bounded_and_every_link_gets_its_turn() {
     let mut peers = job(&["a"; 48]);
-    peers.iter_mut().for_each(|peer| peer.net.context.terms.budget_bytes = 16 << 20); // Rings of 128 KiB.
+    peers.iter_mut().for_each(|peer| peer.net.context.terms.budget_bytes = 21 << 20); // Rings of 128 KiB.
     for to in 1..48 {
         peers[0].send(to, frame(0, 0), ORDINARY);
     }
