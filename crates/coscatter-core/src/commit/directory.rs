@@ -40,7 +40,8 @@ enum Post {
         store: StoreKind,
     },
     /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch.
-    Taken(Claim, Stamp, Option<Box<Epoch>>),
+    /// Last, whether links may know that claim's name. They don't if only the sender's disk recalls it.
+    Taken(Claim, Stamp, Option<Box<Epoch>>, bool),
     Waiting(Vec<Rank>),
     Refused(Stop),
     /// To the seeds, in place of a hello: the sender cannot join.
@@ -206,7 +207,7 @@ impl Directory {
         if claim.name() > holder.name() {
             self.post(
                 holder.card.address,
-                &Post::Taken(claim.as_hearsay(), holder.stamp(), self.epoch.clone()),
+                &Post::Taken(claim.as_hearsay(), holder.stamp(), self.epoch.clone(), true),
             );
         }
         false
@@ -267,6 +268,7 @@ impl Directory {
             .map(|held| held.at(now))
             .filter(|_| !claim.has_joined_outside(&self.lineage));
         let member = recalled.find(|member| is_rival(member) && !claim.has_settled_with(member));
+        let is_seated = member.is_none();
         let change = match self.seats.get_mut(&rank) {
             _ if let Some(member) = member => Change::Refused(member.into()),
             Some(seat) => seat.offer(now, claim),
@@ -278,7 +280,7 @@ impl Directory {
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return false };
-        self.post(address, &Post::Taken(*rival, stamp, self.epoch.clone()));
+        self.post(address, &Post::Taken(*rival, stamp, self.epoch.clone(), is_seated));
         true
     }
 
@@ -294,11 +296,11 @@ impl Directory {
         verdict
     }
 
-    /// Somebody takes `rival` for this rank.
-    fn contest(&mut self, now: Time, rival: &Claim, sent: Time) {
+    /// Somebody takes `rival` for this rank. To the job a member's new name is a restart, so it takes none needlessly.
+    fn contest(&mut self, now: Time, rival: &Claim, sent: Time, may_rename: bool) {
         match self.meet(now, rival, sent) {
             Verdict::Prevails => {
-                let name = Some(rival.name()).filter(|&name| name > self.card().incarnation);
+                let name = Some(rival.name()).filter(|&name| may_rename && name > self.card().incarnation);
                 (self.name_to_pass, self.owes_hello) = (self.name_to_pass.max(name), true);
             }
             Verdict::Undecided if now >= self.challenge_at => {
@@ -342,10 +344,6 @@ impl Directory {
         if others.is_empty() { self.absent(others) } else { others }
     }
 
-    fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
-        Post::Hello { claim: self.own.claim(now), others, impatient: false, away: vec![], store: self.store }
-    }
-
     fn post(&mut self, to: SocketAddr, post: &Post) {
         self.out.push_back((to, encode(post).into()));
     }
@@ -379,9 +377,9 @@ impl Directory {
                     self.post(address, &Post::Waiting(missing));
                 }
             }
-            Ok(Post::Taken(rival, stamp, epoch)) if self.is_rival(&rival) => {
+            Ok(Post::Taken(rival, stamp, epoch, is_seated)) if self.is_rival(&rival) => {
                 self.rivals_epoch = epoch.or(self.rivals_epoch.take());
-                self.contest(now, &rival, self.own.date(stamp))
+                self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
             Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
             Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
@@ -431,15 +429,17 @@ impl Directory {
         }
         if self.is_rival(&claim) {
             self.meet(now, &claim, Time::ZERO);
-            return self
-                .post(card.address, &Post::Taken(self.own.claim(now), claim.stamp(), self.epoch.clone()));
+            return self.post(
+                card.address,
+                &Post::Taken(self.own.claim(now), claim.stamp(), self.epoch.clone(), true),
+            );
         }
         for claim in &others {
             if claim.card.rank != me {
                 self.overhear(now, claim);
             } else if self.is_rival(claim) && !self.own.is_of_another_job(claim) {
                 // A rank 0 that is the only seed hears of its predecessor in this way alone.
-                self.contest(now, &claim.as_hearsay(), now);
+                self.contest(now, &claim.as_hearsay(), now, true);
             }
         }
         let gap = Duration::from_micros(100) * self.card().terms.size;

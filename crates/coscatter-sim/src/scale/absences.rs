@@ -104,3 +104,17 @@ fn a_partner_that_has_restarted_serves_its_copy_while_it_waits_for_the_owner() {
     let took = trial.until("the reads", |job| !job.processes[0].caller.has_errands()).unwrap();
     assert!(took < ms(2000), "{took:?}");
 }
+
+#[test]
+fn a_rank_whose_store_took_a_second_to_open_names_only_the_missing_one_at_once() {
+    let mut trial = job(&[0, 1, 2, 3, 4, 5], 1);
+    (0..6).for_each(|pid| trial.job.kill(pid));
+    (1..6).for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    // Its age counts from the call of `join`, and so does its timeout.
+    let late = trial.job.newest(Rank(5));
+    trial.job.set_paused(late, true);
+    trial.pass(ms(1000));
+    trial.job.set_paused(late, false);
+    trial.pass(ms(20));
+    assert_eq!(trial.job.processes[late].node.as_ref().unwrap().status().unreachable, [Rank(0)]);
+}

@@ -35,6 +35,29 @@ fn restarts_under_clocks_that_are_hours_ahead_and_behind_each_fail_one_round() {
 }
 
 #[test]
+fn an_old_disk_that_remembers_a_dead_process_with_a_later_clock_gets_no_living_rank_called_restarted() {
+    let mut job = Job::start_from(0, &[1, 1, 1, 1, 1], &[]);
+    job.commit(1);
+    job.kill(&[1, 2]);
+    let old_disk = job.files(1);
+    fs::remove_dir_all(job.store(2)).unwrap();
+    job.restart(&[1, 2]);
+    // Whoever has a member's store succeeds it under any name, so this leaves rank 2 with a lesser one than it first had.
+    job.kill(&job.all());
+    job.clock_hours = -1;
+    job.restart(&job.all());
+    let round = job.commit(2);
+
+    job.kill(&[1]);
+    job.files(1).into_iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    old_disk.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    job.restart(&[1]);
+    job.hear_of_restart(&[1], round);
+    job.commit(3);
+    job.close();
+}
+
+#[test]
 fn a_restart_whose_clock_is_behind_shuts_out_its_paused_predecessor() {
     for victim in [0, 3] {
         let mut job = Job::start_from(2, &[2, 2], &[]);

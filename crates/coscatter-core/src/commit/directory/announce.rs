@@ -3,6 +3,10 @@
 use super::*;
 
 impl Directory {
+    pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
+        Post::Hello { claim: self.own.claim(now), others, impatient: false, away: vec![], store: self.store }
+    }
+
     fn next_few_claims(&mut self, now: Time) -> Vec<Claim> {
         let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
         let few: Vec<Claim> = ring.take(FEW_CARDS).map(|(_, seat)| seat.claim(now)).collect();
@@ -35,7 +39,8 @@ impl Directory {
             Voice::Quiet => Vec::new(),
         };
         // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
-        let impatient = away.is_none() && self.gap > 30 * FIRST_GAP;
+        // Its store may have taken most of its timeout to open, so its age counts too.
+        let impatient = away.is_none() && (self.gap > 30 * FIRST_GAP || now > 60 * FIRST_GAP);
         let away = away.unwrap_or_default();
         let hello = match &self.refusal {
             Some((stop, _)) if self.has_withdrawn => Post::Withdrawn(stop.clone()),
