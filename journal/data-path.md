@@ -86,5 +86,5 @@ the same sweeps everywhere, and a merger takes them at once. 6,000 random jobs w
 
 ## What is left
 
-- By reading, and not seen: stored results on their way could take four blocks where the memory bound counts three.
+- By reading, and not seen: stored results on their way could take four blocks where the memory bound counts three. [That has been fixed since.](bug-results-in-transit.md)
 - Tiles are numbered as if all blocks were the largest. Very uneven blocks on many ranks are therefore sorted, which is slower.

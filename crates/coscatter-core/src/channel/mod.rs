@@ -217,6 +217,13 @@ impl Channels {
         self.pacer.window_bytes()
     }
 
+    /// The bulk that is kept until ranks of this host acknowledge it.
+    pub fn near_unacked_bytes(&self) -> usize {
+        let Some(topology) = self.roster.as_ref().map(|roster| roster.topology()) else { return 0 };
+        let near = topology.members(topology.host(self.me.0)).iter().filter_map(|rank| self.peers.get(rank));
+        near.map(|peer| peer.streams[Lane::Bulk as usize].unacked_bytes).sum()
+    }
+
     /// A round's data begins to flow, of which this rank has about so many `bytes`.
     pub fn begin_round(&mut self, now: Time, bytes: usize) {
         self.pacer.round = (now, bytes);

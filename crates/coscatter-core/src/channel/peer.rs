@@ -62,6 +62,7 @@ pub(super) struct Stream {
     /// The number of the first frame in `unacked`.
     pub acked: u32,
     pub unacked: VecDeque<Unacked>,
+    pub unacked_bytes: usize,
     /// When `unacked` last began or moved.
     moved_at: Time,
     /// How many of the first frames in `unacked` have also been sent by other ways.
@@ -143,6 +144,7 @@ impl Peer {
         if stream.unacked.is_empty() {
             stream.moved_at = now;
         }
+        stream.unacked_bytes += frame.payload.len();
         stream.unacked.push_back(frame);
         number
     }
@@ -154,7 +156,10 @@ impl Peer {
         for (stream, ack) in self.streams.iter_mut().zip(acks) {
             let count = ack.wrapping_sub(stream.acked) as usize;
             if (1..=stream.unacked.len()).contains(&count) {
-                freed += stream.unacked.drain(..count).map(|frame| frame.paced).sum::<usize>();
+                for frame in stream.unacked.drain(..count) {
+                    freed += frame.paced;
+                    stream.unacked_bytes -= frame.payload.len();
+                }
                 // A hedged frame may have arrived by any way, so it says nothing for the present one.
                 if count <= stream.hedged {
                     self.seen_at = Some(now);

@@ -107,6 +107,18 @@ impl Context {
         self.settings.terms.stocked_payload_bytes(block_values, self.keepers(self.me()).count())
     }
 
+    /// A merger finishes no bucket while so much of its results waits to leave.
+    ///
+    /// It may have three blocks to send: a copy of its own, and a block of others' cells to both owner and partner.
+    /// The bound has room for two, with the next bucket's pieces. Those of small blocks come out of the slack.
+    pub fn result_limit_bytes(&self) -> usize {
+        let (tiling, layout) = (&self.routes.tiling, self.routes.tiling.layout());
+        let block_values = layout.largest_block().saturating_mul(layout.components().into());
+        let values = block_values.saturating_sub(tiling.slots() as u64).saturating_mul(2);
+        let values = values.max(self.settings.terms.light_values());
+        usize::try_from(values.saturating_mul(8)).unwrap_or(usize::MAX)
+    }
+
     /// The bucket that begins at a position which a peer has named.
     pub fn bucket(&self, position: u64) -> Result<Bucket, Malformed> {
         let bucket = self.routes.bucket(position).filter(|bucket| bucket.position == position);

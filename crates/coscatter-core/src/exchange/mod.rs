@@ -127,6 +127,8 @@ pub(crate) struct Conditions {
     pub window_bytes: usize,
     /// Whether the parent in the tree is ready to hear of this round.
     pub can_report: bool,
+    /// The bulk that this rank still holds for ranks of its host. No window limits that.
+    pub near_unacked_bytes: usize,
 }
 
 /// The stages that begin again when the routes change.
@@ -302,6 +304,7 @@ impl Exchange {
         workspace.accumulators.stock(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
         outbox.link.is_fast = conditions.link_is_fast;
+        outbox.near_unacked_bytes = conditions.near_unacked_bytes;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;
         let mut worked = tally.work(&self.context, outbox, conditions.can_report);
@@ -320,7 +323,7 @@ impl Exchange {
             worked |= merger.work(context, (tally, &mut inboxes[Stage::Merger], may_lead), tools)?;
         }
         worked |= self.owner.settle(context, tally)?;
-        if is_paused {
+        if is_paused || !outbox.has_room_for_results() {
             outbox.flush();
         }
         inboxes.give_back(context, outbox);

@@ -88,6 +88,9 @@ pub(super) struct Outbox {
     /// By the queue of their kind.
     held_bytes: [usize; 4],
     limit_bytes: usize,
+    result_limit_bytes: usize,
+    /// See `Conditions`.
+    pub near_unacked_bytes: usize,
     credit: Credit,
     pub link: Link,
     pub balance: Balance,
@@ -111,6 +114,8 @@ impl Outbox {
             near: context.neighbours().to_vec(),
             held_bytes: [0; 4],
             limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.terms.outbox_bytes() },
+            result_limit_bytes: context.result_limit_bytes(),
+            near_unacked_bytes: 0,
             credit: Credit::new(&context.settings, context.topology().hosts()),
             link: Link::default(),
             balance: Balance::new(context.me()),
@@ -235,6 +240,15 @@ impl Outbox {
 
     pub fn is_full(&self) -> bool {
         self.held_bytes[ENTRIES] >= self.limit_bytes
+    }
+
+    /// Whether another bucket may be finished. Results need no credit, so the links alone make this room.
+    pub fn has_room_for_results(&self) -> bool {
+        self.result_bytes() < self.result_limit_bytes
+    }
+
+    pub fn result_bytes(&self) -> usize {
+        self.held_bytes[RESULTS] + self.near_unacked_bytes
     }
 
     /// Requests that wait for credit take none of this room, or two ranks could each wait for the other's answers.

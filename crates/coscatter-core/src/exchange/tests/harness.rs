@@ -132,7 +132,7 @@ pub struct Member {
     /// Messages under routes that it does not know yet.
     early: Vec<(Rank, Bytes)>,
     /// Its last turn did nothing, and nothing has happened to it since. So it gets no turn, as in an engine.
-    is_idle: bool,
+    pub is_idle: bool,
 }
 
 pub struct Running {
@@ -142,7 +142,9 @@ pub struct Running {
     /// The plan is made once no report is awaited.
     awaited: u32,
     needs_plan: bool,
-    plan: Plan,
+    pub plan: Plan,
+    /// A rank whose link has no room for any bulk.
+    pub stalled: Option<Rank>,
     random: u64,
     /// Whose turn it is.
     pub turn: Rank,
@@ -200,6 +202,7 @@ impl Running {
             awaited,
             needs_plan: false,
             plan,
+            stalled: None,
             random,
             turn: Rank(0),
             pairs,
@@ -252,6 +255,7 @@ impl Running {
                 is_known_fast: link_is_fast,
                 window_bytes: 32 << 10,
                 can_report: true,
+                near_unacked_bytes: 0,
             },
         )?;
         while exchange.poll_store().is_some() {}
@@ -262,6 +266,8 @@ impl Running {
             is_busy = true;
         }
         let mut room = [0, 1 + self.below(8), u64::MAX][self.below(3) as usize];
+        let is_stalled = self.stalled == Some(me);
+        room *= u64::from(!is_stalled);
         while let Some((to, lane, message)) = self.members[me.index()].exchange.poll(room as usize) {
             (room, is_busy) = (room.saturating_sub(1), true);
             let (_, mut body) = Topic::read(&message)?;
@@ -269,7 +275,7 @@ impl Running {
             meddle(self, &mut body);
             self.send((me, to), lane, [address, &body].concat().into());
         }
-        self.members[me.index()].is_idle = !is_busy && room > 0;
+        self.members[me.index()].is_idle = !is_busy && (room > 0 || is_stalled);
         Ok(())
     }
 

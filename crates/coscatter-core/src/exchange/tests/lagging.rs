@@ -8,6 +8,7 @@ use crate::exchange::message::{Form, Header, Message, begin_record};
 use crate::exchange::{Conditions, Exchange, Workspace, has_entries};
 use crate::model::{Bug, Durability, Rank, Terms, mix};
 use crate::plan::Plan;
+use crate::plan::tests::plan_that_moves;
 use bytes::Bytes;
 
 const AIMS: [fn(u64, u64) -> u64; 6] = [
@@ -88,6 +89,29 @@ fn heavy(seed: u64) -> Job {
 #[test]
 fn the_budget_is_kept_whoever_lags_also_with_values_over_2000_binades() {
     (0..12).for_each(|seed| keeps_to_the_budget(heavy(seed), heavy(seed).workspaces()).unwrap());
+}
+
+#[test]
+fn a_merger_of_two_blocks_whose_link_stalls_holds_results_of_two_and_not_three() {
+    let job = Job {
+        ranks: 3,
+        host: |rank| rank,
+        writes: |rank| [0, 0, 600_000][rank as usize],
+        aim: |position, _| position,
+        cells: 600_000,
+        budget_bytes: Terms::min_budget_bytes(3),
+        durability: Durability::Stored,
+        ..USUAL
+    };
+    let (mut running, block_bytes) = (job.start(), 8 * job.layout().largest_block() as usize);
+    // It is the most that a plan gives a rank. Rank 0 keeps neither that block nor its copy.
+    running.plan = plan_that_moves(job.layout().block(1), Rank(0));
+    running.stalled = Some(Rank(0));
+    running.settle(&mut |_, _| {}).unwrap();
+    let held = running.members[0].exchange.routed.outbox.result_bytes();
+    assert!(block_bytes < held && held <= 2 * block_bytes, "{held} bytes, with blocks of {block_bytes}");
+    (running.stalled, running.members[0].is_idle) = (None, false);
+    running.finish();
 }
 
 #[test]
@@ -221,7 +245,13 @@ fn merged_ahead(link_is_fast: bool) -> [u64; 2] {
         exchange
             .work(
                 workspace,
-                Conditions { link_is_fast, is_known_fast: false, window_bytes: 32 << 10, can_report: true },
+                Conditions {
+                    link_is_fast,
+                    is_known_fast: false,
+                    window_bytes: 32 << 10,
+                    can_report: true,
+                    near_unacked_bytes: 0,
+                },
             )
             .unwrap();
         exchange.routed.outbox.stats.clone()
@@ -287,8 +317,13 @@ fn a_record_that_waits_for_its_sweep_does_not_keep_the_rest_of_its_message() {
     let message = Bytes::from(message);
     exchange.handle((Rank(1), None), &message).unwrap();
     let Member { exchange, workspace, .. } = &mut running.members[0];
-    let conditions =
-        Conditions { link_is_fast: true, is_known_fast: true, window_bytes: 1, can_report: true };
+    let conditions = Conditions {
+        link_is_fast: true,
+        is_known_fast: true,
+        window_bytes: 1,
+        can_report: true,
+        near_unacked_bytes: 0,
+    };
     while exchange.work(workspace, conditions).unwrap() {}
     exchange.follow(&Plan::default()).unwrap();
     while exchange.work(workspace, conditions).unwrap() {}

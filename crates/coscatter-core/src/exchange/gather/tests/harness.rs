@@ -244,6 +244,7 @@ impl Running {
                 is_known_fast: link_is_fast,
                 window_bytes: self.job.terms().flight_bytes().min(300_000),
                 can_report: true,
+                near_unacked_bytes: 0,
             },
         )?;
         if let Some(findings) = gather.take_findings() {
