@@ -49,7 +49,7 @@ About 20,000 more seeds, of every weather and size, showed two things.
 
 - **A panic, once.** A replaced process woke with garbage in its own pool. The sort of a coarse partition keeps an entry within that partition, but a partition
   can reach beyond a short block, and the asker subtracted. It now refuses such an entry. Three tries to provoke this outside the simulator failed, so its test hands the asker the entry directly.
-- **Too many messages under a tiny budget, which is not fixed.** `--gathers --many-buckets --replay 2003` is stopped as *spinning*. Its 40 ranks have 128 KiB each, a 64th of the least that a job may have,
+- **Too many messages under a tiny budget, which is not fixed.** `--gathers --many-buckets --replay 2003` was stopped as *spinning*, until [the limit was mended](bug-fault-tests-that-were-wrong.md). Its 40 ranks have 128 KiB each, a 64th of the least that a job may have,
   so an asker's window is a few hundred slots and most messages are under 100 bytes. Its gathers do commit, but at more steps than the two for each value that the simulator allows. No legal budget showed it.
 
 With the retraction of a yes taken out, 15 of the first 960 seeds fail, so that path is reached.

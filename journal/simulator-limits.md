@@ -20,6 +20,8 @@ Both limits on steps add 2,000 for each pair of ranks.
 
 ## Spinning
 
+Jobs with many buckets have since got [a rule of their own](bug-fault-tests-that-were-wrong.md).
+
 The five jobs had 10 to 12 ranks on one host, a budget of 128 KiB, and callers that hardly think. Run to their end, they committed 200 to 430 rounds in 11 to 36 million
 steps: 0.6 to 0.8 steps a value, and never over 274,000 between two commits. They were long, not stuck.
 

@@ -40,6 +40,9 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --patterns --beyond-budget", cores.div_ceil(4).max(3)),
         format!("--seeds={} --on-demand", 20 * cores),
         format!("--seeds={} --on-demand --beyond-budget", cores.div_ceil(4)),
+        format!("--seeds={} --out-of-step", 10 * cores),
+        format!("--seeds={} --out-of-step --weather=single", 5 * cores),
+        format!("--seeds={} --out-of-step --weather=aftershock", 5 * cores),
         format!("--seeds={}", 300 * cores),
     ];
     let run_all = |sh: &Shell, shares: &[String]| {

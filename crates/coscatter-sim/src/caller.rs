@@ -26,6 +26,7 @@ pub struct Surroundings<'a> {
 /// A call whose outcome the caller has not taken yet.
 struct Open {
     round: Round,
+    called_at: Time,
     /// That of the call, or of the question after it ended in doubt. None until that is asked.
     ticket: Option<Ticket>,
     answer: Option<Answer>,
@@ -79,6 +80,11 @@ impl Caller {
 
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
+    }
+
+    /// The round of the oldest call that the node has not answered, and when it was made.
+    pub fn unanswered(&self) -> Option<(Round, Time)> {
+        self.open.iter().find(|open| open.answer.is_none()).map(|open| (open.round, open.called_at))
     }
 
     pub fn has_errands(&self) -> bool {
@@ -191,6 +197,7 @@ impl Caller {
         self.requests.push(Request::Begin(ticket, call));
         self.open.push_back(Open {
             round,
+            called_at: around.agenda.now,
             ticket: Some(ticket),
             answer: None,
             receipt,

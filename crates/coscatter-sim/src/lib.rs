@@ -18,6 +18,7 @@ mod on_demand;
 mod patterns;
 pub mod scale;
 mod scenario;
+mod spin;
 mod trace;
 mod umpire;
 mod workload;
@@ -32,14 +33,10 @@ use job::Job;
 use judge::forks::Dropped;
 use nemesis::Nemesis;
 use scenario::Scenario;
+use spin::Spin;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use umpire::Umpire;
-
-/// A job is spinning if its steps get this far ahead of its progress: a first allowance, and more for each pair of ranks.
-const STEPS: (u64, u64) = (10_000_000, 2000);
-/// A commit makes up for so many past steps for each value in it. If it made up for all, ranks could busy-wait unnoticed.
-const STEPS_A_VALUE: u64 = 2;
 
 /// What happened in one run.
 #[derive(Debug)]
@@ -93,12 +90,8 @@ fn run_scenario(scenario: Scenario, trace: u8) -> Report {
 
 fn play(job: &mut Job, nemesis: &mut Nemesis) -> Result<Ending> {
     let mut umpire = Umpire::new(job);
-    let pairs = (job.scenario.size() as u64).pow(2);
-    let (mut steps, mut counted_values) = (0, 0);
-    while steps < STEPS.0 + STEPS.1 * pairs {
-        let progress = job.judge.committed_values - counted_values;
-        counted_values += progress;
-        steps = steps.saturating_sub(STEPS_A_VALUE * progress) + 1;
+    let mut spin = Spin::default();
+    while !spin.step(job) {
         let due = job.agenda.advance().expect("the umpire is always due");
         let ending = match due {
             Due::Nemesis => nemesis.attend(job).map(|()| None),

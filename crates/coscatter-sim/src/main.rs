@@ -56,6 +56,9 @@ struct Args {
     /// Has most callers make their writes on demand, with delays
     #[arg(long)]
     on_demand: bool,
+    /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
+    #[arg(long)]
+    out_of_step: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -113,6 +116,7 @@ fn seeds(args: &Args) -> ExitCode {
         more_operations,
         patterns,
         on_demand: args.on_demand,
+        out_of_step: args.out_of_step,
         planted: None,
         trace,
     };

@@ -61,6 +61,8 @@ pub struct Options {
     pub patterns: bool,
     /// Whether most scatters make their writes on demand. No seed chooses this itself.
     pub on_demand: bool,
+    /// Whether, while a fault lasts, one caller retries alone and the others rest, lag or read. No seed chooses this itself.
+    pub out_of_step: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -91,6 +93,8 @@ pub struct Habits {
     pub blunder: bool,
     pub dawdle: bool,
     pub give_up: bool,
+    /// While a fault lasts, most of them make no call.
+    pub out_of_step: bool,
     /// They close at this round, faults or not.
     pub close_at: Option<u64>,
     /// They make no call after this round.
@@ -169,7 +173,10 @@ impl Scenario {
             weather,
             faults: if large || heavy { rng.u32(1..=3) } else { rng.u32(1..=8) },
             hardware: hardware(rng, weather, large || (heavy && timeout < ms(10_000))),
-            habits: habits(rng, weather, timeout * if large || heavy { 4 } else { 1 }, terms.keep),
+            habits: Habits {
+                out_of_step: options.out_of_step,
+                ..habits(rng, weather, timeout * if large || heavy { 4 } else { 1 }, terms.keep)
+            },
             cells: if heavy { rng.pick(&[2000, 30_000, 200_000]) } else { rng.pick(&[4, 40]) * size as u64 },
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
             inputs: Inputs::Any,
@@ -312,6 +319,6 @@ fn habits(rng: &mut Rng, weather: Weather, pace: Duration, keep: u32) -> Habits 
         dawdle: free && rng.one_in(5),
         give_up: free && rng.one_in(3),
         close_at: (free && rng.one_in(8)).then(|| rng.u64(1..8)),
-        rest_after: None,
+        ..Habits::default()
     }
 }

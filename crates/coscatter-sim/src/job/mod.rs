@@ -96,6 +96,7 @@ pub struct Job {
     orphans: Vec<Pid>,
     /// Differs between runs that differ in any frame or its time.
     pub digest: u64,
+    pub frames: u64,
     pub trace: u8,
     /// The job's name, for the processes that start from now on.
     pub job_name: u64,
@@ -118,6 +119,7 @@ impl Job {
             forger: None,
             orphans: Vec::new(),
             digest: 0,
+            frames: 0,
             trace,
             job_name: 0,
             traffic: None,

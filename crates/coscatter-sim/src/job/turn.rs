@@ -67,6 +67,7 @@ impl Job {
             match action {
                 Action::Send(to, mut frame, urgency) => {
                     self.cue(pid, if urgency.urgent { Cue::Control } else { Cue::Bulk });
+                    self.frames += 1;
                     self.processes[pid].control_messages += u64::from(is_control(&frame));
                     if let Some(traffic) = &mut self.traffic {
                         traffic.note(self.net.ends[pid].machine, self.scenario.places[to.index()], &frame)?;

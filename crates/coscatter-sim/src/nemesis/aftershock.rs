@@ -35,16 +35,19 @@ impl Nemesis {
         }
         let is_killed = !rng.one_in(4);
         let bound = if is_killed { DEATH_BOUND } else { job.scenario.timeout + SILENCE_BOUND };
-        let bound = bound + ELECTION_BOUND * u32::from(chain.needs_election);
+        let election = ELECTION_BOUND * u32::from(chain.needs_election);
+        let timed =
+            job.habits.out_of_step.then(|| self.time_calls(job, chain.struck.clone(), (bound, election)));
+        let (bound, lasts) = (bound + election, timed.unwrap_or(bound + election));
         let decided = job.judge.witnesses.iter().map(|witness| witness.decided).max().unwrap_or_default();
         self.plan(job, bound, Step::ExpectNamed(chain, decided));
         if is_killed {
             job.kill(pid);
-            self.plan(job, bound + ms(1), Step::Restart(pid, Fate::Intact));
+            self.plan(job, lasts + ms(1), Step::Restart(pid, Fate::Intact));
         } else {
-            self.inflict(job, Kind::LongPause, &[pid], bound + ms(1));
+            self.inflict(job, Kind::LongPause, &[pid], lasts + ms(1));
         }
-        self.expect_commits(job, bound, 1);
+        self.expect_commits(job, lasts, 1);
         self.left -= 1;
     }
 

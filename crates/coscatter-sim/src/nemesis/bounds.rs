@@ -58,6 +58,11 @@ impl Nemesis {
         let lasts = if kind == Kind::BadDisk {
             self.plan(job, RESTART_BOUND, Step::ExpectFailure(Counts::of(job)));
             RESTART_BOUND
+        } else if job.habits.out_of_step {
+            let decided = job.judge.witnesses.iter().map(|witness| witness.decided).max().unwrap_or_default();
+            let lasts = self.time_calls(job, ranks.clone(), (bound - election, election));
+            self.plan(job, bound, Step::ExpectBlame(ranks, decided));
+            lasts
         } else if job.agenda.rng.one_in(3) {
             job.agenda.rng.any_scale(bound)
         } else {

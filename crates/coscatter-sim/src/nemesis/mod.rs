@@ -2,6 +2,7 @@
 
 mod aftershock;
 mod bounds;
+mod callers;
 mod faults;
 mod partition;
 mod victims;
@@ -75,6 +76,7 @@ enum Step {
     Reunite(Round),
     /// The next fault is aimed only once this has been seen.
     ExpectCommit(Recovery),
+    Caller(callers::Errand),
 }
 
 pub struct Nemesis {
@@ -198,6 +200,7 @@ impl Nemesis {
             Step::ExpectFailure(before) => before.expect_failure(job)?,
             Step::Reunite(after) => self.reunite(job, after),
             Step::ExpectCommit(recovery) => self.check_recovery(job, recovery)?,
+            Step::Caller(errand) => self.run_errand(job, errand)?,
         }
         Ok(())
     }
@@ -236,6 +239,10 @@ impl Nemesis {
         };
         if weather == Weather::Single {
             lasts = self.expect(job, kind, &victims);
+        } else if job.habits.out_of_step {
+            let ranks = Vec::from_iter(victims.iter().map(|&pid| job.net.ends[pid].rank));
+            let longer = job.agenda.rng.any_scale(timeout);
+            self.put_out_of_step(job, &ranks, lasts + longer);
         }
         job.say(1, || {
             format!(

@@ -306,6 +306,8 @@ mod scenes;
 #[cfg(test)]
 mod slow_disks;
 #[cfg(test)]
+mod spinning;
+#[cfg(test)]
 mod stalls;
 #[cfg(test)]
 mod stragglers;
