@@ -78,6 +78,16 @@ def a_late_refusal_during_a_cut(history):
     a_long_wait(history, cut=[0, 1])
 
 
+@breaks("F2")
+def a_caller_waits_for_the_others_to_retry(history):
+    a_long_wait(history, alone=0)
+
+
+@breaks("F2")
+def a_laggard_waits_once_it_has_called(history):
+    a_long_wait(history, alone=1)
+
+
 def a_wait_for_dead_disks(history, called):
     fault = a_long_wait(history, kind="dead-disks", ranks=list(range(history.size)), healing=history.began)
     history.by_rank[0][0].calls[0].made["t"] = fault["struck"] + called

@@ -31,6 +31,8 @@ SCENES = {
     14_000_000: (3, "kills that a child outlived"),
     15_000_000: (6, "replaced neighbours whose memory was traced"),
     16_000_000: (3, "kill just after a cut until named"),
+    17_000_000: (6, "retries that failed for their caller alone"),
+    18_000_000: (3, "disks stalled before a call"),
 }
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)
@@ -39,7 +41,6 @@ PLANTED = {
     "doubled-frame": (["reset"], {"1-2", "F1"}),
     "inexact-sum": (["slow_caller"], {"1-2"}),
     "uncommitted-read": (["slow_caller", "stalled_disk", "kill"], {3, 4, 5}),
-    "vote-before-sync": (["stalled_disk"], {"F5"}),
 }
 
 
@@ -83,11 +84,16 @@ def a_failed_repair_is_caught(out):
     return [verdict("planted failed-repair is caught", 9 in found, f"  kept in {folder}")]
 
 
+def a_vote_before_the_sync_is_caught(out):
+    folder, _, violations = run_job(out, 18_000_000, 10, planted="vote-before-sync")
+    found = sum(promise == "F5" for promise, _ in violations)
+    name = f"planted vote-before-sync is caught ({found} violations of F5)"
+    return [verdict(name, found > 0, f"  kept in {folder}", *summarise(violations))]
+
+
 def is_caught(out, bug):
     kinds, promises = PLANTED[bug]
     folder, history, violations = run_job(out, 0, 6, kinds, planted=bug)
-    if kinds == ["stalled_disk"] and not any(fault["kind"] == "stalled-disk" for fault in history.faults):
-        return [(None, f"chaos: planted {bug} ... skipped: it needs loop devices and mkfs.ext4")]
     found = [promise for promise, _ in violations if promise in promises]
     name = f"planted {bug} is caught ({len(found)} violations of {', '.join(sorted(set(map(str, found))))})"
     return [verdict(name, bool(found), f"  kept in {folder}", *summarise(violations))]
@@ -130,6 +136,7 @@ def main():
         if can_play_scenes():
             tests += [testbeds.submit(a_reused_voter_is_caught, out)]
             tests += [testbeds.submit(a_failed_repair_is_caught, out)]
+            tests += [testbeds.submit(a_vote_before_the_sync_is_caught, out)]
             tests += [testbeds.submit(scenes_keep_their_promises, out, seed) for seed in SCENES]
         else:
             print("chaos: scenes ... skipped: they need /dev/fuse")

@@ -112,6 +112,7 @@ def nothing_commits_that_lacks_a_vote(history):
         beside = next(it.faults for it in history.episodes if fault in it.faults)
         if fault["kind"] == "partition" and any(it.get("moved") for it in beside):
             continue  # A rank may have come back on the other side.
+        history.counts.update(["disks stalled before a call"] * ("aimed" in fault))
         # A gather stores no block.
         rounds = history.successes if fault["kind"] == "partition" else history.commits
         for commit in (it for it in rounds if fault["struck"] < it.heard < fault["healing"] - history.skew):

@@ -89,6 +89,7 @@ class Process:
         self.closing = next((made["t"] for made in self.events["call"] if made.get("close")), math.inf)
         answers = self.events["answer"]
         self.reads = list(zip(self.events["read"], answers + [None]))
+        self.reads += [(it["read"], it) for it in self.events["caller's answer"]]
 
     def __str__(self):
         return self.name

@@ -56,6 +56,11 @@ def is_named_in_time(history, process, fault, limit, promise, what, joining=()):
         yield promise, f"{process} heard of several restarts before it heard of {fault}"
 
 
+def rests(process, fault):
+    """Whether the scene held this caller back, so that it need not hear anything."""
+    return fault.get("alone", process.rank) != process.rank
+
+
 def only_these_are_blamed(history, fault, processes, ranks, promise):
     refusals = (it for process in processes for it in failures(process, fault) if it["fault"] in CAUSES)
     for it in {it["round"]: it for it in refusals if not set(it["ranks"]) <= set(ranks)}.values():
@@ -114,7 +119,9 @@ def nobody_holds_up_a_founding(history):
         limit += ELECTION * led_before(history, fault, gone)
         restarted = (it for rank in fault["founding"] for it in history.by_rank[rank])
         joining = [it for it in restarted if it.started < fault["healing"] <= it.replaced]
-        for process in them:
+        for process in (it for it in them if rests(it, fault)):
+            yield from no_call_waits(history, process, fault, limit, 12)
+        for process in (it for it in them if not rests(it, fault)):
             yield from is_named_in_time(
                 history, process, fault, limit, 12, f"{fault['kind']} in a founding", joining
             )
@@ -174,7 +181,28 @@ def kills_during_a_cut_are_heard(history):
             yield from is_named_in_time(history, process, fault, limit, "F2", what)
 
 
+def callers_wait_for_no_other_caller(history):
+    """Whoever has called hears in time, whatever the others do. Foundings have their own limits, above."""
+    for fault in (it for it in history.faults or [] if "alone" in it):
+        them = list(survivors(history, fault, fault["ranks"]))
+        for process in (it for it in them if not rests(it, fault)):
+            for told in failures(process, fault):
+                calls = (it for it in history.rounds[told["round"]].hearers if it.made["t"] < told["t"])
+                if all(it.process is process for it in calls):
+                    history.counts["retries that failed for their caller alone"] += 1
+        if "founding" in fault:
+            continue
+        limit = (1 if fault["kind"] == "kill" else history.timeout + 2) + ELECTION * led(history, fault)
+        yield from only_these_are_blamed(history, fault, them, fault["ranks"], "F1")
+        for process in them:
+            if rests(process, fault):
+                yield from no_call_waits(history, process, fault, limit, "F2")
+            else:
+                yield from is_named_in_time(history, process, fault, limit, "F2", "absence among late callers")
+
+
 CHECKS = [
+    callers_wait_for_no_other_caller,
     nobody_holds_up_a_founding,
     a_restart_on_a_dead_disk_holds_up_nobody,
     dead_disks_fail_the_round,

@@ -198,6 +198,19 @@ FRESH_CUTS = [
     Topology("uneven-bare-fresh-cuts", (3, 1, 2, 1, 1, 1), durability="bare", **FRESH),
     Topology("10x2-fresh-cuts", (2,) * 10, **FRESH | {"cells": 1000, "writes": 1000}),
 ]
+# While ranks are away, one caller retries alone. The others rest, lag or sit in reads.
+FIRST_LONE_SEED = 17_000_000
+ALONE = {"scenes": ("one_retries_after_a_kill", "one_retries_in_a_silence", "one_retries_in_a_founding")}
+LONE_RETRIES = [
+    Topology("4x2-lone-retries", (2,) * 4, **LIGHT, **ALONE),
+    Topology("7x1-lone-retries", (1,) * 7, **LIGHT, keep=2, **ALONE),
+    Topology("uneven-bare-lone-retries", (3, 1, 2, 1, 1, 1), **LIGHT, durability="bare", **ALONE),
+    Topology("one-host-lone-retries", (6,), **LIGHT, **ALONE),
+    Topology("10x2-lone-retries", (2,) * 10, mbit=5, cells=1000, writes=1000, **ALONE),
+]
+# A disk stalls just before its owner calls a scatter.
+FIRST_STALL_SEED = 18_000_000
+STALLS = [Topology("4x2-stalls", (2,) * 4, **LIGHT, scenes=("a_disk_stalls_before_its_owner_calls",))]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -217,6 +230,8 @@ RANGES = {
     FIRST_FORK_SEED: FORKS,
     FIRST_NEIGHBOUR_SEED: NEIGHBOURS,
     FIRST_FRESH_CUT_SEED: FRESH_CUTS,
+    FIRST_LONE_SEED: LONE_RETRIES,
+    FIRST_STALL_SEED: STALLS,
 }
 
 

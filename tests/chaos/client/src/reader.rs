@@ -66,6 +66,17 @@ pub fn read_committed(client: &Client) {
     }
 }
 
+/// Reads cells of the last commit on the caller's thread. The record has the other thread's reads in pairs, so this one is a line apart.
+pub fn read_last(client: &Client, seed: u64) {
+    let Some(commit) = client.world.last_committed() else { return };
+    let (round, step, began) = (commit.round.0, Step::new(client.job, commit.tag), now());
+    let Ok(view) = open(&client.world, round, &step) else { return };
+    let answer = view.digest_of(&step.indices(step.cells_to_read(seed).into_iter(), false));
+    let answer = answer.as_ref().map_or_else(describe, |digest| json!({"digest": digest}));
+    let read = json!({"asked": round, "seed": seed, "t": began});
+    client.record.put("caller's answer", both(json!({"read": read}), answer));
+}
+
 /// Tries to open rounds that are open or have failed. Only a success says anything, so only that is recorded.
 pub fn probe_uncommitted(client: &Client) {
     while !client.closing.load(Relaxed) {

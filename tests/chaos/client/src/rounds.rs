@@ -89,7 +89,7 @@ impl Rounds<'_> {
         }
     }
 
-    /// Makes no call while a file beside the records says so, once its open rounds are decided.
+    /// Makes no call while a file beside the records says so, once its open rounds are decided. The file may tell it to read.
     fn hold_back(&mut self) -> Result<()> {
         let order = self.client.args.records.join(format!("hold-{}", self.client.world.rank()));
         if !order.exists() {
@@ -97,7 +97,10 @@ impl Rounds<'_> {
         }
         self.wait_for_all()?;
         self.client.record.put("holding", json!({"held": true}));
-        while order.exists() {
+        while let Ok(meanwhile) = std::fs::read_to_string(&order) {
+            if meanwhile == "read" {
+                reader::read_last(self.client, self.dice.bits());
+            }
             sleep(Duration::from_millis(10));
         }
         self.client.record.put("holding", json!({"held": false}));
@@ -178,8 +181,12 @@ impl Rounds<'_> {
         match kind {
             Kind::Begin => self.open.push_back((id, call.begin(&client.world)?)),
             Kind::Scatter => {
-                let outcome = call.scatter(&client.world, pattern.as_ref(), self.start_waiting(id, true));
+                // One that is made by mistake, in a gather's place, may be behind open rounds as that would be.
+                let deadline = self.start_waiting(id, self.open.is_empty());
+                let outcome = call.scatter(&client.world, pattern.as_ref(), deadline);
                 self.note_pattern(slot, outcome.is_ok());
+                // If it was cancelled, this caller has been given the failure, and must go back to the failed step.
+                self.wait_for_all()?;
                 self.hear(id, outcome)?;
             }
             Kind::OnDemand => self.scatter_on_demand(call, bad)?,

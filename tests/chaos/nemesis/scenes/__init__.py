@@ -4,12 +4,12 @@ import itertools
 import random
 import time
 
-from . import disks, fetches, forks, foundings, hiccups, links, neighbours, repairs, storms, unheard, waiting
+from . import callers, disks, fetches, forks, foundings, hiccups, links, neighbours, repairs, storms, unheard, waiting
 from .stage import Stage
 
 SCENES = {
     it.__name__: it
-    for part in (disks, fetches, forks, foundings, hiccups, links, neighbours, repairs, storms, unheard, waiting)
+    for part in (callers, disks, fetches, forks, foundings, hiccups, links, neighbours, repairs, storms, unheard, waiting)
     for it in part.SCENES
 }
 

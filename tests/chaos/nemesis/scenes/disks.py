@@ -2,6 +2,8 @@
 
 import contextlib
 
+MORE_HOLDS = 40
+
 
 @contextlib.contextmanager
 def disks_die(stage, ranks):
@@ -63,4 +65,23 @@ def all_disks_die_and_then_the_job(stage):
             job.disks[rank].power_on()
 
 
-SCENES = [most_disks_die, all_disks_die, all_disks_die_and_then_the_job]
+def a_disk_stalls_before_its_owner_calls(stage):
+    """A rank saves a commit before its caller hears it. So a stall at a random moment mostly keeps that rank from calling."""
+    job = stage.job
+    rank = stage.dice.choice(sorted(set(job.ranks) - job.hosts.voters))
+    take = lambda seconds: lambda: setattr(job.valves[rank], "sync_seconds", seconds)
+    # A gather, which has a number, stores nothing.
+    is_at_a_gather = lambda: any("as" in it.latest["call"] for it in stage.others([rank]))
+    for _ in range(MORE_HOLDS):
+        with contextlib.ExitStack() as held:
+            held.enter_context(stage.held_back(rank))
+            stage.hold(0.1)
+            if not is_at_a_gather():
+                with stage.fault("stalled-disk", [rank], take(1e6), take(0), aimed=True):
+                    held.close()
+                    stage.hold(0.8)
+                return
+        job.settle()
+
+
+SCENES = [most_disks_die, all_disks_die, all_disks_die_and_then_the_job, a_disk_stalls_before_its_owner_calls]
