@@ -17,6 +17,7 @@ fn settles(budget: &str, storm: Storm, passes: RangeInclusive<u64>) {
             [("COSCATTER_BUDGET", budget), ("COSCATTER_DURABILITY", durability), ("COSCATTER_KEEP", "2")];
         let job = Job::start(&[4, 4], &settings);
         job.order(&job.all(), Order::Storm(storm));
+        (0..storm.rounds).for_each(|round| assert_eq!(job.agreed(&job.all()), Got::Done, "round {round}"));
         let ranks = Vec::from_iter(job.all().into_iter().map(|rank| match job.got(rank) {
             Got::Touched(rounds) => rounds,
             other => panic!("rank {rank} got {other:?}"),

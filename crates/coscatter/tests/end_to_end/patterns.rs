@@ -1,12 +1,14 @@
 //! A pattern gives the bits of a scatter that is given its indices, and from its second round on moves only values.
 
+use crate::harness::PATIENCE;
 use crate::harness::reference::{Value, assert_same, bits, masses, noise, skewed_cells};
 use crate::harness::threads::{configs, each, job, job_with};
 use coscatter::{
-    BadInput, Config, Durability, Fault, Layout, Max, Min, Op, Options, Or, Order, Pattern, Rank, Stats, Sum,
-    World,
+    BadInput, Config, Durability, Error, Fault, Layout, Max, Min, Op, Options, Or, Order, Pattern, Rank,
+    Stats, Sum, World,
 };
 use std::sync::Barrier;
+use std::time::Instant;
 
 fn bare(config: &mut Config) {
     config.durability = Durability::Bare;
@@ -184,12 +186,19 @@ fn a_restarted_rank_makes_another_pattern_while_the_others_keep_theirs() {
             cells.iter_mut().for_each(|cell| *cell ^= 1);
             pattern = world.pattern(&layout, &cells).unwrap();
         }
-        let first = loop {
-            match pattern.scatter(Sum, &values) {
-                Ok(first) => break first,
-                Err(error) => assert!(error.fault().is_some(), "{error}"),
+        // The survivors may hear of the death, for as long as it lasts. Then they hear of the restart, once.
+        let (mut is_told, began) = (world.rank() == 1, Instant::now());
+        while !is_told {
+            match pattern.scatter(Sum, &values).map(drop) {
+                Err(Error::Failed { fault: Fault::Unreachable { rank: Rank(1) }, .. })
+                    if began.elapsed() < PATIENCE => {}
+                Err(Error::Failed { fault: Fault::Restarted { ranks }, .. }) if ranks == [Rank(1)] => {
+                    is_told = true
+                }
+                other => panic!("after {:?}, a survivor got {other:?}", began.elapsed()),
             }
-        };
+        }
+        let first = pattern.scatter(Sum, &values).unwrap();
         let expected = world.scatter(&layout, Sum, &cells, &values).unwrap();
         assert_same(&bits(first.local()), &bits(expected.local()), "the first round after the restart");
         compare(&world, (&pattern, &cells), Sum, &values);

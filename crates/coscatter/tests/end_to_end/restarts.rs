@@ -345,3 +345,26 @@ fn shuts_out_a_woken_rank_3(seed_holder: usize) {
     job.commit(1);
     job.close();
 }
+
+/// What docs/running.md tells users to ask of a scheduler that sums resident sizes.
+#[test]
+fn a_rank_maps_half_a_budget_for_each_neighbour_however_often_they_restart() {
+    let mut job = Job::start(&[3], &[("COSCATTER_BUDGET", "256MiB")]);
+    for (step, victim) in (1..).zip([1, 2, 1, 2]) {
+        let round = job.commit(step);
+        job.kill(&[victim]);
+        job.restart(&[victim]);
+        job.hear_of_restart(&[victim], round);
+    }
+    job.commit(5);
+    let maps = fs::read_to_string(format!("/proc/{}/maps", job.pid(0).as_raw_nonzero())).unwrap();
+    let bytes = |line: &str| {
+        let mut ends = line.split([' ', '-']).map(|it| u64::from_str_radix(it, 16).unwrap());
+        let (start, end) = (ends.next().unwrap(), ends.next().unwrap());
+        end - start
+    };
+    let mapped: u64 =
+        maps.lines().filter(|it| it.contains(" r--s ") && it.contains("coscatter-pool")).map(bytes).sum();
+    assert!((128 << 20..=2 * (128 << 20)).contains(&mapped), "{mapped} bytes of two neighbours' pools");
+    job.close();
+}

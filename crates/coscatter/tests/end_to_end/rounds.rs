@@ -104,6 +104,24 @@ fn a_failure_cancels_what_was_begun_behind_it_and_all_ranks_go_on_from_one_place
 }
 
 #[test]
+fn a_cancelled_call_gives_the_failure_though_the_failed_round_has_not_been_waited_for() {
+    job(&[1, 1], |world| {
+        let bad = world.begin(&grid(world), Sum, [12], [1_u64], Options::new()).unwrap();
+        if world.rank() == 0 {
+            assert!(matches!(bad.wait(), Err(Error::Failed { round: Round(1), .. })));
+            return check(world, &step(world, 6).unwrap(), 2, 6);
+        }
+        let Err(Error::Cancelled { behind: Round(1), fault }) = step(world, 7) else {
+            panic!("not cancelled")
+        };
+        let retry = begin(world, 6).unwrap();
+        // To hear of that failure a second time cancels nothing.
+        assert!(matches!(bad.wait(), Err(Error::Failed { round: Round(1), fault: its, .. }) if its == fault));
+        check(world, &retry.wait().unwrap(), 2, 6);
+    });
+}
+
+#[test]
 fn asking_about_a_failed_round_does_not_let_a_call_behind_it_through() {
     job(&[1, 1], |world| {
         let bad = world.begin(&grid(world), Sum, [12], [1_u64], Options::new()).unwrap();

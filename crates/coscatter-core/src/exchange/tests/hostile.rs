@@ -1,13 +1,14 @@
 //! Nonsense in messages and in lent pages may stop a round or spoil its answer, but causes no panic and no endless work.
 
-use super::harness::{Job, Link, Running};
+use super::harness::{Job, Link, Member, Running};
 use super::{SCATTERED, USUAL};
-use crate::exchange::Trouble;
 use crate::exchange::message::{
     Extent, Form, Handoff, Header, Message, Span, Stage, begin_record, take_record,
 };
+use crate::exchange::{Conditions, Trouble};
 use crate::model::codec::encode;
 use crate::model::{Durability, Malformed, Rank, mix};
+use crate::plan::Plan;
 use bytes::Bytes;
 
 /// Small jobs, which between them send every kind of message. No block ends where a tile does.
@@ -110,6 +111,34 @@ fn nothing_that_a_lent_page_turns_into_causes_a_panic() {
         });
     }
     assert!(scribbled > 100_000);
+}
+
+#[test]
+fn garbage_in_a_ranks_own_pool_stops_its_scatter_without_a_panic() {
+    // The array is so vast that a write's position waits in the pool too, and it ends within the partition that is written to.
+    let mut reasons = Vec::new();
+    for ranks in 2..=4 {
+        let (cells, aim) = (5_000_000_003, |_, random| 5_000_000_002 - random % 50_000);
+        let job = Job { ranks, cells, aim, writes: |_| 300_000, budget_bytes: 32 << 20, ..USUAL };
+        for turns in 1..4 {
+            let Member { mut exchange, mut workspace, .. } = job.start().members.remove(0);
+            let conditions = Conditions {
+                link_is_fast: false,
+                is_known_fast: false,
+                window_bytes: 32 << 10,
+                can_report: true,
+                near_unacked_bytes: 0,
+            };
+            (0..turns).for_each(|_| _ = exchange.work(&mut workspace, conditions).unwrap());
+            // SAFETY: that is the whole pool, and no slice of it is alive between turns.
+            unsafe { workspace.pool.as_ptr().write_bytes(0xff, workspace.pool.bytes()) };
+            exchange.follow(&Plan::default()).unwrap();
+            reasons.extend((0..1000).find_map(|_| exchange.work(&mut workspace, conditions).err()));
+        }
+    }
+    let is_expected =
+        |it: &Trouble| matches!(it, Trouble::Malformed(Malformed("a staged entry lies in no block")));
+    assert!(reasons.iter().any(is_expected), "{reasons:?}");
 }
 
 #[test]

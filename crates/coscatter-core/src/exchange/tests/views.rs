@@ -71,6 +71,8 @@ fn however_the_skew_moves_views_take_at_most_half_a_budget_for_each_neighbour() 
         views[1] > 2 * pool && views.iter().all(|&bytes| bytes <= allowed),
         "{views:?} of {allowed} bytes"
     );
+    // No view is larger than its pool, so it is here that a reader of pages which are not its own would show.
+    assert!(views[2..].iter().all(|&bytes| bytes <= pool / 8), "{views:?} bytes of pools of {pool}");
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn main() {
     SigSet::from(Signal::SIGXFSZ).thread_block().unwrap();
     send(&line, &Got::Joined { restarted: world.restarted() }).unwrap();
     let layout = Layout::blocks(BLOCK * world.size() as u64, world.size());
-    let mut caller = Caller { world, layout, held: BTreeMap::new() };
+    let mut caller = Caller { world, layout, held: BTreeMap::new(), line: line.try_clone().unwrap() };
     while let Ok(order) = receive(&line) {
         send(&line, &caller.obey(order).unwrap_or_else(Got::from)).unwrap();
     }
@@ -174,6 +174,7 @@ fn become_ordinary(files: Option<u64>) {
 }
 
 struct Caller {
+    line: UnixStream,
     world: World,
     layout: Layout,
     held: BTreeMap<Round, Scattered<f64>>,
@@ -224,7 +225,9 @@ impl Caller {
                 )?;
                 Ok(Got::Values(Bits(bits(&result.read(&written)?))))
             }
-            Order::Storm(storm) => storm.run(&self.world).map(Got::Touched),
+            Order::Storm(storm) => {
+                storm.run(&self.world, || send(&self.line, &Got::Done).unwrap()).map(Got::Touched)
+            }
             Order::Deposit(writes) => peak::deposit(&self.world, &self.layout, writes),
             Order::Crowd(threads) => peak::crowd(&self.world, &self.layout, threads),
             Order::Flood(flood) => flood.run(&self.world, &self.layout),

@@ -55,7 +55,8 @@ fn map_what_others_hold() {
 }
 
 impl Storm {
-    pub fn run(self, world: &World) -> Result<Vec<Touched>, Error> {
+    /// It says when a round is `over`, so that the harness waits for each as it does for any other.
+    pub fn run(self, world: &World, over: impl Fn()) -> Result<Vec<Touched>, Error> {
         // One fault could otherwise stand for 512 fresh pages.
         rustix::thread::disable_transparent_huge_pages(true).unwrap();
         let layouts = self.block_cells.map(|cells| Layout::blocks(cells * world.size() as u64, world.size()));
@@ -79,6 +80,7 @@ impl Storm {
             assert!(result.local().iter().sum::<f64>() > 0.0);
             let pages = page_faults() - before;
             touched.push(Touched { pages, passes: result.stats().passes });
+            over();
         }
         Ok(touched)
     }
