@@ -323,7 +323,7 @@ typedef struct coscatter_world_info {
 // A rank could not write to its store.
 #define COSCATTER_FAULT_DISK 307
 
-// A rank could not allocate its block.
+// A rank lacks memory or address space, for its block or for the round's work.
 #define COSCATTER_FAULT_OUT_OF_MEMORY 308
 
 // Something else, which the message tells.

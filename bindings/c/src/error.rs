@@ -56,7 +56,7 @@ pub const COSCATTER_FAULT_HISTORY_LOST: FaultCode = 305;
 pub const COSCATTER_FAULT_GAVE_UP: FaultCode = 306;
 /// A rank could not write to its store.
 pub const COSCATTER_FAULT_DISK: FaultCode = 307;
-/// A rank could not allocate its block.
+/// A rank lacks memory or address space, for its block or for the round's work.
 pub const COSCATTER_FAULT_OUT_OF_MEMORY: FaultCode = 308;
 /// Something else, which the message tells.
 pub const COSCATTER_FAULT_OTHER: FaultCode = 309;

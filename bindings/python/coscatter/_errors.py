@@ -21,7 +21,10 @@ class RoundFailed(Error):
 
 
 class Cancelled(RoundFailed):
-    """The call was begun behind the failed `round`, and never became a round."""
+    """The call was begun behind the failed `round`, and never became a round.
+
+    This gives the failure too: the next call takes the failed round's place, also if that has not been waited for.
+    """
 
 
 class InDoubt(Error):

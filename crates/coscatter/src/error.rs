@@ -22,6 +22,9 @@ pub enum Error {
         host: String,
     },
     /// The call was begun behind a round that failed, and never became a round.
+    ///
+    /// This gives the failure, as `Failed` does: the next call is the round after the failed one, on every rank.
+    /// So go back to the failed round's step, also if that round has not been waited for.
     #[error("the call was cancelled, because it was begun behind round {behind}, which failed: {fault}")]
     Cancelled {
         /// The round that failed.

@@ -76,7 +76,7 @@ pub struct Config {
     pub policy: Policy,
     /// `COSCATTER_BUDGET`: the memory that a rank may use beside its blocks. Default: 256 MiB.
     pub budget_bytes: u64,
-    /// `COSCATTER_KEEP`: how many committed rounds stay readable. One fewer may be open. Default: 4.
+    /// `COSCATTER_KEEP`: how many committed scatters stay readable. One fewer rounds may be open. Default: 4.
     pub keep: u32,
     /// `COSCATTER_SIMD`: the vector instructions that the whole process uses from the join on. Default: the best.
     pub simd: Option<Simd>,
