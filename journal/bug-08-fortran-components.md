@@ -11,8 +11,10 @@ The calls are written once for all types (`coscatter_calls.f90`), and copy what 
 since gfortran gives it the address of the whole structure. Its arrays are now `asynchronous`, because the new test found that a vector subscript
 compiled, and so lent the round a temporary.
 
-One form is beyond any library. With gfortran 12, an `associate` name or an assumed-shape dummy that stands for a *pointer dummy* to a component has
-lost that distance in the caller's own code: `print *, name` is wrong too. The few numbers that make a layout are passed as to any Fortran procedure.
+**Still open.** With gfortran 12, an `associate` name or an assumed-shape dummy that stands for a *pointer dummy* to a component has
+lost that distance in the caller's own code: `print *, name` is wrong too. A `bind(C)` interface would still see the name's stride, but
+misreads others ([bug 09](bug-09-fortran-assumed-size.md)). `test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read_rightly` is expected to fail.
+The few numbers that make a layout are passed as to any Fortran procedure.
 
 **Cost.** The module takes about 10 s longer to build, and needs the compiler's C header. The time of a call was not measured.
 

@@ -10,7 +10,9 @@
 **Fix.** (1) It has the call's. (2) The output is kept, and the next call gives the layout without a round. (3) The C library refuses such a block as an output. It can't stop an assignment through the pointer,
 nor the copying back of a section with strides. (4) `begin` copies such a buffer. (5) It runs in the default mode.
 
-A refused `begin` still waits and gives its failure at once. By promise 6 its caller has then heard, and its next call is the next round; `coscatter.h` now says so.
+**Still open.** A refused `begin` waits for its round, until its own deadline, and gives the failure itself. By promise 6 its caller has then heard, and its next call is the next round;
+`coscatter.h` now says so. Returning an open round instead would change what programs and tests expect of `begin`, and was not tried.
+`test_known_issue_a_begin_with_unusable_arguments_returns_at_once` is expected to fail.
 
 **Cost.** A lock for each output in C and Fortran; not measured.
 

@@ -221,3 +221,20 @@ def test_the_compiler_refuses_what_no_call_could_judge(tmp_path, prefix):
         source.write_text(program("grid", [refused]))
         flags = "-fsyntax-only", "-ffree-line-length-none", f"-I{prefix}/include", f"-J{tmp_path}"
         assert "no specific subroutine" in run("gfortran", *flags, source, succeeds=False), refused
+
+
+@pytest.mark.xfail(strict=True, reason="gfortran 12 loses the stride in the caller's own code")
+def test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read_rightly(tmp_path):
+    need("gfortran")
+    if not run("gfortran", "-dumpversion").startswith("12"):
+        pytest.skip("only gfortran 12 is known to do so")
+    source = tmp_path / "name.f90"
+    source.write_text(
+        program("row", [("scatter", "values", "plain"), ("scatter", "values", "pointer_to_component")]).replace(
+            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, name, made, stat=stat)",
+            "associate (its => name)\n"
+            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, its, made, stat=stat)\n"
+            "end associate",
+        )
+    )
+    assert "WRONG" not in run(build("gfortran", source, options=("-w", "-ffree-line-length-none")), 5)

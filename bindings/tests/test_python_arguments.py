@@ -158,3 +158,10 @@ def test_the_locals_of_small_blocks_stay_within_the_memory_bound():
 def test_known_issue_locals_stay_within_the_memory_bound_under_a_limit_on_files():
     limit = "resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))"
     assert "within" in run(sys.executable, "-c", holding_every_kept_local(limit))
+
+
+@pytest.mark.xfail(strict=True, raises=RoundFailed, reason="a refused `begin` waits for its round, and gives the failure")
+def test_known_issue_a_begin_with_unusable_arguments_returns_at_once(world):
+    pending = world.begin(ONE, "sum", [0], np.ones(1, "f2"))
+    with pytest.raises(RoundFailed):
+        pending.wait()
