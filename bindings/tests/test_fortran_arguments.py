@@ -237,4 +237,4 @@ def test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read
             "end associate",
         )
     )
-    assert "WRONG" not in run(build("gfortran", source, options=("-w", "-ffree-line-length-none")), 5)
+    assert "WRONG" not in launch(2, build("gfortran", source, options=("-w", "-ffree-line-length-none")), 5)
