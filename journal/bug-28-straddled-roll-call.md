@@ -7,7 +7,7 @@
 **Cause.** All voters answered from one epoch, while a late answer or a restarted leader's disk told of the next. With no voter serving that one, rank 0 ordered a seal.
 
 **Fix.** Voters that have only promised the last epoch count, if the entry that named it goes down with the order to promise. If only a disk knows of the epoch, rank 0 makes that entry again from its first ledger.
-The model now lets such voters count always.
+The model takes each roll call both with that entry and without.
 
 **Cost.** None known.
 

@@ -11,7 +11,10 @@ use crate::state::{Member, Process, Stage, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
-    CallRoll,
+    /// Rank 0 may or may not get the entry that named the last epoch.
+    CallRoll {
+        has_entry: bool,
+    },
     Seal {
         rank: usize,
     },
@@ -41,7 +44,12 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
     let awaited = (0..bounds.ranks).filter(|&rank| !members[rank].done);
     let all_done = members.iter().all(|member| member.done);
     match state.stage {
-        Stage::RollCall => offer(Step::CallRoll),
+        Stage::RollCall => {
+            offer(Step::CallRoll { has_entry: false });
+            if members.iter().any(|member| member.process.heirs != 0) {
+                offer(Step::CallRoll { has_entry: true });
+            }
+        }
         Stage::Seal if unsealed.clone().next().is_none() => offer(Step::ChooseNumber),
         Stage::Seal if state.restarts == bounds.restarts => offer(Step::AllSeal),
         Stage::Seal => unsealed.for_each(|rank| offer(Step::Seal { rank })),
@@ -61,8 +69,8 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
 
 pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
     match (step, state.stage) {
-        (Step::CallRoll, _) => {
-            let handover = real::handover(state, bounds);
+        (Step::CallRoll { has_entry }, _) => {
+            let handover = real::handover(state, bounds, has_entry);
             state.enter(handover.map_or(Stage::Seal, |(number, from)| Stage::Promise(number, Some(from))));
         }
         (Step::Seal { rank }, _) => seal(&mut state.members[rank], bounds),
