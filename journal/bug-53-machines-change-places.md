@@ -13,3 +13,5 @@ The job does not use the folders itself: a process would have to hold several ra
 **Cost.** A job now stops also where the copies would have been enough to go on. A start lists the store's parent and reads up to 16 states, twice; not measured. The ranks of a machine see all of its folders only if it has at most 16 for each of them.
 
 **Tests.** `a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resumes_in_the_old_order` in `crates/coscatter/tests/end_to_end/resuming.rs`. Seen to fail without the fix. `stores_that_a_job_has_done_without_since_do_not_stop_it` guards the fix.
+
+**Found by a tester of this fix.** A copy keeps its store's id, so old copies won over the newer stores beside them. An unlocked store of a later epoch now stops the job whatever its id. The test is `old_copies_do_not_win_over_the_newer_stores_beside_them`, which was not run without the fix.

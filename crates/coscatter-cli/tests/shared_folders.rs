@@ -88,3 +88,12 @@ fn another_user_can_neither_read_nor_lock_nor_move_a_store() {
         }
     }
 }
+
+#[test]
+fn in_a_user_namespace_the_folders_of_root_are_no_strangers() {
+    let Some(machine) = Machine::new() else { return };
+    let unshare = "unshare --user --map-current-user";
+    if machine.run(OWNER, &format!("{unshare} true")).status.success() {
+        machine.must(OWNER, &format!("{unshare} {JOB}"));
+    }
+}

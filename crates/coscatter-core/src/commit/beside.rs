@@ -1,6 +1,6 @@
 //! A job must not pass over its own stores, as it would when its machines have changed places.
 //!
-//! A store is *passed over* if it lies beside a rank's own, and no rank of the roster has it. One from before the epoch
+//! A store is *passed over* if it lies beside a rank's own, and no rank of the roster has it, or only an older copy of it. One from before the epoch
 //! that the job goes on from is only left over: the job has been through a recovery without it.
 
 use super::evidence::Epoch;
@@ -44,17 +44,20 @@ impl Commit {
 
     fn name_passed_over(&self, mail: &Mail, is_wanted: impl Fn(&Epoch) -> bool) -> Option<String> {
         let cards = mail.channels.roster()?.cards();
+        let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
         let is_passed_over = |store: &&OtherStore| {
-            let epoch = || decode_state(&store.saved).ok()?.0.epoch;
-            cards.get(store.rank.index()).is_some_and(|card| card.store != store.id)
-                && epoch().is_some_and(|its| its.size as usize == cards.len() && is_wanted(&its))
+            let epoch = decode_state(&store.saved).ok().and_then(|(memory, _)| memory.epoch);
+            epoch.zip(cards.get(store.rank.index())).is_some_and(|(its, card)| {
+                let is_newer = !store.is_locked && last.is_some_and(|last| its.number > last.number);
+                (card.store != store.id || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
+            })
         };
         let paths = Vec::from_iter(self.beside.iter().filter(is_passed_over).map(|store| &store.path[..]));
         let (named, more) = paths.split_at(paths.len().min(MOST_NAMED));
         (!named.is_empty()).then(|| {
             format!(
                 "host {} has results of this job in {}{}, whose ranks were started elsewhere. Give the machines \
-                 their old places in the job, or move each such folder to where its rank runs, or remove them all \
+                 their old places in the job, or move each such folder to where its rank runs, in place of the one that is there, or remove them all \
                  to go on without them",
                 self.card().host.name,
                 named.join(", "),

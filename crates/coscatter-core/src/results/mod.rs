@@ -254,6 +254,15 @@ impl Results {
         self.shelf.blocks.contains_key(&id) && self.repair.wants(id)
     }
 
+    /// Stores the blocks that are only in memory and due `by` then, without waiting for the end of a round.
+    pub fn hurry(&mut self, by: Time) {
+        self.repair.hurry_all(by, &self.shelf);
+    }
+
+    pub fn is_storing_again(&self) -> bool {
+        self.repair.is_rewriting()
+    }
+
     /// Goes on storing the blocks that are in memory and not on the disk. `memory` is for their labels. True if there is more to do at once.
     pub fn store_again(&mut self, memory: impl FnOnce() -> Bytes) -> bool {
         self.repair.rewrite(&mut self.shelf, &self.ledger, memory)

@@ -288,6 +288,17 @@ impl Repair {
         self.to_rewrite.extend(self.to_retry.take(&id));
     }
 
+    /// The same for all of this rank's blocks that are due by then.
+    pub fn hurry_all(&mut self, by: Time, shelf: &Shelf) {
+        if self.wake_at().is_some_and(|at| at <= by) {
+            self.to_rewrite.extend(self.to_retry.extract_if(.., |id| shelf.blocks.contains_key(id)));
+        }
+    }
+
+    pub fn is_rewriting(&self) -> bool {
+        !self.to_rewrite.is_empty() || !self.sealing.is_empty()
+    }
+
     /// Writes a quantum of a block from memory, once the disk has taken the last. True if there is more.
     pub fn rewrite(&mut self, shelf: &mut Shelf, ledger: &Ledger, memory: impl FnOnce() -> Bytes) -> bool {
         let Some(&id) = self.to_rewrite.front().filter(|_| self.sealing.is_empty()) else { return false };

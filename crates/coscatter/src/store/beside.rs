@@ -7,6 +7,7 @@ use super::path;
 use super::state::StateFile;
 use coscatter_core::model::{OtherStore, Rank};
 use rustix::fs::{Dir, OFlags};
+use std::fs::TryLockError;
 use std::path::Path;
 
 /// In a folder that thousands of ranks share, each looks at only a few. The ranks of a machine are consecutive, and
@@ -18,7 +19,7 @@ fn rank_of(store: &Path) -> Option<u32> {
     name.strip_prefix("rank-")?.parse().ok().filter(|rank| name == format!("rank-{rank}"))
 }
 
-/// Some stores beside `folder` that hold blocks, and are of no other job than `job`. It takes no lock and writes nothing.
+/// Some stores beside `folder` that hold blocks, and are of no other job than `job`. It writes nothing.
 pub(super) fn look(folder: &Folder, job: &str) -> Option<Vec<OtherStore>> {
     let own = folder.path();
     let (me, root) = (rank_of(own)?, own.parent()?);
@@ -36,6 +37,10 @@ fn read(rank: Rank, store: &Path, job: &str) -> Option<OtherStore> {
     entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
     let open = |name| open_in(&directory, name, OFlags::RDONLY);
     JobRecord::read(open(JOB)).ok()?.is_none_or(|record| record.name == job).then_some(())?;
-    let (id, saved) = StateFile::peek(open(STATE).ok()?)?;
-    Some(OtherStore { rank, id, saved, path: store.display().to_string() })
+    let state = open(STATE).ok()?;
+    // A rank that is starting on it tries again.
+    let is_locked =
+        state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err();
+    let (id, saved) = StateFile::peek(state)?;
+    Some(OtherStore { rank, id, is_locked, saved, path: store.display().to_string() })
 }

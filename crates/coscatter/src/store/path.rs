@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 /// As many as the kernel follows.
 const MAX_LINKS: usize = 40;
+const OVERFLOW_USER: u32 = 65_534;
 const STEP: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub(super) fn is_mine(entry: &Stat) -> bool {
@@ -24,6 +25,16 @@ pub(super) fn is_mine(entry: &Stat) -> bool {
 /// Root can do anything anyway.
 pub(super) fn is_strangers(entry: &Stat) -> bool {
     !is_mine(entry) && entry.st_uid != 0
+}
+
+/// In a user namespace, as in a container without root, root and all other users have one number that is not mapped.
+fn is_unmapped(user: u32) -> bool {
+    let maps = |line: &str| match Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u64>))[..] {
+        [first, _, count] => (first..first + count).contains(&user.into()),
+        _ => true,
+    };
+    user == OVERFLOW_USER
+        && std::fs::read_to_string("/proc/self/uid_map").is_ok_and(|map| !map.lines().any(maps))
 }
 
 /// Opens the folder at `path`. If it `makes` what is missing, only this user may enter a new last folder.
@@ -48,7 +59,11 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         let is_link = FileType::from_raw_mode(about.st_mode) == FileType::Symlink;
         // A colleague's folder in a group's space is usual, and so is a link in a folder that only its owner can change.
         let open_to = if is_link { 0o022 } else { 0o002 };
-        if is_strangers(&about) && (rest.is_empty() || fstat(&folder)?.st_mode & open_to != 0) {
+        let may_be_roots = !is_link && !rest.is_empty() && is_unmapped(about.st_uid);
+        if is_strangers(&about)
+            && !may_be_roots
+            && (rest.is_empty() || fstat(&folder)?.st_mode & open_to != 0)
+        {
             return Err(io::Error::other(format!(
                 "{} belongs to another user ({}), who could change the job's data; \
                  give a COSCATTER_STORE of your own",

@@ -53,6 +53,27 @@ fn a_rank_that_waits_in_a_round_stores_its_deleted_block_again_for_a_partner_tha
 }
 
 #[test]
+fn a_close_stores_deleted_blocks_again_from_memory() {
+    let mut job = Job::start(&[1, 1], &[]);
+    let round = job.commit(1);
+    [0, 1].iter().flat_map(|&rank| block_files(&job, rank)).for_each(|path| fs::remove_file(path).unwrap());
+    job.close();
+    job.kill(&job.all());
+    job.restart(&job.all());
+    job.check_kept(round, 1);
+}
+
+#[test]
+fn a_rank_that_waits_for_a_slow_caller_stores_its_deleted_block_again() {
+    let job = Job::start(&[1, 1], &[]);
+    job.commit(1);
+    job.order(&[0], Order::Close);
+    wait_until(|| job.ask(&[1], Order::Late) == Got::Ranks(vec![coscatter::Rank(1)]));
+    block_files(&job, 0).iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until(|| !block_files(&job, 0).is_empty());
+}
+
+#[test]
 fn a_job_goes_on_after_a_purge_of_its_states_and_names_and_resumes_from_those_that_it_wrote_again() {
     let mut job = Job::start(&[2, 2, 2], &[]);
     job.commit(1);

@@ -45,6 +45,27 @@ fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resum
 }
 
 #[test]
+fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
+    let mut job = Job::new(&[2, 2], &[]);
+    start_on(&mut job, &["a", "b"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    job.commit(1);
+    job.kill(&job.all());
+    for (rank, from, to) in [(0, "a", "b"), (1, "a", "b"), (2, "b", "a"), (3, "b", "a")] {
+        let [from, to] = [from, to].map(|it| job.folder.path().join(format!("{it}/rank-{rank}")));
+        fs::create_dir(&to).unwrap();
+        for file in fs::read_dir(from).unwrap().flatten() {
+            fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
+    }
+    start_on(&mut job, &["b", "a"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.commit(2);
+    start_on(&mut job, &["a", "b"]);
+    assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
+}
+
+#[test]
 fn stores_that_a_job_has_done_without_since_do_not_stop_it() {
     let mut job = Job::new(&[2, 2, 2, 2], &[]);
     let mut round = Round(0);
