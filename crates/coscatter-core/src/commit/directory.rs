@@ -90,7 +90,7 @@ pub(super) struct Directory {
     /// Who has announced itself of late. Rank 0 may know a newer card for it than the last roster had.
     announced: BTreeSet<Rank>,
     /// Whom a seed or a survivor last said that the job is waiting for.
-    /// This rank may be among them: as a seed it passes them all on.
+    /// As a seed it passes on only what survivors say, or two seeds could keep an old list going for ever.
     waiting_for: Vec<Rank>,
     /// Whom survivors have said to be away, and when. The dead may stand between a seed and the tree's news.
     said_away: BTreeMap<Rank, Time>,
@@ -359,14 +359,15 @@ impl Directory {
                 self.hello(now, claim, others, store, joined);
                 self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
                 let me = self.card().rank;
-                self.said_away.extend(theirs.iter().filter(|&&it| joined && it != me).map(|&it| (it, now)));
+                self.said_away.extend(theirs.iter().filter(|&&it| it != me).map(|&it| (it, now)));
                 // A survivor below this rank in the tree may miss nobody else.
                 if !joined && theirs.iter().any(|&other| other != me) {
                     self.waiting_for = theirs;
                 }
                 let mut missing = Vec::new();
                 if impatient {
-                    missing = self.absent(away.map_or_else(|| self.waiting_for.clone(), |away| away()));
+                    let said_away = || self.said_away.keys().copied().collect();
+                    missing = self.absent(away.map_or_else(said_away, |away| away()));
                     missing.retain(|&other| other != rank);
                     if missing.is_empty() {
                         missing

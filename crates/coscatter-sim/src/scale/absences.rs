@@ -118,3 +118,18 @@ fn a_rank_whose_store_took_a_second_to_open_names_only_the_missing_one_at_once()
     trial.pass(ms(20));
     assert_eq!(trial.job.processes[late].node.as_ref().unwrap().status().unreachable, [Rank(0)]);
 }
+
+#[test]
+fn two_seeds_do_not_go_on_telling_each_other_that_ranks_are_missing_which_have_come() {
+    let scenario = Scenario::clone(&job(&[0, 1, 2, 3, 4, 5], 1).job.scenario);
+    let mut trial = Trial::start(Scenario { seeds: vec![1, 2], ..scenario }).unwrap();
+    (0..6).for_each(|pid| trial.job.kill(pid));
+    for pids in [1..4, 4..6] {
+        pids.for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+        trial.pass(ms(1500));
+    }
+    for rank in (1..6).map(Rank) {
+        let status = trial.job.processes[trial.job.newest(rank)].node.as_ref().unwrap().status();
+        assert_eq!(status.unreachable, [Rank(0)], "at rank {rank}");
+    }
+}
