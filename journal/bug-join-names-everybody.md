@@ -10,7 +10,9 @@ the seeds had heard from all six, and at the next start half of the ranks had no
 **Fix.** A rank that is over 0.6 s old asks with every greeting, the first included. The chaos job, run again, then showed a second cause: all 17 named the same six ranks that had come late.
 A seed passed on the list that another seed had given it, so two of them kept an old one going for ever. A seed now passes on only what survivors say, beside what it sees itself. The checker is unchanged. A rank that no seed answers at all still names those that it has not heard of.
 
-The same job broke one more check: `coscatter status` found nobody at a seed, half a second after the ranks' start. That fits [the known issue](bug-no-status-while-verifying.md) of a rank that is verifying its store, and is not fixed here.
+With both fixes that job passed, in its one run. On a machine so busy that a store takes the whole 1.5 s to open, its rank is truly missing, and is named.
+
+The first record also broke one more check: `coscatter status` found nobody at a seed, half a second after the ranks' start. That fits [the known issue](bug-no-status-while-verifying.md) of a rank that is verifying its store, and is not fixed here.
 
 **Cost.** The seeds answer up to five more posts for each rank whose store was slow. Not measured.
 
