@@ -12,4 +12,4 @@ A member still takes a new name where a living process has announced a greater o
 
 **Cost.** The wire: one more byte in that post. Speed was not measured.
 
-**Tests.** `an_old_disk_that_remembers_a_dead_process_with_a_later_clock_gets_no_living_rank_called_restarted`, in `end_to_end/succession.rs`. Without the fix it heard of ranks 1 and 2, as the chaos job did. That job was not run again, for lack of libfaketime.
+**Tests.** `an_old_disk_that_remembers_a_dead_process_with_a_later_clock_gets_no_living_rank_called_restarted`, in `end_to_end/succession.rs`. Without the fix it heard of ranks 1 and 2, as the chaos job did. That job passed with the fix, in its one run.
