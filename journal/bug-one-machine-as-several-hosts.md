@@ -6,7 +6,7 @@
 
 **Cause.** One name meant both "shares memory and a link" and "fails together". It hashed the address and the namespace, and copies and voters were placed by it.
 
-**Fix.** Copies and voters are placed by failure domain: by the running kernel if the job has several, otherwise by the host's name if there are several, and otherwise by host as before. Half of a card's `machine` now names the kernel alone. Traffic is routed as before.
+**Fix.** Copies and voters are placed by failure domain: ranks that share a running kernel or a host's name are one. If that leaves only one, kernels alone count, then names alone, and last hosts as before. The first fix let kernels override names, and a tester of it lost data in containers that have boot ids of their own. Half of a card's `machine` now names the kernel alone. Traffic is routed as before.
 
 **Cost.** Where a machine has several hosts, its copies now cross its link. Such a job's first restart after the upgrade moves its copies.
 

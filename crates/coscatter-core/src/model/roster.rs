@@ -54,9 +54,11 @@ impl Roster {
         let in_order = cards.iter().enumerate().all(|(at, card)| card.rank.index() == at);
         let hosts = || cards.iter().map(|card| &card.host);
         let mut topology = Topology::new(hosts());
-        // Ranks that can't share memory or a link may still share a disk. On one kernel, names stand for machines.
-        let kernels = || hosts().map(|host| host.machine & HostName::KERNEL);
-        let domains = [grouped(kernels()).1, grouped(hosts().map(|host| &host.name)).1];
+        // Ranks that can't share memory or a link may still share a disk. A container may have a name or a boot id
+        // of its own, so either joins two ranks. Where that joins all, one of the two must tell the machines apart.
+        let kernels = grouped(hosts().map(|host| host.machine & HostName::KERNEL)).1;
+        let names = grouped(hosts().map(|host| &host.name)).1;
+        let domains = [connected(cards.len(), kernels.iter().chain(&names)), kernels, names];
         if let Some(domains) = domains.into_iter().find(|domains| domains.len() > 1) {
             topology.spread_over(domains);
         }
@@ -198,6 +200,23 @@ fn grouped<Name: Ord>(names: impl IntoIterator<Item = Name>) -> (Vec<(Host, u32)
     (places, members)
 }
 
+/// The groups that remain when all of these that share a rank are joined, by union-find.
+fn connected<'a>(size: usize, groups: impl Iterator<Item = &'a Vec<Rank>>) -> Vec<Vec<Rank>> {
+    fn root(parents: &mut [usize], mut at: usize) -> usize {
+        while parents[at] != at {
+            parents[at] = parents[parents[at]];
+            at = parents[at];
+        }
+        at
+    }
+    let mut parents = Vec::from_iter(0..size);
+    for pair in groups.flat_map(|ranks| ranks.windows(2)) {
+        let [first, second] = [pair[0], pair[1]].map(|rank| root(&mut parents, rank.index()));
+        parents[second] = first;
+    }
+    grouped((0..size).map(|rank| root(&mut parents, rank))).1
+}
+
 fn voters(domains: &[Vec<Rank>]) -> Vec<Rank> {
     let spread = domains.len().min(VOTERS);
     let chosen: Vec<_> = (0..spread).map(|n| &domains[n * domains.len() / spread]).collect();
@@ -251,10 +270,11 @@ mod tests {
         let (durability, policy) = Default::default();
         let terms = crate::model::Terms { size: 12, budget_bytes: 0, durability, keep: 2, policy };
         let name = |name: u32, machine: u64| HostName { name: name.to_string(), machine };
-        let hosts: [&dyn Fn(u32) -> HostName; 3] = [
-            // Two cards a machine, no shared memory, and containers with names of their own.
+        let hosts: [&dyn Fn(u32) -> HostName; 4] = [
+            // Two cards a machine, no shared memory, and containers with boot ids or names of their own.
             &|rank| name(rank / 6, (rank / 3).into()),
             &|rank| name(rank / 6, rank.into()),
+            &|rank| name(rank / 6, u64::from(rank) << 32),
             &|rank| name(rank, u64::from(rank / 6) << 32 | u64::from(rank)),
         ];
         for host in hosts {
