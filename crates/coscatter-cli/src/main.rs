@@ -10,6 +10,7 @@ mod straggler;
 mod units;
 
 use clap::{Parser, Subcommand};
+use std::io::Write;
 use std::process::ExitCode;
 
 /// Starts and measures jobs that use coscatter's combining scatters.
@@ -46,9 +47,12 @@ fn main() -> ExitCode {
         Command::Supervise(args) => run::supervise(&args),
     };
     ended.unwrap_or_else(|error| {
-        // One write, so that the lines of several ranks don't mix.
-        let line = format!("coscatter: {error:#}\n");
-        eprint!("{line}");
+        complain(format_args!("{error:#}"));
         ExitCode::FAILURE
     })
+}
+
+/// One write, so that the lines of several ranks don't mix. Unlike `eprintln!`, it outlives a reader that has left.
+fn complain(text: impl std::fmt::Display) {
+    let _ = std::io::stderr().write_all(format!("coscatter: {text}\n").as_bytes());
 }

@@ -137,6 +137,14 @@ fn a_restarted_rank_0_reads_its_input_from_the_beginning() {
 }
 
 #[test]
+fn what_rank_0_has_read_of_a_pipe_is_not_left_for_the_script() {
+    for (rank, rest) in [("read a", "2\n3\n"), ("read a; read b; read c", "")] {
+        let script = format!("seq 3 | {{ {COSCATTER} run -n 1 --max-restarts 1 -- sh -c '{rank}'; cat; }}");
+        assert_eq!(Job::start(Command::new("sh").args(["-c", &script])).wait().stdout, rest);
+    }
+}
+
+#[test]
 fn a_missing_program_is_named_once() {
     let ended = Job::start(run("-n 4").arg("/no/such/program")).wait();
     assert_eq!((ended.code, ended.stderr.matches("/no/such/program").count()), (Some(127), 1));

@@ -67,6 +67,16 @@ fn the_pages_floor_and_links_agree_with_exact_counts_and_with_a_run_that_has_no_
 }
 
 #[test]
+fn the_files_are_written_though_nobody_reads_the_output() {
+    let (folder, _) = record("-n 2", "", STORM);
+    let mut command = Command::new(COSCATTER);
+    command.current_dir(&folder).args(["report", ".", "--trace", "trace.json"]);
+    let (_, unread) = std::io::pipe().unwrap();
+    assert!(command.stdout(unread).status().unwrap().success());
+    assert!(folder.path().join("trace.json").exists());
+}
+
+#[test]
 fn the_trace_has_every_round_of_every_rank_and_no_two_stages_of_a_rank_overlap() {
     let (folder, _) = record("-n 4 --hosts 2", "", STORM);
     page(folder.path(), &["--trace", "trace.json", "--rounds", "2-7"]);

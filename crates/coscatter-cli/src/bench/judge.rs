@@ -51,7 +51,7 @@ impl Judge {
         let line = serde_json::to_string(record).expect("records have only text for keys") + "\n";
         // Output that cannot be written must not take this rank out of the others' job.
         if let Some(Err(error)) = self.file.as_mut().map(|file| file.write_all(line.as_bytes())) {
-            eprintln!("coscatter: cannot write to the file of --record: {error}");
+            crate::complain(format_args!("cannot write to the file of --record: {error}"));
         }
         let _ = io::stdout().write_all(if self.json { line } else { table::text(record) }.as_bytes());
     }

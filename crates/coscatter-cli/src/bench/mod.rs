@@ -124,8 +124,7 @@ impl Bench<'_> {
             self.refusal = Some(Refusal { unix: unix_now(), seconds_into_step });
             // Rank 0 may be the one that is gone, or on another machine.
             if self.judge.is_none() && self.speaks_for_host() {
-                let line = format!("coscatter: step {}: {error}\n", self.step);
-                eprint!("{line}");
+                crate::complain(format_args!("step {}: {error}", self.step));
             }
         }
         if let Some(judge) = &mut self.judge {

@@ -15,6 +15,7 @@ use crate::straggler::verdict;
 use anyhow::{Context, Result};
 use recording::Recording;
 use std::fs;
+use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -54,14 +55,22 @@ pub fn write(args: &Args) -> Result<ExitCode> {
     if let Some(step) = run.series.first().map(Series::slowest)
         && let Some(last) = step.straggler()
     {
-        println!("round {}, the slowest: {} {}", step.round, run.host_name(last.host), verdict(&last));
+        say(format!("round {}, the slowest: {} {}", step.round, run.host_name(last.host), verdict(&last)))?;
     }
-    println!("page: {}", args.output.display());
+    say(format!("page: {}", args.output.display()))?;
     if let Some(path) = &args.trace {
         trace::write(&recording, path).with_context(|| format!("cannot write {}", path.display()))?;
-        println!("trace: {}", path.display());
+        say(format!("trace: {}", path.display()))?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The files are the result, so they are written even if nobody reads this any more.
+fn say(line: String) -> Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write the output"),
+    }
 }
 
 fn range(text: &str) -> Result<RangeInclusive<u64>> {

@@ -5,7 +5,7 @@
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, SeekFrom, fstat, seek};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::pipe::{PIPE_BUF, SpliceFlags, fcntl_setpipe_size, tee};
 use rustix::stdio::stdin;
 use std::fs::File;
@@ -14,8 +14,9 @@ use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
+use std::time::Duration;
 
 /// An endless input must not fill a disk that the stores need.
 const MAX_KEPT_BYTES: u64 = 1 << 30;
@@ -31,7 +32,19 @@ pub enum Input {
     Pipe {
         starts: Sender<PipeWriter>,
         is_kept: Arc<AtomicBool>,
+        /// It is dropped after `starts`, whose end tells the feeder to stop.
+        _feeder: Running,
     },
+}
+
+/// Waits for the feeder, which has yet to take out of the pipe what rank 0 read last.
+pub struct Running(Receiver<()>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        // It hangs only if another reader of the pipe has taken that first.
+        let _ = self.0.recv_timeout(Duration::from_secs(5));
+    }
 }
 
 impl Input {
@@ -43,8 +56,12 @@ impl Input {
         }
         let ((starts, inbox), is_kept) = (mpsc::channel(), Arc::new(AtomicBool::new(true)));
         let feeder = Feeder { inbox, next: None, kept: None, kept_bytes: 0, is_kept: is_kept.clone() };
-        thread::Builder::new().name("input".into()).spawn(move || feeder.run())?;
-        Ok(Input::Pipe { starts, is_kept })
+        let (is_running, running) = mpsc::channel();
+        thread::Builder::new().name("input".into()).spawn(move || {
+            feeder.run();
+            drop(is_running);
+        })?;
+        Ok(Input::Pipe { starts, is_kept, _feeder: Running(running) })
     }
 
     pub fn can_be_repeated(&self) -> bool {
@@ -99,12 +116,14 @@ impl Feeder {
                 Err(Errno::AGAIN | Errno::INTR) => continue,
                 copied => copied.ok().filter(|&length| length > 0)?,
             };
-            self.wait(PollFd::new(pipe, PollFlags::OUT))?;
+            let goes_on = self.wait(PollFd::new(pipe, PollFlags::OUT));
+            let length = length.checked_sub(ioctl_fionread(pipe).ok()? as usize).filter(|&read| read > 0)?;
             let length = retry_on_intr(|| rustix::io::read(stdin(), &mut piece[..length])).ok()?;
             if !self.is_kept.load(Ordering::SeqCst) || self.keep(&piece[..length]).is_none() {
                 self.is_kept.store(false, Ordering::SeqCst);
                 self.kept = None;
             }
+            goes_on?;
         }
     }
 
@@ -117,12 +136,17 @@ impl Feeder {
         (self.kept_bytes <= MAX_KEPT_BYTES).then_some(())
     }
 
-    /// Gives nothing if the pipe has lost its reader, or the rank has been started again.
+    /// Gives nothing if the pipe has lost its reader, or the rank has been started again, or the job is over.
     fn wait(&mut self, fd: PollFd<'_>) -> Option<()> {
         let mut polled = [fd];
         while retry_on_intr(|| poll(&mut polled, Some(&LOOK_GAP))).ok()? == 0 {
-            self.next = self.inbox.try_recv().ok();
-            self.next.is_none().then_some(())?;
+            match self.inbox.try_recv() {
+                Err(TryRecvError::Empty) => {}
+                next => {
+                    self.next = next.ok();
+                    return None;
+                }
+            }
         }
         (!polled[0].revents().contains(PollFlags::ERR)).then_some(())
     }

@@ -49,10 +49,10 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
         descendants.spare();
     } else {
         drop(descendants);
-        eprintln!("coscatter: the supervisor ended with {status}, so the ranks were killed");
+        crate::complain(format_args!("the supervisor ended with {status}, so the ranks were killed"));
         if let Some(advice) = store.and_then(|store| store.advice(&given_settings(), env::args_os().skip(2)))
         {
-            eprintln!("coscatter: {advice}");
+            crate::complain(advice);
         }
     }
     Ok(process::exit_code(status).into())

@@ -30,8 +30,8 @@ fn stem(program: &Path) -> String {
 
 fn is_interpreter(program: &Path) -> bool {
     let (name, stem) = (file_name(program), stem(program));
-    // `python3.13t` and `octave-cli` are, and `root_finder` and `r2d2` are not.
-    let version = name[stem.len()..].trim_end_matches(['d', 'm', 't']);
+    // `python3.13t` and `octave-cli` are, and `root_finder` and `mono3d` are not.
+    let version = name[stem.len()..].trim_end_matches(|c| stem == "python" && "dmt".contains(c));
     let version = ["-cli", "-gui", ".exe"].iter().find_map(|it| version.strip_prefix(it)).unwrap_or(version);
     INTERPRETERS.split_whitespace().any(|known| known == stem)
         && version.chars().all(|c| c.is_ascii_digit() || ".-".contains(c))
@@ -67,7 +67,7 @@ mod tests {
             names.split(' ').for_each(|it| assert_eq!(is_interpreter(it.as_ref()), expected, "{it}"))
         };
         all("/usr/bin/python3.12 python3.13t R julia perl5.36.0 octave-cli-8.4.0 MATLAB root.exe", true);
-        all("root_finder r2d2 pythonic tidewater node-solver é ", false);
+        all("root_finder r2d2 r3d mono3d pythonic tidewater node-solver é ", false);
     }
 
     #[test]
