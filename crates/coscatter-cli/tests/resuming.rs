@@ -5,8 +5,10 @@
 mod common;
 
 use common::{Ended, Job, eventually, run};
+use coscatter::observe::{TEMPORARY_STORE, holds_unclosed_job};
 use coscatter::{Config, Error, Layout, Sum, World};
 use rustix::process::{Signal, kill_process};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -24,6 +26,17 @@ fn rank() {
             std::thread::sleep(Duration::from_millis(20));
         }
         std::process::exit(3)
+    }
+    if end == "print-to-closed" {
+        coscatter::expect_copies();
+        let (layout, cells) = (Layout::blocks(1 << 20, 1), Vec::from_iter(0..1 << 20));
+        let result = world.scatter(&layout, Sum, &cells, &vec![1.0; 1 << 20]).unwrap();
+        // SAFETY: nothing owns it, and nothing more is printed through Rust's handle.
+        unsafe { rustix::io::close(1) };
+        let copy = result.local_copy().unwrap();
+        (0..1024).for_each(|_| _ = rustix::io::write(rustix::stdio::stdout(), &[b'x'; 4096]));
+        let is_whole = result.local().iter().chain(copy.iter()).all(|&cell| cell == 1.0);
+        std::process::exit(if is_whole { 7 } else { 3 })
     }
     // Only rank 0 has a cell, so that the others' blocks are empty.
     let layout = Layout::blocks(1, world.size());
@@ -186,6 +199,81 @@ fn the_printed_command_resumes_the_world_that_was_open_and_the_next_starts_from_
     let temporary = tempdir().unwrap();
     let crashed = start_script("", temporary.path(), "END=${END:-close} rank; END=${END:-crash} rank").wait();
     assert_eq!(counts(&resume(&crashed.stderr).stdout), ["2", "1"]);
+}
+
+#[test]
+fn a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open() {
+    let (temporary, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    start_script("", temporary.path(), "END=close rank; END=crash rank").wait();
+    let saved = elsewhere.path().join("saved");
+    std::fs::rename(temporary.path().read_dir().unwrap().next().unwrap().unwrap().path(), &saved).unwrap();
+    let options = format!("--store {}", saved.display());
+    let ended = start_script(&options, temporary.path(), "END=close rank; END=close rank").wait();
+    assert_eq!(counts(&ended.stdout), ["2", "3"], "{ended:?}");
+}
+
+/// Joins as a world of one in the launcher's `folder`.
+fn join_in(folder: &Path, end: &str, settings: &[(&str, &str)]) -> Job {
+    let mut command = Command::new(this_program());
+    command
+        .args(["--exact", "rank", "--ignored", "--nocapture"])
+        .envs([("END", end), ("COSCATTER_KEY", "k")]);
+    command.envs([("COSCATTER_STORE", folder), (TEMPORARY_STORE, folder)]).envs(settings.iter().copied());
+    Job::start(&mut command)
+}
+
+#[test]
+fn a_world_that_joins_while_the_last_close_waits_for_the_disk_takes_the_next_folder() {
+    let folder = tempdir().unwrap();
+    let (store, state) = (folder.path().join("rank-0"), folder.path().join("rank-0/state"));
+    // We play the close that was left behind, which has the lock.
+    std::fs::DirBuilder::new().mode(0o700).create(&store).unwrap();
+    let lock = std::fs::File::create(&state).unwrap();
+    lock.lock().unwrap();
+    let job = join_in(folder.path(), "crash", &[]);
+    let descriptors = PathBuf::from(format!("/proc/{}/fd", job.pid()));
+    let is_store = |it: std::fs::DirEntry| it.path().read_link().is_ok_and(|it| it.ends_with("rank-0"));
+    eventually("it waits for the lock", || descriptors.read_dir().unwrap().flatten().any(is_store));
+    std::fs::create_dir(folder.path().join("after-close-1")).unwrap();
+    lock.unlock().unwrap();
+    assert_eq!(counts(&job.wait().stdout), ["1"]);
+    assert!(holds_unclosed_job(folder.path()));
+}
+
+#[test]
+fn a_restarted_rank_does_not_take_a_later_world_for_its_first() {
+    let folder = tempdir().unwrap();
+    let after = |restarts, end, key| {
+        join_in(folder.path(), end, &[("COSCATTER_RESTARTS", restarts), ("COSCATTER_KEY", key)]).wait()
+    };
+    // Restarted in its first world, it goes on to the second.
+    for (restarts, end, count) in [("0", "crash", "1"), ("1", "close", "2"), ("1", "crash", "1")] {
+        assert_eq!(counts(&after(restarts, end, "k").stdout), [count]);
+    }
+    let refused = after("2", "close", "k");
+    assert!(counts(&refused.stdout).is_empty() && refused.stderr.contains("which world"), "{refused:?}");
+    // For the launch that resumes it, the second world is the first.
+    assert_eq!(counts(&after("1", "close", "another").stdout), ["2"]);
+}
+
+#[test]
+fn the_launchers_folder_does_not_look_old() {
+    let temporary = tempdir().unwrap();
+    let mut job = start_script("", temporary.path(), "END=close rank; END=hang rank");
+    (0..2).for_each(|_| while !job.line().starts_with("count 1") {});
+    let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    for folder in [folder.join("after-close-1"), folder] {
+        std::fs::File::open(&folder).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        eventually("it is renewed", || {
+            folder.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH
+        });
+    }
+}
+
+#[test]
+fn a_block_takes_no_descriptor_of_a_stream_that_the_program_has_closed() {
+    let folder = tempdir().unwrap();
+    assert_eq!(join_in(folder.path(), "print-to-closed", &[]).wait().code, Some(7));
 }
 
 #[test]

@@ -7,6 +7,7 @@
 //! registry is exact in every child.
 
 use crate::signals::Blocked;
+use coscatter_core::model::standard_streams;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::mem::ManuallyDrop;
@@ -58,16 +59,17 @@ pub(crate) struct CloseOnFork<F: AsFd = OwnedFd> {
 
 impl<F: AsFd> CloseOnFork<F> {
     /// No thread can fork while `open` runs.
-    pub fn open<E>(open: impl FnOnce() -> Result<F, E>) -> Result<CloseOnFork<F>, E> {
+    pub fn open<E: From<rustix::io::Errno>>(open: impl FnOnce() -> Result<F, E>) -> Result<CloseOnFork<F>, E>
+    where
+        F: From<OwnedFd>,
+    {
         static HANDLERS: Once = Once::new();
         HANDLERS.call_once(|| {
             // SAFETY: the handlers neither unwind nor allocate. This fails only for lack of memory.
             _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) }
         });
-        // The join has done this, and has failed if it can't be done. But a program can close its output later.
-        let _ = crate::standard_streams::occupy();
         let (_blocked, mut registry) = (Blocked::new(), registry());
-        let file = ManuallyDrop::new(open()?);
+        let file = ManuallyDrop::new(standard_streams::avoid(open)?);
         let is_new = registry.open.insert(file.as_fd().as_raw_fd());
         debug_assert!(is_new, "a descriptor was closed behind its owner's back");
         Ok(CloseOnFork { file, generation: registry.generation })

@@ -54,7 +54,6 @@ mod pending;
 mod read;
 mod scattered;
 mod signals;
-mod standard_streams;
 mod store;
 mod temporary;
 mod threads;

@@ -2,7 +2,7 @@
 //!
 //! | the rank has | its folder |
 //! |---|---|
-//! | a store that the user named | `STORE/rank-R`, which is never removed |
+//! | a store that the user named | `STORE/rank-R`, which is never removed. A copy of the launcher's folder keeps its `after-close-N` |
 //! | a store in the launcher's temporary folder | the same, and `STORE/after-close-N/rank-R` once N worlds have closed there |
 //! | no store, and a key that it was given | in `TMPDIR`, named after the key |
 //! | no store, and a key from its launcher's name for the job | in `TMPDIR`, with a random name, since that key can recur |
@@ -13,6 +13,7 @@
 use crate::config::Config;
 use crate::key::Key;
 use crate::store::{self, Place};
+use coscatter_core::model::standard_streams;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
@@ -25,36 +26,75 @@ pub const TEMPORARY_STORE: &str = "TEMPORARY_COSCATTER_STORE";
 const AFTER_CLOSE: &str = "after-close-";
 
 /// Where a rank's store is.
+#[derive(PartialEq)]
 pub(crate) struct Site {
     pub place: Place,
+    /// How many of the folders above the rank's own are the job's.
+    pub depth: usize,
     /// Under the launcher: where the next world's stores will be.
     next_world: Option<PathBuf>,
+    /// The files that this rank's close makes first. See [`witnesses`].
+    witnesses: Vec<PathBuf>,
 }
 
 impl Site {
     pub fn choose(config: &Config, key: &Key) -> io::Result<Site> {
         let temporary =
             |folder| Place::Temporary { folder, awaits_restart: config.size > 1 || config.key.is_some() };
+        let lone = |place, depth| Site { place, depth, next_world: None, witnesses: Vec::new() };
         let own = format!("rank-{}", config.rank);
         let Some(root) = &config.store else {
             let key = if key.is_derived() { &Key::random() } else { key };
             let tag =
                 key.tag(&[b"temporary store", format!("{} of {}", config.rank, config.size).as_bytes()]);
             let name = format!("coscatter-{}-{own}", &tag.to_hex()[..24]);
-            return Ok(Site { place: temporary(std::env::temp_dir().join(name)), next_world: None });
+            return Ok(lone(temporary(std::env::temp_dir().join(name)), 0));
         };
-        if names_store(config) {
-            return Ok(Site { place: Place::Given(root.join(own)), next_world: None });
+        let is_named = names_store(config);
+        let closes = match count_closes(root) {
+            // A shared folder may hide its names. If it can't be entered either, the store says so.
+            Err(error)
+                if is_named
+                    && matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotADirectory) =>
+            {
+                0
+            }
+            closes => closes?,
+        };
+        let folder = world(root, closes).join(own);
+        let top = config.temporary_folder.as_ref().filter(|_| !is_named).unwrap_or(root);
+        let depth = folder.strip_prefix(top).map_or(0, |rest| rest.components().count());
+        if is_named {
+            return Ok(lone(Place::Given(folder), depth));
         }
-        let closes = count_closes(root)?;
+        if let [launch, start] = &witnesses(config, key, root, closes)[..]
+            && launch.exists()
+            && !start.exists()
+        {
+            return Err(io::Error::other(
+                "a world has closed here before this rank was restarted, so it can't be known which world it means to \
+                 join. Give each world a subfolder of COSCATTER_STORE, and skip those that are finished",
+            ));
+        }
         Ok(Site {
-            place: temporary(world(root, closes).join(own)),
+            place: temporary(folder),
+            depth,
             next_world: Some(world(root, closes + 1)),
+            witnesses: witnesses(config, key, root, closes + 1),
         })
+    }
+
+    /// Whether a world has closed since this site was chosen. Ask with the store's lock held: until it lets go of
+    /// that, the last world's close may still be waiting for the disk.
+    pub fn is_outdated(&self, config: &Config, key: &Key) -> io::Result<bool> {
+        Ok(self.next_world.is_some() && Site::choose(config, key)? != *self)
     }
 
     /// The job has closed. Call it before the store is removed.
     pub fn note_close(&self) {
+        for witness in &self.witnesses {
+            let _ = standard_streams::avoid(|| File::create_new(witness));
+        }
         // If this fails, the next world takes this one's folder, which is then empty unless a rank was killed.
         if let Some(next) = &self.next_world
             && fs::create_dir(next).is_ok()
@@ -62,6 +102,15 @@ impl Site {
             let _ = File::open(next.join("..")).and_then(|root| root.sync_all());
         }
     }
+}
+
+/// Empty files that say who made close number `closes`: this launch, and if the rank has been restarted, this start of it.
+///
+/// A restarted program begins with its first world, and would take its part in that for its part in a later one.
+fn witnesses(config: &Config, key: &Key, root: &Path, closes: u64) -> Vec<PathBuf> {
+    let launch = format!("close-{closes}-by-{}", &key.tag(&[b"close"]).to_hex()[..16]);
+    let start = (config.restarts > 0).then(|| format!("{launch}-{}-{}", config.rank, config.restarts));
+    [Some(launch), start].into_iter().flatten().map(|name| root.join(name)).collect()
 }
 
 /// Whether the store is one that outlives a close.

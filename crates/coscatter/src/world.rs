@@ -48,7 +48,7 @@ impl World {
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
         let called = Instant::now();
-        crate::standard_streams::occupy()
+        coscatter_core::model::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
         let logs = Logs::enter(config.rank, config.log);

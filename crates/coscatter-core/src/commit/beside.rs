@@ -46,22 +46,26 @@ impl Commit {
         let cards = mail.channels.roster()?.cards();
         let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
         let is_passed_over = |store: &&OtherStore| {
-            let epoch = decode_state(&store.saved).ok().and_then(|(memory, _)| memory.epoch);
+            // Its epoch can't be read. But a job that has a history in this format has gone on without it.
+            let Some(saved) = &store.saved else { return last.is_none() && store.rank.index() < cards.len() };
+            let epoch = decode_state(saved).ok().and_then(|(memory, _)| memory.epoch);
             epoch.zip(cards.get(store.rank.index())).is_some_and(|(its, card)| {
                 let is_newer = !store.is_locked && last.is_some_and(|last| its.number > last.number);
                 (card.store != store.id || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
             })
         };
         let paths = Vec::from_iter(self.beside.iter().filter(is_passed_over).map(|store| &store.path[..]));
+        let is_foreign = self.beside.iter().filter(is_passed_over).any(|store| store.saved.is_none());
         let (named, more) = paths.split_at(paths.len().min(MOST_NAMED));
         (!named.is_empty()).then(|| {
             format!(
                 "host {} has results of this job in {}{}, whose ranks were started elsewhere. Give the machines \
                  their old places in the job, or move each such folder to where its rank runs, in place of the one that is there, or remove them all \
-                 to go on without them",
+                 to go on without them{}",
                 self.card().host.name,
                 named.join(", "),
                 if more.is_empty() { "" } else { " and more" },
+                if is_foreign { ". Another version of coscatter wrote them, and only that can resume them" } else { "" },
             )
         })
     }

@@ -59,8 +59,8 @@ pub struct OtherStore {
     pub id: u64,
     /// A process has it. A copy has the same id, so that does not tell.
     pub is_locked: bool,
-    /// Its saved state.
-    pub saved: Bytes,
+    /// Its saved state. A store of another format has none that can be read, nor an id.
+    pub saved: Option<Bytes>,
     /// Where it is, for the user.
     pub path: String,
 }

@@ -8,6 +8,7 @@
 use super::fork::Mark;
 use super::mman::mmap;
 use super::region::{HUGE_PAGE_BYTES, MADV_COLLAPSE, Region};
+use super::standard_streams;
 use rustix::fd::OwnedFd;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::pwrite;
@@ -52,7 +53,8 @@ impl MemoryFile {
             return None;
         }
         let made = Mark::now();
-        let file = memfd_create("block of coscatter", MemfdFlags::CLOEXEC).ok()?;
+        let file =
+            standard_streams::avoid(|| memfd_create("block of coscatter", MemfdFlags::CLOEXEC)).ok()?;
         FILES[usize::from(is_small)].fetch_add(1, SeqCst);
         Some(MemoryFile { file, offset, made, is_small, is_whole: false.into() })
     }

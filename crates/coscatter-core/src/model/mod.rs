@@ -18,6 +18,7 @@ mod roster;
 mod seconds;
 mod settings;
 mod spec;
+pub mod standard_streams;
 mod stats;
 mod stop;
 mod straggler;

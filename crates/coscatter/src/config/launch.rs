@@ -6,6 +6,7 @@
 use super::ancestry::{ancestors, field};
 use super::text::{self, Parsed};
 use crate::key::Key;
+use coscatter_core::model::standard_streams;
 use rustix::process::geteuid;
 use std::collections::BTreeSet;
 use std::fs;
@@ -128,7 +129,9 @@ fn home_secret(folder: &Path) -> io::Result<String> {
     if !path.exists() {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let draft = folder.join(format!("draft-{}", &Key::new_secret()[..16]));
-        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        let mut file = standard_streams::avoid(|| {
+            fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)
+        })?;
         // A link appears whole or not at all, on NFS too, and never replaces another rank's.
         let linked = writeln!(file, "{}", Key::new_secret())
             .and_then(|()| file.sync_all())

@@ -94,7 +94,7 @@ pub struct Config {
     // Off, since it needs a folder, and writes about 1.1 kB a rank and round. It gains no speed, and costs under 1% of
     // a step. Turn it on to see why a job is slow. See journal/observing.md.
     pub record: Option<PathBuf>,
-    /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank. Nothing depends on it.
+    /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank.
     pub restarts: u32,
     pub(crate) planted: Option<Bug>,
     /// `COSCATTER_DURABILITY` was set, perhaps to the default.
@@ -217,6 +217,15 @@ impl Config {
             text::number(variables[name].to_string_lossy().trim())
                 .map_err(|why| Error::bad_setting(name, why))
         };
+        let mut sizes =
+            LAUNCHERS.iter().filter(|(rank, size)| has(rank) && has(size)).map(|(_, size)| number(size).ok());
+        let is_by_hand =
+            has("COSCATTER_RANK") && variables.get(LAUNCHED_RANK) != variables.get("COSCATTER_RANK");
+        // A wrong choice among larger worlds never forms one. Worlds of one would each give a wrong sum.
+        let may_be_split = nearest.is_none()
+            && !is_by_hand
+            && sizes.next() == Some(Some(1))
+            && sizes.any(|it: Option<usize>| it > Some(1));
         // A launcher of one process may be a rank's wrapper.
         let is_wrapper = nearest.is_some_and(|it| it.launcher != Launcher::SlurmBatch)
             && LAUNCHERS[1..]
@@ -226,6 +235,11 @@ impl Config {
             config.unknown_place = Some(
                 "is inherited from the `coscatter run` of another job, as its seeds and key may be; unset the \
                  COSCATTER_* variables before you start a job from a rank",
+            );
+        } else if may_be_split {
+            config.unknown_place = Some(
+                "is needed, since one launcher's variables say that this rank is alone and another's that it is not, \
+                 and neither launcher is in sight; unset those that are inherited",
             );
         } else if has("PMI_ID") && has("PMI_PORT") && !LAUNCHERS[..3].iter().any(|(rank, _)| has(rank)) {
             config.unknown_place = Some(

@@ -67,6 +67,15 @@ fn variables_that_a_launcher_only_passed_on_are_not_believed() {
 }
 
 #[test]
+fn with_no_launcher_in_sight_a_rank_is_not_alone_on_one_word_against_another() {
+    let is_refused = |words: &str| parse(words).unwrap().completed().is_err();
+    let alone = "OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=1";
+    assert!(is_refused(&format!("{alone} PMI_RANK=1 PMI_SIZE=2")));
+    assert!(!is_refused(&format!("{alone} PMI_RANK=0 PMI_SIZE=1")));
+    assert!(!is_refused("COSCATTER_RANK=0 COSCATTER_SIZE=1 PMI_RANK=1 PMI_SIZE=2"));
+}
+
+#[test]
 fn a_batch_script_is_no_launcher() {
     assert_eq!(place("SLURM_PROCID=0 SLURM_NTASKS=64"), (0, 1));
 }

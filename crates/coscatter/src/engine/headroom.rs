@@ -4,6 +4,7 @@
 //! there is room for those, and the large ones may take only what lies beyond. Otherwise
 //! the rank votes no, and gives up an emergency reserve so that it can still say so.
 
+use coscatter_core::model::standard_streams;
 use coscatter_core::model::{Allowance, Region, Terms, Time};
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
@@ -103,7 +104,7 @@ impl Headroom {
     fn free_bytes(&mut self) -> Option<u64> {
         self.limits.iter().flatten().next()?;
         if self.statm.is_none() {
-            self.statm = File::open("/proc/self/statm").ok();
+            self.statm = standard_streams::avoid(|| File::open("/proc/self/statm")).ok();
         }
         let mut text = [0; 128];
         let len = self.statm.as_ref()?.read_at(&mut text, 0).ok()?;

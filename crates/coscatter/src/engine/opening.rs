@@ -52,8 +52,18 @@ pub(super) fn open(config: &Config, key: &Key) -> Result<Opened> {
 }
 
 fn open_here(config: &Config, key: &Key) -> Result<Opened> {
-    let site = Site::choose(config, key);
-    let site = site.map_err(|error| Error::from_io("reading the launcher's temporary folder", error))?;
-    let (store, found) = Store::open(site.place.clone(), &config.job)?;
-    Ok(Opened { site, beside: store.look_beside(), store, found })
+    let failed = |error| {
+        Error::from_io(
+            format!("choosing a store in {}", config.store.clone().unwrap_or_default().display()),
+            error,
+        )
+    };
+    loop {
+        let site = Site::choose(config, key).map_err(failed)?;
+        let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
+        if !site.is_outdated(config, key).map_err(failed)? {
+            store.depth = site.depth;
+            return Ok(Opened { site, beside: store.look_beside(), store, found });
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use super::other_users;
 use crate::close_on_fork::CloseOnFork;
 use crate::key::Key;
+use coscatter_core::model::standard_streams;
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType, sockopt,
@@ -209,10 +210,11 @@ impl Socket {
     pub fn receive_files(&self, into: &mut [u8], files: &mut Vec<OwnedFd>) -> io::Result<usize> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
+        let _ = standard_streams::occupy();
         let received =
             net::recvmsg(self, &mut [IoSliceMut::new(into)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
         if let Some(RecvAncillaryMessage::ScmRights(passed)) = control.drain().next() {
-            *files = passed.collect();
+            *files = passed.map(standard_streams::lift).collect::<Result<_, _>>()?;
         }
         not_the_end(received.bytes)
     }

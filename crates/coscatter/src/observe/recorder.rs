@@ -4,6 +4,7 @@ use super::line::Line;
 use crate::error::Result;
 use crate::logs::{self, Logs};
 use crate::threads;
+use coscatter_core::model::standard_streams;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -92,7 +93,7 @@ impl Shared {
 
     fn write_to(&self, path: &Path, spared_bytes: u64) -> io::Result<()> {
         path.parent().map(fs::create_dir_all).transpose()?;
-        let mut file = BufWriter::new(File::create_new(path)?);
+        let mut file = BufWriter::new(standard_streams::avoid(|| File::create_new(path))?);
         loop {
             let mut queue = self.wait(PERIOD, |queue| queue.is_closed || queue.bytes > BATCH_BYTES);
             let (lines, is_last) = (std::mem::take(&mut queue.lines), queue.is_closed);

@@ -3,6 +3,7 @@
 //! The launcher holds a file in memory, to which ranks append through `/proc`. So no other user can reach it, it
 //! needs no descriptor that a wrapper might close, and it ends with the launcher.
 
+use coscatter_core::model::standard_streams;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -46,8 +47,8 @@ impl Entry {
         // In another process namespace the path may lead to a stranger's file.
         if fs::read_link(&self.0).is_ok_and(|it| it.to_string_lossy().starts_with(&format!("/memfd:{NAME}")))
         {
-            let _ =
-                File::options().append(true).open(&self.0).and_then(|mut it| it.write_all(self.1.as_bytes()));
+            let _ = standard_streams::avoid(|| File::options().append(true).open(&self.0))
+                .and_then(|mut it| it.write_all(self.1.as_bytes()));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Other ranks' stores in the same folder. If machines have changed places in a job, its results are in those.
 
 use super::folder::{Folder, open_in};
+use super::format::is_foreign;
 use super::job::JobRecord;
 use super::names::{self, JOB, STATE};
 use super::path;
@@ -34,13 +35,17 @@ pub(super) fn look(folder: &Folder, job: &str) -> Option<Vec<OtherStore>> {
 fn read(rank: Rank, store: &Path, job: &str) -> Option<OtherStore> {
     let directory = path::open(store, false).ok()?;
     let mut entries = Dir::read_from(&directory).ok()?.flatten();
-    entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
+    let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
     let open = |name| open_in(&directory, name, OFlags::RDONLY);
     JobRecord::read(open(JOB)).ok()?.is_none_or(|record| record.name == job).then_some(())?;
+    let path = store.display().to_string();
+    if [STATE, block.file_name().to_str().ok()?].into_iter().any(|name| open(name).is_ok_and(is_foreign)) {
+        return Some(OtherStore { rank, id: 0, is_locked: false, saved: None, path });
+    }
     let state = open(STATE).ok()?;
     // A rank that is starting on it tries again.
     let is_locked =
         state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err();
     let (id, saved) = StateFile::peek(state)?;
-    Some(OtherStore { rank, id, is_locked, saved, path: store.display().to_string() })
+    Some(OtherStore { rank, id, is_locked, saved: Some(saved), path })
 }

@@ -86,6 +86,12 @@ pub(super) fn may_be_foreign(path: &Path) -> bool {
     path.is_file() && (read().is_err() || foreign(&bytes).is_some())
 }
 
+/// Whether this file is seen to be of another format.
+pub(super) fn is_foreign(file: File) -> bool {
+    let mut bytes = Vec::new();
+    file.take(SLOT_BYTES as u64).read_to_end(&mut bytes).is_ok() && foreign(&bytes).is_some()
+}
+
 /// How these bytes differ from what this version reads, if they are intact and do.
 fn foreign(bytes: &[u8]) -> Option<String> {
     let Some(found) = Format::of(bytes) else {

@@ -48,6 +48,8 @@ pub(crate) struct Found {
 }
 
 pub(crate) struct Store {
+    /// How many of the folders above its own must not look old either.
+    pub depth: usize,
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
@@ -82,9 +84,22 @@ impl Store {
                 || files.has_damaged()
                 || !quarantine.is_empty();
             let found = Found { id: state.id(), lock: folder.lock_id()?, saved, blocks, has_damaged };
-            let mut store =
-                Store { claim, is_prepared: false, is_ousted: false, files, state, quarantine, folder };
-            if store.claim.has_history { store.state.sync(&store.folder) } else { store.prepare() }?;
+            let mut store = Store {
+                depth: 0,
+                claim,
+                is_prepared: false,
+                is_ousted: false,
+                files,
+                state,
+                quarantine,
+                folder,
+            };
+            if store.claim.has_history {
+                store.state.sync(&store.folder)?;
+            } else {
+                store.prepare()?;
+                store.state.leave_blank()?;
+            }
             io::Result::Ok((store, found))
         };
         open().map_err(|error| Error::from_io(doing, error))
@@ -97,7 +112,7 @@ impl Store {
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.
     fn prepare(&mut self) -> io::Result<()> {
         let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
-            return Ok(());
+            return self.state.fill(&mut self.folder);
         };
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
@@ -117,11 +132,16 @@ impl Store {
     fn patrol(&mut self, reply: &mut impl FnMut(DiskReply)) {
         if self.is_prepared {
             // If these fail, the next patrol tries again.
-            let _ = self.state.secure(&mut self.folder);
-            if self.folder.visit(names::JOB).is_err_and(|error| is_beyond_repair(&error)) {
+            let _ = self.state.secure(&mut self.folder).and_then(|()| self.state.check_length());
+            if self
+                .folder
+                .visit(names::JOB)
+                .map_or_else(|error| is_beyond_repair(&error), |job| job.st_size == 0)
+            {
                 let _ = self.folder.check_present().and_then(|()| self.claim.record.write(&self.folder));
             }
             [names::STATE, "."].into_iter().for_each(|name| _ = self.folder.visit(name));
+            (1..=self.depth).for_each(|up| _ = self.folder.visit(&"../".repeat(up)));
             self.quarantine.visit(&self.folder);
         }
         for (id, error) in self.files.visit(&self.folder) {

@@ -4,6 +4,7 @@
 //! we write, and the owner of a folder can swap what is in it. Each step is taken from the open folder before it,
 //! so nothing can change between its check and its use.
 
+use coscatter_core::model::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, mkdirat, openat, readlinkat};
 use rustix::io::Errno;
 use std::ffi::OsString;
@@ -102,5 +103,6 @@ fn step(folder: &OwnedFd, name: &OsString) -> Result<OwnedFd, Errno> {
 }
 
 fn reopen(folder: &OwnedFd) -> io::Result<File> {
-    Ok(openat(folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+    Ok(standard_streams::avoid(|| openat(folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()))?
+        .into())
 }

@@ -69,6 +69,8 @@ pub(super) struct StateFile {
     image: Vec<u8>,
     /// `file` is not the store's own any more, or the name of a new one is not durable yet.
     needs_new_file: bool,
+    /// See [`StateFile::leave_blank`].
+    is_blank: bool,
 }
 
 impl StateFile {
@@ -91,7 +93,19 @@ impl StateFile {
         let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: &[] }));
         let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(slot.state));
         let (id, saves, image) = (slot.id, slot.saves, slot.encode());
-        Ok((StateFile { file, id, saves, spare: 1 - newest, damaged, image, needs_new_file: false }, saved))
+        Ok((
+            StateFile {
+                file,
+                id,
+                saves,
+                spare: 1 - newest,
+                damaged,
+                image,
+                needs_new_file: false,
+                is_blank: false,
+            },
+            saved,
+        ))
     }
 
     /// The id and the state in another store's file, if it has one.
@@ -147,6 +161,32 @@ impl StateFile {
             self.damaged = Vec::new();
         }
         self.secure(folder)?;
+        self.write_both(&self.file)
+    }
+
+    /// Empties a new file again, now that the disk has been seen to take it. A join that fails then leaves no header
+    /// for which another version would refuse the store.
+    pub fn leave_blank(&mut self) -> io::Result<()> {
+        self.is_blank = self.is_new();
+        if self.is_blank { self.file.set_len(0) } else { Ok(()) }
+    }
+
+    /// Undoes [`StateFile::leave_blank`]. This must succeed before the first save.
+    pub fn fill(&mut self, folder: &mut Folder) -> io::Result<()> {
+        if self.is_blank {
+            self.secure(folder)?;
+            self.write_both(&self.file)?;
+            self.is_blank = false;
+        }
+        Ok(())
+    }
+
+    /// Writes the file again if it has been cut short.
+    pub fn check_length(&self) -> io::Result<()> {
+        if self.is_blank || self.file.metadata()?.len() >= 2 * SLOT_BYTES as u64 {
+            return Ok(());
+        }
+        tracing::warn!("the store's saved state has been cut short, so it is written again");
         self.write_both(&self.file)
     }
 

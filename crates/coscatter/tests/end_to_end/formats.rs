@@ -136,6 +136,25 @@ fn stores_of_every_earlier_format_are_refused_with_every_byte_untouched() {
 }
 
 #[test]
+fn a_job_does_not_start_from_nothing_beside_its_stores_of_an_earlier_format() {
+    let present = fixtures().join(present(&new_stores()));
+    for fixture in entries(&fixtures()).filter(|fixture| *fixture != present) {
+        // Each rank has the disk that the other had.
+        let disks = ["rank-1", "rank-0"].map(|store| {
+            let mut files = contents(&fixture);
+            files.retain(|path, _| path.starts_with(store));
+            copy_of(&files)
+        });
+        let swapped = |config: &mut Config| {
+            on(disks[config.rank].path())(config);
+            config.join_timeout = Duration::from_secs(20);
+        };
+        let errors = each(configs(SHAPE, swapped), |config| World::join(config).err().unwrap().to_string());
+        assert!(errors.iter().any(|error| error.contains("Another version of coscatter")), "{errors:?}");
+    }
+}
+
+#[test]
 fn a_refused_job_changes_no_byte_of_a_store_that_has_lost_its_name_and_the_right_one_resumes() {
     let whole = new_stores();
     let harms: [fn(&mut Contents, &Path); 3] = [

@@ -196,6 +196,27 @@ fn files_in_use_do_not_look_old() {
 }
 
 #[test]
+fn an_emptied_state_and_name_are_written_again() {
+    let folder = with_history();
+    let (mut store, _) = open(folder.path());
+    let whole = all_files(folder.path());
+    [names::JOB, names::STATE].into_iter().for_each(|name| fs::write(folder.path().join(name), "").unwrap());
+    ask(&mut store, [CheckBlocks]);
+    assert!(all_files(folder.path()) == whole);
+}
+
+#[test]
+fn a_new_store_has_no_state_for_another_version_to_refuse_until_it_is_written_to() {
+    let folder = tempdir().unwrap();
+    let (mut store, first) = Store::open(Place::Given(folder.path().into()), "job").unwrap();
+    ask(&mut store, [CheckBlocks]);
+    assert!(fs::read(folder.path().join(names::STATE)).unwrap().is_empty());
+    ask(&mut store, block(1, &["a"]));
+    drop(store);
+    assert_eq!(open(folder.path()).1.id, first.id);
+}
+
+#[test]
 fn a_deleted_state_and_name_are_written_again_and_a_replaced_state_ends_all_writing() {
     let folder = with_history();
     let (mut store, before) = open(folder.path());

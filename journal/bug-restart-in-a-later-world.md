@@ -1,0 +1,13 @@
+# Bug: a restarted rank joined its program's second world as if it were the first
+
+**Found by** a tester of the fixes to the launcher, as a lead.
+
+**How it showed.** Only in the test below: a rank that crashed in the second world was started again, and its first join got that world's results.
+
+**Cause.** A join takes the last `after-close-N` of the launcher's folder, and a restarted program begins at its top.
+
+**Fix.** A close leaves an empty file that names its launch, and a restarted rank one that names its own start (`temporary.rs`). A restarted rank is refused if the last close was this launch's and not its own. The launcher could not decide this, since the others may close while the rank is starting.
+
+**Cost.** A program that does skip its finished worlds is refused too, until it gives each a subfolder of `COSCATTER_STORE`. So is a restart in a resumed later world, if the launch has the key of the one that it resumes. A named store is not concerned: there all worlds are one job.
+
+**Tests.** `a_restarted_rank_does_not_take_a_later_world_for_its_first` in `crates/coscatter-cli/tests/resuming.rs`.
