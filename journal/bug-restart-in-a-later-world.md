@@ -6,8 +6,8 @@
 
 **Cause.** A join takes the last `after-close-N` of the launcher's folder, and a restarted program begins at its top.
 
-**Fix.** A close leaves an empty file that names its launch, and a restarted rank one that names its own start (`temporary.rs`). A restarted rank is refused if the last close was this launch's and not its own. The launcher could not decide this, since the others may close while the rank is starting.
+**Fix.** A close leaves an empty file that names its launch, and a restarted rank one that names its own start (`temporary.rs`). A restarted rank is refused if the last close was this launch's and not its own. The launcher could not decide this, since the others may close while the rank is starting. A bare world does the same if the launcher restarts ranks, and then lists the folder at its join and syncs it at its close.
 
 **Cost.** A program that does skip its finished worlds is refused too, until it gives each a subfolder of `COSCATTER_STORE`. So is a restart in a resumed later world, if the launch has the key of the one that it resumes. A named store is not concerned: there all worlds are one job.
 
-**Tests.** `a_restarted_rank_does_not_take_a_later_world_for_its_first` in `crates/coscatter-cli/tests/resuming.rs`.
+**Tests.** `a_restarted_rank_does_not_take_a_later_world_for_its_first` and `a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare` in `crates/coscatter-cli/tests/resuming.rs`.

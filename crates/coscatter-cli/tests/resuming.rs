@@ -257,6 +257,20 @@ fn a_restarted_rank_does_not_take_a_later_world_for_its_first() {
 }
 
 #[test]
+fn a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare() {
+    for durability in ["stored", "bare"] {
+        let temporary = tempdir().unwrap();
+        let script = "rank() { \"$0\" --exact rank --ignored --nocapture; }; END=close rank || exit 5; END=crash rank; kill -9 $$";
+        let mut command = run("-n 1 --max-restarts 1");
+        command.args(["sh", "-c", script]).arg(this_program());
+        let ended =
+            Job::start(command.env("TMPDIR", temporary.path()).env("COSCATTER_DURABILITY", durability))
+                .wait();
+        assert!(ended.code == Some(5) && ended.stderr.contains("which world"), "{durability}: {ended:?}");
+    }
+}
+
+#[test]
 fn the_launchers_folder_does_not_look_old() {
     let temporary = tempdir().unwrap();
     let mut job = start_script("", temporary.path(), "END=close rank; END=hang rank");

@@ -92,6 +92,8 @@ impl Site {
 
     /// The job has closed. Call it before the store is removed.
     pub fn note_close(&self) {
+        // A bare world has made no folder.
+        let _ = self.next_world.as_deref().and_then(Path::parent).map(fs::create_dir_all);
         for witness in &self.witnesses {
             let _ = standard_streams::avoid(|| File::create_new(witness));
         }

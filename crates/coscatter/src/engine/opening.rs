@@ -7,7 +7,7 @@ use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::logs::Logs;
 use crate::store::{Found, Store};
-use crate::temporary::Site;
+use crate::temporary::{self, Site};
 use crate::threads;
 use coscatter_core::model::OtherStore;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
@@ -21,12 +21,39 @@ pub(super) struct Opened {
 }
 
 pub(super) fn open(config: &Config, key: &Key) -> Result<Opened> {
+    beside_the_caller(config, key, open_here)
+}
+
+/// A bare world has no store. But if its launcher restarts ranks, it too must count its closes in that one's folder.
+pub(super) fn bare_site(config: &Config, key: &Key) -> Result<Option<Site>> {
+    if !crate::observe::launcher_restarts() || config.store.is_none() || temporary::names_store(config) {
+        return Ok(None);
+    }
+    beside_the_caller(config, key, |config, key| {
+        Site::choose(config, key).map(Some).map_err(unchosen(config))
+    })
+}
+
+pub(super) fn note_bare_close(site: Site) {
+    let (is_running, running) = sync_channel::<()>(0);
+    let _ = threads::spawn("coscatter-close", move || {
+        site.note_close();
+        drop(is_running);
+    });
+    let _ = running.recv_timeout(super::DISK_PATIENCE);
+}
+
+fn beside_the_caller<T: Send + 'static>(
+    config: &Config,
+    key: &Key,
+    work: fn(&Config, &Key) -> Result<T>,
+) -> Result<T> {
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, key, subscriber) =
         (config.clone(), key.clone(), tracing::dispatcher::get_default(Clone::clone));
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
-        let _ = report.send(threads::contain(|| open_here(&its, &key)).flatten());
+        let _ = report.send(threads::contain(|| work(&its, &key)).flatten());
     })?;
     // A short timeout is meant for the other ranks, and leaves a sound disk the time for its few syncs.
     let (patience, mut warn_at) = (config.join_timeout.max(super::DISK_PATIENCE), config.timeout);
@@ -51,17 +78,16 @@ pub(super) fn open(config: &Config, key: &Key) -> Result<Opened> {
     }
 }
 
+fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
+    let root = config.store.clone().unwrap_or_default();
+    move |error| Error::from_io(format!("choosing a store in {}", root.display()), error)
+}
+
 fn open_here(config: &Config, key: &Key) -> Result<Opened> {
-    let failed = |error| {
-        Error::from_io(
-            format!("choosing a store in {}", config.store.clone().unwrap_or_default().display()),
-            error,
-        )
-    };
     loop {
-        let site = Site::choose(config, key).map_err(failed)?;
+        let site = Site::choose(config, key).map_err(unchosen(config))?;
         let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
-        if !site.is_outdated(config, key).map_err(failed)? {
+        if !site.is_outdated(config, key).map_err(unchosen(config))? {
             store.depth = site.depth;
             return Ok(Opened { site, beside: store.look_beside(), store, found });
         }

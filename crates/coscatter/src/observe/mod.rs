@@ -20,3 +20,4 @@ pub use coscatter_core::node::{Ended, Neighbour, Overview};
 pub use line::{Committed, Line, Place};
 pub(crate) use observer::Observer;
 pub use superseded::Superseded;
+pub(crate) use superseded::launcher_restarts;
