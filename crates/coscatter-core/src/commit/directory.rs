@@ -18,9 +18,6 @@ use std::time::Duration;
 const FIRST_GAP: Duration = Duration::from_millis(10);
 const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 const FEW_CARDS: usize = 16;
-/// How often a rank may post all the claims that it knows: the more there are, the more seldom.
-const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
-const MAX_CLAIMS_GAP: Duration = Duration::from_millis(1200);
 /// How often rank 0 announces itself while all is well. A seed may have passed to a process that knows nobody.
 const REMINDER_GAP: Duration = Duration::from_secs(3);
 /// How long a survivor's word that a rank is away is passed on. It says it again while it holds.
@@ -38,6 +35,8 @@ enum Post {
         impatient: bool,
         away: Vec<Rank>,
         store: StoreKind,
+        /// In place of all the claims that it knows: a digest of its last roster.
+        roster: Option<u64>,
     },
     /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch.
     /// Last, whether links may know that claim's name. They don't if only the sender's disk recalls it.
@@ -48,6 +47,8 @@ enum Post {
     Withdrawn(Stop),
     /// A running job takes no process of this name for the receiver's rank. Another may have that address by now.
     OtherJob(u64),
+    /// The rank at this address has another roster, or none, and wants all the claims that the receiver knows.
+    Lacking(SocketAddr),
 }
 
 /// How much a rank has to announce.
@@ -84,6 +85,7 @@ pub(super) struct Directory {
     gap: Duration,
     announced_at: Time,
     all_claims_at: Time,
+    ask_at: Time,
     /// The first of the next few cards to announce.
     turn: Rank,
     forward_at: Option<Time>,
@@ -127,6 +129,7 @@ impl Directory {
             gap: FIRST_GAP,
             announced_at: Time::ZERO,
             all_claims_at: Time::ZERO,
+            ask_at: Time::ZERO,
             forward_at: None,
             announced: BTreeSet::new(),
             waiting_for: Vec::new(),
@@ -352,11 +355,12 @@ impl Directory {
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
         match decode(bytes) {
-            Ok(Post::Hello { claim, others, impatient, away: theirs, store })
+            Ok(Post::Hello { claim, others, impatient, away: theirs, store, roster })
                 if claim.card != *self.card() =>
             {
                 let Card { address, rank, .. } = claim.card;
                 self.hello(now, claim, others, store, joined);
+                self.compare_rosters(now, address, roster);
                 self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
                 let me = self.card().rank;
                 self.said_away.extend(theirs.iter().filter(|&&it| it != me).map(|&it| (it, now)));
@@ -382,6 +386,7 @@ impl Directory {
                 self.rivals_epoch = epoch.or(self.rivals_epoch.take());
                 self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
+            Ok(Post::Lacking(address)) => self.post_all_claims(now, address),
             Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
             Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
             Ok(Post::OtherJob(job)) if !joined && job == self.own.claim(now).job => {
@@ -484,14 +489,6 @@ impl Directory {
             return Some(Stop::Superseded { rank: self.card().rank });
         }
         self.refusal.as_ref().filter(|(_, until)| *until <= now).map(|(stop, _)| stop.clone())
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        let owed = self.owes_hello.then_some(self.announced_at + FIRST_GAP);
-        [owed, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
-            .into_iter()
-            .flatten()
-            .min()
     }
 }
 

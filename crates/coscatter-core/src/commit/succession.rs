@@ -182,6 +182,10 @@ impl Seat {
         [&self.holder].into_iter().chain(self.unseated.as_deref()).map(move |held| held.at(now))
     }
 
+    pub fn has_unseated(&self) -> bool {
+        self.unseated.is_some()
+    }
+
     /// The process that was last seen to join an epoch.
     pub fn member(&self, now: Time) -> Option<Claim> {
         let mut known = [&self.holder].into_iter().chain(self.ousted.as_deref());

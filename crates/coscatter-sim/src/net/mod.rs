@@ -84,6 +84,7 @@ pub struct Net {
     /// Pipes `2n` and `2n + 1` are the two ways of one connection.
     pipes: Vec<Pipe>,
     posts: Vec<(Pid, SocketAddr, Bytes)>,
+    pub posted_bytes: usize,
     /// Whether posts are now and then lost or late.
     pub fickle: bool,
     /// A packet between two machines is lost once in so many times, and so is each repeat of it.
@@ -117,6 +118,7 @@ impl Net {
             settled_at: Time::ZERO,
             pipes: Vec::new(),
             posts: Vec::new(),
+            posted_bytes: 0,
             fickle: false,
             loss: None,
             arrived: Vec::new(),
@@ -206,6 +208,7 @@ impl Net {
     }
 
     pub fn post(&mut self, agenda: &mut Agenda, pid: Pid, to: SocketAddr, message: Bytes) {
+        self.posted_bytes += message.len();
         let delay = 4 * self.delay(agenda, self.ends[pid].machine, machine_of(to));
         let late = if self.fickle && agenda.rng.one_in(8) { agenda.rng.any_scale(ms(4000)) } else { ms(0) };
         if !(self.fickle && agenda.rng.one_in(8)) {

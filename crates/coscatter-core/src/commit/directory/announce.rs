@@ -1,10 +1,51 @@
 //! What a rank posts to the seeds, and how often.
+//!
+//! Half of a job's ranks can lose their parents at once. So each posts only a digest of its roster, and a few claims that
+//! are not on it. A receiver that lacks the roster asks for all claims, no more often than it can take them in.
 
 use super::*;
 
+/// How often a rank of a small job may post all the claims that it knows: the more there are, the more seldom.
+const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
+/// The same for how often a rank may ask any other for them.
+const ASK_GAP_PER_CLAIM: Duration = Duration::from_micros(200);
+
 impl Directory {
     pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
-        Post::Hello { claim: self.own.claim(now), others, impatient: false, away: vec![], store: self.store }
+        let (claim, store) = (self.own.claim(now), self.store);
+        Post::Hello { claim, others, impatient: false, away: vec![], store, roster: None }
+    }
+
+    fn roster_digest(&self) -> u64 {
+        self.enrolled.iter().fold(0, |digest, name| mix(digest ^ name.0))
+    }
+
+    /// Asks the rank at `address` for all its claims, if it has another roster.
+    pub(super) fn compare_rosters(&mut self, now: Time, address: SocketAddr, theirs: Option<u64>) {
+        if now >= self.ask_at
+            && theirs.is_some_and(|it| self.enrolled.is_empty() || it != self.roster_digest())
+        {
+            self.ask_at = now + ASK_GAP_PER_CLAIM * self.card().terms.size;
+            self.post(address, &Post::Lacking(self.card().address));
+        }
+    }
+
+    pub(super) fn post_all_claims(&mut self, now: Time, to: SocketAddr) {
+        let claims = self.seats.values().flat_map(|seat| seat.claims(now)).collect();
+        self.post(to, &self.greeting(now, claims));
+    }
+
+    /// The next few claims that a rank with the same roster may lack.
+    fn next_new_claims(&mut self, now: Time) -> Vec<Claim> {
+        let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
+        let new = ring.filter(|(_, seat)| !self.is_enrolled(seat.card()) || seat.has_unseated());
+        let few: Vec<Claim> = new.take(FEW_CARDS).flat_map(|(_, seat)| seat.claims(now)).collect();
+        self.turn = few.last().map_or(self.turn, |last| last.card.rank);
+        few
+    }
+
+    fn is_small(&self) -> bool {
+        self.card().terms.size as usize <= FEW_CARDS
     }
 
     fn next_few_claims(&mut self, now: Time) -> Vec<Claim> {
@@ -14,16 +55,17 @@ impl Directory {
         few
     }
 
-    /// Many ranks may post all their claims at once, so between times only those in dispute go.
+    /// Those in dispute always go. All the others go unasked only in a small job.
     fn all_claims_if_due(&mut self, now: Time) -> Vec<Claim> {
         let disputed: Vec<Claim> = self.disputed.iter().map(|held| held.at(now)).collect();
-        let is_due = now >= self.all_claims_at;
+        let is_due = self.is_small() && now >= self.all_claims_at;
+        let new = if self.is_small() { Vec::new() } else { self.next_new_claims(now) };
         if is_due {
-            self.all_claims_at = now + (GAP_PER_CLAIM * self.card().terms.size).min(MAX_CLAIMS_GAP);
+            self.all_claims_at = now + GAP_PER_CLAIM * self.card().terms.size;
         }
         let goes = |rank: Rank| is_due || disputed.iter().any(|claim| claim.card.rank == rank);
         let known = self.seats.iter().filter(|(rank, _)| goes(**rank)).flat_map(|(_, seat)| seat.claims(now));
-        known.chain(disputed.iter().cloned()).collect()
+        known.chain(new).chain(disputed.iter().cloned()).collect()
     }
 
     pub(super) fn announce(
@@ -42,9 +84,12 @@ impl Directory {
         // Its store may have taken most of its timeout to open, so its age counts too.
         let impatient = away.is_none() && (self.gap > 30 * FIRST_GAP || now > 60 * FIRST_GAP);
         let away = away.unwrap_or_default();
+        let roster = (voice == Voice::AllCards && !self.is_small()).then(|| self.roster_digest());
         let hello = match &self.refusal {
             Some((stop, _)) if self.has_withdrawn => Post::Withdrawn(stop.clone()),
-            _ => Post::Hello { claim: self.own.claim(now), others, impatient, away, store: self.store },
+            _ => {
+                Post::Hello { claim: self.own.claim(now), others, impatient, away, store: self.store, roster }
+            }
         };
         self.owes_hello = false;
         for to in self.seeds.clone().into_iter().chain(founder) {
@@ -55,5 +100,13 @@ impl Directory {
         self.gap = (2 * self.gap).max(per_rank / 4).min(per_rank.max(Duration::from_millis(500)));
         let jitter = (mix(self.card().incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
         (self.announced_at, self.hello_at) = (now, Some(now + self.gap * (768 + jitter) / 1024));
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let owed = self.owes_hello.then_some(self.announced_at + FIRST_GAP);
+        [owed, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

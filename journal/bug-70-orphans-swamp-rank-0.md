@@ -1,0 +1,19 @@
+# Bug 70: ranks whose parent was dead filled a core of rank 0, and passed its memory bound
+
+**Found by** a tester of the core at many ranks.
+
+**How it showed.** With 128 parents dead among 2,048 ranks, rank 0 used 83% to 90% of a core, and grew to 50 MiB under a bound of 32.
+
+**Cause.** Each orphan posted the claims of all ranks to every seed and to rank 0, every second or two.
+
+**Fix.** In a job of over 16 ranks an orphan posts a digest of its roster, the claims in dispute, and up to 16 that are not on the roster. A receiver with another roster, or none, asks for all claims, at most once in 0.2 ms for each rank (`commit/directory/announce.rs`).
+In one run on a crowded machine, rank 0 then used 37% of a core and grew to 16 MiB. Each orphan still dials the seeds and the voters, and the first failure was heard after 2.2 to 7.4 s, against 0.9 to 1.4 s for as many leaves.
+
+**Cost.** A new post and a new field. A restarted rank 0 or seed needs one more round trip.
+
+**Tests.** `orphans_post_nothing_that_the_seed_has_already` and `a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them` (`scale/absences.rs`). Neither was run without the fix.
+
+## Two suspicions that the simulator did not bear out
+
+- *125 kills among 1,000 hosts were heard after 5.9 s.* Killing a random eighth of 1,000 hosts (twice) and of 256 (five times) was heard after 503 ms. The simulator does not charge for dials, though, and the times above point to those. Kept as `a_kill_of_every_eighth_host_of_256_is_heard_within_1_s`.
+- *Unavailable may outlast a cut by more than 5 s.* Not after any of 24 partitions of 2.6 to 13 s: `nobody_is_missed_5_s_after_a_partition_of_any_length_has_healed`. The [stalls of real TCP](bugs-found.md) behind the suspicion were measured with deep queues, and were not measured again.
