@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 
 /// The size of every frame's header.
 pub const HEADER_BYTES: usize = 56;
-const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 
 /// A frame as a link sees it: bytes to be written one after the other.
 #[derive(Clone, Debug)]
@@ -98,6 +98,8 @@ pub(super) struct Header {
     pub hops: u8,
     /// The sender's window is filling, so the acknowledgement should not wait.
     pub eager: bool,
+    /// The message goes on in the next frame of its lane.
+    pub has_more: bool,
     pub from: (Rank, Incarnation),
     pub to: (Rank, Incarnation),
     pub way: Way,
@@ -112,7 +114,7 @@ impl Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
-        out.put_slice(&[self.kind as u8, self.hops, self.eager.into(), 0]);
+        out.put_slice(&[self.kind as u8, self.hops, self.eager.into(), self.has_more.into()]);
         for (rank, incarnation) in [self.from, self.to] {
             out.put_u32_le(rank.0);
             out.put_u64_le(incarnation.0);
@@ -134,6 +136,7 @@ impl Header {
             kind: *kinds.get(usize::from(frame.header[4])).ok_or(Malformed("unknown kind of frame"))?,
             hops: frame.header[5],
             eager: frame.header[6] != 0,
+            has_more: frame.header[7] != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             way: Way::of(rest.get_u32_le()),
@@ -156,6 +159,7 @@ fn frames_match_the_wires_digest() {
                 kind,
                 hops: 1,
                 eager: true,
+                has_more: true,
                 from,
                 to,
                 way,

@@ -16,6 +16,7 @@ mod pools;
 mod silence;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod trickle;
 mod ways;
 
@@ -36,6 +37,7 @@ use pools::Pools;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use throttle::{Throttle, Timing};
 use trickle::Trickle;
 
 /// A detour between two ranks off each other's rails has three relays. More means that rosters differ.
@@ -86,6 +88,7 @@ pub(crate) struct Channels {
     /// Where long messages are built, and where the links put those that they receive.
     pub buffers: Buffers,
     pacer: Pacer,
+    throttle: Throttle,
     trickle: Trickle,
     traffic: Traffic,
     out: VecDeque<Output>,
@@ -109,6 +112,7 @@ impl Channels {
             pools: Pools::default(),
             buffers: Buffers::new(&settings.terms),
             pacer: Pacer::new(settings.terms.flight_bytes()),
+            throttle: Throttle::new(),
             trickle: Trickle::default(),
             traffic: Traffic::default(),
             out: VecDeque::new(),
@@ -137,7 +141,9 @@ impl Channels {
             }
         }
         let topology = roster.topology();
-        self.pacer.share_link(topology.members(topology.host(self.me.0)).len());
+        let ranks_on_host = topology.members(topology.host(self.me.0)).len();
+        self.pacer.share_link(ranks_on_host);
+        self.throttle.share_link(ranks_on_host, self.pacer.window_bytes());
         self.patience.fit(topology.hosts());
         // Ranks may have moved to other hosts, so detours must be found again.
         for peer in self.peers.values_mut() {
@@ -151,7 +157,10 @@ impl Channels {
     }
 
     fn forget(&mut self, rank: Rank) {
-        self.pacer.abandoned(self.peers.remove(&rank).map_or(0, |peer| peer.paced_bytes()));
+        if let Some(peer) = self.peers.remove(&rank) {
+            self.pacer.abandoned(peer.paced_bytes());
+            self.throttle.forget(rank, &peer.backlog);
+        }
         self.trickle.forget(rank);
         self.pools.channel_closed(rank);
         self.suspects.remove(&rank);
@@ -176,35 +185,21 @@ impl Channels {
 
     /// Sends a message to another rank. Bulk for other hosts should wait for [`room_bytes`](Self::room_bytes).
     pub fn send(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes) {
-        self.transmit(now, to, lane, payload, None);
+        if lane == Lane::Bulk && self.is_far(to) {
+            self.hold(now, to, payload, false);
+        } else if let Some(peer) = self.open(to) {
+            let (sum, timing) = (checksum(&payload), Timing { at: now, ..Timing::default() });
+            let frame = Unacked { payload: payload.clone(), sum, paced: 0, has_more: false, timing };
+            let (number, way) = (peer.push(now, lane, frame), peer.way);
+            self.emit(to, way, (lane.kind(), number, false), payload, sum);
+            self.look_by(now + self.patience.probe);
+            self.avoid_suspects(now, to);
+        }
     }
 
     /// Sends bulk to another rank when the link has room, perhaps after later messages.
     pub fn reply(&mut self, now: Time, to: Rank, payload: Bytes) {
         if self.is_far(to) { self.trickle.push(to, payload) } else { self.send(now, to, Lane::Bulk, payload) }
-    }
-
-    /// Gives the frame's number. Unless `eager` says, the pacer decides whether its acknowledgement can wait.
-    fn transmit(
-        &mut self,
-        now: Time,
-        to: Rank,
-        lane: Lane,
-        payload: Bytes,
-        eager: Option<bool>,
-    ) -> Option<u32> {
-        self.open(to)?;
-        let paced = if lane == Lane::Bulk && self.is_far(to) { HEADER_BYTES + payload.len() } else { 0 };
-        let is_filling = paced > 0 && self.pacer.sent(now, paced);
-        let sum = checksum(&payload);
-        let peer = self.peers.get_mut(&to)?;
-        let greets = paced > 0 && peer.came_from.is_none() && self.strangers.insert(to);
-        let number = peer.push(now, lane, Unacked { payload: payload.clone(), sum, paced });
-        let way = peer.way;
-        self.emit(to, way, (lane.kind(), number, eager.unwrap_or(is_filling) || greets), payload, sum);
-        self.look_by(now + self.patience.probe);
-        self.avoid_suspects(now, to);
-        Some(number)
     }
 
     /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
@@ -289,10 +284,11 @@ impl Channels {
             (peer.lead, self.lead) = (Some(pivot), Some(pivot));
         }
         let silent_at = peer.silent_at(&self.patience);
+        self.throttle.acknowledged(now, from, is_far, peer, header.acks);
         let freed = peer.acknowledge(now, header.way, header.acks, &mut self.patience);
         if freed > 0 {
             self.pacer.delivered(now, freed);
-            self.trickle.acknowledged(now, from, peer.streams[Lane::Bulk as usize].acked);
+            self.trickle.acknowledged(now, from, peer.backlog.arrived);
         }
         let mut message = None;
         match header.kind {
@@ -316,9 +312,13 @@ impl Channels {
                 peer.came_by = header.way;
                 let bytes = payload.len();
                 message = peer.accept(lane, header.number).then_some(payload);
+                if lane == Lane::Bulk {
+                    message = message.and_then(|payload| peer.backlog.reassemble(payload, header.has_more));
+                }
                 let ack_at = *peer.ack_at.get_or_insert(now + self.patience.ack);
                 if lane == Lane::Bulk && self.is_far(from) {
                     self.pacer.received(now, bytes);
+                    self.throttle.received(now, bytes);
                 }
                 self.look_by(ack_at);
                 if header.eager {
@@ -349,7 +349,11 @@ impl Channels {
         }
         let acks = [0, 1].map(|lane| peer.streams[lane].expected);
         let (to, is_copy) = ((to, peer.incarnation), way != peer.way);
-        let header = Header { kind, hops: 0, eager, from: self.me, to, way, number, acks, payload_sum };
+        let bulk = &peer.streams[Lane::Bulk as usize];
+        let kept = bulk.unacked.get(number.wrapping_sub(bulk.acked) as usize);
+        let has_more = kind == Kind::Bulk && kept.is_some_and(|frame| frame.has_more);
+        let header =
+            Header { kind, hops: 0, eager, has_more, from: self.me, to, way, number, acks, payload_sum };
         let numbered = matches!(kind, Kind::Control | Kind::Bulk);
         self.traffic.detours += u64::from(numbered && way.is_detour());
         self.route(&header, payload, !numbered || is_copy);
@@ -361,9 +365,10 @@ impl Channels {
 
     /// Sends the replies, acknowledgements and probes that are due.
     pub fn tick(&mut self, now: Time) {
+        self.release(now);
         while let Some((to, payload)) = self.trickle.pop(now) {
             let bytes = HEADER_BYTES + payload.len();
-            if let Some(number) = self.transmit(now, to, Lane::Bulk, payload, Some(true)) {
+            if let Some(number) = self.hold(now, to, payload, true) {
                 self.trickle.sent(now, to, number, bytes);
             }
         }
@@ -380,6 +385,7 @@ impl Channels {
             if self.peers[&rank].probe_at(&self.patience).is_some_and(|at| at <= now) {
                 self.probe(now, rank);
             }
+            self.peers.entry(rank).and_modify(|peer| self.throttle.review(now, peer));
             let peer = &self.peers[&rank];
             let verdicts = [peer.gone_at(&self.patience), peer.silent_at(&self.patience)];
             let verdict_at = verdicts.into_iter().flatten().filter(|&at| at > now).min();
@@ -391,6 +397,7 @@ impl Channels {
             // Looking costs a walk over all peers, so timers that are close together share one.
             next.into_iter().for_each(|at| self.look_by(at.max(now + self.patience.ack / 4)));
         }
+        self.release(now);
     }
 
     fn acknowledge(&mut self, rank: Rank) {
@@ -426,7 +433,7 @@ impl Channels {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let owed = self.owed.first().map(|_| Time::ZERO);
+        let owed = (!self.owed.is_empty() || self.throttle.can_release()).then_some(Time::ZERO);
         [owed, self.look_at, self.trickle.wake_at()].into_iter().flatten().min()
     }
 

@@ -5,6 +5,7 @@
 
 use super::frame::{Kind, Way};
 use super::patience::Patience;
+use super::throttle::{Backlog, Timing};
 use crate::model::{Incarnation, Rank, Time};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,9 @@ pub(super) struct Unacked {
     pub sum: u32,
     /// The bytes for which the pacer has been charged.
     pub paced: usize,
+    /// It is a fragment, and not the last of its message.
+    pub has_more: bool,
+    pub timing: Timing,
 }
 
 #[derive(Default)]
@@ -64,7 +68,7 @@ pub(super) struct Stream {
     pub unacked: VecDeque<Unacked>,
     pub unacked_bytes: usize,
     /// When `unacked` last began or moved.
-    moved_at: Time,
+    pub moved_at: Time,
     /// How many of the first frames in `unacked` have also been sent by other ways.
     pub hedged: usize,
     /// The number of the next frame to accept.
@@ -72,6 +76,12 @@ pub(super) struct Stream {
 }
 
 impl Stream {
+    /// The frames that `ack` is the first to acknowledge.
+    pub fn covered_by(&self, ack: u32) -> impl Iterator<Item = &Unacked> + Clone {
+        let count = ack.wrapping_sub(self.acked) as usize;
+        self.unacked.iter().take(if count <= self.unacked.len() { count } else { 0 })
+    }
+
     fn next_number(&self) -> u32 {
         self.acked.wrapping_add(self.unacked.len() as u32)
     }
@@ -80,6 +90,7 @@ impl Stream {
 pub(super) struct Peer {
     pub incarnation: Incarnation,
     pub streams: [Stream; 2],
+    pub backlog: Backlog,
     /// The way that our frames take, and the one that its frames last took.
     pub way: Way,
     pub came_by: Way,
@@ -113,6 +124,7 @@ impl Peer {
         Peer {
             incarnation,
             streams: Default::default(),
+            backlog: Backlog::default(),
             way: Way::Usual,
             came_by: Way::Usual,
             came_from: None,
@@ -198,6 +210,11 @@ impl Peer {
         if refused {
             self.refused_since.get_or_insert(now);
         }
+    }
+
+    /// Has a peer that refuses dials count as gone so much earlier.
+    pub fn hasten_refusal(&mut self, by: Duration) {
+        self.refused_since = self.refused_since.map(|since| since.saturating_sub(by));
     }
 
     /// The first relay on the way is lost, so there is no point in waiting before other ways are tried.
@@ -312,7 +329,7 @@ impl Peer {
     }
 
     /// Since when there has been no sign of the peer by any way, if one is due.
-    fn unanswered_since(&self) -> Option<Time> {
+    pub fn unanswered_since(&self) -> Option<Time> {
         self.quiet_since.map(|since| since.max(self.seen_at.unwrap_or(since)))
     }
 
@@ -354,7 +371,8 @@ impl Peer {
     }
 
     pub fn paced_bytes(&self) -> usize {
-        self.streams.iter().flat_map(|stream| &stream.unacked).map(|frame| frame.paced).sum()
+        let sent = self.streams.iter().flat_map(|stream| &stream.unacked).map(|frame| frame.paced);
+        sent.sum::<usize>() + self.backlog.held_bytes()
     }
 }
 

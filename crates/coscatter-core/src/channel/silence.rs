@@ -6,7 +6,7 @@ use crate::model::{Incarnation, Rank, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How long a suspect has to answer a voter. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
+/// How late a rank is when the voters are asked to ping it. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
 pub(crate) const PING_WAIT: Duration = Duration::from_millis(600);
 
 impl Channels {
@@ -26,10 +26,20 @@ impl Channels {
         self.peers.get(&rank).is_some_and(|peer| peer.fails_to_answer(now, wait))
     }
 
-    /// This process of our own host has ended.
+    /// Since when `rank` has owed an answer, if it does.
+    pub fn unanswered_since(&self, rank: Rank) -> Option<Time> {
+        self.peers.get(&rank)?.unanswered_since()
+    }
+
+    /// This process of our own host has ended. If the news will wait in queues, it sets off sooner.
     pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
         if let Some(peer) = self.peers.get_mut(&rank) {
-            peer.is_dead |= peer.incarnation == incarnation;
+            if peer.incarnation == incarnation
+                && !std::mem::replace(&mut peer.is_dead, true)
+                && self.throttle.is_queued()
+            {
+                peer.hasten_refusal(self.patience.refusal * 4 / 5);
+            }
         }
     }
 

@@ -60,7 +60,7 @@ impl Trickle {
         self.flights.push_back(Flight { to, number, bytes, sent_at: now });
     }
 
-    /// `from` has all bulk frames before the number `acked`.
+    /// `from` has all bulk messages before the number `acked`.
     pub fn acknowledged(&mut self, now: Time, from: Rank, acked: u32) {
         self.heard_at = now;
         let has_arrived = |flight: &Flight| flight.to == from && acked.wrapping_sub(flight.number) as i32 > 0;

@@ -4,6 +4,7 @@ use anyhow::Result;
 use coscatter_core::channel::Frame;
 use coscatter_core::model::Type;
 use coscatter_core::node::Cargo;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// What a frame is for.
@@ -22,6 +23,8 @@ pub enum Purpose {
 pub struct Traffic {
     /// The counts.
     pub frames: BTreeMap<(usize, usize, Purpose), u64>,
+    /// By the ends of a channel: the fragments so far of a message, and their number. Only the whole shows what they are for.
+    partial: BTreeMap<Vec<u8>, (Vec<u8>, u64)>,
 }
 
 impl Traffic {
@@ -32,13 +35,25 @@ impl Traffic {
     }
 
     pub(super) fn note(&mut self, from: usize, to: usize, frame: &Frame) -> Result<()> {
-        if from != to {
-            let purpose = match crate::trace::is_numbered(frame) {
-                true => Cargo::of(&frame.payload, Type::F64)?.map_or(Purpose::Control, Purpose::Exchange),
-                false => Purpose::Acknowledgement,
-            };
-            *self.frames.entry((from, to, purpose)).or_default() += 1;
+        if from == to {
+            return Ok(());
         }
+        let (ends, has_more) = (&frame.header[8..32], frame.header[7] != 0);
+        let is_bulk = frame.header[4] == 1;
+        let (mut message, mut frames) = (Cow::Borrowed(&frame.payload[..]), 1);
+        if is_bulk && let Some((begun, before)) = self.partial.remove(ends) {
+            (message, frames) = ([&begun[..], &message].concat().into(), before + 1);
+        }
+        if has_more {
+            self.partial.insert(ends.to_vec(), (message.into_owned(), frames));
+            return Ok(());
+        }
+        let purpose = match crate::trace::is_numbered(frame) {
+            true => Cargo::of(&message.into_owned().into(), Type::F64)?
+                .map_or(Purpose::Control, Purpose::Exchange),
+            false => Purpose::Acknowledgement,
+        };
+        *self.frames.entry((from, to, purpose)).or_default() += frames;
         Ok(())
     }
 }

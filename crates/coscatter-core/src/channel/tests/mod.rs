@@ -320,8 +320,19 @@ fn any_frame() -> impl Strategy<Value = Frame> {
     let contents = (kind, [number(), number(), number()], prop::collection::vec(0..4u8, 0..5));
     (route, contents).prop_map(|((from, to, way, hops), (kind, [number, acks @ ..], payload))| {
         let payload_sum = checksum(&payload);
-        Header { kind, hops, eager: hops % 2 == 0, from, to, way, number, acks, payload_sum }
-            .frame(payload.into())
+        Header {
+            kind,
+            hops,
+            eager: hops % 2 == 0,
+            has_more: hops % 3 == 0,
+            from,
+            to,
+            way,
+            number,
+            acks,
+            payload_sum,
+        }
+        .frame(payload.into())
     })
 }
 
