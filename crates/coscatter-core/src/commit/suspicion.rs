@@ -4,6 +4,9 @@
 //! up the tree to the voters. Each voter pings the suspect, and *confirms* the report to the others if no answer comes.
 //! The round fails as unreachable once most voters have.
 //!
+//! A reporter may have been cut off for most of a silence, so each voter must see a whole timeout of it for itself. To begin in
+//! time, voters ping on a *doubt*: word that a rank has been late to answer its neighbour in the tree.
+//!
 //! Invariant: any majority includes a voter on the side of a partition that has most voters, and that voter reaches
 //! all of its side. So no rank of that side is named, however late the other side's reports and confirmations arrive.
 
@@ -13,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// [`PING_WAIT`] for a suspect that has refused a dial for 0.5 s, since a death is promised to be heard within 1 s.
+/// How long a suspect has to answer if it has refused a dial for 0.5 s, since a death is promised to be heard within 1 s.
 const PING_WAIT_IF_GONE: Duration = Duration::from_millis(200);
 /// How often a report is repeated while it holds, and how long a voter acts on one that is not.
-const REPORT_GAP: Duration = Duration::from_millis(500);
+pub(super) const REPORT_GAP: Duration = Duration::from_millis(500);
 const REPORT_LIFE: Duration = Duration::from_millis(1500);
 /// Two ranks can lack any way to each other, and both reach the voters. A report that is kept up for this long is
 /// confirmed unseen, or the round would wait for ever. TCP takes 5 s to give up a connection after a partition.
@@ -42,12 +45,12 @@ pub(super) enum Symptom {
 }
 
 impl Symptom {
-    /// How long a voter gives the suspect to answer.
-    fn ping_wait(self) -> Duration {
+    /// How long a voter gives the suspect to answer, if less than the timeout.
+    fn ping_wait(self) -> Option<Duration> {
         match self {
-            Symptom::Silent => PING_WAIT,
-            Symptom::Gone => PING_WAIT_IF_GONE,
-            Symptom::Dead => Duration::ZERO,
+            Symptom::Silent => None,
+            Symptom::Gone => Some(PING_WAIT_IF_GONE),
+            Symptom::Dead => Some(Duration::ZERO),
         }
     }
 }
@@ -73,9 +76,10 @@ impl Reported {
 }
 
 struct Suspect {
+    /// Since when it has been reported, and has answered this voter.
     first_report: Time,
     last_report: Time,
-    wait: Duration,
+    symptom: Symptom,
 }
 
 /// One voter's part, for the latest round that it has had word of.
@@ -103,13 +107,13 @@ impl Inquiry {
         {
             return false;
         }
-        let new = Suspect { first_report: now, last_report: now, wait: PING_WAIT };
+        let new = Suspect { first_report: now, last_report: now, symptom };
         let suspect = self.suspects.entry(rank).or_insert(new);
         let is_due = suspect.first_report == now || now >= suspect.last_report + REPORT_GAP / 2;
         if is_due {
             suspect.last_report = now;
         }
-        suspect.wait = suspect.wait.min(symptom.ping_wait());
+        suspect.symptom = suspect.symptom.max(symptom);
         is_due
     }
 
@@ -125,7 +129,11 @@ impl Inquiry {
         self.suspects.retain(|_, suspect| mail.now < suspect.last_report + REPORT_LIFE);
         let is_lost = |rank: Rank, wait| is_away(rank) || mail.channels.fails_to_answer(mail.now, rank, wait);
         let is_confirmed = |rank: &Rank, suspect: &mut Suspect| {
-            is_lost(*rank, suspect.wait) || suspect.last_report >= suspect.first_report + PERSISTENCE
+            if is_lost(*rank, PING_WAIT) {
+                suspect.first_report = suspect.last_report;
+            }
+            suspect.symptom.ping_wait().map_or(is_away(*rank), |wait| is_lost(*rank, wait))
+                || suspect.last_report >= suspect.first_report + PERSISTENCE
         };
         let mut ranks: Vec<Rank> = self.suspects.extract_if(.., is_confirmed).map(|(rank, _)| rank).collect();
         if let Some(rank) = last_named.filter(|&rank| !ranks.is_empty() && is_lost(rank, PING_WAIT)) {

@@ -131,5 +131,85 @@ fn two_seeds_do_not_go_on_telling_each_other_that_ranks_are_missing_which_have_c
     for rank in (1..6).map(Rank) {
         let status = trial.job.processes[trial.job.newest(rank)].node.as_ref().unwrap().status();
         assert_eq!(status.unreachable, [Rank(0)], "at rank {rank}");
+}
+
+/// A job of 128 ranks on 32 hosts, in which the first rank of every other host has been dead for a while.
+fn orphaned() -> (Trial, Vec<usize>) {
+    let (mut trial, dead) =
+        (job(&Vec::from_iter((0..128).map(|rank| rank / 4)), 0), Vec::from_iter((4..128).step_by(8)));
+    dead.iter().for_each(|&pid| trial.job.kill(pid));
+    trial.pass(ms(2000));
+    (trial, dead)
+}
+
+#[test]
+fn orphans_post_nothing_that_the_seed_has_already() {
+    let (mut trial, dead) = orphaned();
+    trial.job.net.posted_bytes = 0;
+    trial.pass(ms(5000));
+    // A claim takes about 60 bytes, and an orphan posts to the seed and to rank 0 twice a second.
+    let each_second = trial.job.net.posted_bytes / (3 * dead.len()) / 5;
+    assert!(each_second < 1500, "{each_second} bytes a second for each orphan");
+}
+
+#[test]
+fn a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them() {
+    let (mut trial, dead) = orphaned();
+    trial.job.kill(0);
+    trial.pass(ms(1000));
+    dead.into_iter().chain([0]).for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    let have_joined = |job: &Job| job.processes[128..].iter().all(|it| it.caller.has_joined);
+    let took = trial.until("the joins", have_joined).unwrap();
+    assert!(took < ms(5000), "{took:?}");
+}
+
+/// Promise 3: a block is *unavailable* only while its holders are silent, which outlasts a partition by at most 5 s.
+#[test]
+fn nobody_is_missed_5_s_after_a_partition_of_any_length_has_healed() {
+    for lasts in (0..24).map(|nth| ms(2600 + 450 * nth)) {
+        let mut trial = job(&[0, 0, 1, 1, 1, 2, 2, 3, 3, 3], 0);
+        let cut = trial.sever(&[0], &[1, 2, 3]);
+        trial.call();
+        trial.pass(lasts);
+        trial.job.net.heal(trial.now(), &cut);
+        let nobody_is_missed = |job: &Job| {
+            job.processes.iter().flat_map(|it| &it.node).all(|it| it.status().unreachable.is_empty())
+        };
+        assert!(!nobody_is_missed(&trial.job));
+        trial.pass(ms(5000));
+        for _ in 0..50 {
+            assert!(nobody_is_missed(&trial.job), "after a partition of {lasts:?}");
+            trial.pass(ms(100));
+        }
+    }
+}
+
+#[test]
+fn a_kill_of_every_eighth_host_of_256_is_heard_within_1_s() {
+    let mut trial = Trial::for_counting(256, 1, Policy::Adaptive, 64 << 20).unwrap();
+    let round = trial.call();
+    trial.commit(round).unwrap();
+    (1..256).step_by(8).for_each(|pid| trial.job.kill(pid));
+    trial.call();
+    let have_heard = |job: &Job| job.judge.witnesses.iter().all(|it| !it.is_alive || it.blame.is_some());
+    let took = trial.until("a failure", have_heard).unwrap();
+    assert!(took < ms(1000), "{took:?}");
+}
+
+/// The cut-off side has missed rank 6, which is no voter, since long before its pause.
+#[test]
+fn a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger_side_named() {
+    for lasts in (0..12).map(|nth| ms(600 + 300 * nth)) {
+        let mut trial = job(&Vec::from_iter((0..14).map(|rank| rank / 2)), 0);
+        let cut = trial.sever(&[0], &[1, 2, 3, 4, 5, 6]);
+        trial.call();
+        trial.pass(lasts);
+        trial.job.net.heal(trial.now(), &cut);
+        trial.job.set_paused(6, true);
+        trial.pass(ms(1950));
+        trial.job.set_paused(6, false);
+        trial.pass(ms(6000));
+        let ledger = &trial.job.processes[4].caller.ledger;
+        assert!((2..5).all(|round| ledger.outcome(Round(round)) != unreachable(6)), "after {lasts:?}");
     }
 }

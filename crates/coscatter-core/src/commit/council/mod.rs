@@ -51,6 +51,10 @@ enum Message {
     Bye,
     /// All have, so the voters are needed no more.
     Leave,
+    /// Up the tree: this rank is late to answer, so the voters should begin to ping it.
+    Doubt(Rank),
+    /// The same, to each voter.
+    Sound(Rank),
 }
 
 pub(super) enum Output {
@@ -105,6 +109,7 @@ pub(super) struct Council {
     /// Ranks that have restarted since the epoch began, and when the first was noticed.
     replaced: BTreeMap<Rank, Time>,
     inquiry: Inquiry,
+    doubts: suspects::Doubts,
     alarmed_until: Time,
     byes: BTreeSet<Rank>,
     bye_sent: bool,
@@ -138,6 +143,7 @@ impl Council {
             tally: Tally::default(),
             replaced: BTreeMap::new(),
             inquiry: Inquiry::default(),
+            doubts: Default::default(),
             alarmed_until: Time::ZERO,
             byes: BTreeSet::new(),
             bye_sent: false,
@@ -252,6 +258,8 @@ impl Council {
                 self.report(mail, report)
             }
             (Message::Inquire(round, report), Some(_)) => self.inquire(mail, round, report),
+            (Message::Doubt(rank), _) => self.doubt(mail, rank),
+            (Message::Sound(rank), Some(_)) => self.sound(mail, rank),
             (Message::Confirm(round, rank), Some(_)) => self.count_confirmation(round, rank, from),
             (Message::Propose(round, outcome), Some(log)) => log.propose(round, outcome),
             (Message::Raft(message), Some(log)) => log.handle(from, message)?,
@@ -351,6 +359,7 @@ impl Council {
                 self.offer(mail, to, &Message::Pulse(pulse));
             }
             mail.channels.retry_direct(mail.now);
+            self.doubts.expect_answers(mail.now);
         }
         // While a rank is away or replaced, several timers run. One coarse one serves for them all.
         let troubled = !away.is_empty() || !self.replaced.is_empty() || self.inquiry.is_open();
@@ -360,6 +369,7 @@ impl Council {
         }
         self.spread(mail);
         if !self.ledger.is_closed() {
+            self.raise_doubts(mail);
             self.suspect(mail, &away);
             self.confirm(mail);
             self.subscribe(mail);

@@ -1,8 +1,8 @@
 //! The messages of `suspicion`: who reports a rank that is away, and how the voters come to fail the round for it.
 
 use super::{Council, Message, presence};
-use crate::channel::{Health, Mail};
-use crate::commit::suspicion::{Report, Symptom};
+use crate::channel::{Health, Mail, PING_WAIT};
+use crate::commit::suspicion::{REPORT_GAP, Report, Reported, Symptom};
 use crate::commit::watch::{Presence, Pulse};
 use crate::model::{Fault, Outcome, Rank, Round, Time};
 use std::time::Duration;
@@ -10,7 +10,65 @@ use std::time::Duration;
 /// How long a retry stays open while a rank is known to be away, so that callers don't spin.
 const RETRY_GRACE: Duration = Duration::from_millis(250);
 
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// When an answer may next be late.
+    look_at: Option<Time>,
+    sent: Reported,
+}
+
+impl Doubts {
+    /// Pulses have just been sent.
+    pub fn expect_answers(&mut self, now: Time) {
+        self.look_at = Some(self.look_at.unwrap_or(Time::MAX).min(now + PING_WAIT));
+    }
+}
+
 impl Council {
+    /// Doubts the neighbours that are late to answer. A voter also doubts its fellows, in case the top of the tree is gone.
+    pub(super) fn raise_doubts(&mut self, mail: &mut Mail) {
+        if self.doubts.look_at.take_if(|at| *at <= mail.now).is_some() {
+            let voters =
+                self.charter.epoch.voters.iter().map(|&(voter, _)| voter).filter(|_| self.keeps_log());
+            // Any other parent is doubted by its own.
+            let root = self.parent.filter(|&parent| parent == Rank(0));
+            for rank in Vec::from_iter(self.children.iter().copied().chain(root).chain(voters)) {
+                let Some(since) = mail.channels.unanswered_since(rank).filter(|_| !self.is_away(mail, rank))
+                else {
+                    continue;
+                };
+                let is_late = mail.now >= since + PING_WAIT;
+                if is_late {
+                    self.doubt(mail, rank);
+                }
+                let next = if is_late { mail.now + REPORT_GAP } else { since + PING_WAIT };
+                self.doubts.look_at = Some(self.doubts.look_at.map_or(next, |at| at.min(next)));
+            }
+        }
+        self.wake_at = self.wake_at.min(self.doubts.look_at.unwrap_or(Time::MAX));
+    }
+
+    /// Sends a doubt on its way to the voters, round a parent that is late itself.
+    pub(super) fn doubt(&mut self, mail: &mut Mail, rank: Rank) {
+        let answers =
+            |&it: &Rank| !self.is_away(mail, it) && !mail.channels.fails_to_answer(mail.now, it, PING_WAIT);
+        let parent = self.parent.filter(|_| !self.keeps_log()).filter(answers);
+        if self.doubts.sent.admit(mail.now, Report { rank, symptom: Symptom::Silent }, parent.is_none()) {
+            match parent {
+                Some(parent) => _ = self.offer(mail, parent, &Message::Doubt(rank)),
+                None => self.tell_voters(mail, &Message::Sound(rank)),
+            }
+        }
+    }
+
+    /// Pings a rank that is doubted, unless it owes this voter an answer already.
+    pub(super) fn sound(&self, mail: &mut Mail, rank: Rank) {
+        let is_other = rank != mail.me && rank.index() < self.roster.cards().len();
+        if is_other && mail.channels.unanswered_since(rank).is_none() {
+            mail.offer(rank, self.topic(), &Message::Ping);
+        }
+    }
+
     /// The rank for whose absence the last round failed.
     fn last_named(&self) -> Option<Rank> {
         match self.ledger.outcome(self.ledger.decided()) {

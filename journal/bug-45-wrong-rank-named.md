@@ -1,0 +1,15 @@
+# Bug 45: a short pause as a partition healed got a rank of the larger side named
+
+**Found by** the review that opened this round.
+
+**How it showed.** In the simulator, a rank that paused for 1.5 s of a timeout of 2 s was named as *unreachable*.
+
+**Cause.** The cut-off side had missed it for a whole timeout, and the voters gave it only 0.6 s to answer.
+
+**Fix.** The two waits have changed places. A rank whose neighbour in the tree is 0.6 s late tells the voters, who ping it. Each confirms a silence only when its own ping has gone unanswered for the whole timeout.
+A report that is kept up for 10 s is still confirmed unseen, but only time in which the suspect answers the voter counts.
+Reports of refused dials keep their short wait, since a kill must be heard within 1 s. So a partition by a firewall that refuses, with a pause as it heals, is not covered, and was not tried.
+
+**Cost.** Two new messages. A stall of 0.6 s costs a report up the tree and five pings, at most 16 at a time; not measured under load. If the early word is held up by a cut, the silence is heard that much later.
+
+**Tests.** `a_short_pause_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/scenes.rs`), seen to fail without the fix, and `a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/absences.rs`), not run without it.
