@@ -33,13 +33,12 @@ impl Channels {
 
     /// This process of our own host has ended. If the news will wait in queues, it sets off sooner.
     pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
-        if let Some(peer) = self.peers.get_mut(&rank) {
-            if peer.incarnation == incarnation
-                && !std::mem::replace(&mut peer.is_dead, true)
-                && self.throttle.is_queued()
-            {
-                peer.hasten_refusal(self.patience.refusal * 4 / 5);
-            }
+        if let Some(peer) = self.peers.get_mut(&rank)
+            && peer.incarnation == incarnation
+            && !std::mem::replace(&mut peer.is_dead, true)
+            && self.throttle.is_queued()
+        {
+            peer.hasten_refusal(self.patience.refusal * 4 / 5);
         }
     }
 

@@ -131,6 +131,7 @@ fn two_seeds_do_not_go_on_telling_each_other_that_ranks_are_missing_which_have_c
     for rank in (1..6).map(Rank) {
         let status = trial.job.processes[trial.job.newest(rank)].node.as_ref().unwrap().status();
         assert_eq!(status.unreachable, [Rank(0)], "at rank {rank}");
+    }
 }
 
 /// A job of 128 ranks on 32 hosts, in which the first rank of every other host has been dead for a while.
