@@ -18,6 +18,9 @@ While queues are long, a rank that its own host has seen end is reported after 0
 The constants were chosen by trying them against the simulator's tests. `a_host_with_a_slow_link_is_named_as_the_last_and_its_link_as_the_cause` fails under many nearby values: equal hosts at 33 Mbit/s are less even than they were.
 With those values some kills at 10 to 20 Mbit/s took up to 2 s before the earlier report was added, and only a rank with a living neighbour on its host gets that. Links that are slow in one direction only were not tried.
 
+**Still open.** With real TCP at 4 Mbit/s on a crowded machine, most kills were heard after 0.2 to 1 s, but five of twenty after 1.1 to 1.9 s. Probably a burst of inflow made the link look ample.
+Counting no more inflow than three times the outflow is the next thing to try. `known_issue_the_death_of_a_hosts_only_rank_is_heard_late_on_links_of_24_mbit` shows the longer queues.
+
 **Cost.** A flag in the frame's header. More headers and acknowledgements on slow links, and a slow start in a job's first round. Throughput with real TCP was not measured.
 A host with slow cores now leaves the others' links idle: in trials of the throttle, for longer than they are busy at 20 Mbit/s or less, up to a fifth as long at 40 to 100, and under 2% at 400.
 `the_links_of_the_others_do_not_stop_for_a_host_at_half_speed` ran at 2 Mbit/s, where it needed a second of queue, which is this bug. It now runs at 400 Mbit/s with the same ratios and limits, and the old form is `known_issue_links_of_2_mbit_stop_for_a_host_at_half_speed`.
