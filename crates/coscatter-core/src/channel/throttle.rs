@@ -54,6 +54,8 @@ pub(super) struct Timing {
 pub(super) struct Backlog {
     /// What is left of each message, and whether its acknowledgement is needed soon.
     held: VecDeque<(Bytes, bool)>,
+    /// A part of the first has been sent.
+    is_cut: bool,
     on_wire: usize,
     is_written_off: bool,
     has_turn: bool,
@@ -288,8 +290,12 @@ impl Channels {
         backlog.has_turn = false;
         let may_send = !backlog.is_written_off || throttle.is_open();
         let Some((mut payload, eager)) = backlog.held.pop_front_if(|_| may_send) else { return };
-        let most = throttle.fragment_bytes();
+        // Short messages stay whole unless the link has shown a queue, so a job's first rounds cost no more frames than later ones.
+        let has_no_queue = throttle.intake.is_some() && throttle.last_trip < QUEUE_TIME / 4;
+        let is_short = has_no_queue && !backlog.is_cut && payload.len() <= FIRST_HOST_BYTES[0] / 2;
+        let most = if is_short { payload.len() } else { throttle.fragment_bytes() };
         let has_more = !throttle.is_open() && payload.len() > most;
+        backlog.is_cut = has_more;
         if has_more {
             backlog.held.push_front((payload.split_off(most), eager));
             self.pacer.sent(now, HEADER_BYTES);
