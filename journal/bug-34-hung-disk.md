@@ -12,4 +12,4 @@
 
 **Tests.** `a_join_ends_at_its_timeout_and_blames_the_disk`, `a_close_ends_at_its_deadline` and `a_world_is_dropped_and_its_commits_stay` in `crates/coscatter/tests/end_to_end/hung_disks.rs`. Seen to fail without the fix.
 
-**A tester of this fix found** that with the fix of bug 59 it lost data. A close that was left behind made `after-close-1` after the next join had chosen the old folder, so the launcher saw only an empty last world and deleted the commits. The join now chooses again once it has the lock (`engine/opening.rs`), for one more listing of the folder. Test: `a_world_that_joins_while_the_last_close_waits_for_the_disk_takes_the_next_folder` in `crates/coscatter-cli/tests/resuming.rs`.
+**A tester of this fix found** that with the fix of bug 59 it lost data. A close that was left behind made `after-close-1` after the next join had chosen the old folder, so the launcher saw only an empty last world and deleted the commits. The join now chooses again once it has the lock (`engine/opening.rs`), for one more listing of the folder. Test: `a_world_that_joins_while_the_last_close_waits_for_the_disk_takes_the_next_folder` in `crates/coscatter-cli/tests/resuming.rs`. Seen to fail without this fix.

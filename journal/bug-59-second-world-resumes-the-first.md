@@ -12,4 +12,4 @@
 
 **Tests.** `a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its_store` and `the_printed_command_resumes_the_world_that_was_open_and_the_next_starts_from_nothing`, in `crates/coscatter-cli/tests/resuming.rs`. Both failed without the fix.
 
-**A tester of this fix found** that a kept folder, saved and given as `--store`, started from nothing beside the results in its `after-close-1`. A named store now goes on in its last `after-close-N`, if it has one, and is never removed. That costs a listing of the folder at the join. Test: `a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open`.
+**A tester of this fix found** that a kept folder, saved and given as `--store`, started from nothing beside the results in its `after-close-1`. A named store now goes on in its last `after-close-N`, if it has one, and is never removed. That costs a listing of the folder at the join. Test: `a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open`. Seen to fail without this fix.

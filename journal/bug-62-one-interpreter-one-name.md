@@ -12,4 +12,4 @@
 
 **Tests.** `test_scripts_that_call_the_c_library_resume_themselves_and_not_each_other` in `bindings/tests/test_launchers.py`, and two in `config/program.rs`. The first failed without the fix.
 
-**A tester of this fix found** that a compiled program called `mono3d` or `r3d` was taken for an interpreter, and refused its own store. Letters after a version now count only for Python. `interpreters_are_known_in_any_version` has both names. One called `node1` still looks like an interpreter with its version, and its refusal says what to set.
+**A tester of this fix found** that a compiled program called `mono3d` or `r3d` was taken for an interpreter, and refused its own store. Letters after a version now count only for Python. `interpreters_are_known_in_any_version` has both names, and failed without this fix. One called `node1` still looks like an interpreter with its version, and its refusal says what to set.

@@ -10,4 +10,4 @@
 
 **Cost.** Two more syncs in a new store's first join; not measured. Until then it holds no room on the disk, and has another id at each start.
 
-**Tests.** `a_new_store_has_no_state_for_another_version_to_refuse_until_it_is_written_to` in `crates/coscatter/src/store/tests/outsiders.rs`.
+**Tests.** `a_new_store_has_no_state_for_another_version_to_refuse_until_it_is_written_to` in `crates/coscatter/src/store/tests/outsiders.rs`. Seen to fail without this fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `the_files_are_written_though_nobody_reads_the_output` in `crates/coscatter-cli/tests/report.rs`.
+**Tests.** `the_files_are_written_though_nobody_reads_the_output` in `crates/coscatter-cli/tests/report.rs`. Seen to fail without this fix.

@@ -10,4 +10,4 @@
 
 **Cost.** A program that does skip its finished worlds is refused too, until it gives each a subfolder of `COSCATTER_STORE`. So is a restart in a resumed later world, if the launch has the key of the one that it resumes. A named store is not concerned: there all worlds are one job.
 
-**Tests.** `a_restarted_rank_does_not_take_a_later_world_for_its_first` and `a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare` in `crates/coscatter-cli/tests/resuming.rs`.
+**Tests.** `a_restarted_rank_does_not_take_a_later_world_for_its_first` and `a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare` in `crates/coscatter-cli/tests/resuming.rs`. Both were seen to fail without the fix.

@@ -12,4 +12,4 @@
 
 **Tests.** `a_restarted_rank_0_reads_its_input_from_the_beginning` in `crates/coscatter-cli/tests/launcher.rs`. It failed without the fix.
 
-**A tester of this fix found** that the last piece that rank 0 had read from stayed whole in the pipe, so a loop around the launcher got those lines again. The feeder now takes out as much as was read, and the supervisor waits for that, which can add 0.1 s to its end. Test: `what_rank_0_has_read_of_a_pipe_is_not_left_for_the_script`.
+**A tester of this fix found** that the last piece that rank 0 had read from stayed whole in the pipe, so a loop around the launcher got those lines again. The feeder now takes out as much as was read, and the supervisor waits for that, which can add 0.1 s to its end. Test: `what_rank_0_has_read_of_a_pipe_is_not_left_for_the_script`. Seen to fail without this fix.
