@@ -23,3 +23,22 @@ Ranks of different users with one key are now different hosts. Not measured.
 `another_user_who_takes_a_dead_ranks_name_hears_nothing_and_hides_no_death` and `ranks_of_two_users_with_one_key_are_two_hosts`.
 Without the fix two failed, and the first stood still for over a minute. The first two
 imitate older kernels and containers with seccomp. No real older kernel was tried.
+
+## The closing thread could be used against the rank
+
+**Found by** a tester of this fix.
+
+**How it showed.** While the program was in `dlopen`, one byte from another user stopped the engine. A flood of bytes grew a rank by
+up to 196 MiB for good, so that under `ulimit -v` no round committed again.
+
+**Cause.** The closing thread was the C library's. Starting one takes the loader's locks, and each that overlaps another maps a stack and a malloc arena.
+
+**Fix.** Where `SO_PASSRIGHTS` has kept descriptors out, the socket is simply closed. Elsewhere the thread comes from a bare `clone` without
+`CLONE_FILES`, one at a time, on 16 KiB of heap. It takes no lock and allocates nothing. It needs no `unshare` either, so the 64 ordinary threads above are gone.
+Sibling: sockets for which no thread could start were leaked, and after 64 the rank made no local link again. They are now tried again at each turn.
+A thread that waits from the join on was not chosen: only an exit skips the linger, so it could serve once.
+
+**Cost.** Not measured. Valgrind, qemu-user and musl may refuse such a `clone`, which only a stranger on a kernel before 6.16 brings about. None of them was tried.
+
+**Tests.** In the same file: `another_users_bytes_do_not_have_a_rank_wait_for_a_library_that_is_being_loaded`, `another_users_bytes_take_no_address_space`
+and `local_links_are_made_again_after_another_user_came_while_no_thread_could_start`. All failed without the fix.

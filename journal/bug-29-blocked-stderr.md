@@ -16,3 +16,19 @@ subscriber. A forked child that joins has its own world, and so its own thread.
 and counted. A subscriber gets values as text, and on that thread. Speed was not measured.
 
 **Tests.** `tests/held_stderr.rs` and `tests/blocked_subscriber.rs` of `coscatter`, and `a_full_stderr_holds_up_no_round` in `bindings/tests/test_hosts.py`. All failed without the fix.
+
+## The first warning waited for `dlopen`
+
+**Found by** a tester of this fix.
+
+**How it showed.** A rank was loading a library from a slow disk when its first warning was due. Its engine stopped, and the round failed as *unreachable*.
+
+**Cause.** The engine started the thread for logs at the first line, and starting a thread takes a lock that `dlopen` holds.
+
+**Fix.** The thread starts at the join, which fails if it cannot. Siblings: so does the thread that looks up the seeds' names, and for the closing thread see bug 23.
+The only other thread that starts after the join drops an abandoned input. A caller starts it, and holds nothing that the engine needs.
+
+**Cost.** Every rank now has that thread, with its stack and malloc arena, and one more if a seed has a name. Not measured.
+
+**Tests.** `a_first_warning_does_not_wait_for_a_library_that_is_being_loaded` in `logs/mod.rs`, and
+`a_post_to_the_seeds_does_not_wait_for_a_library_that_is_being_loaded` in `config/seeds.rs`. Both failed without the fix.

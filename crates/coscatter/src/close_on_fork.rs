@@ -74,16 +74,6 @@ impl<F: AsFd> CloseOnFork<F> {
         debug_assert!(is_new, "a descriptor was closed behind its owner's back");
         Ok(CloseOnFork { file, generation: registry.generation })
     }
-
-    /// Makes it an ordinary descriptor, which is closed without the registry's lock. A forked child has none.
-    pub fn release(self) -> Option<F> {
-        let (mut this, mut registry) = (ManuallyDrop::new(self), registry());
-        (registry.generation == this.generation).then(|| {
-            registry.open.remove(&this.file.as_fd().as_raw_fd());
-            // SAFETY: this is its last use, and `this` is not dropped.
-            unsafe { ManuallyDrop::take(&mut this.file) }
-        })
-    }
 }
 
 impl<F: AsFd> Drop for CloseOnFork<F> {

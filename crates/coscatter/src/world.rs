@@ -51,7 +51,7 @@ impl World {
         coscatter_core::model::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
-        let logs = Logs::enter(config.rank, config.log);
+        let logs = Logs::enter(config.rank, config.log)?;
         for problem in &config.unresolved_seeds {
             tracing::warn!("{problem}, so this rank does without it");
         }

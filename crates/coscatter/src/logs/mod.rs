@@ -6,6 +6,7 @@
 
 mod writer;
 
+use crate::error::Result;
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use tracing::dispatcher::{self, DefaultGuard, Dispatch};
@@ -52,11 +53,11 @@ pub(crate) struct Logs {
 
 impl Logs {
     /// Makes a relay, on a thread of the program's. That may wait for its own subscriber, if it has one, and so keeps it.
-    pub fn enter(rank: usize, level: LevelFilter) -> Logs {
+    pub fn enter(rank: usize, level: LevelFilter) -> Result<Logs> {
         let theirs = programs_subscriber();
-        let ours = Dispatch::new(Relay { level, at_join: theirs.clone(), writer: Writer::new(rank) });
+        let ours = Dispatch::new(Relay { level, at_join: theirs.clone(), writer: Writer::new(rank)? });
         let scope = theirs.is_none().then(|| dispatcher::set_default(&ours));
-        Logs { ours, scope, hidden_before: hide(None), flushes: true }
+        Ok(Logs { ours, scope, hidden_before: hide(None), flushes: true })
     }
 
     /// The relay, for [`Logs::share`].
@@ -129,4 +130,19 @@ impl Subscriber for Relay {
     fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
     fn enter(&self, _: &span::Id) {}
     fn exit(&self, _: &span::Id) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::tests::confined::confined;
+    use crate::threads::tests::while_a_library_loads;
+
+    #[test]
+    fn a_first_warning_does_not_wait_for_a_library_that_is_being_loaded() {
+        if confined("", "a_first_warning_does_not_wait") {
+            let _logs = Logs::enter(0, LevelFilter::WARN).unwrap();
+            while_a_library_loads(|| tracing::warn!("a round is slow"));
+        }
+    }
 }

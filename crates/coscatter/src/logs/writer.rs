@@ -1,8 +1,8 @@
 //! A bounded queue of log lines, and the thread that delivers them. Whoever logs never waits: beyond the bound, lines are dropped.
 
+use crate::error::Result;
 use crate::signals::Monitor;
 use crate::threads;
-use rustix::process::{Resource, getrlimit};
 use std::collections::VecDeque;
 use std::fmt::{Debug, Write as _};
 use std::os::fd::AsFd;
@@ -89,7 +89,6 @@ struct Queue {
     /// When the delivery that is under way began.
     busy_since: Option<Instant>,
     is_closed: bool,
-    thread: Option<JoinHandle<()>>,
 }
 
 #[derive(Default)]
@@ -100,33 +99,22 @@ struct Shared {
 }
 
 pub(super) struct Writer {
-    rank: usize,
     process: u32,
     shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl Writer {
-    /// Most ranks never log, so the thread starts with the first line. But under a limit on address space, that may say that none is left.
-    pub fn new(rank: usize) -> Writer {
-        let writer = Writer { rank, process: std::process::id(), shared: Arc::default() };
-        if [Resource::As, Resource::Data].into_iter().any(|limit| getrlimit(limit).current.is_some()) {
-            writer.start(&mut writer.shared.queue.lock());
-        }
-        writer
-    }
-
-    /// If this fails, the lines wait for the next try.
-    fn start(&self, queue: &mut Queue) {
-        if queue.thread.is_none() {
-            let (rank, shared) = (self.rank, self.shared.clone());
-            queue.thread =
-                threads::spawn_with_stack("coscatter-log", STACK_BYTES, move || shared.run(rank)).ok();
-        }
+    /// The thread starts now, though most ranks never log: to start one later, the engine might wait for the program's `dlopen`.
+    pub fn new(rank: usize) -> Result<Writer> {
+        let shared = Arc::<Shared>::default();
+        let its = shared.clone();
+        let thread = threads::spawn_with_stack("coscatter-log", STACK_BYTES, move || its.run(rank))?;
+        Ok(Writer { process: std::process::id(), shared, thread: Some(thread) })
     }
 
     pub fn push(&self, mut line: Line) {
         let mut queue = self.shared.queue.lock();
-        self.start(&mut queue);
         if queue.bytes >= MOST_WAITING_BYTES {
             queue.dropped += 1;
             return;
@@ -152,9 +140,8 @@ impl Writer {
             return;
         }
         let (began, mut state) = (Instant::now(), queue.lock());
-        self.start(&mut state);
         let is_over = |it: &Queue| {
-            let is_stuck = it.thread.is_none() || it.busy_since.is_some_and(|since| since.elapsed() >= STUCK);
+            let is_stuck = it.busy_since.is_some_and(|since| since.elapsed() >= STUCK);
             undelivered.load(SeqCst) == 0 || is_stuck || began.elapsed() >= PATIENCE
         };
         while !is_over(&state) {
@@ -167,12 +154,12 @@ impl Drop for Writer {
     fn drop(&mut self) {
         if std::process::id() != self.process {
             // A forked child has no such thread, which can be neither joined nor detached there.
-            return std::mem::forget(self.shared.clone());
+            return std::mem::forget((self.shared.clone(), self.thread.take()));
         }
         let mut queue = self.shared.queue.lock();
         queue.is_closed = true;
         // An idle thread is waited for, since the library may be unloaded next.
-        let idle = queue.thread.take().filter(|_| self.shared.undelivered.load(SeqCst) == 0);
+        let idle = self.thread.take().filter(|_| self.shared.undelivered.load(SeqCst) == 0);
         drop(queue);
         self.shared.queue.notify_all();
         let _ = idle.map(JoinHandle::join);

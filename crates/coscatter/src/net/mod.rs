@@ -23,7 +23,7 @@ mod queue;
 mod reader;
 mod socket;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod transport;
 
 pub(crate) use context::Directory;

@@ -2,64 +2,87 @@
 //!
 //! Anybody can connect to an abstract socket, and before Linux 6.16 send descriptors with the first byte. Whoever
 //! reads that byte or closes the socket also closes those, and one with `SO_LINGER` takes as long as its sender likes.
-//! But the kernel does not linger for a thread that is exiting. So a thread takes a private copy of the descriptor
+//! But the kernel does not linger for a thread that is exiting. So a thread starts with a private copy of the descriptor
 //! table, we close our descriptors, which are then not the last, and the thread exits.
+//!
+//! That thread comes from a bare `clone`. One of the C library's would wait for any `dlopen` of the program's, and would
+//! leave a stack and a malloc arena behind.
 
 use super::socket::Socket;
-use crate::threads;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::channel;
+use nix::sys::signal::{SigSet, SigmaskHow};
+use rustix::thread::futex;
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Mutex, PoisonError};
 
-/// Where a sandbox allows no private table, each thread may be held up. This bounds their number.
-const MOST_HELD_UP: usize = 64;
+const MOST_UNCLOSED: usize = 64;
+/// The thread makes one system call, and takes no signal.
+const STACK_BYTES: usize = 16 << 10;
 
-/// Those threads, and the sockets for which no thread could be started.
-static HELD_UP: AtomicUsize = AtomicUsize::new(0);
+/// The sockets for which no thread could be started, as under `ulimit -u`, and their number. Each [`discard`] tries them again.
+static UNCLOSED: Mutex<Vec<Socket>> = Mutex::new(Vec::new());
+static UNCLOSED_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether local connections must wait, since one more of another user could not be closed.
 pub(super) fn is_clogged() -> bool {
-    HELD_UP.load(Relaxed) >= MOST_HELD_UP
+    let is_full = || UNCLOSED_COUNT.load(SeqCst) >= MOST_UNCLOSED;
+    if is_full() {
+        discard(Vec::new());
+    }
+    is_full()
 }
 
-/// Closes connections or listeners. It waits at most for a thread to start.
+/// Closes connections or listeners. It waits for nothing but the kernel's scheduler.
 pub(super) fn discard(mut sockets: Vec<Socket>) {
     sockets.iter().for_each(Socket::shut);
     // Descriptors come only with bytes. A listener gives an error.
-    sockets.retain(|socket| rustix::io::ioctl_fionread(socket) != Ok(0));
-    if sockets.is_empty() {
-        return;
+    sockets.retain(|socket| socket.takes_files() && rustix::io::ioctl_fionread(socket) != Ok(0));
+    let unclosed = || UNCLOSED.lock().unwrap_or_else(PoisonError::into_inner);
+    if UNCLOSED_COUNT.load(SeqCst) > 0 {
+        let earlier = std::mem::take(&mut *unclosed());
+        UNCLOSED_COUNT.fetch_sub(earlier.len(), SeqCst);
+        sockets.extend(earlier);
     }
-    let ((report, reports), (hand_over, handed)) = (channel(), channel::<Vec<Socket>>());
-    let close = move || {
-        let _ = report.send(unshare_descriptors());
-        if let Ok(sockets) = handed.recv() {
-            sockets.into_iter().for_each(Socket::close_slowly);
-            HELD_UP.fetch_sub(1, Relaxed);
-        }
-    };
-    match (!is_clogged())
-        .then(|| threads::spawn("coscatter-close", close).ok())
-        .flatten()
-        .and_then(|_| reports.recv().ok())
-    {
-        // The thread exits when `hand_over` is dropped, which is after this.
-        Some(true) => drop(sockets),
-        Some(false) => {
-            HELD_UP.fetch_add(1, Relaxed);
-            let _ = hand_over.send(sockets);
-        }
-        None => {
-            HELD_UP.fetch_add(sockets.len(), Relaxed);
-            std::mem::forget(sockets);
-        }
+    if !sockets.is_empty() && close_by_exit(&mut sockets).is_none() {
+        UNCLOSED_COUNT.fetch_add(sockets.len(), SeqCst);
+        unclosed().append(&mut sockets);
     }
 }
 
-/// Gives this thread its own copy of the descriptor table. Containers often forbid the one call, and Linux has the other since 5.9.
-fn unshare_descriptors() -> bool {
-    // SAFETY: no descriptor has so high a number, and after a success this thread uses none.
-    unsafe {
-        libc::unshare(libc::CLONE_FILES) == 0
-            || libc::syscall(libc::SYS_close_range, u32::MAX, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0
+/// Empties `sockets` while a brief thread has a copy of each, unless none can be started.
+fn close_by_exit(sockets: &mut Vec<Socket>) -> Option<()> {
+    extern "C" fn wait(is_needed: *mut c_void) -> c_int {
+        // SAFETY: it is the word below, which outlives this thread.
+        wait_for_zero(unsafe { &*is_needed.cast::<AtomicU32>() });
+        0
+    }
+    // A thread but for `CLONE_FILES`. The kernel clears `is_alive` once it has no more use for the stack, and before it closes anything.
+    const FLAGS: c_int = libc::CLONE_VM
+        | libc::CLONE_FS
+        | libc::CLONE_SIGHAND
+        | libc::CLONE_THREAD
+        | libc::CLONE_CHILD_CLEARTID;
+    let (mut stack, is_needed, is_alive) = (Vec::<u128>::new(), AtomicU32::new(1), AtomicU32::new(1));
+    stack.try_reserve_exact(STACK_BYTES / size_of::<u128>()).ok()?;
+    let (top, none) = (stack.spare_capacity_mut().as_mut_ptr_range().end, std::ptr::null_mut::<c_void>());
+    let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK).ok()?;
+    // SAFETY: the thread has no thread-local variables of its own, and uses none: it runs only `wait`, with all signals
+    // blocked. Nothing below unwinds, so its stack and the two words outlive it.
+    let id = unsafe {
+        libc::clone(wait, top.cast(), FLAGS, is_needed.as_ptr().cast(), none, none, is_alive.as_ptr())
+    };
+    let _ = before.thread_set_mask();
+    (id > 0).then(|| {
+        sockets.clear();
+        is_needed.store(0, SeqCst);
+        let _ = futex::wake(&is_needed, futex::Flags::empty(), 1);
+        wait_for_zero(&is_alive);
+    })
+}
+
+/// The futex is not private, since the kernel's own wake at an exit is not.
+fn wait_for_zero(word: &AtomicU32) {
+    while word.load(SeqCst) != 0 {
+        let _ = futex::wait(word, futex::Flags::empty(), 1, None);
     }
 }

@@ -136,9 +136,13 @@ impl Socket {
         let _ = net::shutdown(self, net::Shutdown::Both);
     }
 
-    /// Closes it without holding up the threads that open and close other sockets, however long that takes.
-    pub fn close_slowly(self) {
-        drop(self.0.release());
+    /// Whether files can have been sent to a local socket.
+    pub fn takes_files(&self) -> bool {
+        let mut takes: libc::c_int = 1;
+        let (fd, mut size) = (self.0.as_raw_fd(), size_of_val(&takes) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the pointer is to a live `c_int` of `size` bytes.
+        unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, (&raw mut takes).cast(), &mut size) };
+        takes != 0
     }
 
     /// Listens for the ranks of this host, under a name that goes with the TCP address `beside`.

@@ -13,7 +13,7 @@ const CUT: &str = "tc qdisc add dev lo root pfifo limit 0";
 const HEAL: &str = "tc qdisc del dev lo root";
 
 /// True in the new process, which is started through `wrapper`. In the old one, false once the test has passed.
-pub(super) fn confined(wrapper: &str, test: &str) -> bool {
+pub(crate) fn confined(wrapper: &str, test: &str) -> bool {
     if std::env::var_os("CONFINED_TEST").is_some() {
         return true;
     }

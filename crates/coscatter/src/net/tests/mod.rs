@@ -1,7 +1,7 @@
 //! Tests with real sockets. One thread turns all the ranks of a job, so a test decides who runs when.
 
 mod bulk;
-mod confined;
+pub(crate) mod confined;
 mod links;
 mod measure;
 mod other_users;

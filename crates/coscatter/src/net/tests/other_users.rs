@@ -5,7 +5,7 @@ use super::*;
 use crate::net::handshake::MESSAGE_BYTES;
 use crate::net::socket::local_name;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg, sockopt};
-use rustix::process::{Uid, geteuid};
+use rustix::process::{Resource, Rlimit, Uid, geteuid, getrlimit, setrlimit};
 use std::io::{IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{self, TcpListener, TcpStream};
@@ -125,6 +125,59 @@ fn descriptors_that_another_user_sends_hold_up_neither_a_rank_nor_its_end() {
         let _never_accepted = stranger.does(&mut [], attack);
         drop(peers);
         assert!(began.elapsed() < LINGER, "the rank waited for the stranger");
+    });
+}
+
+/// The stranger leaves a byte on each of 100 connections to rank 0. They wait there until it turns.
+fn litter(stranger: &Stranger, peers: &[Peer]) {
+    let name = name_of(&peers[0]);
+    let leave = move |_| UnixStream::connect_addr(&name).unwrap().write_all(b"x").unwrap();
+    stranger.does(&mut [], move || (0..100).for_each(leave));
+}
+
+fn link(peers: &mut [Peer]) {
+    peers[1].send(0, frame(7, 0), ORDINARY);
+    run(peers, |peers| peers[0].numbers() == [7]);
+}
+
+#[test]
+fn another_users_bytes_do_not_have_a_rank_wait_for_a_library_that_is_being_loaded() {
+    let Some(stranger) = Stranger::meet("another_users_bytes_do_not_have") else { return };
+    // The first draw looks up a symbol. A join makes it before its engine starts.
+    getrandom::u64().unwrap();
+    on_each_kernel(|| {
+        let mut peers = job(&["a", "a"]);
+        litter(&stranger, &peers);
+        crate::threads::tests::while_a_library_loads(|| link(&mut peers));
+    });
+}
+
+#[test]
+fn another_users_bytes_take_no_address_space() {
+    let Some(stranger) = Stranger::meet("another_users_bytes_take_no") else { return };
+    let mapped = || {
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
+        statm.split(' ').next().unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+    };
+    on_each_kernel(|| {
+        let mut peers = job(&["a"]);
+        litter(&stranger, &peers);
+        let before = mapped();
+        (0..100).for_each(|_| peers[0].turn(Duration::ZERO));
+        assert!(mapped() < before + (1 << 20), "it grew by {} bytes", mapped() - before);
+    });
+}
+
+#[test]
+fn local_links_are_made_again_after_another_user_came_while_no_thread_could_start() {
+    let Some(stranger) = Stranger::meet("local_links_are_made_again") else { return };
+    on_each_kernel(|| {
+        let (mut peers, limit) = (job(&["a", "a"]), getrlimit(Resource::Nproc));
+        litter(&stranger, &peers);
+        setrlimit(Resource::Nproc, Rlimit { current: Some(0), ..limit }).unwrap();
+        (0..100).for_each(|_| peers[0].turn(Duration::ZERO));
+        setrlimit(Resource::Nproc, limit).unwrap();
+        link(&mut peers);
     });
 }
 
