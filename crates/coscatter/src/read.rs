@@ -2,7 +2,7 @@
 //!
 //! The engine fetches one batch while the caller makes the next. It takes in a batch at one go, so a long one would make its rank seem dead.
 
-use crate::desk::{Desk, InCallback, ReadBuffers};
+use crate::desk::{Desk, InCallback, ReadBuffers, Seat};
 use crate::engine::lacking_bytes;
 use crate::error::{Error, Result};
 use crate::input::Index;
@@ -13,14 +13,17 @@ use coscatter_core::model::{BadInput, Cells, Layout, Rank};
 use coscatter_core::node::{Answer, Request, Ticket};
 use std::collections::TryReserveError;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// A batch of a long read takes its cells from so many places, so that as many owners can answer at once if they are in order.
 const SPANS: usize = 16;
 /// So many cells are numbered at a time, in the first-level cache.
 const PIECE: usize = 1024;
-/// A read is short if so many like it would fit one batch.
-const SHORT_READS_A_BATCH: usize = 64;
+/// One read at a time has whole batches. Others go on beside it with this part of one, in no more memory than half of its.
+const NARROW_PART: usize = 128;
+/// They do so once it has taken so long over one batch.
+const STUCK: Duration = Duration::from_millis(250);
 /// The buffers and messages for so many remote values need no more than the engine's emergency reserve.
 const FEW_VALUES: usize = 4096;
 /// How far ahead each owner's run is fetched. They are too many for the processor to follow by itself.
@@ -30,7 +33,7 @@ impl<T: Element> Scattered<T> {
     /// The values that this round gave to any cells, in the order asked. Not collective.
     ///
     /// Cells are named as in the scatter, so those of a grid by several indices each. While an owner is down, its cells come from the copy.
-    /// Threads that read at once share one part of the budget, so their long reads take turns.
+    /// Threads that read at once share one part of the budget, so long reads take turns, or go in small steps.
     ///
     /// # Errors
     /// [`Error::Expired`], [`Error::Lost`], [`Error::Unavailable`] (also when the world's deadline
@@ -56,19 +59,24 @@ impl<T: Element> Scattered<T> {
         InCallback::check()?;
         // A forked child is turned away before it waits for a seat that nobody will leave.
         self.desk.ledger()?;
-        let most = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values());
-        let most = (most / width as usize).max(1);
+        let whole = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values());
+        let [wide, narrow] = [whole, whole / NARROW_PART].map(|values| (values / width as usize).max(1));
+        // Beside its two batches, a read has a vector for each owner, which takes as much as three values.
+        let seats = (whole / (2 * narrow * width as usize + 3 * layout.ranks())).max(2);
         let time_left = || self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
-        let is_short = count <= most / SHORT_READS_A_BATCH;
-        let seats = if is_short { &self.desk.short_reads } else { &self.desk.long_reads };
-        let Some(mut seat) = seats.take(time_left().unwrap_or(Duration::MAX)) else {
-            return Err(self.not_begun(cells));
+        let (mut seat, most) = match (count > narrow).then(|| self.wide_seat(time_left())).flatten() {
+            Some(seat) => (seat, wide),
+            None => {
+                let seat = self.desk.narrow_reads.take(seats, time_left().unwrap_or(Duration::MAX));
+                (seat.ok_or_else(|| self.not_begun(cells))?, narrow)
+            }
         };
         let (own, mut pieces) = (self.block.lookup(out.len()), pieces(count, PIECE.min(most)).peekable());
         let [mut batch, mut earlier] = seat.held.each_mut().map(|buffers| Batch::new(&self.desk, buffers));
         loop {
+            self.desk.wide_batches.fetch_add(u64::from(most == wide), Relaxed);
             // A vector that is never quite freed grows where it began, and not in the arena of each thread in turn.
-            batch.buffers.runs.resize_with(layout.ranks(), || Vec::with_capacity(usize::from(!is_short)));
+            batch.buffers.runs.resize_with(layout.ranks(), || Vec::with_capacity(usize::from(most == wide)));
             while let Some(piece) = pieces.next_if(|piece| batch.len() + piece.len() <= most) {
                 self.sift((cells, piece), (&own, out), &mut batch)?;
             }
@@ -86,12 +94,26 @@ impl<T: Element> Scattered<T> {
         }
     }
 
-    /// The deadline has passed before the read's turn.
+    /// Waits for whole batches, but not behind a read that is stuck at an absent owner, nor for over half of the time left.
+    fn wide_seat(&self, time_left: Option<Duration>) -> Option<Seat<'_, [ReadBuffers; 2]>> {
+        let (began, patience) = (Instant::now(), time_left.map_or(Duration::MAX, |left| left / 2));
+        loop {
+            let (batches, left) =
+                (self.desk.wide_batches.load(Relaxed), patience.saturating_sub(began.elapsed()));
+            let seat = self.desk.wide_read.take(1, STUCK.min(left));
+            if seat.is_some() || left <= STUCK || self.desk.wide_batches.load(Relaxed) == batches {
+                return seat;
+            }
+        }
+    }
+
+    /// The deadline has passed before the read's turn. The others wait for a rank that does not answer, if there is one.
     fn not_begun(&self, cells: Cells) -> Error {
         let (layout, first) = (self.layout(), &mut [0]);
         let is_sound = layout.count(cells) > 0 && layout.number(cells, self.first_index(), 0, first).is_ok();
         let owner = layout.owner(first[0]).filter(|_| is_sound).map_or(self.rank, |owner| Rank(owner as u32));
-        self.desk.error_for(self.round(), Answer::Unavailable(owner))
+        let absent = self.desk.status().ok().and_then(|it| it.unreachable.into_iter().chain(it.quiet).next());
+        self.desk.error_for(self.round(), Answer::Unavailable(absent.unwrap_or(owner)))
     }
 
     fn no_memory(&self, bytes: usize) -> Error {

@@ -10,7 +10,7 @@ mod tickets;
 pub(crate) use callbacks::InCallback;
 pub use interrupts::while_wanted;
 pub(crate) use interrupts::withheld;
-pub(crate) use seats::Seats;
+pub(crate) use seats::{Seat, Seats};
 
 use crate::error::{Error, Result};
 use crate::logs;
@@ -18,13 +18,11 @@ use crate::signals::{Guard, Monitor};
 use coscatter_core::model::{Ledger, Roster, Round};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::ThreadId;
 use std::time::Duration;
-
-/// So many reads of a few cells can be under way beside one long one.
-const SHORT_READS: usize = 8;
 
 /// The memory of a batch of a read. It serves batch after batch.
 #[derive(Default)]
@@ -128,8 +126,10 @@ pub(crate) struct Desk {
     process: u32,
     pub default_deadline: Option<Duration>,
     /// The buffers stay with the seats: malloc would keep a freed set for each thread that has read.
-    pub long_reads: Seats<[ReadBuffers; 2]>,
-    pub short_reads: Seats<[ReadBuffers; 2]>,
+    pub wide_read: Seats<[ReadBuffers; 2]>,
+    pub narrow_reads: Seats<[ReadBuffers; 2]>,
+    /// How many batches the wide seat has seen.
+    pub wide_batches: AtomicU64,
 }
 
 /// The engine's side.
@@ -137,8 +137,18 @@ impl Desk {
     pub fn new(waker: Arc<mio::Waker>, default_deadline: Option<Duration>) -> Desk {
         let process = std::process::id();
         let (engine, state) = (OnceLock::new(), Monitor::default());
-        let (logs, long_reads, short_reads) = (logs::current(), Seats::new(1), Seats::new(SHORT_READS));
-        Desk { engine, state, logs, waker, process, default_deadline, long_reads, short_reads }
+        let (logs, wide_read, narrow_reads) = (logs::current(), Seats::default(), Seats::default());
+        Desk {
+            engine,
+            state,
+            logs,
+            waker,
+            process,
+            default_deadline,
+            wide_read,
+            narrow_reads,
+            wide_batches: AtomicU64::new(0),
+        }
     }
 
     /// From now on, callers drive `engine` while they wait.

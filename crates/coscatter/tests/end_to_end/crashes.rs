@@ -65,6 +65,14 @@ fn a_block_out_of_reach_with_its_copy_is_unavailable() {
 }
 
 #[test]
+fn reads_that_wait_for_a_paused_owner_hold_up_no_read_of_another() {
+    let job = Job::start(&[1, 1, 1], &[("COSCATTER_DURABILITY", "bare"), ("COSCATTER_TIMEOUT", "10min")]);
+    let round = job.commit(1);
+    job.pause(2);
+    assert_eq!(job.ask(&[0], Order::ReadPast(round, 16)), Got::Done);
+}
+
+#[test]
 fn a_bare_block_is_lost_on_the_word_of_its_host_and_only_unavailable_without_it() {
     let mut job = Job::start(&[2, 2, 2], &[("COSCATTER_DURABILITY", "bare")]);
     let round = job.commit(1);

@@ -59,6 +59,8 @@ pub enum Order {
     Flood(Flood),
     /// Calls from so many threads, and says the same.
     Crowd(usize),
+    /// Leaves so many threads reading rank 2's block of a round, and meanwhile reads rank 1's.
+    ReadPast(Round, usize),
     Open(Round),
     /// Reads the whole array of a round that this rank has seen commit.
     ReadAll(Round),
@@ -230,6 +232,15 @@ impl Caller {
             }
             Order::Deposit(writes) => peak::deposit(&self.world, &self.layout, writes),
             Order::Crowd(threads) => peak::crowd(&self.world, &self.layout, threads),
+            Order::ReadPast(round, threads) => {
+                let cells = |rank| Vec::from_iter(self.layout.block(rank));
+                for _ in 0..threads {
+                    let (result, cells) = (self.world.open::<f64>(round, &self.layout)?, cells(2));
+                    std::thread::spawn(move || result.read(&cells));
+                }
+                std::thread::sleep(Duration::from_millis(200));
+                self.held[&round].read(&cells(1)).map(|_| Got::Done)
+            }
             Order::Flood(flood) => flood.run(&self.world, &self.layout),
             Order::Open(round) => self.world.open(round, &self.layout).map(|result| self.hold(result)),
             Order::ReadAll(round) => {
