@@ -20,3 +20,5 @@ With a field of `RaftMessage` widened, the council's failed.
 
 **The false *lost* that was suspected of builds between a518a6c and ff2198e** is of this kind. The second changed how a read's places and values are encoded and kept the wire's version, 10, so a holder could misread a question and say that it lacked the block.
 That was read from the two commits, and not run. No build since this fix talks to either.
+
+The digest of frames at first could not fail: it was a CRC of headers that end in their own. A developer of the slow links noticed, and it is now a plain hash.

@@ -1,7 +1,7 @@
 //! Makes sample messages of any type by feeding its `Deserialize`, so that a new variant or field needs no new sample.
 
 use super::{DIGESTS, VERSION};
-use crate::model::codec::{checksum, encode};
+use crate::model::codec::encode;
 use crate::model::mix;
 use serde::Serialize;
 use serde::de::value::{Error, U32Deserializer};
@@ -32,7 +32,9 @@ impl Samples {
     }
 
     pub fn check(&self, name: &str) {
-        check_line(name, &format!("{:08x}", checksum(&self.bytes)));
+        // No CRC, which is the same for all samples that end in their own, as a frame's header does.
+        let digest = self.bytes.iter().fold(0, |digest, &byte| mix(digest ^ u64::from(byte)).wrapping_add(1));
+        check_line(name, &format!("{:08x}", digest as u32));
     }
 
     fn draw(&mut self, what: &str, below: u64) -> u64 {
