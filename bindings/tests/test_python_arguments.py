@@ -24,6 +24,19 @@ class OnDisk:
         return self.array.copy()
 
 
+class Rows:
+    """A sequence to NumPy, but not to `isinstance`."""
+
+    def __init__(self, rows):
+        self.rows = rows
+
+    def __len__(self):
+        return len(self.rows)
+
+    def __getitem__(self, nth):
+        return self.rows[nth]
+
+
 @pytest.fixture
 def world():
     with coscatter.join(durability="bare") as joined:
@@ -58,7 +71,7 @@ def test_nothing_is_merged_into_a_copy(world, wrap):
 
 
 @pytest.mark.parametrize(
-    "wrap", [np.ma.asarray, list, tuple, collections.deque, OnDisk, lambda rows: [OnDisk(row) for row in rows]]
+    "wrap", [np.ma.asarray, list, tuple, collections.deque, Rows, OnDisk, lambda rows: [OnDisk(row) for row in rows]]
 )
 def test_no_call_drops_a_mask(world, wrap):
     values, cells = wrap(np.ma.masked_equal([[1.0, -9.0], [2.0, 3.0]], -9)), wrap(np.ma.masked_equal([[0, 1], [0, 0]], 1))
@@ -102,6 +115,24 @@ def test_an_open_round_holds_no_buffer_that_cannot_be_made_read_only(world):
     values[0] = 2.0
     values.append(3.0)  # It raises BufferError while anything has a view of it.
     assert pending.wait().local[0] == 1
+
+
+def test_any_sequence_without_a_mask_is_read(world):
+    assert world.scatter(TWO, "sum", Rows([0, 0]), Rows(np.array([[1.0, 2], [3, 4]]))).local[0].tolist() == [4, 6]
+
+
+@pytest.mark.parametrize("fill", [1 + 2j, np.complex64(1 + 2j), np.complex128(1 + 2j), np.array(1 + 2j)])
+def test_a_real_round_refuses_a_complex_fill(world, fill):
+    for values in np.ones(1, "f4"), np.ones(1, "f8"), np.ones(1, "i8"):
+        for call in [
+            lambda: world.scatter(ONE, "sum", [0], values, fill=fill),
+            lambda: world.pattern(ONE, [0]).scatter("sum", values, fill=fill),
+            lambda: world.scatter_from(ONE, "sum", 1, lambda *_: ([0], values), dtype=values.dtype, fill=fill),
+            lambda: world.scatter(ONE, "minloc", [0], coscatter.located(values, 7), fill=fill),
+        ]:
+            with pytest.raises(RoundFailed, match="fill is"):
+                call()
+    assert world.scatter(ONE, "sum", [0], [1j], fill=fill.real * (1 + 1j)).local[1] == 1 + 1j
 
 
 def test_a_finite_fill_never_becomes_infinite(world):

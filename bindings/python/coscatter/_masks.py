@@ -1,6 +1,5 @@
 """Finds the masks that NumPy would drop in making a plain array."""
 
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -16,7 +15,16 @@ def converted(given: Any) -> tuple[Any, bool]:
 def has_mask(given: Any) -> bool:
     if hasattr(given, "__array__"):
         return hasattr(np.asanyarray(given), "mask")
-    if not isinstance(given, Sequence) or isinstance(given, (str, bytes, range, memoryview)):
+    if not is_sequence(given):
         return False
     are_numbers = all(issubclass(kind, (int, float, complex, np.generic)) for kind in set(map(type, given)))
     return not are_numbers and any(map(has_mask, given))
+
+
+def is_sequence(given: Any) -> bool:
+    """Whether NumPy would go through its items. For that, a class need not say that it is a `Sequence`."""
+    if isinstance(given, (str, bytes, range, memoryview, dict)):
+        return False
+    if hasattr(given, "__array_interface__") or hasattr(given, "__array_struct__"):
+        return False
+    return hasattr(type(given), "__len__") and hasattr(type(given), "__getitem__")

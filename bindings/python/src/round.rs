@@ -108,7 +108,12 @@ fn fill<T: Value>(given: Option<Argument>, item: Item) -> PyResult<Option<T>> {
 
 /// Narrowing may round a fill, but not make it infinite.
 fn fill_part<T: Value>(given: Option<Argument>) -> PyResult<Option<T>> {
-    let Some((given, fill)) = given.zip(extract::<T>(given, "fill")?) else { return Ok(None) };
+    let Some(given) = given else { return Ok(None) };
+    // NumPy's complex numbers let themselves be taken as real, by dropping the imaginary part.
+    if given.py().import("numpy")?.call_method1("iscomplexobj", (given,))?.is_truthy()? {
+        return Err(usage(format!("fill is {given:?}, which is no {}", std::any::type_name::<T>())));
+    }
+    let Some(fill) = extract::<T>(Some(given), "fill")? else { return Ok(None) };
     let is_infinite = match T::TYPE {
         Type::F32 => f32::from_bits(fill.to_raw() as u32).is_infinite(),
         Type::F64 => f64::from_bits(fill.to_raw()).is_infinite(),
