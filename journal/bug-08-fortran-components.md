@@ -19,3 +19,30 @@ The few numbers that make a layout are passed as to any Fortran procedure.
 **Cost.** The module takes about 10 s longer to build, and needs the compiler's C header. The time of a call was not measured.
 
 **Tests.** `bindings/tests/test_fortran_arguments.py`, which gives each array of each of the nine procedures every kind of argument, for five cells, one and none. It fails without the fix.
+
+## A transposed component
+
+**Found by** a tester of this fix.
+
+**How it showed.** `transpose(t%flux)` as values, indices or a block used the structures' first component, with `stat` 0. So did `transpose(z%im)`.
+`coscatter_chunk_add` and `coscatter_pattern_new` had been right until the fix of [bug 58](bug-58-fortran-associate-names.md).
+
+**Cause.** gfortran passes a transpose without a copy, by swapping the strides, and describes the structures instead of the component. The component's offset is in no argument.
+
+**Fix.** Every call refuses it, and `(transpose(t%flux))` is right. The caller's descriptor has the size of a structure as that of an item, which a pointer to a component has not.
+`describe` now takes the items without a type, so that this size reaches C. Such a pattern is made, and fails each of its rounds on all ranks.
+`coscatter_layout_boxes`, which misread such a table too, now takes its tables in the same way. `reshape`, `real`, a sign and a vector subscript make a copy, and were right.
+
+| tried, with gfortran 12 | `transpose(t%flux)` | a function that returns a pointer to a component |
+|---|---|---|
+| `contiguous` in the interfaces | right | wrong, in a copy that looks like any other |
+| the size of an item in the descriptor; chosen | refused | right |
+
+**Still open.** An `associate` name of `transpose(t%flux)` is wrong in the caller's own code, and as values it comes with the descriptor of a plain transpose.
+So is a caller's own assumed-shape dummy for it, and an expression such as `transpose(f())`, where `f` returns a pointer to a component.
+`test_known_issue_an_associate_name_of_a_transposed_component_is_read_rightly_or_refused` is expected to fail.
+
+**Cost.** Two calls refuse what they once read rightly. Only the rounds' messages name the cause: `coscatter_chunk_add` and `coscatter_read` speak of a null array.
+`coscatter_layout_boxes` refuses a table of another rank when it runs, and no longer when it is compiled. Time was not measured.
+
+**Tests.** Six more kinds of argument in `test_fortran_arguments.py`, which fails without the fix, and `test_the_boxes_of_a_layout_are_read_rightly_or_refused`, whose first call gives wrong boxes without it.

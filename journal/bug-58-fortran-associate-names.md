@@ -11,3 +11,6 @@
 **Cost.** As there.
 
 **Tests.** `bindings/tests/test_fortran_arguments.py`, which gives each array of each of the nine procedures every kind of argument, for five cells, one and none. It fails without the fix.
+
+**Later.** A tester of this fix found that, without `contiguous`, `coscatter_chunk_add` and `coscatter_pattern_new` misread `transpose(t%flux)`.
+It is now refused: see [bug 08](bug-08-fortran-components.md#a-transposed-component).

@@ -15,6 +15,7 @@
 !>   A table of (n, k) fails the round, and has no room for a read. So does any shape that lies across that of the
 !>   indices, as (n, 8) does for (8, n). A square table can't be told from its transpose.
 !> - Any array, section, component, pointer, `associate` name or expression will do. One that is not contiguous is copied.
+!>   Only transpose(structures%component) is refused, since gfortran hides the component. Put it in brackets.
 !>   An assumed size, as in cells(*), is refused: by the compiler for indices, and by the call for values. Pass cells(1:n).
 !>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new.
 !> - For COSCATTER_SUM, values may be complex. For COSCATTER_MINLOC and COSCATTER_MAXLOC they are of a type such as
@@ -63,7 +64,8 @@ module coscatter
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
-  use coscatter_grids, only: coscatter_layout_grid, coscatter_layout_boxes, coscatter_layout_even_grid, &
+  use coscatter_calls, only: coscatter_layout_boxes
+  use coscatter_grids, only: coscatter_layout_grid, coscatter_layout_even_grid, &
                              coscatter_layout_box
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from

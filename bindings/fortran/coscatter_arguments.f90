@@ -3,19 +3,18 @@ module coscatter_arguments
   use coscatter_patterns
   implicit none
 
-  !> Where an array's items are. If they are dense, `row` is the array itself.
+  !> Where an array's items are. If they are dense, `row` is the array itself. If they are lost, nothing can find them.
   type, bind(C) :: argument
     type(c_ptr) :: first, row
     integer(c_size_t) :: count, item_bytes
     integer(c_int32_t) :: type, rank
-    logical(c_bool) :: is_dense
+    logical(c_bool) :: is_dense, is_lost
     integer(c_int64_t) :: extents(15), strides(15)
   end type
 
   ! These are in descriptors.c.
   interface
-    !> Give it the dummy argument itself. Passed on to an assumed-shape one, an array may lose its strides.
-    subroutine describe(items, item_bytes, type, it) bind(C, name='coscatter_fortran_describe')
+    subroutine c_describe_array(items, item_bytes, type, it) bind(C, name='coscatter_fortran_describe')
       import
       type(*), intent(in), target :: items(..)
       integer(c_size_t), value :: item_bytes
@@ -38,6 +37,16 @@ module coscatter_arguments
   logical(c_bool), parameter :: INPUT = .false., OUTPUT = .true.
 
 contains
+
+  !> Give it the dummy argument itself. Passed on to an assumed-shape one, an array may lose its strides.
+  !> The items have no type here, so C gets their size as the caller's descriptor has it, and not as it was declared.
+  subroutine describe(items, item_bytes, type, it)
+    type(*), intent(in), target :: items(..)
+    integer(c_size_t), value :: item_bytes
+    integer(c_int32_t), value :: type
+    type(argument), intent(out) :: it
+    call c_describe_array(items, item_bytes, type, it)
+  end subroutine
 
   type(c_array) function row_of(it)
     type(argument), intent(in) :: it

@@ -8,6 +8,7 @@ module coscatter_calls
   character(*), parameter, private :: TRANSPOSED = 'a table lies the wrong way: it must be (k, n) for n cells, as they lie'
   character(*), parameter, private :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
   character(*), parameter, private :: NO_SIZE = 'an array is empty, or has an assumed size: pass a section such as a(1:n)'
+  character(*), parameter, private :: LOST = 'the compiler hides which component is transposed: pass (transpose(a%b))'
 
 contains
 
@@ -15,11 +16,48 @@ contains
   function complaint(dimensions, cells, values)
     integer, intent(in) :: dimensions
     type(argument), intent(in) :: cells, values
-    character(max(len(TRANSPOSED), len(NO_SIZE))) :: complaint
+    character(max(len(TRANSPOSED), len(NO_SIZE), len(LOST))) :: complaint
     complaint = ''
     if (is_misshapen(dimensions, cells, values)) complaint = TRANSPOSED
     if (cells%count > 0 .and. values%count == 0) complaint = NO_SIZE
+    if (cells%is_lost .or. values%is_lost) complaint = LOST
   end function
+
+  !> The grid in which rank r owns the box from firsts(:, r + 1) to lasts(:, r + 1). Not collective.
+  subroutine coscatter_layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat)
+    integer, intent(in) :: shape(:)
+    integer, intent(in), target :: firsts(..), lasts(..)
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: components, order
+    integer, intent(out), optional :: stat
+    integer, allocatable :: from(:, :), to(:, :)
+    type(c_box), allocatable :: boxes(:)
+    integer :: r
+    call copy_table(firsts, from)
+    call copy_table(lasts, to)
+    allocate (boxes(max(size(from, 2), size(to, 2))))
+    do r = 1, min(size(from, 2), size(to, 2))
+      boxes(r) = box_of(from(:, r), to(:, r))
+    end do
+    call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, size(boxes), layout%handle), stat)
+  end subroutine
+
+  !> What is no table, or can't be read, gives an empty one. The library refuses boxes that do not cover the grid.
+  subroutine copy_table(given, table)
+    integer, intent(in), target :: given(..)
+    integer, allocatable, intent(out) :: table(:, :)
+    integer, pointer :: items(:, :)
+    type(argument) :: it
+    call describe(given, storage_size(given, c_size_t)/8, COSCATTER_I32, it)
+    call pack_row(it)
+    allocate (table(0, 0))
+    if (it%rank == 2 .and. c_associated(it%row)) then
+      call c_f_pointer(it%row, items, it%extents(:2))
+      table = items
+    end if
+    call release_row(it, INPUT)
+  end subroutine
 
   integer(c_int32_t) function scatter(world, layout, op, cells, values, options, result) result(status)
     type(coscatter_world), intent(in) :: world
@@ -67,6 +105,7 @@ contains
     character(:), allocatable :: why
     why = complaint(dimensions_of(layout), cells, values)
     if (is_other_box(view_of(layout, world%rank), block)) why = OTHER_BOX
+    if (block%is_lost) why = LOST
     if (why /= '') then
       status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
       return
@@ -144,6 +183,9 @@ contains
     given = row_of(cells)
     ! A table of (n, D) fails every round: the library finds that an index is left over.
     if (splits_cells(dimensions_of(layout), cells)) given%count = 1
+    ! Other ranks may have a pattern, and must not wait for this one's rounds.
+    pattern%is_lost = cells%is_lost
+    if (cells%is_lost) given%count = 0
     pattern%cells = given%count/dimensions_of(layout)
     pattern%cuts = max(cuts_of(cells)/dimensions_of(layout), 1_c_int64_t)
     pattern%view = view_of(layout, world%rank)
@@ -157,7 +199,10 @@ contains
     type(argument), intent(inout) :: values
     type(c_options), intent(in) :: options
     type(coscatter_result), intent(inout) :: result
-    if (is_transposed(values, pattern%cells, pattern%cuts)) then
+    if (pattern%is_lost .or. values%is_lost) then
+      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(LOST), options)
+      return
+    else if (is_transposed(values, pattern%cells, pattern%cuts)) then
       status = c_refuse_with(c_null_ptr, pattern%handle, c_text(TRANSPOSED), options)
       return
     end if
@@ -170,7 +215,9 @@ contains
     type(coscatter_pattern), intent(in) :: pattern
     type(argument), intent(inout) :: block, values
     type(c_options), intent(in) :: options
-    if (is_transposed(values, pattern%cells, pattern%cuts)) then
+    if (pattern%is_lost .or. block%is_lost) then
+      status = c_refuse_with(c_null_ptr, pattern%handle, c_text(LOST), options)
+    else if (is_transposed(values, pattern%cells, pattern%cuts)) then
       status = c_refuse_with(c_null_ptr, pattern%handle, c_text(TRANSPOSED), options)
     else if (is_other_box(pattern%view, block)) then
       status = c_refuse_with(c_null_ptr, pattern%handle, c_text(OTHER_BOX), options)

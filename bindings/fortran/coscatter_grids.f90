@@ -78,21 +78,6 @@ contains
                               layout%handle), stat)
   end subroutine
 
-  !> The grid in which rank r owns the box from firsts(:, r + 1) to lasts(:, r + 1). Not collective.
-  subroutine coscatter_layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat)
-    integer, intent(in) :: shape(:), firsts(:, :), lasts(:, :)
-    type(coscatter_layout), intent(out) :: layout
-    logical, intent(in), optional :: periodic(:)
-    integer, intent(in), optional :: components, order
-    integer, intent(out), optional :: stat
-    type(c_box) :: boxes(max(size(firsts, 2), size(lasts, 2)))
-    integer :: r
-    do r = 1, min(size(firsts, 2), size(lasts, 2))
-      boxes(r) = box_of(firsts(:, r), lasts(:, r))
-    end do
-    call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, size(boxes), layout%handle), stat)
-  end subroutine
-
   !> The grid that is cut evenly into so many `parts` along each axis, as a DMDA is. Not collective.
   subroutine coscatter_layout_even_grid(shape, parts, layout, periodic, components, order, stat)
     integer, intent(in) :: shape(:), parts(:)

@@ -14,6 +14,8 @@ module coscatter_patterns
     integer(c_int64_t) :: cuts(MOST_CUTS) = 1
     !> This rank's box, which a gather's block must fit.
     type(c_view) :: view = c_view(dimensions=0)
+    !> Whether its indices could not be read, so that each of its rounds must fail.
+    logical :: is_lost = .false.
   end type
 
   interface coscatter_free

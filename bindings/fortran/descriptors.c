@@ -13,7 +13,7 @@ typedef struct {
     char *first, *row;
     size_t count, item_bytes;
     int32_t type, rank;
-    bool is_dense;
+    bool is_dense, is_lost;
     int64_t extents[MOST_AXES], strides[MOST_AXES];
 } argument;
 
@@ -35,6 +35,9 @@ void coscatter_fortran_describe(const CFI_cdesc_t *items, size_t item_bytes, int
         it->count *= (size_t)it->extents[axis];
     }
     it->is_dense |= it->count == 0;
+    /* For transpose(structures%component), gfortran describes the structures, and nothing says which part was meant. */
+    it->is_lost = it->count > 0 && items->elem_len > item_bytes;
+    it->is_dense &= !it->is_lost;
     it->row = it->is_dense ? it->first : NULL;
 }
 
@@ -56,9 +59,10 @@ static void copy(const argument *it, bool back) {
     }
 }
 
-/* Gives an array that is not dense a row of its own. Without the memory that stays NULL, which the library refuses. */
+/* Gives an array that is not dense a row of its own. If the items are lost, or there is no memory, that stays NULL,
+ * which the library refuses. */
 void coscatter_fortran_pack(argument *it) {
-    if (it->is_dense) return;
+    if (it->is_dense || it->is_lost) return;
     it->row = malloc(it->count * it->item_bytes);
     if (it->row) copy(it, false);
 }

@@ -57,11 +57,17 @@ def kinds(shape, is_output):
     if not is_output:
         ways["expression"] = (strided, f"{strided} + 0", None)
         ways["vector_subscript"] = ("same", f"same({':, ' * (len(shape) - 1)}[(i, i=1, {shape[-1]})])", None)
+        ways["function_that_points_to_component"] = (component, "name()", "function")
     if len(shape) == 2:
         ways["wrong_way"] = ("turned", "turned", None)
         if not is_output:
             ways["transposed"] = ("turned", "transpose(turned)", None)
             ways["transposed_expression"] = ("turned", "transpose(turned) + 0", None)
+            ways["transposed_component"] = ("across%item", "transpose(across%item)", None)
+            ways["transposed_component_twice"] = (component, f"transpose(transpose({component}))", None)
+            ways["transposed_component_in_brackets"] = ("across%item", "(transpose(across%item))", None)
+            ways["transposed_pointer_to_component"] = ("across%item", "transpose(name)", "pointer")
+            ways["transposed_associated_component"] = ("across%item", "transpose(name)", "associate")
     return ways
 
 
@@ -69,9 +75,10 @@ def case(label, call, array, shape, held, passed, way):
     """A subroutine that can also be a callback. It stops the program if anything around the items has changed."""
     number, every = "integer" if array == "cells" else "real(8)", ", ".join(":" * len(shape))
     call = "call coscatter_" + re.sub(r"{(\w+)}", lambda it: passed if it[1] == array else it[1], call)
-    turn = "transpose" if held == "turned" else ""
+    turn = "transpose" if held in ("turned", "across%item") else ""
     dummy, use = {
         None: ("", call),
+        "function": ("", call),
         "associate": ("", f"associate (name => {held})\n{call}\nend associate"),
         "pointer": (f"pointer :: name({every})", f"view => {held}\ncall inner(view)"),
         "shape": (f"target :: name({every})", f"call inner({held})"),
@@ -80,6 +87,8 @@ def case(label, call, array, shape, held, passed, way):
     if way == "rank":
         call = f"select rank (name)\nrank ({len(shape)})\n{call}\nend select"
     inner = f"contains\nsubroutine inner(name)\n{number}, {dummy}\n{call}\nend subroutine" if dummy else ""
+    if way == "function":
+        inner = f"contains\nfunction name()\n{number}, pointer :: name({every})\nname => {held}\nend function"
     return f"""
         subroutine {label}(first, last, out, stat)
           integer(8), intent(in) :: first, last
@@ -88,12 +97,13 @@ def case(label, call, array, shape, held, passed, way):
           type structure
             {number} :: before, item, after
           end type
-          type(structure), target :: structures({", ".join(shape)})
+          type(structure), target :: structures({", ".join(shape)}), across({", ".join(shape[::-1])})
           {number}, target :: wide(3, {", ".join(shape)}), same({", ".join(shape)}), turned({", ".join(shape[::-1])})
           {number}, target :: below({", ".join(f"-{extent}:-1" for extent in shape)})
           {number}, pointer :: view({every})
           integer :: i
           structures = structure(1, 1, 1)
+          across = structure(1, 1, 1)
           wide = 1
           {held} = {turn}({array})
           {use}
@@ -184,7 +194,7 @@ def all_cases(layout):
 
 
 def compiles(procedure, array, kind):
-    if procedure == "begin" and kind in ("expression", "vector_subscript", "transposed", "transposed_expression"):
+    if procedure == "begin" and (kind in ("expression", "vector_subscript") or kind.startswith("transposed")):
         return False
     return "assumed_size" not in kind or not (procedure == "begin" or array == "cells")
 
@@ -195,7 +205,7 @@ def verdicts(procedure, array, kind, n):
         return {"right"}
     if kind == "wrong_way" and n == 1 and array in ("values", "room"):  # Its items lie in the same order.
         return {"refused", "right"}
-    if kind == "wrong_way" or "assumed_size" in kind:
+    if kind in ("wrong_way", "transposed_component", "transposed_component_twice") or "assumed_size" in kind:
         return {"refused"}
     if procedure == "begin" and kind not in ("plain", "negative_bounds"):
         return {"refused"} if n > 1 else {"refused", "right"}
@@ -223,6 +233,40 @@ def test_the_compiler_refuses_what_no_call_could_judge(tmp_path, prefix):
         assert "no specific subroutine" in run("gfortran", *flags, source, succeeds=False), refused
 
 
+def test_the_boxes_of_a_layout_are_read_rightly_or_refused(tmp_path):
+    source = tmp_path / "boxes.f90"
+    source.write_text("""
+        program boxes
+          use coscatter
+          implicit none
+          type corner
+            integer :: other, at
+          end type
+          type(corner) :: corners(2, 1)
+          type(coscatter_layout) :: grid
+          integer :: lasts(1, 2) = 4, wide(2, 2), stat, first(1), last(1)
+          ! Rank 0 owns all four cells. By the numbers that lie between the right ones, rank 1 would.
+          corners(:, 1) = [corner(5, 1), corner(1, 5)]
+          wide = reshape([5, 1, 1, 5], [2, 2])
+          call coscatter_layout_boxes([4], transpose(corners%at), lasts, grid, stat=stat); call show()
+          call coscatter_layout_boxes([4], (transpose(corners%at)), lasts, grid, stat=stat); call show()
+          associate (name => wide(2:2, :))
+            call coscatter_layout_boxes([4], name, lasts, grid, stat=stat); call show()
+          end associate
+          call coscatter_layout_boxes([4], [1, 5], lasts, grid, stat=stat); call show()
+          call coscatter_layout_boxes([4], [1, 5], [4, 4], grid, stat=stat); call show()
+        contains
+          subroutine show()
+            if (stat /= 0) print '(a)', 'refused'
+            if (stat /= 0) return
+            call coscatter_layout_box(grid, 0, first, last)
+            print '(i0, a, i0)', first, '-', last
+          end subroutine
+        end program
+    """)
+    assert run(build("gfortran", source)).split() == ["refused", "1-4", "1-4", "refused", "refused"]
+
+
 @pytest.mark.xfail(strict=True, reason="gfortran 12 loses the stride in the caller's own code")
 def test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read_rightly(tmp_path):
     need("gfortran")
@@ -233,6 +277,23 @@ def test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read
         program("row", [("scatter", "values", "plain"), ("scatter", "values", "pointer_to_component")]).replace(
             "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, name, made, stat=stat)",
             "associate (its => name)\n"
+            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, its, made, stat=stat)\n"
+            "end associate",
+        )
+    )
+    assert "WRONG" not in launch(2, build("gfortran", source, options=("-w", "-ffree-line-length-none")), 5)
+
+
+@pytest.mark.xfail(strict=True, reason="gfortran 12 loses the component in the caller's own code")
+def test_known_issue_an_associate_name_of_a_transposed_component_is_read_rightly_or_refused(tmp_path):
+    need("gfortran")
+    if not run("gfortran", "-dumpversion").startswith("12"):
+        pytest.skip("only gfortran 12 is known to do so")
+    source = tmp_path / "name.f90"
+    source.write_text(
+        program("row", [("scatter", "values", "plain"), ("scatter", "values", "transposed_component")]).replace(
+            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, transpose(across%item), made, stat=stat)",
+            "associate (its => transpose(across%item))\n"
             "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, its, made, stat=stat)\n"
             "end associate",
         )
