@@ -7,8 +7,9 @@
 **Cause.** A commit shows a complex sum as floats. The module knows no constant of MPI's. The last error had a destructor, which had run.
 
 **Fix.** `coscatter_open` tries the complex type too, which the log now confirms ([bug 60](bug-60-python-takes-what-it-should-refuse.md)). The null handle is the parent communicator of a process that was not
-spawned; in a spawned one, MPI still ends the job. The last error lies in storage without a destructor.
+spawned; a spawned one goes by the numbers that Open MPI and MPICH's family have fixed for it, as it has no local call that gives it. Only in a spawned process of a third kind of MPI would that still end the job. The last error lies in storage without a destructor.
 
 **Cost.** An error's text is cut at 4 KiB.
 
 **Tests.** `a_complex_sum_is_opened_again` in `contract.f90`, `test_fortran_gives_an_error_for_the_null_communicator` and `test_the_last_failure_is_known_in_an_atexit_handler`. All fail without the fix.
+`test_fortran_gives_an_error_for_the_null_communicator_in_a_process_that_has_a_parent` stages the parent, and spawns nothing.

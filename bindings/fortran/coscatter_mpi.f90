@@ -14,7 +14,7 @@ module coscatter_mpi
   end type
 
   external :: MPI_Initialized, MPI_Finalized, MPI_Comm_test_inter, MPI_Comm_rank, MPI_Comm_size
-  external :: MPI_Comm_get_parent, MPI_Type_create_f90_integer, MPI_Allgather
+  external :: MPI_Comm_get_parent, MPI_Get_library_version, MPI_Type_create_f90_integer, MPI_Allgather
 
 contains
 
@@ -31,18 +31,16 @@ contains
     type(coscatter_world), intent(out) :: world
     type(coscatter_config), intent(in), optional :: config
     integer, intent(out), optional :: stat
-    integer :: rank, ranks, parent, error
+    integer :: rank, ranks, error
     integer(c_int32_t) :: status
-    logical :: started, finished, inter
+    logical :: started, finished, usable, inter
     rank = -1
     ranks = 0 ! The library reports this as an error.
     call MPI_Initialized(started, error)
     call MPI_Finalized(finished, error)
-    ! MPI would end the program over MPI_COMM_NULL, which is another number in each MPI. It is the parent of a process
-    ! that was not spawned. Any other parent is an intercommunicator, which is refused too.
-    parent = comm
-    if (started .and. .not. finished) call MPI_Comm_get_parent(parent, error)
-    if (comm /= parent) then
+    usable = started .and. .not. finished
+    if (usable) usable = .not. is_null_or_parent(comm)
+    if (usable) then
       call MPI_Comm_test_inter(comm, inter, error)
       call MPI_Comm_rank(comm, rank, error)
       if (.not. inter) call MPI_Comm_size(comm, ranks, error)
@@ -50,6 +48,21 @@ contains
     status = c_join_allgather(config_or_null(config), rank, ranks, c_funloc(allgather), c_loc(comm), world%handle)
     call finish_world(status, world, stat)
   end subroutine
+
+  ! MPI would end the program over MPI_COMM_NULL, which is another number in each MPI. In all of them it is the parent of a
+  ! process that was not spawned. Any other parent is an intercommunicator, which is refused too. A spawned process can
+  ! get the null handle only from a collective call, so there we go by the numbers that the two families have fixed.
+  logical function is_null_or_parent(comm)
+    integer, intent(in) :: comm
+    integer, parameter :: NULL_OF_OPEN_MPI = 2, NULL_OF_MPICH = int(z'04000000')
+    character(8192) :: library ! The longest is MPICH's.
+    integer :: parent, length, error
+    call MPI_Comm_get_parent(parent, error)
+    is_null_or_parent = comm == parent .or. comm == NULL_OF_MPICH
+    if (comm /= NULL_OF_OPEN_MPI) return
+    call MPI_Get_library_version(library, length, error)
+    is_null_or_parent = is_null_or_parent .or. library(1:8) == 'Open MPI'
+  end function
 
   integer(c_int) function allgather(comm, mine, all, bytes) result(error) bind(C, name='')
     integer(c_int), intent(in) :: comm

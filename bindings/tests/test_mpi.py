@@ -79,6 +79,29 @@ def test_fortran_gives_an_error_for_the_null_communicator(mpi, tmp_path):
     assert mpi.run(1, build(mpi.fortran, source)).count("passed") == 1
 
 
+def test_fortran_gives_an_error_for_the_null_communicator_in_a_process_that_has_a_parent(mpi, tmp_path):
+    """Not every build of MPI can spawn, so the program's own MPI_Comm_get_parent stands in for that."""
+    source = tmp_path / "child.f90"
+    source.write_text("""
+        subroutine MPI_Comm_get_parent(parent, error)
+          use mpi, only: MPI_COMM_SELF
+          integer :: parent, error
+          parent = MPI_COMM_SELF
+          error = 0
+        end subroutine
+
+        use mpi
+        use coscatter
+        type(coscatter_world) :: world
+        integer :: stat, error
+        call MPI_Init(error)
+        call coscatter_join(MPI_COMM_NULL, world, stat=stat)
+        if (stat == COSCATTER_USAGE) print *, 'passed'
+        call MPI_Finalize(error)
+        end""")
+    assert mpi.run(1, build(mpi.fortran, source)).count("passed") == 1
+
+
 def test_python_refuses_an_intercommunicator():
     mpi = Mpi("openmpi")
     need(mpi.launcher)
