@@ -20,4 +20,4 @@ the engine reads the limits only at a call, or every 100 ms. An owner under a st
 A read and a chunk check their capacity for each cell or write. Speed was not measured.
 
 **Tests.** In `tests/end_to_end/address_space.rs`, the six whose names end in `gives_the_cause` sweep the limit over each call. All failed without the fix.
-Python's `touched` has no test in the project.
+Python's `touched` has `test_touched_without_address_space_raises_and_can_be_asked_again`, which was written after the fix.

@@ -10,11 +10,12 @@
 **Fix.** (1) It has the call's. (2) The output is kept, and the next call gives the layout without a round. (3) The C library refuses such a block as an output. It can't stop an assignment through the pointer,
 nor the copying back of a section with strides. (4) `begin` copies such a buffer. (5) It runs in the default mode.
 
-**Still open.** A refused `begin` waits for its round, until its own deadline, and gives the failure itself. By promise 6 its caller has then heard, and its next call is the next round;
-`coscatter.h` now says so. Returning an open round instead would change what programs and tests expect of `begin`, and was not tried.
-`test_known_issue_a_begin_with_unusable_arguments_returns_at_once` is expected to fail.
+A refused `begin` also waited for its round, and gave the failure itself. Its caller had then heard, so a second `begin` was a round on that rank and *cancelled* on the others.
+It is now an open round like any other. Fortran opens it by `coscatter_begin_refusal`. If C gives no place for the handle, the round is dropped, and its failure cancels the next call.
 
-**Cost.** A lock for each output in C and Fortran; not measured.
+**Cost.** A lock for each output in C and Fortran; not measured. A program that looked for bad arguments in the status of `begin` finds them in that of `wait`.
+Three places in the Fortran tests did so, and now check the same failure there.
 
 **Tests.** (1) `a_call_that_is_refused_keeps_its_deadline` in `waits.py`, (3) `a_committed_block_is_no_output` in `contract.f90` and (4) `test_an_open_round_holds_no_buffer_that_cannot_be_made_read_only` fail without the fix.
-(2) `a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round` stages the doubt. (5) has no test.
+(2) `a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round` stages the doubt. (5) `making_a_pattern_leaves_the_mode_alone` in `float_modes.rs`.
+For `begin`: `test_a_begin_with_unusable_arguments_returns_at_once`, which failed before, and a second `begin` behind a refused one in each of `contract.c`, `contract.f90` and `contract.py`.

@@ -219,6 +219,14 @@ module coscatter_c
       type(c_options), intent(in) :: options
     end function
 
+    integer(c_int32_t) function c_begin_refusal(world, why, options, pending) bind(C, name='coscatter_begin_refusal')
+      import
+      type(c_ptr), value :: world
+      character(kind=c_char), intent(in) :: why(*)
+      type(c_options), intent(in) :: options
+      type(c_ptr), intent(out) :: pending
+    end function
+
     integer(c_int32_t) function c_local(result, type, block) bind(C, name='coscatter_local')
       import
       type(c_ptr), value :: result

@@ -91,7 +91,7 @@ contains
     why = complaint(dimensions_of(layout), cells, values)
     if (.not. (cells%is_dense .and. values%is_dense)) why = 'coscatter_begin needs contiguous arrays'
     if (why /= '') then
-      status = c_refuse_with(world%handle, c_null_ptr, c_text(why), options)
+      status = c_begin_refusal(world%handle, c_text(why), options, pending%handle)
     else
       status = c_begin(world%handle, layout%handle, op, row_of(cells), row_of(values), options, pending%handle)
     end if

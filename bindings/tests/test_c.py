@@ -19,6 +19,7 @@ def contract():
         "touched_cells_are_walked_and_merged",
         "a_huge_array_has_no_dense_block",
         "open_rounds_commit_in_order_and_old_ones_expire",
+        "a_begin_with_bad_arguments_is_an_open_round_that_cancels_the_next",
         "bad_arguments_on_one_rank_fail_the_round_on_all",
         "null_and_nonsense_get_errors",
         "statistics_count_the_writes",

@@ -13,7 +13,7 @@ PROCEDURES = {
     "scatter": ("scatter(world, grid, COSCATTER_SUM, {cells}, {values}, made, stat=stat)", "sums()"),
     "begin": (
         "begin(world, grid, COSCATTER_SUM, {cells}, {values}, round, stat=stat)\n"
-        "if (stat == 0) call coscatter_wait(round, made)",
+        "if (stat == 0) call coscatter_wait(round, made, stat=stat)",
         "sums()",
     ),
     "chunk_add": ("chunk_add(out, {cells}, {values}, stat)", "sums()"),

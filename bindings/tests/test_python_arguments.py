@@ -191,8 +191,24 @@ def test_known_issue_locals_stay_within_the_memory_bound_under_a_limit_on_files(
     assert "within" in run(sys.executable, "-c", holding_every_kept_local(limit))
 
 
-@pytest.mark.xfail(strict=True, raises=RoundFailed, reason="a refused `begin` waits for its round, and gives the failure")
-def test_known_issue_a_begin_with_unusable_arguments_returns_at_once(world):
+def test_a_begin_with_unusable_arguments_returns_at_once(world):
     pending = world.begin(ONE, "sum", [0], np.ones(1, "f2"))
     with pytest.raises(RoundFailed):
         pending.wait()
+
+
+def test_touched_without_address_space_raises_and_can_be_asked_again():
+    script = """if True:
+        import coscatter, numpy as np, pytest, resource
+        with coscatter.join(durability="bare") as world:
+            cells = np.arange(1 << 24)  # Too many for what malloc has reserved already.
+            result = world.scatter(coscatter.Layout.blocks(len(cells), 1), "max", cells, np.ones(len(cells), "i4"))
+            used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+            before = resource.getrlimit(resource.RLIMIT_AS)
+            resource.setrlimit(resource.RLIMIT_AS, (used + (32 << 20), before[1]))
+            with pytest.raises(coscatter.NoMemory):
+                result.touched()
+            resource.setrlimit(resource.RLIMIT_AS, before)
+            assert (result.touched()[0] == cells).all()
+    """
+    run(sys.executable, "-c", script)

@@ -613,8 +613,8 @@ coscatter_status coscatter_scatter(const struct coscatter_world *world,
 // The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
 // than once, and nothing can guard them: after a change each write still counts once, with the index and the value
 // that were read for it, or the round fails as bad input.
-// Arguments that can make no round are refused as by coscatter_refuse, which waits and gives the failure. The other
-// ranks hear it only from their wait, and what they begin meanwhile is cancelled: so begin nothing more of that step.
+// Bad arguments open a round too, which fails as bad input: every rank hears that from coscatter_wait.
+// If `pending` is NULL, this gives COSCATTER_USAGE, and the failure cancels this rank's next call.
 // One round fewer than the setting COSCATTER_KEEP may be open.
 coscatter_status coscatter_begin(const struct coscatter_world *world,
                                  const struct coscatter_layout *layout,
@@ -643,6 +643,12 @@ coscatter_status coscatter_refuse_with(const struct coscatter_world *world,
                                        const struct coscatter_pattern *pattern,
                                        const char *why,
                                        const struct coscatter_options *options);
+
+// Collective: coscatter_refuse in the place of a coscatter_begin. The failure comes from coscatter_wait.
+coscatter_status coscatter_begin_refusal(const struct coscatter_world *world,
+                                         const char *why,
+                                         const struct coscatter_options *options,
+                                         struct coscatter_pending **pending);
 
 // Gives this rank's place in the world.
 coscatter_status coscatter_info(const struct coscatter_world *world, struct coscatter_world_info *info);

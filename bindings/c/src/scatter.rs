@@ -114,8 +114,8 @@ pub unsafe extern "C" fn coscatter_scatter(
 /// The arrays must stay valid and unchanged until coscatter_wait returns. They are read in place, some items more
 /// than once, and nothing can guard them: after a change each write still counts once, with the index and the value
 /// that were read for it, or the round fails as bad input.
-/// Arguments that can make no round are refused as by coscatter_refuse, which waits and gives the failure. The other
-/// ranks hear it only from their wait, and what they begin meanwhile is cancelled: so begin nothing more of that step.
+/// Bad arguments open a round too, which fails as bad input: every rank hears that from coscatter_wait.
+/// If `pending` is NULL, this gives COSCATTER_USAGE, and the failure cancels this rank's next call.
 /// One round fewer than the setting COSCATTER_KEEP may be open.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coscatter_begin(
@@ -130,7 +130,7 @@ pub unsafe extern "C" fn coscatter_begin(
     guard(|| {
         let pending = cleared(pending, "pending");
         let world = &given(world, "world")?.0;
-        let pending = pending.map_err(|why| world.refuse_within(&why, Options::deadline_of(options)))?;
+        let pending = pending.inspect_err(|why| drop(begin_refusal(world, why, options)))?;
         // SAFETY: the caller keeps the arrays until it has waited.
         *pending =
             Some(Box::new(unsafe { begin(world, layout, op, (cells, values), options, Until::Begun) }?));
@@ -193,6 +193,29 @@ pub unsafe extern "C" fn coscatter_refuse_with(
     })
 }
 
+/// Collective: coscatter_refuse in the place of a coscatter_begin. The failure comes from coscatter_wait.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_begin_refusal(
+    world: Option<&WorldHandle>,
+    why: *const c_char,
+    options: Option<&Options>,
+    pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
+) -> Code {
+    // SAFETY: it is the caller's C string, used only during this call.
+    let why = unsafe { args::text(why, "why") }.unwrap_or("it refused, and gave no reason");
+    guard(|| {
+        let pending = cleared(pending, "pending");
+        let open = begin_refusal(&given(world, "world")?.0, why, options)?;
+        *pending? = Some(Box::new(open));
+        Ok(())
+    })
+}
+
+fn begin_refusal(world: &World, why: &str, options: Option<&Options>) -> coscatter::Result<PendingHandle> {
+    let open = world.begin_refusal(why, Options::deadline_of(options))?;
+    Ok(PendingHandle(Box::new(open), Item::Plain(u32::TYPE)))
+}
+
 trait AnyPending: Send {
     fn ready_within(&self, patience: Duration) -> bool;
     fn wait(self: Box<Self>, deadline: Option<Duration>) -> coscatter::Result<Box<ResultHandle>>;
@@ -251,7 +274,10 @@ unsafe fn begin(
         let call = Call { world, layout: &item.flat_layout(layout), op, cells, values, item, options, until };
         Ok(with_element!(item.ty(), begin_with_values(&call))?.map(|open| PendingHandle(open, item)))
     };
-    checked().unwrap_or_else(|why: String| Err(world.refuse_within(&why, Options::deadline_of(options))))
+    checked().unwrap_or_else(|why: String| match until {
+        Until::Begun => begin_refusal(world, &why, options),
+        Until::Decided => Err(world.refuse_within(&why, Options::deadline_of(options))),
+    })
 }
 
 /// Arguments whose pointers are as valid as [`begin`] demands. Only it makes one.

@@ -51,12 +51,16 @@ impl World {
 
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
     fn begin_call(&self, call: Call, stays_open: bool) -> PyResult<Pending> {
-        self.unless_refused(
-            call.layout.py(),
-            call.keywords,
-            call.begin(&*self.joined()?, self.deadline, stays_open),
-        )?
-        .map_err(raise)
+        let (py, world) = (call.layout.py(), self.joined()?);
+        let begun = match call.begin(&world, self.deadline, stays_open) {
+            Err(complaint) if stays_open && complaint.is_instance_of::<PyException>(py) => {
+                let deadline = call.keywords.deadline_if_sound().or(self.deadline);
+                let open = world.begin_refusal(&complaint.value(py).to_string(), None);
+                open.map(|open| Pending::new(open, Item::Plain(u32::TYPE), deadline))
+            }
+            checked => self.unless_refused(py, call.keywords, checked)?,
+        };
+        begun.map_err(raise)
     }
 
     fn unless_refused<T: Send + 'static>(
@@ -113,6 +117,7 @@ impl World {
     }
 
     /// Collective: like `scatter`, but returns at once, so that the caller can compute meanwhile.
+    /// Bad arguments open a round too, whose `wait` raises RoundFailed.
     ///
     /// The arrays are read in place, so they are read-only until the round has been waited for, and a view
     /// that is made of them meanwhile stays so. NumPy cannot guard their memory against other views that

@@ -125,6 +125,23 @@ static void a_huge_array_has_no_dense_block(void) {
     expect_the_one_cell(result);
 }
 
+static void a_begin_with_bad_arguments_is_an_open_round_that_cancels_the_next(void) {
+    coscatter_pending *bad, *behind;
+    OK(coscatter_begin(world, me.rank ? grid : NULL, COSCATTER_SUM, ALL(one_cell), ALL(one_value), NULL, &bad));
+    OK(coscatter_begin(world, grid, COSCATTER_SUM, ALL(one_cell), ALL(one_value), NULL, &behind));
+    EXPECT(coscatter_wait(&bad, 0, &result) == COSCATTER_FAILED);
+    SAYS("`layout` is NULL");
+    EXPECT(coscatter_wait(&behind, 0, &result) == COSCATTER_CANCELLED);
+
+    coscatter_status begun =
+        coscatter_begin(world, grid, COSCATTER_SUM, ALL(one_cell), ALL(one_value), NULL, me.rank ? &bad : NULL);
+    EXPECT(begun == (me.rank ? COSCATTER_OK : COSCATTER_USAGE));
+    EXPECT(scatter_one(NULL) == COSCATTER_CANCELLED);
+    EXPECT(!me.rank || coscatter_wait(&bad, 0, &result) == COSCATTER_FAILED);
+    OK(scatter_one(NULL));
+    expect_the_one_cell(result);
+}
+
 static void open_rounds_commit_in_order_and_old_ones_expire(void) {
     coscatter_commit commit, kept[8];
     coscatter_pending *open[3];
@@ -375,6 +392,7 @@ int main(int argc, char **argv) {
     CASE(touched_cells_are_walked_and_merged)
     CASE(a_huge_array_has_no_dense_block)
     CASE(open_rounds_commit_in_order_and_old_ones_expire)
+    CASE(a_begin_with_bad_arguments_is_an_open_round_that_cancels_the_next)
     CASE(bad_arguments_on_one_rank_fail_the_round_on_all)
     CASE(null_and_nonsense_get_errors)
     CASE(statistics_count_the_writes)

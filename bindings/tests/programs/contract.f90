@@ -144,7 +144,7 @@ contains
   subroutine strided_arrays_are_never_misread
     integer, target :: cells(4), values(4)
     integer :: got(4), table(2, 3)
-    type(coscatter_pending) :: round
+    type(coscatter_pending) :: round, behind
     cells = [1, 2, 3, 4]
     values = [10, 20, 30, 40]
     got = -1
@@ -155,7 +155,11 @@ contains
     call coscatter_scatter(world, grid, COSCATTER_MAX, cells(4:2:-1), table(2:2, :), result, fill=0)
     call coscatter_read(result, cells, got)
     call expect(all(got == [0, 6, 4, 2]), 'a row of a table')
-    call coscatter_begin(world, grid, COSCATTER_MAX, cells(1:2), values(1:4:2), round, stat=stat)
+    call coscatter_begin(world, grid, COSCATTER_MAX, cells(1:2), values(1:4:2), round)
+    call coscatter_begin(world, grid, COSCATTER_MAX, cells, values, behind)
+    call coscatter_wait(behind, result, stat=stat)
+    call expect(stat == COSCATTER_CANCELLED, 'a round behind a refused begin')
+    call coscatter_wait(round, result, stat=stat)
     call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), 'contiguous') > 0, 'begin')
     call coscatter_scatter(world, grid, COSCATTER_SUM, cells(1:0), values(1:0), result)
   end subroutine
@@ -170,7 +174,8 @@ contains
     call coscatter_layout_blocks(world, 3, pairs, components=2)
     call coscatter_scatter(world, pairs, COSCATTER_MAX, cells, by_component, result, stat=stat)
     call expect(stat == COSCATTER_FAILED .and. index(coscatter_last_error(), '(k, n)') > 0, 'scatter')
-    call coscatter_begin(world, pairs, COSCATTER_MAX, cells, by_component, round, stat=stat)
+    call coscatter_begin(world, pairs, COSCATTER_MAX, cells, by_component, round)
+    call coscatter_wait(round, result, stat=stat)
     call expect(stat == COSCATTER_FAILED, 'begin')
     call coscatter_scatter(world, pairs, COSCATTER_MAX, cells, by_cell, result)
     call coscatter_read(result, cells, by_component, stat)

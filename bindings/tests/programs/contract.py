@@ -305,6 +305,12 @@ def writing_by_another_view_crashes_no_rank(world, _):
 
 
 def open_rounds_cancel_expire_and_reopen(world, grid):
+    refused = world.begin(grid, "sum", [0], np.ones(1, "f2" if world.rank == 0 else "f8"))
+    behind = world.begin(grid, "sum", [0], [1])
+    with pytest.raises(RoundFailed):
+        refused.wait()
+    with pytest.raises(coscatter.Cancelled):
+        behind.wait()
     bad, behind = world.begin(grid, "sum", [CELLS], [1]), world.begin(grid, "sum", [0], [1])
     with pytest.raises(RoundFailed):
         bad.wait()

@@ -13,7 +13,7 @@ use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};
 use coscatter_core::combine::Element;
-use coscatter_core::model::{Durability, Layout, Op, Rank, Roster, Round, Terms};
+use coscatter_core::model::{BadInput, Durability, Fault, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
 use std::marker::PhantomData;
@@ -259,18 +259,26 @@ impl World {
         let (owner, input) = Owner::new(cells, values, options.first_index);
         self.expect_scatter(layout, input.writes().values.shape().1);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
+        self.begin_call(call, layout.clone(), options.deadline, Some(owner))
+    }
+
+    /// Like [`refuse`](Self::refuse), in the place of a [`begin`](Self::begin): the failure comes from the wait.
+    #[doc(hidden)] // For the bindings.
+    pub fn begin_refusal(&self, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
+        let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
+        self.begin_call(call, Layout::blocks(1, 1), deadline, None)
+    }
+
+    fn begin_call<T>(
+        &self,
+        call: Call,
+        layout: Layout,
+        deadline: Option<Duration>,
+        input: Option<Owner>,
+    ) -> Result<Pending<T>> {
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
         let ticket = desk.begin(most_open, |ticket| Request::Begin(ticket, call))?;
-        let (layout, deadline) = (layout.clone(), options.deadline);
-        Ok(Pending {
-            desk,
-            ticket,
-            rank: self.rank,
-            layout,
-            deadline,
-            input: Some(owner),
-            element: PhantomData,
-        })
+        Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, input, element: PhantomData })
     }
 
     /// Prepares indices that stay the same for many rounds. They are not needed afterwards. Not collective.
