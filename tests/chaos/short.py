@@ -126,7 +126,10 @@ def main():
         "--built", type=Path, default=HERE.parents[1] / "target/debug", help="where the programs are"
     )
     args = parser.parse_args()
-    if why := why_no_testbed():
+    why = why_no_testbed()
+    if "CI" in os.environ and (why or not can_play_scenes()):
+        sys.exit(f"chaos: CI must run every test: {why or 'the scenes need /dev/fuse'}")
+    if why:
         return print(f"chaos: SKIPPED, so no faults were tried: {why}\nchaos: 0 passed, 0 failed")
     out, results = make_out(args.built, HERE.parents[1] / "out/chaos"), []
     with ProcessPoolExecutor(max(3, min(9, len(os.sched_getaffinity(0))))) as testbeds:

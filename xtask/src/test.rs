@@ -1,13 +1,19 @@
 //! `cargo xtask test`: everything that a change must pass, the quickest checks first.
 
-use crate::{bindings, chaos, sim};
+use crate::{bindings, chaos, packages, sim};
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
 /// These keep a few cores busy for minutes, so they run beside the last checks where there are cores to spare.
 const LONG_TESTS: &str = "1000_hosts_of_two";
 
+/// What the tests of the crates start. The chaos test and the bindings install their own.
+const DEBIAN_PACKAGES: [&str; 4] = ["btrfs-progs", "iproute2", "mount", "util-linux"];
+
 pub fn run(sh: &Shell) -> Result<()> {
+    if let Some(line) = packages::install(sh, &DEBIAN_PACKAGES)? {
+        println!("Tests that need a missing package will be left out. To run them too:\n  {line}");
+    }
     cmd!(sh, "cargo fmt --all --check").run()?;
     cmd!(sh, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
     cmd!(sh, "cargo doc --locked --workspace --no-deps").env("RUSTDOCFLAGS", "-D warnings").run()?;

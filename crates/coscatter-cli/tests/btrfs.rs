@@ -26,12 +26,12 @@ grep -q 'resuming the job' log
 fn a_job_resumes_on_a_btrfs_that_has_no_room_at_all() {
     let (folder, mut unshare) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
     if !Command::new("unshare").args(["--mount", "true"]).output().is_ok_and(|it| it.status.success()) {
-        return println!("left out: it takes root");
+        return common::leave_out("it takes root");
     }
     unshare.args(["--mount", "sh", "-c", SCRIPT, common::COSCATTER]).current_dir(folder.path());
     let output = unshare.output().unwrap();
     match output.status.code() {
-        Some(77) => println!("left out: it takes btrfs-progs, and a kernel with btrfs and loop devices"),
+        Some(77) => common::leave_out("it takes btrfs-progs, and a kernel with btrfs and loop devices"),
         code => assert_eq!(code, Some(0), "{output:?}"),
     }
 }

@@ -21,7 +21,7 @@ struct Machine(TempDir);
 impl Machine {
     fn new() -> Option<Machine> {
         if !rustix::process::geteuid().is_root() {
-            println!("left out: it takes root to be two users");
+            common::leave_out("it takes root to be two users");
             return None;
         }
         let machine = Machine(tempfile::tempdir_in("/tmp").unwrap());

@@ -4,11 +4,17 @@
 pub mod bench;
 
 use rustix::process::{Pid, Signal, kill_process};
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
 pub const COSCATTER: &str = env!("CARGO_BIN_EXE_coscatter");
+
+/// Says that a test can't run here, past the capture of its output. In CI that is a failure.
+pub fn leave_out(why: &str) {
+    assert!(std::env::var_os("CI").is_none(), "CI must run this test, but {why}");
+    _ = writeln!(std::io::stderr(), "{}: skipped: {why}", std::thread::current().name().unwrap_or("a test"));
+}
 
 /// `coscatter run OPTIONS --`, without the settings of whoever runs the tests.
 pub fn run(options: &str) -> Command {

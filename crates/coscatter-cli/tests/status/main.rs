@@ -257,6 +257,7 @@ fn is_alone(test: &str) -> bool {
         command
     };
     if !unshare().arg("true").output().is_ok_and(|trial| trial.status.success()) {
+        assert!(std::env::var_os("CI").is_none(), "CI needs user namespaces for {test}");
         _ = writeln!(std::io::stderr(), "{test}: skipped: it needs a namespace for its processes");
         return false;
     }

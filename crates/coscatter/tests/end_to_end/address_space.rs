@@ -159,6 +159,7 @@ fn a_rank_that_runs_out_of_room_after_its_vote_in_a_scatter_gives_the_cause() {
         command.arg(std::env::current_exe().unwrap()).env("ON_A_SLOW_LINK", "1").output()
     };
     if !run("true").is_ok_and(|trial| trial.status.success()) {
+        assert!(std::env::var_os("CI").is_none(), "CI needs user namespaces and iproute2");
         return eprintln!("skipped: it needs user namespaces and iproute2");
     }
     let said = String::from_utf8(run("exec \"$0\" after_its_vote_in_a_scatter").unwrap().stdout).unwrap();

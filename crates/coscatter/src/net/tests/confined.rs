@@ -25,11 +25,17 @@ pub(crate) fn confined(wrapper: &str, test: &str) -> bool {
     false
 }
 
+/// Says that a test can't run here. In CI that is a failure.
+pub(super) fn leave_out(test: &str, why: &str) {
+    assert!(std::env::var_os("CI").is_none(), "CI must run {test}: {why}");
+    _ = writeln!(std::io::stderr(), "{test}: skipped: {why}");
+}
+
 /// The same, with a network of its own. Without user namespaces and iproute2 the test is skipped, and says so.
 fn in_namespace(test: &str) -> bool {
     let trial = Command::new("sh").args(["-c", &format!("{NAMESPACE} {CUT}")]).output().unwrap();
     if !trial.status.success() {
-        _ = writeln!(std::io::stderr(), "{test}: skipped: {}", String::from_utf8_lossy(&trial.stderr).trim());
+        leave_out(test, String::from_utf8_lossy(&trial.stderr).trim());
         return false;
     }
     confined(NAMESPACE, test)

@@ -32,7 +32,7 @@ impl Stranger {
     /// Runs the test again in a process of its own. There it gives the stranger, and makes this thread the owner's.
     fn meet(test: &str) -> Option<Stranger> {
         if !geteuid().is_root() {
-            _ = writeln!(std::io::stderr(), "{test}: skipped: only root can act as two users");
+            super::confined::leave_out(test, "only root can act as two users");
             return None;
         }
         confined("", test).then(|| {
