@@ -1,5 +1,6 @@
 //! Where a rank listens: at its own address, on a local socket beside it, and at the seeds it can get.
 
+use super::bypass::{Bypass, Meeting};
 use super::context::{Context, Source};
 use super::machine::io_error;
 use super::other_users;
@@ -27,9 +28,13 @@ pub(super) struct Listeners {
     all: Vec<Listener>,
     /// Who was served last, so that a flood at one listener leaves the others their turns.
     cursor: usize,
+    seeds: Vec<SocketAddr>,
     /// The seeds of this machine that another process holds.
     wanted_seeds: Vec<SocketAddr>,
     retry_at: Option<Instant>,
+    /// Rank 0 shows its address while it wants a seed, and the other ranks look for that.
+    shown: Option<Socket>,
+    bypass: Option<Bypass>,
     /// Local connections are left waiting for now.
     pub defers_local: bool,
 }
@@ -61,19 +66,26 @@ impl Listeners {
             })?,
         };
         let address = own.address().map_err(failed)?;
-        let mut listeners = Listeners {
-            all: Vec::new(),
-            cursor: 0,
-            wanted_seeds: seed_addresses(ip, seeds),
-            retry_at: None,
-            defers_local: false,
-        };
+        let mut listeners = Listeners::default();
+        (listeners.seeds, listeners.wanted_seeds) = (seeds.to_vec(), seed_addresses(ip, seeds));
         listeners.add(context, own).map_err(failed)?;
         if let Err(error) = listeners.listen_locally(context, address) {
             context.warn(format_args!("no local socket ({error}), so this rank is a host of its own"));
         }
         listeners.take_seeds(context);
+        let meeting = Meeting::new(&context.key, seeds);
+        if context.rank.0 > 0 {
+            listeners.bypass = Some(Bypass::new(meeting));
+        } else if !listeners.wanted_seeds.is_empty() {
+            listeners.shown = meeting.show(address);
+        }
         Ok((listeners, address))
+    }
+
+    /// Where else to send a post for `to`. What goes to one seed goes to all, so the first that is wanted stands for them.
+    pub fn bypass(&mut self, to: SocketAddr) -> Vec<SocketAddr> {
+        let first_wanted = self.seeds.iter().find(|seed| self.wanted_seeds.contains(seed));
+        self.bypass.as_mut().filter(|_| first_wanted == Some(&to)).map(Bypass::addresses).unwrap_or_default()
     }
 
     /// Listens for the ranks of this host, beside the rank's own `address`.
@@ -125,6 +137,7 @@ impl Listeners {
             }
         }
         self.retry_at = (!self.wanted_seeds.is_empty()).then(|| context.now + SEED_RETRY);
+        self.shown.take_if(|_| self.wanted_seeds.is_empty());
     }
 
     pub fn notify(&mut self, number: usize) {

@@ -7,6 +7,7 @@
 //! `handshake`. It then carries one of the `posts` or an `inquiry`, or becomes the `transport` of one of
 //! the `links`.
 
+mod bypass;
 mod context;
 mod dial;
 mod door;
@@ -167,6 +168,9 @@ impl Net {
 
     /// Queues one message for whichever rank listens at `to`. It may be lost.
     pub fn post(&mut self, to: SocketAddr, message: Bytes) {
+        for rank_0 in self.door.bypass(to) {
+            self.posts.push(rank_0, message.clone());
+        }
         self.posts.push(to, message);
     }
 

@@ -153,6 +153,13 @@ impl Socket {
         Ok(socket)
     }
 
+    /// A local socket that only holds a name. Nobody can connect or send to it.
+    pub fn named(name: &str) -> io::Result<Socket> {
+        let socket = Socket::local()?;
+        net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+        Ok(socket)
+    }
+
     /// Another user may have taken a dead rank's name. That counts as nobody listening.
     pub fn connect_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
         if other_users::is_clogged() {

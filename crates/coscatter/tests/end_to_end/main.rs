@@ -31,3 +31,4 @@ mod rounds;
 mod sparse;
 mod statistics;
 mod succession;
+mod taken_seeds;

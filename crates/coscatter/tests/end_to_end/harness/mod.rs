@@ -27,7 +27,7 @@ pub fn wait_until(is_so: impl Fn() -> bool) {
 }
 
 /// A seed of no other job: a loopback address of this process's own, and a port that is never ephemeral.
-fn new_seed() -> SocketAddr {
+pub fn new_seed() -> SocketAddr {
     static JOBS: AtomicU16 = AtomicU16::new(0);
     let address = Ipv4Addr::from_bits(0x7f40_0000 | std::process::id());
     (address, 15_000 + JOBS.fetch_add(1, Ordering::Relaxed)).into()
