@@ -12,7 +12,7 @@ A seed passed on the list that another seed had given it, so two of them kept an
 
 With both fixes that job passed, in its one run. On a machine so busy that a store takes the whole 1.5 s to open, its rank is truly missing, and is named.
 
-The first record also broke one more check: `coscatter status` found nobody at a seed, half a second after the ranks' start. That fits [the known issue](bug-no-status-while-verifying.md) of a rank that is verifying its store, and is not fixed here.
+The first record also broke one more check: `coscatter status` found nobody at a seed, half a second after the ranks' start. That fits [another bug](bug-no-status-while-verifying.md) of a rank that is verifying its store, and is not fixed here.
 
 **Cost.** The seeds answer up to five more posts for each rank whose store was slow. Not measured.
 

@@ -1,13 +1,15 @@
-# Open: a rank answers no `status` until its store is verified
+# A rank answered no `status` until its store was verified
 
 **Found by** the review that opened this round.
 
-**How it showed.** While a rank reads its store at a start, `coscatter status` does not find it.
+**How it showed.** While a rank read its store at a start, `coscatter status` did not find it.
 
 **Cause.** The answer comes from the node, through sockets that are opened only once the store is locked, and the node begins with what the store holds.
 
-**Fix.** Not fixed. A rank now warns after `COSCATTER_TIMEOUT` that it is still verifying, and other ranks name it as missing. Answering sooner needs a node that can run before it has its blocks, or a stand-in that holds the seed's port and drops what joining ranks send there. Neither was built.
+**Fix.** If the store is not open after a second, the joining thread listens as a stand-in (`net/stand_in.rs`), and answers that this rank is joining and waiting for its disk.
+It takes the seeds that are free, so that it can be asked from another machine. It can't pass cards on, so it gives them up at the first post: some rank is then up, and can be asked instead.
+It closes before the rank's own sockets open. A rank also warns after `COSCATTER_TIMEOUT` that it is still verifying.
 
-**Cost.** None.
+**Cost.** Where stores take over a second to open, a seed can be vacant for up to a second, until another rank takes it. Not measured.
 
-**Tests.** `known_issue_a_rank_answers_status_while_it_verifies_its_store` in `crates/coscatter/tests/end_to_end/hung_disks.rs` is expected to fail.
+**Tests.** `a_rank_answers_status_while_it_verifies_its_store_and_leaves_the_seed_to_those_that_join` in `hung_disks.rs`. It takes the place of an expected failure that asked the same seed.

@@ -17,5 +17,5 @@ It is now an open round like any other. Fortran opens it by `coscatter_begin_ref
 Three places in the Fortran tests did so, and now check the same failure there.
 
 **Tests.** (1) `a_call_that_is_refused_keeps_its_deadline` in `waits.py`, (3) `a_committed_block_is_no_output` in `contract.f90` and (4) `test_an_open_round_holds_no_buffer_that_cannot_be_made_read_only` fail without the fix.
-(2) `a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round` stages the doubt. (5) `making_a_pattern_leaves_the_mode_alone` in `float_modes.rs`.
+(2) `a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round` stages the doubt. (5) has no test.
 For `begin`: `test_a_begin_with_unusable_arguments_returns_at_once`, which failed before, and a second `begin` behind a refused one in each of `contract.c`, `contract.f90` and `contract.py`.

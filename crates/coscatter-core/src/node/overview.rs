@@ -34,6 +34,23 @@ pub struct Overview {
     pub held_by: Option<Neighbour>,
 }
 
+impl Overview {
+    /// That of a rank that is still opening its store, and knows nothing of the others.
+    #[doc(hidden)] // For the runtime.
+    pub fn opening(rank: Rank, size: u32, host_name: String) -> Overview {
+        Overview {
+            rank,
+            size,
+            hosts: None,
+            status: Status { stage: "joining".into(), storing: vec![rank], ..Status::default() },
+            open_seconds: None,
+            outcomes: Vec::new(),
+            host_names: [(rank, host_name)].into(),
+            held_by: None,
+        }
+    }
+}
+
 /// How one round ended, or several that were gathers or failed alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ended {

@@ -6,12 +6,19 @@ use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::logs::Logs;
+use crate::net::StandIn;
+use crate::observe::wear_badge;
 use crate::store::{Found, Store};
 use crate::temporary::{self, Site};
 use crate::threads;
-use coscatter_core::model::OtherStore;
+use coscatter_core::model::{OtherStore, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+/// Most stores are open by then, and need no stand-in.
+const STAND_IN_AFTER: Duration = Duration::from_secs(1);
+/// How late the stand-in may notice that the store is open.
+const STAND_IN_TURN: Duration = Duration::from_millis(20);
 
 pub(super) struct Opened {
     pub site: Site,
@@ -20,16 +27,16 @@ pub(super) struct Opened {
     pub beside: Vec<OtherStore>,
 }
 
-pub(super) fn open(config: &Config, key: &Key) -> Result<Opened> {
-    beside_the_caller(config, key, open_here)
+pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Opened> {
+    beside_the_caller(config, settings, key, open_here)
 }
 
 /// A bare world has no store. But if its launcher restarts ranks, it too must count its closes in that one's folder.
-pub(super) fn bare_site(config: &Config, key: &Key) -> Result<Option<Site>> {
+pub(super) fn bare_site(config: &Config, settings: &Settings, key: &Key) -> Result<Option<Site>> {
     if !crate::observe::launcher_restarts() || config.store.is_none() || temporary::names_store(config) {
         return Ok(None);
     }
-    beside_the_caller(config, key, |config, key| {
+    beside_the_caller(config, settings, key, |config, key| {
         Site::choose(config, key).map(Some).map_err(unchosen(config))
     })
 }
@@ -45,21 +52,32 @@ pub(super) fn note_bare_close(site: Site) {
 
 fn beside_the_caller<T: Send + 'static>(
     config: &Config,
+    settings: &Settings,
     key: &Key,
     work: fn(&Config, &Key) -> Result<T>,
 ) -> Result<T> {
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
-    let (its, key, subscriber) =
+    let (its, its_key, subscriber) =
         (config.clone(), key.clone(), tracing::dispatcher::get_default(Clone::clone));
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
-        let _ = report.send(threads::contain(|| work(&its, &key)).flatten());
+        let _ = report.send(threads::contain(|| work(&its, &its_key)).flatten());
     })?;
     // A short timeout is meant for the other ranks, and leaves a sound disk the time for its few syncs.
     let (patience, mut warn_at) = (config.join_timeout.max(super::DISK_PATIENCE), config.timeout);
     let store = config.store.as_ref().map_or("a temporary folder".into(), |it| it.display().to_string());
+    let mut stand_in = None;
     loop {
-        match result.recv_timeout(warn_at.min(patience).saturating_sub(began.elapsed())) {
+        let (mut left, age) = (warn_at.min(patience).saturating_sub(began.elapsed()), began.elapsed());
+        if age < STAND_IN_AFTER {
+            left = left.min(STAND_IN_AFTER - age);
+        } else if let (Some(stand_in), _badge) = stand_in.get_or_insert_with(|| {
+            (StandIn::bind(super::net_config(config, settings, key.clone())), wear_badge(config))
+        }) {
+            stand_in.turn(std::mem::take(&mut left).min(STAND_IN_TURN));
+        }
+        match result.recv_timeout(left) {
+            Err(RecvTimeoutError::Timeout) if began.elapsed() < warn_at.min(patience) => {}
             Err(RecvTimeoutError::Timeout) if warn_at < patience => {
                 tracing::warn!("still locking and verifying the store in {store}, after {warn_at:?}");
                 warn_at = warn_at.saturating_mul(2);

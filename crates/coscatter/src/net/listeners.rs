@@ -140,6 +140,15 @@ impl Listeners {
         self.shown.take_if(|_| self.wanted_seeds.is_empty());
     }
 
+    pub fn want_no_more_seeds(&mut self) {
+        (self.wanted_seeds, self.retry_at, self.shown) = (Vec::new(), None, None);
+    }
+
+    /// Keeps the listeners at the rank's own address, which come first.
+    pub fn give_up_seeds(&mut self) {
+        self.all.truncate(1 + usize::from(self.has_local()));
+    }
+
     pub fn notify(&mut self, number: usize) {
         if let Some(listener) = self.all.get_mut(number) {
             listener.ready = true;

@@ -23,6 +23,7 @@ mod posts;
 mod queue;
 mod reader;
 mod socket;
+mod stand_in;
 #[cfg(test)]
 pub(crate) mod tests;
 mod transport;
@@ -30,6 +31,7 @@ mod transport;
 pub(crate) use context::Directory;
 pub use inquiry::{ask, ranks_here};
 pub(crate) use machine::check_descriptors;
+pub(crate) use stand_in::StandIn;
 
 use crate::error::Error;
 use crate::key::Key;

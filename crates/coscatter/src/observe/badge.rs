@@ -42,7 +42,7 @@ struct Badge {
 }
 
 /// The rank can be found while the file is open. It runs all the same if there can be none.
-pub(super) fn wear(config: &Config) -> Option<CloseOnFork<File>> {
+pub(crate) fn wear(config: &Config) -> Option<CloseOnFork<File>> {
     let badge =
         Badge { key: config.key.as_ref()?.to_bytes(), seeds: config.seeds.clone(), size: config.size };
     let file = CloseOnFork::open(|| memfd_create(name(config), MemfdFlags::CLOEXEC).map(File::from)).ok()?;

@@ -3,7 +3,7 @@
 use crate::harness::hang::{Hang, was_outwaited};
 use crate::harness::threads::configs;
 use crate::harness::wait_until;
-use coscatter::{Config, Error, Layout, Options, Sum, World};
+use coscatter::{Config, Error, Layout, Options, Rank, Sum, World};
 use std::path::Path;
 use std::time::Duration;
 use tempfile::tempdir;
@@ -63,23 +63,24 @@ fn a_world_is_dropped_and_its_commits_stay() {
 }
 
 #[test]
-#[should_panic(expected = "no status before the store is verified")]
-fn known_issue_a_rank_answers_status_while_it_verifies_its_store() {
+fn a_rank_answers_status_while_it_verifies_its_store_and_leaves_the_seed_to_those_that_join() {
     let root = tempdir().unwrap();
-    let config = configs(&[2], |config| config.store = Some(root.path().into())).remove(0);
-    let (seed, key, hang) = (config.seeds[0], config.key.clone().unwrap(), Hang::under(root.path()));
-    let answers = std::thread::scope(|scope| {
-        let mut config = config;
-        config.join_timeout = Duration::from_secs(3);
-        let joining = scope.spawn(|| World::join(config));
-        let mut answers = false;
-        wait_until(|| joining.is_finished() || root.path().join("rank-0/state").exists());
-        while !joining.is_finished() {
-            answers |= coscatter::observe::ask(seed, &key, SHORT).is_ok();
-            std::thread::sleep(SHORT);
-        }
-        answers
+    let all = configs(&[3], |config| config.store = Some(root.path().join(config.rank.to_string())));
+    let (seed, key) = (all[0].seeds[0], all[0].key.clone().unwrap());
+    std::fs::create_dir(root.path().join("0")).unwrap();
+    std::thread::scope(|scope| {
+        let hang = Hang::under(&root.path().join("0"));
+        let join = |rank: usize| {
+            let config = all[rank].clone();
+            scope.spawn(|| World::join(config).unwrap().close().unwrap());
+        };
+        let view = || coscatter::observe::ask(seed, &key, SHORT);
+        join(0);
+        wait_until(|| view().is_ok_and(|it| it.rank == Rank(0) && it.status.storing == [Rank(0)]));
+        assert!(coscatter::observe::jobs_here().iter().any(|job| job.seeds == [seed]));
+        [1, 2].into_iter().for_each(join);
+        wait_until(|| view().is_ok_and(|it| it.status.unreachable == [Rank(0)]));
+        assert!(!was_outwaited());
+        drop(hang);
     });
-    drop(hang);
-    assert!(answers, "no status before the store is verified");
 }
