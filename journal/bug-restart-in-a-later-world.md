@@ -11,3 +11,6 @@
 **Cost.** A program that does skip its finished worlds is refused too, until it gives each a subfolder of `COSCATTER_STORE`. So is a restart in a resumed later world, if the launch has the key of the one that it resumes. A named store is not concerned: there all worlds are one job.
 
 **Tests.** `a_restarted_rank_does_not_take_a_later_world_for_its_first` and `a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare` in `crates/coscatter-cli/tests/resuming.rs`. Both were seen to fail without the fix.
+
+A tester of this fix lost commits by it: a bare world's close passed for that of a stored world that was open beside it, so the launcher removed that one's store.
+Bare worlds now count their closes in a subfolder of their own. `the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open` failed before that.

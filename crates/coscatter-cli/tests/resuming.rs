@@ -60,6 +60,12 @@ fn rank() {
             assert!(!child.env("COSCATTER_JOIN_TIMEOUT", "20s").status().unwrap().success());
             world.close().unwrap()
         }
+        "close-a-bare-world" => {
+            let mut config = Config::from_env().unwrap();
+            (config.durability, config.key, config.seeds) = (coscatter::Durability::Bare, None, Vec::new());
+            World::join(config).unwrap().close().unwrap();
+            std::process::exit(3)
+        }
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
         "hang" => loop {
             std::thread::park();
@@ -268,6 +274,17 @@ fn a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare
                 .wait();
         assert!(ended.code == Some(5) && ended.stderr.contains("which world"), "{durability}: {ended:?}");
     }
+}
+
+#[test]
+fn the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open() {
+    let temporary = tempdir().unwrap();
+    let mut command = run("-n 1 --max-restarts 1");
+    command.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture"]);
+    let ended = Job::start(command.env("TMPDIR", temporary.path()).env("END", "close-a-bare-world")).wait();
+    assert_eq!((ended.code, counts(&ended.stdout)), (Some(3), vec!["1"]), "{ended:?}");
+    let has_store = |folder: std::fs::DirEntry| folder.path().join("rank-0/state").exists();
+    assert!(temporary.path().read_dir().unwrap().flatten().any(has_store), "{ended:?}");
 }
 
 #[test]

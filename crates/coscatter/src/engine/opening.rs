@@ -32,11 +32,15 @@ pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Op
 }
 
 /// A bare world has no store. But if its launcher restarts ranks, it too must count its closes in that one's folder.
+///
+/// It counts them in a subfolder, or they would pass for the close of a stored world that is open beside it.
 pub(super) fn bare_site(config: &Config, settings: &Settings, key: &Key) -> Result<Option<Site>> {
     if !crate::observe::launcher_restarts() || config.store.is_none() || temporary::names_store(config) {
         return Ok(None);
     }
-    beside_the_caller(config, settings, key, |config, key| {
+    let mut config = config.clone();
+    config.store = config.store.map(|root| root.join("bare-worlds"));
+    beside_the_caller(&config, settings, key, |config, key| {
         Site::choose(config, key).map(Some).map_err(unchosen(config))
     })
 }
