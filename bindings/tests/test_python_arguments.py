@@ -212,3 +212,17 @@ def test_touched_without_address_space_raises_and_can_be_asked_again():
             assert (result.touched()[0] == cells).all()
     """
     run(sys.executable, "-c", script)
+
+
+@pytest.mark.parametrize("call", ["pattern(grid, cells)", "scatter(grid, 'sum', cells, values)"])
+def test_the_first_call_with_an_array_raises_no_floating_point_flag(call):
+    script = f"""if True:
+        import coscatter, ctypes, numpy as np
+        libm, every_flag = ctypes.CDLL("libm.so.6"), 0x3F
+        with coscatter.join(durability="bare") as world:
+            grid, cells, values = coscatter.Layout.blocks(4, world.size), np.arange(3), np.ones(3)
+            libm.feclearexcept(every_flag)
+            world.{call}
+            assert libm.fetestexcept(every_flag) == 0
+    """
+    run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)

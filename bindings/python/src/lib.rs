@@ -30,4 +30,11 @@ mod _native {
         results::{Commit, Scattered},
         world::World,
     };
+
+    /// NumPy's interface is loaded at its first use, which parses a version and so raises the *inexact* flag.
+    #[pymodule_init]
+    fn load_numpy(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        coscatter::with_default_floats(|| drop(numpy::dtype::<f64>(module.py())));
+        Ok(())
+    }
 }
