@@ -73,7 +73,7 @@ impl Words {
 /// Why a rank can't give what it was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Refusal {
-    /// It is catching up, and may have the block later.
+    /// It is catching up, and may have the block later. Or it has no room for the reply just now.
     NotYet,
     Missing,
     Expired,

@@ -9,6 +9,7 @@ mod loads;
 mod message;
 mod reader;
 mod repair;
+mod replies;
 mod rewrite;
 mod shelf;
 mod shortage;
@@ -34,6 +35,7 @@ use loads::{Load, Loads, Purpose};
 use message::{Message, Nonce, Refusal, Words};
 use reader::Reader;
 use repair::Repair;
+use replies::Replies;
 use shortage::Shortage;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -49,6 +51,7 @@ pub(crate) struct Results {
     /// The ledger keeps more rounds than this job does. That ends with its first commit, or its first full disk.
     pub has_surplus: bool,
     reader: Reader,
+    replies: Replies,
     repair: Repair,
     shortage: Shortage,
     strays: Strays,
@@ -71,6 +74,7 @@ impl Results {
             ledger: Arc::default(),
             has_surplus: false,
             reader: Reader::new(settings),
+            replies: Replies::default(),
             repair: Repair::default(),
             shortage: Shortage::default(),
             strays: Strays::default(),
@@ -229,7 +233,11 @@ impl Results {
                     .values()
                     .next_back()
                     .filter(|_| self.settings.has(Bug::UncommittedRead));
+                let count = places.len().saturating_mul(components as usize);
                 match newest.or(self.shelf.block(id)) {
+                    Some(_) if from != mail.me && !self.replies.has_room_for(count) => {
+                        Message::Refusal(nonce, Refusal::NotYet)
+                    }
                     Some(block) => values(block, nonce, components, places),
                     None if self.shelf.sealed.contains(&id) => {
                         return self.loads.want(id).push((from, question));
@@ -243,7 +251,7 @@ impl Results {
         };
         // Values are data, and must not hold up votes or signs of life.
         if matches!(reply, Message::Values(..)) && from != mail.me {
-            mail.channels.reply(mail.now, from, encode(&(Topic::Results, reply)).into());
+            mail.channels.reply(mail.now, from, self.replies.count(encode(&(Topic::Results, reply))));
         } else {
             mail.send(from, Topic::Results, &reply);
         }

@@ -336,3 +336,29 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     assert!(asker.results.shelf.cached.is_none() && asker.results.loads.wake_at().is_some(), "it is put off");
     assert_eq!((asker.results.shelf.stored().count(), asker.results.shelf.disk.len()), (2, 0));
 }
+
+#[test]
+fn an_owner_without_address_space_has_only_a_few_long_replies_under_way() {
+    let mut owner = Asker::start(1, Durability::Stored);
+    let (block, fetches) = (owner.record.block(Rank(0)), owner.fetches());
+    fetches.into_iter().for_each(|fetch| owner.receive(fetch, true));
+    // Asks 100 questions of so many values, takes no reply, and counts those that were put off.
+    let mut put_off = |values: usize| {
+        owner.mail.channels = Channels::new(&owner.settings, Incarnation(1));
+        owner.mail.channels.set_roster(Time::ZERO, roster(owner.settings.terms, 1));
+        for nonce in 0..100 {
+            let read = Message::Read { nonce, block, components: 1, places: Words::new(&vec![0; values], 0) };
+            owner.results.handle(&mut owner.mail, Rank(1), &encode(&read)).unwrap();
+        }
+        let is_put_off = |output: &channel::Output| {
+            let channel::Output::Send(_, frame, _) = output else { return false };
+            let message = Topic::read(&frame.payload).map(|(_, bytes)| decode(&bytes));
+            matches!(message, Ok(Ok(Message::Refusal(_, Refusal::NotYet))))
+        };
+        std::iter::from_fn(|| owner.mail.channels.poll()).filter(is_put_off).count()
+    };
+    assert_eq!(put_off(8192), 0);
+    // Zeros take four bytes each, so eight replies fill the 256 KiB. They count no more once they are dropped.
+    let _none = crate::model::Allowance::of(0);
+    assert_eq!([8192, 8192, 10].map(put_off), [92, 92, 0]);
+}

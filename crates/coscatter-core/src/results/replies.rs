@@ -1,0 +1,48 @@
+//! Bounds the values that are under way to readers while address space is scarce.
+//!
+//! Otherwise each reader may be owed two long replies, which together outgrow the engine's emergency reserve.
+
+use crate::model::Allowance;
+use bytes::Bytes;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// With no room to spare, a long reply is made only while less than this is under way.
+const MOST_BYTES: usize = 256 << 10;
+/// A reply of so few values is no larger than other messages.
+const SHORT_VALUES: usize = 64;
+
+/// The bytes of the replies that were made under a limit, and that a channel or a link still holds.
+#[derive(Default)]
+pub(super) struct Replies(Arc<AtomicUsize>);
+
+struct Counted(Vec<u8>, Arc<AtomicUsize>);
+
+impl Replies {
+    pub fn has_room_for(&self, values: usize) -> bool {
+        values <= SHORT_VALUES
+            || Allowance::take(values.saturating_mul(8)).is_some()
+            || self.0.load(Relaxed) < MOST_BYTES
+    }
+
+    /// Counts `reply` until the last clone of what this gives is dropped.
+    pub fn count(&self, reply: Vec<u8>) -> Bytes {
+        if Allowance::is_unlimited() {
+            return reply.into();
+        }
+        self.0.fetch_add(reply.len(), Relaxed);
+        Bytes::from_owner(Counted(reply, self.0.clone()))
+    }
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.1.fetch_sub(self.0.len(), Relaxed);
+    }
+}
