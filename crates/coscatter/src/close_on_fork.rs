@@ -32,6 +32,12 @@ fn registry() -> MutexGuard<'static, Registry> {
     REGISTRY.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// How many such descriptors are open.
+pub(crate) fn count() -> usize {
+    let (_blocked, registry) = (Blocked::new(), registry());
+    registry.open.len()
+}
+
 extern "C" fn before_fork() {
     FORKING.set(Some(ManuallyDrop::new(registry())));
 }

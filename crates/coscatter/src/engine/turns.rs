@@ -8,7 +8,7 @@ use crate::config::MovedSeeds;
 use crate::desk::{Desk, End, Message};
 use crate::error::Error;
 use crate::heap::{self, Reserve};
-use crate::net::{Net, check_descriptors};
+use crate::net::Net;
 use crate::observe::Observer;
 use crate::store::Serving;
 use coscatter_core::Node;
@@ -170,7 +170,8 @@ impl Engine {
         let (Some(hosts), ranks_on_host) = (self.node.hosts(), self.node.ranks_on_host()) else {
             return Ok(());
         };
-        check_descriptors(hosts, ranks_on_host, self.node.rails().len())
+        self.net
+            .check_descriptors(hosts, ranks_on_host, self.node.rails().len())
             .and(self.net.check_room_for_pools(ranks_on_host))
     }
 

@@ -1,7 +1,9 @@
 //! What a rank must find out about its machine: which address to use, its name, and its descriptor limit.
 
+use crate::close_on_fork;
 use crate::error::Error;
-use coscatter_core::model::HostName;
+use coscatter_core::model::{HostName, standard_streams};
+use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -16,6 +18,8 @@ const MOST_PLACES: u64 = 256;
 const OTHER_FILES: u64 = 48;
 /// Of those, so many are not for connections.
 const KEPT_FILES: u64 = 32;
+/// Of those in turn, so many are usually open: the standard streams, and what the engine waits on.
+const USUAL_FILES: u64 = 16;
 
 pub(super) fn io_error(doing: &str, error: &io::Error) -> Error {
     let exhausted = error.raw_os_error() == Some(libc::EMFILE);
@@ -86,42 +90,69 @@ pub(super) fn host_name(configured: Option<String>, ip: IpAddr) -> HostName {
     HostName { name: configured.unwrap_or(own_name), machine }
 }
 
+/// How many descriptors the program holds beyond the usual ones. Without `/proc`, none are known.
+pub(super) fn programs_descriptors() -> u64 {
+    const LIST: &str = "/proc/self/fd";
+    // Since Linux 6.2 the folder's size is their number.
+    let open = match std::fs::metadata(LIST).map_or(0, |list| list.len()) {
+        0 => match standard_streams::avoid(|| {
+            rustix::fs::open(LIST, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+        })
+        .and_then(Dir::new)
+        {
+            Ok(list) => list.count().saturating_sub(3) as u64, // Less `.`, `..` and itself.
+            Err(rustix::io::Errno::MFILE) => getrlimit(Resource::Nofile).current.unwrap_or(0),
+            Err(_) => 0,
+        },
+        count => count,
+    };
+    open.saturating_sub(close_on_fork::count() as u64 + USUAL_FILES)
+}
+
+fn too_few(limit: u64, taken: u64, wanted: u64) -> String {
+    let taken = if taken > 0 { format!(", and has open over {taken} of its own") } else { String::new() };
+    format!("this process may open only {limit} files{taken}; raise the limit (ulimit -n) to {wanted}")
+}
+
 /// Raises the soft descriptor limit if a job of `size` ranks could reach it. Gives the number of places
-/// that there are for each kind of short-lived connection: silent visitors, vouched ones, and posts.
-pub(super) fn reserve_descriptors(size: u32) -> Result<usize, Error> {
+/// that there are for each kind of short-lived connection: silent visitors, vouched ones, and posts. The program has `taken` some.
+pub(super) fn reserve_descriptors(size: u32, taken: u64) -> Result<usize, Error> {
     // At worst every rank is a neighbour, and each has crossed its dial with ours.
-    let wanted = 2 * u64::from(size) + 8 * MOST_PLACES;
+    let wanted = 2 * u64::from(size) + 8 * MOST_PLACES + taken;
     let limit = getrlimit(Resource::Nofile);
     let mut soft = limit.current.unwrap_or(u64::MAX);
     let raised = wanted.min(limit.maximum.unwrap_or(u64::MAX));
     if soft < raised && setrlimit(Resource::Nofile, Rlimit { current: Some(raised), ..limit }).is_ok() {
         soft = raised;
     }
-    places_within(soft, size).ok_or_else(|| Error::Io {
+    places_within(soft.saturating_sub(taken), size).ok_or_else(|| Error::Io {
         doing: format!("reserving sockets for a job of {size} ranks"),
-        error: format!("this process may open only {soft} files; raise the limit (ulimit -n) to {wanted}"),
+        error: too_few(soft, taken, wanted),
     })
 }
 
 /// Checks the descriptor limit again, once the hosts are known. On a host with fewer ranks than others, a rank has more `rails`.
-pub(crate) fn check_descriptors(hosts: usize, ranks_on_host: usize, rails: usize) -> Result<(), Error> {
+pub(super) fn check_descriptors(
+    hosts: usize,
+    ranks_on_host: usize,
+    rails: usize,
+    taken: u64,
+) -> Result<(), Error> {
     let (limit, needed) =
         (getrlimit(Resource::Nofile).current, rails.max(hosts + ranks_on_host) as u64 + OTHER_FILES);
-    let Some(limit) = limit.filter(|&limit| limit < needed && hosts * ranks_on_host > 1) else {
+    let Some(limit) = limit.filter(|&limit| limit < needed + taken && hosts * ranks_on_host > 1) else {
         return Ok(());
     };
     Err(Error::Io {
         doing: format!("reserving sockets for {hosts} hosts and {ranks_on_host} ranks on this one"),
-        error: format!(
-            "this process may open only {limit} files; raise the limit (ulimit -n) to {}",
-            2 * needed
-        ),
+        error: too_few(limit, taken, 2 * needed + taken),
     })
 }
 
-/// The places for each kind of short-lived connection, and the most links off the rails, beside so many on them.
+/// The places for each kind of short-lived connection, and the most links off the rails, beside so many on them and what the program now holds.
 pub(super) fn spare_descriptors(rails: usize) -> (usize, usize) {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let limit =
+        getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_sub(programs_descriptors());
     let share = limit.saturating_sub(rails as u64 + KEPT_FILES).max(OTHER_FILES - KEPT_FILES) / 4;
     (share.min(limit / 8).clamp(1, MOST_PLACES) as usize, share as usize)
 }

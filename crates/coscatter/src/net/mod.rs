@@ -30,7 +30,6 @@ mod transport;
 
 pub(crate) use context::Directory;
 pub use inquiry::{ask, ranks_here};
-pub(crate) use machine::check_descriptors;
 pub(crate) use stand_in::StandIn;
 
 use crate::error::Error;
@@ -53,6 +52,8 @@ use std::time::{Duration, Instant};
 
 const EVENTS_A_TURN: usize = 256;
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+/// Counting the program's descriptors can mean listing them, so it is done no more often.
+const BETWEEN_COUNTS: Duration = Duration::from_millis(100);
 
 /// What [`Net::bind`] needs to know. The fields are those of the caller's `Config`.
 pub(crate) struct NetConfig {
@@ -77,6 +78,9 @@ pub(crate) struct Net {
     posts: Posts,
     /// Neighbours have been asked to signal what they write.
     drowsy: bool,
+    /// The descriptors that the program held at the join, and when they were last shared out, which is first once the rails are known.
+    taken_at_join: u64,
+    counted_at: Option<Instant>,
 }
 
 impl Net {
@@ -84,7 +88,8 @@ impl Net {
     pub fn bind(config: NetConfig) -> Result<Net, Error> {
         let failed = |error: io::Error| machine::io_error("setting up to wait for the network", &error);
         let alone = config.terms.size == 1 && config.seeds.is_empty();
-        let places = if alone { 0 } else { machine::reserve_descriptors(config.terms.size)? };
+        let taken_at_join = machine::programs_descriptors();
+        let places = if alone { 0 } else { machine::reserve_descriptors(config.terms.size, taken_at_join)? };
         let ip = if alone {
             Ipv4Addr::LOCALHOST.into()
         } else {
@@ -111,6 +116,8 @@ impl Net {
             links: Links::new(&config.terms),
             posts: Posts::new(places),
             drowsy: false,
+            taken_at_join,
+            counted_at: None,
             context,
         })
     }
@@ -135,15 +142,35 @@ impl Net {
         pool::check_room(ranks_on_host.saturating_sub(1 + self.links.mapped_pools()), &self.context.terms)
     }
 
-    /// Shares out the descriptors that the links to `rails` leave, so that no burst of connections takes the store's.
+    /// Checks that the limit on descriptors allows the links of a roster.
+    pub fn check_descriptors(&self, hosts: usize, ranks_on_host: usize, rails: usize) -> Result<(), Error> {
+        machine::check_descriptors(hosts, ranks_on_host, rails, self.taken_at_join)
+    }
+
+    /// Keeps a descriptor for the link to each of `rails`.
     pub fn set_rails(&mut self, rails: Vec<Rank>) {
-        if self.address.port() == 0 {
-            return;
+        if self.address.port() != 0 {
+            self.links.set_rails(rails, usize::MAX);
+            self.share_descriptors();
         }
-        let (places, off_rails) = machine::spare_descriptors(rails.len());
+    }
+
+    /// Shares out the descriptors that the rails and the program leave, so that no burst of connections takes the store's.
+    fn share_descriptors(&mut self) {
+        let Some(rails) = self.links.rail_count() else { return };
+        let (places, off_rails) = machine::spare_descriptors(rails);
         self.door.set_places(places);
         self.posts.set_places(places);
-        self.links.set_rails(rails, off_rails);
+        self.links.set_most_off_rails(off_rails);
+        self.counted_at = Some(self.context.now);
+    }
+
+    /// The program can open files at any time. That matters while connections come, or links off the rails are in use.
+    fn follow_descriptors(&mut self) {
+        let is_in_use = || self.door.is_wanted() || self.links.has_off_rails() || !self.posts.is_empty();
+        if self.counted_at.is_some_and(|at| self.context.now >= at + BETWEEN_COUNTS) && is_in_use() {
+            self.share_descriptors();
+        }
     }
 
     /// The size of a pool, if a link has failed since the last call for want of room to map one.
@@ -222,6 +249,7 @@ impl Net {
     /// Writes what is queued, without waiting or reading.
     pub fn flush(&mut self, node: &dyn Directory) {
         self.context.now = Instant::now();
+        self.follow_descriptors();
         self.posts.run_due(&self.context);
         self.links.run_due(&self.context, node);
         self.door.defer_local(self.links.welcomes_at().is_some());
@@ -265,6 +293,8 @@ impl Net {
                 Source::Post(number) => self.posts.notify(context, number),
             }
         }
+        self.follow_descriptors();
+        let context = &self.context;
         self.links.welcome_due(context, node);
         self.door.defer_local(self.links.welcomes_at().is_some());
         self.door.run_due(context, node);

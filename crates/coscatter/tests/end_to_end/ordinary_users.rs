@@ -1,7 +1,7 @@
 //! Faults in the jobs of a user who is not root, and has a low limit on descriptors.
 
 use crate::harness::processes::Job;
-use crate::harness::rank::{Got, ORDINARY_USERS_FILES, Order};
+use crate::harness::rank::{Got, ORDINARY_USERS_FILES, OWN_FILES, Order};
 use crate::harness::reference::bits;
 use coscatter::{Fault, Rank};
 use std::time::Duration;
@@ -35,8 +35,21 @@ fn a_job_that_is_killed_whole_resumes_though_one_disk_is_lost() {
 
 #[test]
 fn a_pause_that_has_all_ranks_dial_one_leaves_it_descriptors_for_its_store() {
+    pause_one_of_a_hundred(0);
+}
+
+#[test]
+fn a_pause_leaves_descriptors_for_the_store_also_where_the_program_has_opened_most_of_them() {
+    pause_one_of_a_hundred(400);
+}
+
+fn pause_one_of_a_hundred(own_files: usize) {
     // The least limit that 100 ranks may join with. A rank has 18 links on its rails, and could get 81 more.
-    let job = Job::start(&[10; 10], &[(ORDINARY_USERS_FILES, "104"), ("COSCATTER_TIMEOUT", "14s"), SMALL]);
+    let [limit, own] = [104 + own_files, own_files].map(|count| count.to_string());
+    let job = Job::start(
+        &[10; 10],
+        &[(ORDINARY_USERS_FILES, &limit), (OWN_FILES, &own), ("COSCATTER_TIMEOUT", "14s"), SMALL],
+    );
     let Got::Commit { round, .. } = job.ask(&job.all(), Order::Tick) else { panic!("no commit") };
     let (victim, readers) = (57, job.all_but(&[57]));
     let cell = victim as u64 * crate::harness::rank::BLOCK;
@@ -51,5 +64,5 @@ fn a_pause_that_has_all_ranks_dial_one_leaves_it_descriptors_for_its_store() {
         assert!(matches!(got, Got::Commit { .. }), "{got:?}");
     }
     let held = std::fs::read_dir(format!("/proc/{}/fd", job.pid(victim).as_raw_nonzero())).unwrap().count();
-    assert!(held < 104 / 4 * 3, "it holds {held} descriptors");
+    assert!(held - own_files < 104 / 4 * 3, "it holds {held} descriptors");
 }

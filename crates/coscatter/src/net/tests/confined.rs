@@ -176,3 +176,16 @@ fn a_link_waits_while_an_ordinary_user_has_too_many_descriptors_in_flight() {
         assert!(peers.iter().all(|peer| peer.losses.is_empty() && peer.pools.len() <= 1));
     }
 }
+
+#[test]
+fn the_descriptors_that_the_program_holds_at_the_join_count_against_the_limit() {
+    if !confined("", "the_descriptors_that_the_program_holds") {
+        return;
+    }
+    setrlimit(Resource::Nofile, Rlimit { current: Some(500), maximum: Some(500) }).unwrap();
+    let hoard = Vec::from_iter((0..450).map(|_| std::fs::File::open("/dev/null").unwrap()));
+    let error = Net::bind(config(0, "a")).err().expect("it was not refused").to_string();
+    assert!(error.contains("has open") && error.contains("ulimit -n"), "{error}");
+    drop(hoard);
+    assert!(Net::bind(config(0, "a")).is_ok());
+}

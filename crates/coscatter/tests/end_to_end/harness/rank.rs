@@ -24,6 +24,8 @@ pub const MARK: &str = "END_TO_END_RANK";
 pub const SPARE_MIB: &str = "END_TO_END_SPARE_MIB";
 /// Set to the hard limit on descriptors of a rank that is to be an ordinary user's, even if the tests are root's.
 pub const ORDINARY_USERS_FILES: &str = "END_TO_END_FILES";
+/// Set to the number of files that a rank opens for itself once it has joined.
+pub const OWN_FILES: &str = "END_TO_END_OWN_FILES";
 /// The cells of each block.
 pub const BLOCK: u64 = 30_000;
 const WRITES: usize = 60_000;
@@ -152,6 +154,8 @@ fn main() {
     };
     // Some tests limit the size of files, and stderr is one. Not sooner: the library's threads must see to themselves.
     SigSet::from(Signal::SIGXFSZ).thread_block().unwrap();
+    let own_files = std::env::var(OWN_FILES).map_or(0, |count| count.parse().unwrap());
+    let _own = Vec::from_iter((0..own_files).map(|_| std::fs::File::open("/dev/null").unwrap()));
     send(&line, &Got::Joined { restarted: world.restarted() }).unwrap();
     let layout = Layout::blocks(BLOCK * world.size() as u64, world.size());
     let mut caller = Caller { world, layout, held: BTreeMap::new(), line: line.try_clone().unwrap() };
