@@ -21,3 +21,21 @@ A read and a chunk check their capacity for each cell or write. Speed was not me
 
 **Tests.** In `tests/end_to_end/address_space.rs`, the six whose names end in `gives_the_cause` sweep the limit over each call. All failed without the fix.
 Python's `touched` has `test_touched_without_address_space_raises_and_can_be_asked_again`, which was written after the fix.
+
+## An owner under a steady limit aborted while it served long reads
+
+**Found by** a tester of this fix.
+
+**How it showed.** An owner had 0 or 2 MB left under `ulimit -d`, and aborted when 39 ranks each read a million of its cells.
+
+**Cause.** It made a reply for every reader at once, and together they outgrew its reserve.
+
+**Fix.** A reply of over 64 values is charged to the turn's allowance. Beyond that, one is made only while under 256 KiB of replies are under way
+(`results/replies.rs`). Other readers hear *not yet*, and ask again or ask the copy's holder. The questions themselves still come out of the reserve.
+
+The tester also suspects fetches for repairs, and twice saw a read abort on a thread that had never allocated, with no address space left at all. Neither was
+reproduced or changed here.
+
+**Cost.** Reads from an owner without room are slower, and one that gets no turn for three timeouts is *unavailable*. Not measured.
+
+**Tests.** `an_owner_without_address_space_has_only_a_few_long_replies_under_way` in `results/tests/mod.rs`. It failed without the fix.

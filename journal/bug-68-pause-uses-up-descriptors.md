@@ -17,3 +17,20 @@ was given before. Not measured.
 
 **Tests.** `a_pause_that_has_all_ranks_dial_one_leaves_it_descriptors_for_its_store` in `tests/end_to_end/ordinary_users.rs`, and
 `links_off_the_rails_make_room_for_each_other_whoever_dials_and_those_on_them_stay` in `net/tests/links.rs`. Both failed without the fix. The join's new count has no test.
+
+## The program's own descriptors were not counted
+
+**Found by** a tester of this fix.
+
+**How it showed.** A program held 900 of its 1,024 descriptors. After one pause, every round failed as *disk* again.
+
+**Cause.** The shares were taken from the whole limit.
+
+**Fix.** They come from what the program leaves, by `/proc/self/fd`. Since it can open more later, they are worked out again at most every 100 ms, while connections
+arrive, posts go out or links off the rails exist. Links beyond a smaller share are closed. The join's checks, and the soft limit that it asks for, count what
+the program holds then. Without `/proc` nothing is counted, as before.
+
+**Cost.** A count is one `stat`, or before Linux 6.2 a listing of the descriptors, which was not run. A join may be refused that was not before. Not measured.
+
+**Tests.** `a_pause_leaves_descriptors_for_the_store_also_where_the_program_has_opened_most_of_them` in `tests/end_to_end/ordinary_users.rs`, and
+`the_descriptors_that_the_program_holds_at_the_join_count_against_the_limit` in `net/tests/confined.rs`. Both failed without the fix.
