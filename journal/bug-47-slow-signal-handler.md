@@ -16,3 +16,16 @@ back on its list. Those locks are taken wherever a value is dropped, and I did n
 
 **Tests.** `a_signal_handler_does_not_stop_the_engine` in `bindings/tests/test_hosts.py`: each of 300 handlers returns only when the engine has answered
 another thread. It hung without the fix. `signals_are_blocked_for_just_as_long_as_the_lock_is_held` tests the new lock.
+
+## Still open: a handler that interrupts the allocator
+
+**Found by** a tester of this fix, about once in 10,000 signals, mostly while a chunk of `scatter_from` grew.
+
+**Cause.** The handler keeps the lock of the caller's malloc arena, which the engine needs to free what the caller allocated.
+
+**What was tried.** A chunk now allocates with signals blocked, for two system calls each time (not measured). That is not enough: the tester's script
+then stalled in `free`. To block signals round all of the library's allocations would still leave the program's own. A whole fix needs an engine that shares no
+arena with the program, so an allocator of its own, which was not attempted. It costs a failed round, and no wrong answer was seen.
+
+**Tests.** In `bindings/tests/test_hosts.py`: `test_no_handler_runs_while_a_chunk_allocates`, which failed without the change, and
+`test_known_issue_a_round_goes_on_while_a_handler_interrupts_the_allocator`, which is expected to fail.

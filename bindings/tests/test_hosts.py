@@ -1,5 +1,7 @@
 """Programs that are unusual hosts for a library. The cases themselves are in programs/hosts.c."""
 
+import re
+
 import pytest
 from tools import PROGRAMS, build, launch, need, run
 
@@ -33,3 +35,19 @@ def test_a_program_runs_under_valgrind():
     need("valgrind")
     command = ["env", "COSCATTER_TIMEOUT=60s", "valgrind", "--quiet", "--error-exitcode=9", hosts(), "rounds_commit"]
     assert run("coscatter", "run", "-n", 3, "--hosts", 2, "--", *command).count("passed") == 3
+
+
+def test_no_handler_runs_while_a_chunk_allocates():
+    program = build("cc", PROGRAMS / "allocator.c")
+    assert "passed" in run("env", "COSCATTER_BUDGET=16MiB", program, "no_handler_runs_while_a_chunk_allocates")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the engine needs the allocator's lock too")
+def test_known_issue_a_round_goes_on_while_a_handler_interrupts_the_allocator(tmp_path):
+    # With one arena it happens every time. With more, only if the engine then frees what the caller allocated.
+    settings = ["MALLOC_ARENA_MAX=1", "COSCATTER_TIMEOUT=3s", "COSCATTER_DURABILITY=bare"]
+    case = [build("cc", PROGRAMS / "allocator.c"), "a_round_goes_on_while_a_handler_interrupts_the_allocator"]
+    output = launch(3, "env", "-C", tmp_path, *settings, *case)
+    if re.search("the round: .*rank 1 is unreachable", output):
+        raise TimeoutError(output)
+    assert "the round: committed" in output

@@ -8,6 +8,7 @@ use crate::desk::Desk;
 use crate::error::Result;
 use crate::input::Index;
 use crate::options::Options;
+use crate::signals::Blocked;
 use crate::world::World;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Layout, Next, Op};
@@ -77,6 +78,15 @@ impl<I: Index, T: Element> Chunk<'_, I, T> {
     /// Makes room in the buffer for so many more indices and values, if there is memory.
     #[inline]
     fn has_room(&mut self, cells: usize, values: usize) -> bool {
+        let fits = self.buffer.cells.spare_capacity_mut().len() >= cells
+            && self.buffer.values.spare_capacity_mut().len() >= values;
+        fits || self.grow(cells, values)
+    }
+
+    /// The engine frees these buffers, for which it needs the lock of this thread's arena. So no handler may interrupt `malloc`.
+    #[cold]
+    fn grow(&mut self, cells: usize, values: usize) -> bool {
+        let _blocked = Blocked::new();
         self.buffer.cells.try_reserve(cells).is_ok() && self.buffer.values.try_reserve(values).is_ok()
     }
 
@@ -225,6 +235,7 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
         self.buffer.values.clear();
         if !self.has_stopped {
             // If this fails, the next write finds out.
+            let _blocked = Blocked::new();
             let _ = self.buffer.cells.try_reserve_exact(self.most_writes * self.width.0);
             let _ = self.buffer.values.try_reserve_exact(self.most_writes * self.width.1);
         }
@@ -234,6 +245,7 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
     fn begin(&mut self, is_whole: bool) -> &Begun<I, T> {
         let ((world, layout, op, options), desk) = (self.call, self.desk());
         self.round.get_or_insert_with(|| {
+            let _blocked = Blocked::new();
             let (queue, in_hand) = (Queue::new(!is_whole), std::mem::take(&mut self.buffer));
             world.expect_scatter(layout, in_hand.expected_values);
             let first_index = options.first_index;

@@ -1,0 +1,96 @@
+/* Signal handlers that interrupt the allocator, and so keep the lock of the caller's arena. It needs glibc. */
+#define _GNU_SOURCE
+#include "expect.h"
+#include <fcntl.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <signal.h>
+#include <unistd.h>
+
+#define WRITES 1000000
+static uint64_t cells[WRITES];
+static double values[WRITES];
+
+/* These count the allocations of a watched thread that a signal could interrupt. */
+static _Thread_local volatile int is_watched, allocations, exposed;
+void *__libc_malloc(size_t), *__libc_realloc(void *, size_t);
+static void note(void) {
+    sigset_t blocked;
+    if (!is_watched) return;
+    pthread_sigmask(SIG_BLOCK, NULL, &blocked);
+    allocations++;
+    exposed += !sigismember(&blocked, SIGUSR1);
+}
+void *malloc(size_t bytes) { return note(), __libc_malloc(bytes); }
+void *realloc(void *old, size_t bytes) { return note(), __libc_realloc(old, bytes); }
+
+static int add(void *unused, size_t start, size_t end, coscatter_chunk *out) {
+    (void)unused;
+    is_watched = 1;
+    int status = coscatter_chunk_add(out, coscatter_array_of(cells + start, end - start),
+                                     coscatter_array_of(values + start, end - start));
+    is_watched = 0;
+    return status;
+}
+
+static void no_handler_runs_while_a_chunk_allocates(void) {
+    coscatter_world *world;
+    coscatter_layout *layout;
+    coscatter_result *result;
+    OK(coscatter_join(NULL, &world));
+    OK(coscatter_layout_blocks(world, 10, 1, &layout));
+    OK(coscatter_scatter_from(world, layout, COSCATTER_SUM, COSCATTER_F64, WRITES, add, NULL, NULL, &result));
+    EXPECT(allocations > 0 && exposed == 0);
+    OK(coscatter_close(world));
+}
+
+static void tell(const char *name) { close(creat(name, 0600)); }
+static void await(const char *name) {
+    for (int tries = 0; tries < 6000 && access(name, F_OK); tries++) usleep(10000);
+}
+
+static void slow_handler(int signal) {
+    (void)signal;
+    tell("interrupted");
+    await("decided");
+}
+
+/* `malloc_stats` prints while it holds an arena's lock. */
+static ssize_t interrupt(void *unused, const char *text, size_t bytes) {
+    (void)unused, (void)text;
+    raise(SIGUSR1);
+    return bytes;
+}
+
+/* Rank 1 has begun a round when a handler interrupts its allocator. Rank 0 says how the round ended. */
+static void a_round_goes_on_while_a_handler_interrupts_the_allocator(void) {
+    coscatter_world *world;
+    coscatter_world_info info;
+    coscatter_layout *layout;
+    coscatter_pending *pending;
+    coscatter_result *result;
+    for (size_t at = 0; at < WRITES; at++) cells[at] = at;
+    OK(coscatter_join(NULL, &world));
+    OK(coscatter_info(world, &info));
+    OK(coscatter_layout_blocks(world, WRITES, 1, &layout));
+    if (info.rank != 1) await("interrupted");
+    OK(coscatter_begin(world, layout, COSCATTER_SUM, ALL(cells), ALL(values), NULL, &pending));
+    if (info.rank == 1) {
+        FILE *usual = stderr;
+        signal(SIGUSR1, slow_handler);
+        stderr = fopencookie(NULL, "w", (cookie_io_functions_t){.write = interrupt});
+        setvbuf(stderr, NULL, _IONBF, 0);
+        malloc_stats();
+        stderr = usual;
+    } else if (info.rank == 0) {
+        printf("the round: %s\n", coscatter_wait(&pending, 0, &result) ? coscatter_last_error() : "committed");
+        tell("decided");
+    }
+    await("decided");
+}
+
+int main(int argc, char **argv) {
+    EXPECT(argc == 2);
+    CASE(no_handler_runs_while_a_chunk_allocates)
+    CASE(a_round_goes_on_while_a_handler_interrupts_the_allocator)
+}
