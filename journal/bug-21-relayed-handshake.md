@@ -19,7 +19,7 @@ Having the launcher hold the port was left out: ranks would need a descriptor or
 A rank on another machine knows only the seeds' addresses. If strangers hold them all, nothing that it can dial leads to the job, so no fix is possible there. Any one seed is enough.
 
 **Cost.** The wire changes: 32 bytes more for each post, and two passes of BLAKE3 at each end. Links are as before. A rank that is still posting to a seed of its machine
-reads `/proc/net/unix` every 5 s, on a thread of its own. Not measured.
+reads `/proc/net/unix` every 5 s, a piece at a time (see bug 29). Not measured.
 
 **Tests.** In `net/tests/other_users.rs`, as two ordinary users: `another_user_at_a_seeds_port_can_neither_change_nor_read_the_posts_that_it_passes_on`
 and `another_user_at_a_seeds_port_cannot_change_the_answer_to_a_question`. Both failed without the fix.

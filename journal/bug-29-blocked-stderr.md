@@ -26,9 +26,12 @@ and counted. A subscriber gets values as text, and on that thread. Speed was not
 **Cause.** The engine started the thread for logs at the first line, and starting a thread takes a lock that `dlopen` holds.
 
 **Fix.** The thread starts at the join, which fails if it cannot. Siblings: so does the thread that looks up the seeds' names, and for the closing thread see bug 23.
-The only other thread that starts after the join drops an abandoned input. A caller starts it, and holds nothing that the engine needs.
+The search for rank 0's address (`net/bypass.rs`) needs no thread any more: it reads at most 16,384 lines of the kernel's table for each post.
+Two threads still start after the join. A caller starts the one that drops an abandoned input, and holds nothing that the engine needs.
+The one that notes a bare world's close starts when the sockets are gone.
 
 **Cost.** Every rank now has that thread, with its stack and malloc arena, and one more if a seed has a name. Not measured.
 
 **Tests.** `a_first_warning_does_not_wait_for_a_library_that_is_being_loaded` in `logs/mod.rs`, and
-`a_post_to_the_seeds_does_not_wait_for_a_library_that_is_being_loaded` in `config/seeds.rs`. Both failed without the fix.
+`a_post_to_the_seeds_does_not_wait_for_a_library_that_is_being_loaded` in `config/seeds.rs`, and
+`looking_for_rank_0_does_not_wait_for_a_library_that_is_being_loaded` in `net/bypass.rs`. All failed without the fix.

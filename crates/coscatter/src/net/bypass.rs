@@ -6,18 +6,18 @@
 
 use super::socket::Socket;
 use crate::key::Key;
-use crate::threads;
+use coscatter_core::model::standard_streams;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Split};
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const PREFIX: &str = "coscatter-rank-0/";
 /// Most joins are over by then.
 const FIRST_LOOKUP: Duration = Duration::from_secs(2);
 const LOOKUP_GAP: Duration = Duration::from_secs(5);
+/// Bounds what one post takes of the engine's time.
+const LINES_AT_ONCE: usize = 16 << 10;
 
 /// What the ranks that would meet at a seed have in common.
 #[derive(Clone)]
@@ -42,49 +42,67 @@ impl Meeting {
         Socket::named(&self.name(address)).ok()
     }
 
-    /// There are several if a predecessor lives on, or somebody has copied its name.
+    /// The address in a line of the kernel's table of local sockets, if that is a name which rank 0 shows.
+    fn address_in(&self, line: &[u8]) -> Option<SocketAddr> {
+        let (_, name) = str::from_utf8(line).ok()?.rsplit_once(" @")?;
+        let address = name.strip_prefix(PREFIX)?.split_once('/')?.0.parse().ok()?;
+        (name == self.name(address)).then_some(address)
+    }
+
+    #[cfg(test)]
     fn shown(&self) -> Vec<SocketAddr> {
-        let Ok(table) = File::open("/proc/net/unix") else { return Vec::new() };
-        let ours = |line: Vec<u8>| {
-            let (_, name) = str::from_utf8(&line).ok()?.rsplit_once(" @")?;
-            let address = name.strip_prefix(PREFIX)?.split_once('/')?.0.parse().ok()?;
-            (name == self.name(address)).then_some(address)
-        };
-        let mut addresses = Vec::new();
-        for address in BufReader::new(table).split(b'\n').map_while(Result::ok).filter_map(ours) {
-            if !addresses.contains(&address) {
-                addresses.push(address);
+        let mut bypass = Bypass { due: Instant::now(), ..Bypass::new(self.clone()) };
+        loop {
+            let found = bypass.addresses();
+            if bypass.table.is_none() {
+                return found;
             }
         }
-        addresses
     }
 }
 
-/// Looks for rank 0 on a thread of its own, since anybody can make the kernel's table long.
+/// Looks for rank 0 a piece of the kernel's table at a time, since anybody can make that long.
 pub(super) struct Bypass {
     meeting: Meeting,
-    found: Arc<Mutex<Vec<SocketAddr>>>,
-    lookup: Option<JoinHandle<()>>,
+    /// There are several if a predecessor lives on, or somebody has copied its name.
+    found: Vec<SocketAddr>,
+    /// The rest of a reading that is under way, and what it has found so far.
+    table: Option<Split<BufReader<File>>>,
+    seen: Vec<SocketAddr>,
     due: Instant,
 }
 
 impl Bypass {
     pub fn new(meeting: Meeting) -> Bypass {
-        Bypass { meeting, found: Arc::default(), lookup: None, due: Instant::now() + FIRST_LOOKUP }
+        Bypass {
+            meeting,
+            found: Vec::new(),
+            table: None,
+            seen: Vec::new(),
+            due: Instant::now() + FIRST_LOOKUP,
+        }
     }
 
-    /// Where rank 0 was last seen. It looks again only while it is being asked.
+    /// Where rank 0 was last seen. It looks on only while it is being asked.
     pub fn addresses(&mut self) -> Vec<SocketAddr> {
-        if Instant::now() >= self.due && self.lookup.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (meeting, found) = (self.meeting.clone(), self.found.clone());
-            let look_up = move || {
-                let shown = meeting.shown();
-                *found.lock().unwrap_or_else(PoisonError::into_inner) = shown;
-            };
-            self.lookup = threads::spawn("coscatter-seeds", look_up).ok();
+        if self.table.is_none() && Instant::now() >= self.due {
+            let file = standard_streams::avoid(|| File::open("/proc/net/unix")).ok();
+            self.table = file.map(|file| BufReader::new(file).split(b'\n'));
             self.due = Instant::now() + LOOKUP_GAP;
         }
-        self.found.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        for _ in 0..LINES_AT_ONCE {
+            let Some(table) = &mut self.table else { break };
+            let Some(Ok(line)) = table.next() else {
+                (self.table, self.found) = (None, std::mem::take(&mut self.seen));
+                break;
+            };
+            let Some(address) = self.meeting.address_in(&line) else { continue };
+            for list in [&mut self.seen, &mut self.found].into_iter().filter(|list| !list.contains(&address))
+            {
+                list.push(address);
+            }
+        }
+        self.found.clone()
     }
 }
 
@@ -99,4 +117,14 @@ fn rank_0_is_found_only_with_its_key_and_its_seeds_and_not_by_a_forged_name() {
     assert_eq!(meeting.shown(), [address]);
     assert_eq!(Meeting::new(&meeting.key, &[other_seed]).shown(), []);
     assert_eq!(Meeting::new(&Key::random(), &[seed]).shown(), []);
+}
+
+#[test]
+fn looking_for_rank_0_does_not_wait_for_a_library_that_is_being_loaded() {
+    if super::tests::confined::confined("", "looking_for_rank_0_does_not_wait") {
+        let (meeting, address) = (Meeting::new(&Key::random(), &[]), SocketAddr::from(([127, 0, 0, 1], 3)));
+        let _shown = meeting.show(address).unwrap();
+        let mut bypass = Bypass { due: Instant::now(), ..Bypass::new(meeting) };
+        crate::threads::tests::while_a_library_loads(|| while bypass.addresses() != [address] {});
+    }
 }
