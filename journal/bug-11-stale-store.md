@@ -17,3 +17,8 @@ A sibling: a rank with another `COSCATTER_JOB` and an empty store joined a runni
 **Tests.** In `crates/coscatter-sim/src/scale/scenes/forks.rs`: `a_newcomer_with_the_store_of_another_run_stops_alone`, `a_running_job_without_a_commit_does_not_take_the_history_of_a_newcomer`,
 `a_whole_job_that_starts_with_a_store_of_another_run_names_the_minority`, `an_old_disk_of_a_history_that_was_wiped_stops_the_job_that_has_begun_since` and `a_process_of_another_name_takes_no_rank_of_a_running_job`.
 All failed with the fixes switched off. With real processes: `a_rank_of_another_name_on_an_empty_store_is_refused_by_a_running_job`.
+
+## Still open, found by a tester of that fix
+
+If the rank's own process is alive, both stop: the seat changes hands by age, before the roll call judges the store.
+`known_issue_a_newcomer_with_the_store_of_another_run_ousts_the_live_process_of_its_rank` shows it.

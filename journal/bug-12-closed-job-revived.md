@@ -13,3 +13,19 @@ Their `close` ends in doubt, and they stop as *may have closed*. Nothing is save
 
 **Tests.** `a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run` in `crates/coscatter-sim/src/scale/scenes/closes.rs` failed with the fix switched off. `a_close_that_some_survivor_has_not_called_fails_when_most_voters_restart` guards against stopping too often.
 The older cure for [a close that raced a seal](bugs-found.md#a-close-that-raced-a-seal) had no test. It has one in `commit/council/tests.rs`, which failed without the cure. It drives one council, and is no scene of a whole job.
+
+## Two regressions, found by a tester of that fix
+
+**Results were lost for good.** Three of five voters lost their disks while all others waited in `close`. The dismissed processes were the only witnesses that nothing had committed unheard, so every later start stopped as *log lost*.
+They must still stop: the newcomers may be the next run, in other folders. But one with a named store now seals its epoch and saves its last yes first, and that counts as a witness at the next start.
+The close then reads as failed, though the lost voters may have heard it go through. A temporary store gets no such word, since it must not be resumed after a close.
+
+**One crash ended the job.** Half of the voters crashed as the close was proposed, and the survivors stopped because their own logs had it.
+The close now fails, and can be called again, if the leader that appended it is running and has not heard it decided, the running voters meet every majority, and no log has a later term. Nobody can then have heard it.
+The tester proposed to count the logs that have the entry. That would fail a close that had gone through, if one voter came back on an old disk, which is within the tolerance.
+
+**Cost.** A save before such a stop, about 10 bytes in that state, and a field in the evidence. If the leader is among the half that crash, and a log has the close, the survivors still stop, and all ranks must be started again:
+the leader may have heard it and left. The model check has no close.
+
+**Tests.** In `closes.rs`: `ranks_that_stop_in_a_close_still_vouch_for_the_results_in_named_stores` and `a_close_fails_and_can_be_called_again_if_half_of_the_voters_crash_as_it_is_proposed` failed without these fixes.
+`temporary_stores_of_a_job_that_may_have_closed_are_not_resumed` guards bug 12.

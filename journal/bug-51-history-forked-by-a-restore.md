@@ -18,3 +18,18 @@
 **Tests.** In `crates/coscatter-sim/src/scale/scenes/forks.rs`: `a_store_from_before_a_restore_stops_the_start_and_costs_no_commit`, `a_store_from_before_a_restore_stops_only_its_own_rank_of_a_running_job`,
 `a_backup_that_is_unpacked_over_newer_blocks_is_not_taken_for_current` and `blocks_of_an_epoch_that_the_job_does_not_descend_from_are_left_to_the_user`. All failed with the fixes switched off.
 `an_old_disk_of_the_same_history_is_taken_however_many_epochs_it_has_missed` guards against refusing too much, and `a_block_of_another_history_is_left_to_the_user_for_good` tests the store.
+
+## Two more, found by a tester of that fix
+
+**A restore that missed one voter went on from it, and deleted the restored blocks.** The backup was of the same epoch, so the restored voters passed for ones that lag.
+The logs cannot tell: within the tolerance, two lagging voters and two old disks leave one log ahead of four. But every rank stores a block of each scatter, whose label shows the commit before.
+So a voter whose store has not given the last scatter but one now counts as lost, and the start stops as *log lost*, with no store changed.
+
+**Still open:** a store that is just one scatter ahead is followed, and that scatter reads as *lost*. With `COSCATTER_KEEP=1` the restored blocks are then deleted.
+The others' stores look as if they had lost that block and lagged, and then the job must go on. Gathers since the backup do not count either, but they expire nothing.
+
+**A store from before the restore stopped the running ranks**, if no log worked without its rank and nothing had committed yet. Both epochs had the running processes' history, and the one with more commits won.
+Now one that descends from a running process's epoch goes first, so the newcomer stops as *forked*. An epoch with all 64 ancestors has the benefit of the doubt.
+
+**Tests.** In `forks.rs`: `a_restore_within_one_epoch_that_misses_a_voter_stops_the_start` and `a_store_from_before_a_restore_stops_only_its_own_rank_also_where_no_log_works_without_it`. Both failed without these fixes.
+`known_issue_a_restore_that_misses_a_voter_one_scatter_ahead_goes_on_from_lost_blocks` shows what is open.

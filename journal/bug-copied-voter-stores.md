@@ -19,3 +19,9 @@ A volume's snapshot on a machine of the same name is not seen as a copy either.
 
 **Tests.** In `crates/coscatter-sim/src/scale/scenes/forks.rs`: `voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit`, which failed with the fix switched off, and
 `known_issue_a_whole_job_that_restarts_on_copies_of_live_stores_fails_a_round_that_the_old_voters_commit`. `a_copy_of_a_store_has_its_id_and_another_lock` tests the store.
+
+## A `close` got past it, found by a tester of that fix
+
+A close is no yes, and the rule of [bug 12](bug-12-closed-job-revived.md) counted lost stores but not copies. So a survivor heard its close fail, and the old voters woke and decided it.
+That rule now counts copies too, and the survivor stops as *may have closed*. It costs what the rule above does: all ranks must be started again.
+`voters_on_copied_stores_fail_no_close_that_their_hung_predecessors_can_decide`, in `closes.rs`, failed without it.

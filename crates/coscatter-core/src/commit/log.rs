@@ -79,6 +79,8 @@ pub(super) struct Log {
     /// An outcome that we want recorded, and the leader and term that it was last given to.
     pending: Option<(Round, Outcome)>,
     given_to: (u64, u64),
+    /// The term in which this voter, as the leader, has appended a close.
+    pub close_term: Option<u64>,
     /// How the log is to end, should this voter lead it.
     handover: Option<Handover>,
     /// Messages that may go once all up to their `Ready` is saved.
@@ -126,6 +128,7 @@ impl Log {
             tick_at: now + TICK,
             pending: None,
             given_to: (0, 0),
+            close_term: None,
             handover: None,
             held: VecDeque::new(),
             unsaved: false,
@@ -253,7 +256,9 @@ impl Log {
         } else if let Some(ledger) = extended(&tail.ledger, *round, outcome, self.terms.keep) {
             // A round may be failing for a hole in the tree, so all voters are told of that at once.
             self.raft.skip_bcast_commit(!matches!(outcome, Outcome::Failed(_)));
-            _ = self.raft.propose(Vec::new(), encode(&ledger));
+            if self.raft.propose(Vec::new(), encode(&ledger)).is_ok() && ledger.is_closed() {
+                self.close_term = Some(self.raft.raft.term);
+            }
         }
         self.given_to = reign;
     }

@@ -5,7 +5,8 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::succession::{Claim, Held};
-use crate::model::{LockId, Rank, Time, Uptime};
+use crate::model::codec::{append, decode, decode_prefix};
+use crate::model::{EpochId, LockId, Malformed, Rank, Round, Time, Uptime};
 use serde::{Deserialize, Serialize};
 
 /// How many ranks remember each member. A voter writes their claims with each entry of its log.
@@ -19,9 +20,23 @@ pub(super) struct SavedMembers {
     /// The lock that its writer held, and whether the store had been copied since it stored its last epoch.
     pub lock: LockId,
     pub is_copy: bool,
+    /// The last yes of a process that has left this epoch for good, in a `close` that was in doubt.
+    #[serde(skip)]
+    pub parting_yes: Option<(EpochId, Round)>,
 }
 
 impl SavedMembers {
+    /// Adds them to a saved state. Few states have a parting yes, and the others end before it.
+    pub fn append_to(&self, state: &mut Vec<u8>) {
+        append(self, state);
+        self.parting_yes.iter().for_each(|yes| append(yes, state));
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<SavedMembers, Malformed> {
+        let (members, rest) = decode_prefix(bytes)?;
+        Ok(SavedMembers { parting_yes: (!rest.is_empty()).then(|| decode(rest)).transpose()?, ..members })
+    }
+
     /// The claims as they stand for a process that started at `start`.
     pub fn recall(self, start: Uptime) -> Vec<Held> {
         let recall = |claim: &Claim| match start.since(self.at) {

@@ -102,6 +102,8 @@ pub(super) struct Council {
     log: Option<Log>,
     /// This rank has promised to decide nothing more in this epoch.
     pub sealed: bool,
+    /// The term in which this rank has appended a close to the log. It outlasts the seal.
+    pub close_term: Option<u64>,
     tally: Tally,
     watch: Watch,
     /// For each neighbour and each rank that has pleaded: the [`Ledger::progress`] that it knows of.
@@ -140,6 +142,7 @@ impl Council {
             parent,
             children,
             sealed: false,
+            close_term: None,
             tally: Tally::default(),
             replaced: BTreeMap::new(),
             inquiry: Inquiry::default(),
@@ -447,6 +450,7 @@ impl Council {
 
     fn run_log(&mut self, mail: &mut Mail) {
         self.log.iter_mut().for_each(|log| log.tick(mail.now));
+        self.close_term = self.log.as_ref().map_or(self.close_term, |log| log.close_term);
         while let Some(output) = self.log.as_mut().and_then(Log::poll) {
             match output {
                 log::Output::Send(to, message) => _ = self.offer(mail, to, &Message::Raft(message)),

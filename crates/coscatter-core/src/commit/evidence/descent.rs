@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Branch {
     pub memory: Memory,
-    /// Of the ranks that have been running since they stored it: the least of their last yes votes.
+    /// Of the ranks that have been running since they stored it, or left their word: the least of their last yes votes.
     pub witness: Option<Round>,
 }
 
@@ -42,6 +42,8 @@ pub(super) struct Account {
     pub running: Option<(EpochId, EpochId)>,
     /// The last round in which this process has agreed to close.
     pub last_close: Option<Round>,
+    /// The term in which it has appended a close to the log of that epoch, as its leader.
+    pub close_term: Option<u64>,
 }
 
 impl Account {
@@ -80,7 +82,10 @@ impl Evidence {
             // A job that is running is the job, whatever a newcomer's store says.
             let is_served = |(it, _): &(&Epoch, _)| self.has_working_log(it) && epoch.descends_from(it.id);
             let members = self.count(|it| it.running.is_some_and(|(history, _)| history == epoch.history));
-            let running = (self.epochs().filter(is_served).count(), members);
+            // After a restore the abandoned epochs have the job's history too, and commits that it lacks.
+            let is_run = self.count(|it| it.running.is_some_and(|(_, id)| epoch.descends_from(id))) > 0;
+            let may_be_run = is_run || (members > 0 && epoch.has_forgotten_ancestors());
+            let running = (self.epochs().filter(is_served).count(), members, may_be_run);
             // Then the one that leaves the fewest ranks outside.
             let has_all = |it: &Account| it.lacking_in(branch).is_none();
             let insiders = (self.count(|it| it.running.is_some() && has_all(it)), self.count(has_all));

@@ -54,3 +54,79 @@ fn a_close_that_some_survivor_has_not_called_fails_when_most_voters_restart() {
     trial.await_join(5);
     assert!((0..5).all(|rank| trial.stop_of(trial.job.newest(Rank(rank))).is_none()));
 }
+
+/// Ranks 0, 2 and 4 of ten, three of the five voters, lose their disks while all others wait in `close`. Then all restart.
+fn lose_most_voters_in_a_close(names_store: bool) -> Trial {
+    let mut trial = job(&Vec::from_iter(0..10), 1);
+    trial.pass(ms(100));
+    let survivors = [1, 3, 5, 6, 7, 8, 9];
+    for pid in survivors {
+        close_alone(&mut trial, pid);
+        trial.job.processes[pid].node.as_mut().unwrap().set_names_store(names_store);
+    }
+    trial.job.habits.close_at = None;
+    [0, 2, 4].into_iter().for_each(|pid| trial.job.kill(pid));
+    [0, 2, 4].into_iter().for_each(|rank| _ = trial.start_afresh(rank, rank as usize));
+    trial.pass(ms(5000));
+    assert!(survivors.iter().all(|&pid| trial.stop_of(pid) == Some(Stop::MayHaveClosed { round: Round(2) })));
+    (10..13).for_each(|pid| trial.job.kill(pid));
+    trial.newest().into_iter().for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+    trial.pass(ms(5000));
+    trial
+}
+
+#[test]
+fn ranks_that_stop_in_a_close_still_vouch_for_the_results_in_named_stores() {
+    let trial = lose_most_voters_in_a_close(true);
+    for pid in trial.newest() {
+        let caller = &trial.job.processes[pid].caller;
+        assert_eq!((trial.stop_of(pid), caller.has_joined), (None, true));
+        assert_eq!(caller.ledger.last_commit(), Round(1));
+    }
+}
+
+#[test]
+fn temporary_stores_of_a_job_that_may_have_closed_are_not_resumed() {
+    let trial = lose_most_voters_in_a_close(false);
+    assert!(trial.newest().into_iter().all(|pid| matches!(trial.stop_of(pid), Some(Stop::LogLost { .. }))));
+}
+
+#[test]
+fn a_close_fails_and_can_be_called_again_if_half_of_the_voters_crash_as_it_is_proposed() {
+    use Durability::{Bare, Stored};
+    for (durability, fate) in [(Stored, Fate::Intact), (Stored, Fate::Empty), (Bare, Fate::Empty)] {
+        for places in [&[0, 1][..], &[0, 0, 0, 1, 1, 1]] {
+            let (mut trial, size) = (job_with(durability, places, 0), places.len());
+            trial.pass(ms(100));
+            (1..size).for_each(|pid| close_alone(&mut trial, pid));
+            (size / 2..size).for_each(|pid| trial.job.kill(pid));
+            close_alone(&mut trial, 0);
+            (size / 2..size).for_each(|pid| restart(&mut trial.job, pid, fate, false));
+            trial.await_join(size);
+            let ledger = trial.job.processes[size].caller.ledger.clone();
+            assert!(matches!(ledger.outcome(Round(2)), Some(Outcome::Failed(_))), "{ledger:?}");
+            trial.job.habits.rest_after = None;
+            trial.call();
+            let has_closed = |job: &Job, pid: Pid| matches!(job.processes[pid].exit, Some((Exit::Closed, _)));
+            let all = trial.newest();
+            trial.until("the close", |job| all.iter().all(|&pid| has_closed(job, pid))).unwrap();
+        }
+    }
+}
+
+#[test]
+fn voters_on_copied_stores_fail_no_close_that_their_hung_predecessors_can_decide() {
+    let mut trial = job(&[0, 0, 1], 1);
+    trial.pass(ms(100));
+    (1..3).for_each(|pid| close_alone(&mut trial, pid));
+    (0..2).for_each(|pid| trial.job.set_paused(pid, true));
+    trial.pass(ms(1500));
+    for rank in 0..2 {
+        let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
+        copy.lock.place = 1;
+        trial.job.start(Rank(rank as u32), 2, copy);
+        trial.job.lose_disk(Rank(rank as u32), true);
+    }
+    trial.pass(ms(5000));
+    assert_eq!(trial.stop_of(2), Some(Stop::MayHaveClosed { round: Round(2) }));
+}

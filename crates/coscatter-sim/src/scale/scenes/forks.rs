@@ -208,6 +208,47 @@ fn a_store_from_before_a_restore_stops_only_its_own_rank_of_a_running_job() {
 }
 
 #[test]
+fn a_store_from_before_a_restore_stops_only_its_own_rank_also_where_no_log_works_without_it() {
+    for starts in 1..3 {
+        let mut trial = job(&[0, 1], 0);
+        let backup = trial.power_off();
+        let mut abandoned = backup.clone();
+        for _ in 0..starts {
+            let pids = trial.start_all_on(&abandoned);
+            trial.commit_among(&pids);
+            abandoned = trial.power_off();
+        }
+        trial.roll_back();
+        trial.start_all_on(&backup).into_iter().for_each(|pid| trial.await_join(pid));
+        come_back_on(&mut trial, 1, &abandoned[1]);
+    }
+}
+
+/// A running job of five is backed up, and commits so many more `scatters`. Gives the backup, but for rank 3's store.
+fn restore_all_but_rank_3(scatters: usize) -> (Trial, Vec<Image>) {
+    let mut trial = job(&[0, 1, 2, 3, 4], 0);
+    trial.pass(ms(100));
+    let mut images: Vec<Image> = (0..5).map(|pid| trial.job.processes[pid].disk.image.clone()).collect();
+    (0..scatters).for_each(|_| _ = trial.commit_among(&trial.newest()));
+    images[3] = trial.power_off().remove(3);
+    trial.roll_back();
+    (trial, images)
+}
+
+#[test]
+fn a_restore_within_one_epoch_that_misses_a_voter_stops_the_start() {
+    let (mut trial, images) = restore_all_but_rank_3(2);
+    assert_eq!(trial.refuse(&images), Stop::LogLost { round: Round(4), voters: vec![0, 1, 2, 4] });
+}
+
+#[test]
+#[should_panic(expected = "the job has gone on")]
+fn known_issue_a_restore_that_misses_a_voter_one_scatter_ahead_goes_on_from_lost_blocks() {
+    let (mut trial, images) = restore_all_but_rank_3(1);
+    trial.refuse(&images);
+}
+
+#[test]
 fn a_backup_that_is_unpacked_over_newer_blocks_is_not_taken_for_current() {
     let mut trial = job(&[0, 1, 2], 0);
     let mut backup = trial.power_off();
@@ -305,6 +346,19 @@ fn a_newcomer_with_the_store_of_another_run_stops_alone() {
         let stale = trial.store_of_another_run_for(rank);
         come_back_on(&mut trial, rank as usize, &stale);
     }
+}
+
+/// A seat changes hands by age, before any roll call has judged the newcomer's store.
+#[test]
+#[should_panic(expected = "the live rank has been ousted")]
+fn known_issue_a_newcomer_with_the_store_of_another_run_ousts_the_live_process_of_its_rank() {
+    let mut trial = job(&[0, 1, 2, 3], 0);
+    let stale = trial.store_of_another_run_for(1);
+    trial.pass(ms(2000));
+    let newcomer = trial.start_on(1, &stale);
+    trial.pass(ms(5000));
+    assert_eq!(forked(trial.stop_of(newcomer)), [1]);
+    assert_eq!(trial.stop_of(1), None, "the live rank has been ousted");
 }
 
 #[test]
