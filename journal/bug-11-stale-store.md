@@ -18,7 +18,16 @@ A sibling: a rank with another `COSCATTER_JOB` and an empty store joined a runni
 `a_whole_job_that_starts_with_a_store_of_another_run_names_the_minority`, `an_old_disk_of_a_history_that_was_wiped_stops_the_job_that_has_begun_since` and `a_process_of_another_name_takes_no_rank_of_a_running_job`.
 All failed with the fixes switched off. With real processes: `a_rank_of_another_name_on_an_empty_store_is_refused_by_a_running_job`.
 
-## Still open, found by a tester of that fix
+## A live rank was ousted, found by a tester of that fix
 
-If the rank's own process is alive, both stop: the seat changes hands by age, before the roll call judges the store.
-`known_issue_a_newcomer_with_the_store_of_another_run_ousts_the_live_process_of_its_rank` shows it.
+If the rank's own process was alive, both stopped: the seat changed hands by age, before the roll call judged the store.
+A process that has not joined now greets with its store's last commit. One that has begun an epoch of another history refuses it as *forked*, and takes in no claim (`commit/directory/foreign.rs`).
+A rank in a `close` refuses nobody, since it may be greeted by the next run.
+
+**Still open:** a store of the job's own history, from before a restore. A seed that lags cannot tell its commit from a later one, so only the roll call can judge it.
+A seed whose holder is closing or has not joined also passes on any claim. The cure would be to stop a live member only once its successor has passed a roll call; that was not tried. Nothing is lost.
+
+**Cost.** Up to about 20 bytes in each greeting.
+
+**Tests.** In `scale/scenes/newcomers.rs`: `a_newcomer_with_the_store_of_another_run_leaves_the_live_process_of_its_rank_alone`, whose scene failed without the fix,
+and `known_issue_a_newcomer_with_a_store_from_before_a_restore_ousts_the_live_process_of_its_rank`.

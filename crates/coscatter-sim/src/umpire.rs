@@ -117,12 +117,12 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
         // As the error says to. Nobody else may have cause to restart.
-        Stop::Forked { ranks, .. } if job.judge.may_have_forked => {
+        Stop::Forked { ranks, .. } if process.had_cause => {
             let fate = if ranks.contains(&job.net.ends[pid].rank) { Fate::Empty } else { Fate::Intact };
             restart(job, pid, fate, true);
             Ok(None)
         }
-        Stop::MayHaveClosed { round } if job.judge.may_have_closed(*round) => Ok(Some(Ending::Closed)),
+        Stop::MayHaveClosed { .. } if process.had_cause => Ok(Some(Ending::Closed)),
         Stop::Superseded { .. } if twin.is_some() => {
             twin.into_iter().for_each(|twin| job.kill(twin));
             restart(job, pid, Fate::Intact, true);

@@ -2,8 +2,9 @@
 //! a seed's address passes the cards on to rank 0. Posts may be lost, so they are repeated.
 
 mod announce;
+mod foreign;
 
-use super::evidence::Epoch;
+use super::evidence::{CommitId, Epoch};
 use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
@@ -37,6 +38,7 @@ enum Post {
         store: StoreKind,
         /// In place of all the claims that it knows: a digest of its last roster.
         roster: Option<u64>,
+        given: Option<CommitId>,
     },
     /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch.
     /// Last, whether links may know that claim's name. They don't if only the sender's disk recalls it.
@@ -49,6 +51,8 @@ enum Post {
     OtherJob(u64),
     /// The rank at this address has another roster, or none, and wants all the claims that the receiver knows.
     Lacking(SocketAddr),
+    /// A running job takes no process whose store has this commit.
+    OtherRun(CommitId),
 }
 
 /// How much a rank has to announce.
@@ -107,6 +111,10 @@ pub(super) struct Directory {
     /// This rank is the reason.
     pub has_withdrawn: bool,
     pub store: StoreKind,
+    /// The last commit that this process found in its store, until it begins an epoch.
+    pub given: Option<CommitId>,
+    /// This rank is in a `close`, so those who greet it may be the program's next run.
+    pub is_leaving: bool,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -141,6 +149,8 @@ impl Directory {
             refusal: None,
             has_withdrawn: false,
             store: StoreKind::Either,
+            given: None,
+            is_leaving: false,
             out: VecDeque::new(),
         }
     }
@@ -216,19 +226,6 @@ impl Directory {
         false
     }
 
-    /// Whether `claim` would replace a member under another job's name. Its process is then told.
-    fn refuses_name(&mut self, claim: &Claim) -> bool {
-        let rank = claim.card.rank;
-        let is_foreign = match self.seats.get(&rank) {
-            Some(seat) => seat.is_of_another_job(claim),
-            None => rank == self.card().rank && self.own.is_of_another_job(claim),
-        };
-        if is_foreign {
-            self.post(claim.card.address, &Post::OtherJob(claim.job));
-        }
-        is_foreign
-    }
-
     pub fn objects(&self) -> bool {
         !self.disputed.is_empty()
     }
@@ -252,7 +249,7 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch) {
         self.own.begin(epoch);
-        self.epoch = Some(epoch.clone().into());
+        (self.epoch, self.given) = (Some(epoch.clone().into()), None);
         self.store.begin();
     }
 
@@ -355,7 +352,8 @@ impl Directory {
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
         match decode(bytes) {
-            Ok(Post::Hello { claim, others, impatient, away: theirs, store, roster })
+            Ok(Post::Hello { claim, given, .. }) if self.refuses_store(&claim, given) => {}
+            Ok(Post::Hello { claim, others, impatient, away: theirs, store, roster, .. })
                 if claim.card != *self.card() =>
             {
                 let Card { address, rank, .. } = claim.card;
@@ -392,6 +390,10 @@ impl Directory {
             Ok(Post::OtherJob(job)) if !joined && job == self.own.claim(now).job => {
                 let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
                 self.refusal = Some((Stop::Disagreement { rank: self.card().rank, its, jobs }, now));
+            }
+            Ok(Post::OtherRun(commit)) if self.given == Some(commit) => {
+                self.refusal =
+                    Some((Stop::Forked { ranks: vec![self.card().rank], round: commit.round }, now));
             }
             Ok(Post::Withdrawn(stop)) if !joined => self.refuse_all(now, stop),
             _ => {}

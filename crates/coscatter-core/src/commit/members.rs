@@ -4,6 +4,7 @@
 //! Ages go on by the machine's uptime, which all processes of one boot share. After a reboot or a move they are only
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
+use super::evidence::Memory;
 use super::succession::{Claim, Held};
 use crate::model::codec::{append, decode, decode_prefix};
 use crate::model::{EpochId, LockId, Malformed, Rank, Round, Time, Uptime};
@@ -32,7 +33,7 @@ impl SavedMembers {
         self.parting_yes.iter().for_each(|yes| append(yes, state));
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<SavedMembers, Malformed> {
+    fn decode(bytes: &[u8]) -> Result<SavedMembers, Malformed> {
         let (members, rest) = decode_prefix(bytes)?;
         Ok(SavedMembers { parting_yes: (!rest.is_empty()).then(|| decode(rest)).transpose()?, ..members })
     }
@@ -49,6 +50,12 @@ impl SavedMembers {
             self.claims.iter().map(|claim| if since.is_zero() { recall(claim) } else { claim.clone() });
         claims.map(|claim| Held::new(since, claim)).collect()
     }
+}
+
+/// A saved state, or a block's label, which has no members.
+pub(super) fn decode_state(bytes: &[u8]) -> Result<(Memory, Option<SavedMembers>), Malformed> {
+    let (memory, rest) = decode_prefix(bytes)?;
+    Ok((memory, (!rest.is_empty()).then(|| SavedMembers::decode(rest)).transpose()?))
 }
 
 /// The ranks whose members `rank` saves.

@@ -1,5 +1,6 @@
 //! The processes of a job. Each drives a [`Node`] in turns, as the runtime's engine does.
 
+mod causes;
 mod notices;
 mod pools;
 mod restart;
@@ -57,6 +58,9 @@ pub struct Process {
     pub disk: Disk,
     pub roster: Option<Arc<Roster>>,
     pub exit: Option<(Exit, Time)>,
+    /// What [`Job::has_cause`] said when it stopped.
+    pub had_cause: bool,
+    last_standing: causes::Standing,
     /// The messages that it has sent and received for liveness, votes, the log and foundings.
     pub control_messages: u64,
     /// The entries that it merged for its last commit, and its weight there.
@@ -201,6 +205,8 @@ impl Job {
             disk,
             roster: None,
             exit: None,
+            had_cause: false,
+            last_standing: causes::Standing::default(),
             control_messages: 0,
             merged: (0, 1.0),
             finish: Finish::default(),
@@ -222,10 +228,12 @@ impl Job {
     }
 
     pub fn kill(&mut self, pid: Pid) {
+        let standing = self.standing(pid);
         let (process, end) = (&mut self.processes[pid], &self.net.ends[pid]);
         let (Some(_), rank) = (process.node.take(), end.rank) else { return };
         (process.inbox, process.roster) = (Vec::new(), None);
         process.disk.crash(&mut self.agenda.rng, self.net.machines[end.machine].is_down);
+        self.note_death(pid, standing);
         self.net.unbind(&mut self.agenda, pid);
         if !self.scenario.is_stored() {
             self.lose_disk(rank, false);

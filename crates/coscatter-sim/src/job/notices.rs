@@ -40,7 +40,10 @@ impl Job {
                 }
                 process.caller.answered(&mut self.judge, ticket, answer)?
             }
-            Notice::Stopped(stop) => process.exit = Some((Exit::Stopped(stop), now)),
+            Notice::Stopped(stop) => {
+                self.processes[pid].had_cause = self.has_cause(pid, &stop);
+                self.processes[pid].exit = Some((Exit::Stopped(stop), now));
+            }
         }
         let due = if self.processes[pid].exit.is_some() { Due::Exit(pid) } else { Due::Caller(pid) };
         self.agenda.after(us(5), due);

@@ -56,11 +56,12 @@ impl Judge {
         newest != pid && is_unsaved && is_restart && self.restarts_without_disks.contains(&round)
     }
 
-    /// Whether every rank has called `close` in `round`, or the log that could say otherwise is lost.
-    pub fn may_have_closed(&self, round: Round) -> bool {
+    /// Whether every rank has called `close` in `round`, or `rank` has and the log that could say otherwise is lost.
+    pub fn may_have_closed(&self, round: Round, rank: Rank) -> bool {
         let calls = self.calls.get(&round).into_iter().flatten();
-        let closes = calls.filter(|(_, (_, call))| matches!(call, Submission::Close)).count();
-        self.is_closed || closes == self.scenario.size() || (closes > 0 && self.losses.exceed_the_log())
+        let closers = calls.filter(|(_, (_, call))| matches!(call, Submission::Close)).map(|(rank, _)| *rank);
+        let closers = Vec::from_iter(closers);
+        closers.len() == self.scenario.size() || (closers.contains(&rank) && self.losses.exceed_the_log())
     }
 
     /// Whether old disks have brought back a commit whose calls the judge has already settled in another way.

@@ -13,7 +13,7 @@ const ASK_GAP_PER_CLAIM: Duration = Duration::from_micros(200);
 impl Directory {
     pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
         let (claim, store) = (self.own.claim(now), self.store);
-        Post::Hello { claim, others, impatient: false, away: vec![], store, roster: None }
+        Post::Hello { claim, others, impatient: false, away: vec![], store, roster: None, given: self.given }
     }
 
     fn roster_digest(&self) -> u64 {
@@ -87,9 +87,15 @@ impl Directory {
         let roster = (voice == Voice::AllCards && !self.is_small()).then(|| self.roster_digest());
         let hello = match &self.refusal {
             Some((stop, _)) if self.has_withdrawn => Post::Withdrawn(stop.clone()),
-            _ => {
-                Post::Hello { claim: self.own.claim(now), others, impatient, away, store: self.store, roster }
-            }
+            _ => Post::Hello {
+                claim: self.own.claim(now),
+                others,
+                impatient,
+                away,
+                store: self.store,
+                roster,
+                given: self.given,
+            },
         };
         self.owes_hello = false;
         for to in self.seeds.clone().into_iter().chain(founder) {

@@ -69,6 +69,7 @@ fn lose_most_voters_in_a_close(names_store: bool) -> Trial {
     [0, 2, 4].into_iter().for_each(|rank| _ = trial.start_afresh(rank, rank as usize));
     trial.pass(ms(5000));
     assert!(survivors.iter().all(|&pid| trial.stop_of(pid) == Some(Stop::MayHaveClosed { round: Round(2) })));
+    assert!(survivors.iter().all(|&pid| trial.job.processes[pid].had_cause));
     (10..13).for_each(|pid| trial.job.kill(pid));
     trial.newest().into_iter().for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
     trial.pass(ms(5000));
@@ -102,6 +103,7 @@ fn a_close_fails_and_can_be_called_again_if_half_of_the_voters_crash_as_it_is_pr
             (size / 2..size).for_each(|pid| trial.job.kill(pid));
             close_alone(&mut trial, 0);
             (size / 2..size).for_each(|pid| restart(&mut trial.job, pid, fate, false));
+            assert!(!trial.job.has_cause(0, &Stop::MayHaveClosed { round: Round(2) }));
             trial.await_join(size);
             let ledger = trial.job.processes[size].caller.ledger.clone();
             assert!(matches!(ledger.outcome(Round(2)), Some(Outcome::Failed(_))), "{ledger:?}");

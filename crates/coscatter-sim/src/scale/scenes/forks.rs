@@ -159,7 +159,7 @@ fn a_replacement_that_restarts_on_its_own_store_does_not_drop_its_commit() {
 
 /// A job of six is backed up, and commits in each of so many more `starts`. Then all but rank 3 are restored, and it gets
 /// an empty disk. Gives the job, which is running, and the stores that were given up.
-fn restore_without_rank_3(starts: usize) -> (Trial, Vec<Image>) {
+pub(super) fn restore_without_rank_3(starts: usize) -> (Trial, Vec<Image>) {
     let mut trial = job(&[0, 1, 2, 3, 4, 5], 0);
     let mut backup = trial.power_off();
     let mut abandoned = backup.clone();
@@ -330,8 +330,10 @@ fn come_back_on(trial: &mut Trial, rank: usize, image: &Image) {
     let commit = trial.last_commit(survivor);
     trial.job.kill(trial.job.newest(Rank(rank as u32)));
     let pid = trial.start_on(rank, image);
+    trial.job.judge.may_have_forked = true;
     trial.pass(ms(5000));
     assert_eq!(forked(trial.stop_of(pid)), [rank as u32]);
+    assert!(trial.job.processes[pid].had_cause);
     let after = &trial.job.processes[pid].disk.image;
     assert!(after.saved == image.saved && after.sealed == image.sealed, "its store has changed");
     assert_eq!(trial.last_commit(survivor), commit);
@@ -348,24 +350,25 @@ fn a_newcomer_with_the_store_of_another_run_stops_alone() {
     }
 }
 
-/// A seat changes hands by age, before any roll call has judged the newcomer's store.
-#[test]
-#[should_panic(expected = "the live rank has been ousted")]
-fn known_issue_a_newcomer_with_the_store_of_another_run_ousts_the_live_process_of_its_rank() {
-    let mut trial = job(&[0, 1, 2, 3], 0);
-    let stale = trial.store_of_another_run_for(1);
-    trial.pass(ms(2000));
-    let newcomer = trial.start_on(1, &stale);
-    trial.pass(ms(5000));
-    assert_eq!(forked(trial.stop_of(newcomer)), [1]);
-    assert_eq!(trial.stop_of(1), None, "the live rank has been ousted");
-}
-
 #[test]
 fn a_running_job_without_a_commit_does_not_take_the_history_of_a_newcomer() {
     let mut trial = Trial::start(idle(vec![0, 1], Policy::Direct, Terms::min_budget_bytes(2))).unwrap();
     let stale = trial.store_of_another_run_for(1);
     come_back_on(&mut trial, 1, &stale);
+}
+
+#[test]
+fn a_stop_as_forked_has_no_cause_if_the_named_store_is_only_old_or_new() {
+    let mut trial = job(&[0, 1, 2], 0);
+    let old = trial.power_off();
+    let pids = trial.start_all_on(&old);
+    trial.commit_among(&pids);
+    trial.job.kill(pids[1]);
+    trial.job.judge.may_have_forked = true;
+    for pid in [trial.start_on(1, &old[1]), pids[0]] {
+        let ranks = vec![trial.job.net.ends[pid].rank];
+        assert!(!trial.job.has_cause(pid, &Stop::Forked { ranks, round: Round(1) }));
+    }
 }
 
 #[test]

@@ -1,0 +1,112 @@
+//! Whether a process that stops as *forked* or as *may have closed* has the cause that docs/guarantees.md asks for.
+//!
+//! It goes by what the disks hold and the callers have heard, and not by the evidence that the ranks have gathered.
+
+use super::Job;
+use crate::agenda::Pid;
+use crate::disk::Image;
+use crate::judge::forks::{check_kept, last_commit};
+use bytes::Bytes;
+use coscatter_core::commit::evidence::{CommitId, Epoch, Memory};
+use coscatter_core::model::codec::decode_prefix;
+use coscatter_core::model::{Rank, Roster, Round, Spec, Stop};
+use std::sync::Arc;
+
+/// How a process stands, or stood when it died. Its disk may have passed to another since.
+#[derive(Clone, Default)]
+pub struct Standing {
+    /// What its saved state and the labels of its blocks say.
+    memories: Vec<Memory>,
+    roster: Option<Arc<Roster>>,
+    leader: Option<Rank>,
+    /// How many processes had been started.
+    started: usize,
+}
+
+fn memories(image: &Image) -> Vec<Memory> {
+    let label = |record: &Bytes| decode_prefix::<(Spec, u64, Bytes)>(record).ok().map(|((.., it), _)| it);
+    let labels = image.sealed.values().filter_map(|records| label(&records[0]));
+    image.saved.clone().into_iter().chain(labels).filter_map(|it| Some(decode_prefix(&it).ok()?.0)).collect()
+}
+
+fn lacks(epoch: &Epoch, commit: Option<CommitId>) -> bool {
+    commit.is_some_and(|commit| commit.epoch != epoch.id && !epoch.has_inherited(commit))
+}
+
+/// Whether `own` has given a commit that `other` lacks, and not because `other` is only older.
+fn is_foreign(own: &Memory, other: &Memory) -> bool {
+    own.epoch.as_ref().zip(other.epoch.as_ref()).is_some_and(|(ours, theirs)| {
+        lacks(theirs, own.given) && (!ours.descends_from(theirs.id) || lacks(ours, other.given))
+    })
+}
+
+impl Job {
+    pub(super) fn standing(&self, pid: Pid) -> Standing {
+        let process = &self.processes[pid];
+        let Some(node) = &process.node else { return process.last_standing.clone() };
+        Standing {
+            memories: memories(&process.disk.image),
+            roster: process.roster.clone(),
+            leader: node.status().leader,
+            started: self.processes.len(),
+        }
+    }
+
+    /// Notes what a dying process has left on its disk, which may have finished a write.
+    pub(super) fn note_death(&mut self, pid: Pid, standing: Standing) {
+        let process = &mut self.processes[pid];
+        process.last_standing = Standing { memories: memories(&process.disk.image), ..standing };
+    }
+
+    /// Whether `pid` has cause for `stop` just now. The umpire judges the other kinds.
+    pub(crate) fn has_cause(&self, pid: Pid, stop: &Stop) -> bool {
+        let all = || {
+            let all = (0..self.processes.len()).map(|it| (it, self.standing(it)));
+            Vec::from_iter(all.filter(|(_, standing)| standing.started > pid))
+        };
+        match stop {
+            Stop::Forked { ranks, .. } => self.have_forked(pid, ranks, &all()),
+            Stop::MayHaveClosed { round } => self.may_have_closed(pid, *round, &all()),
+            _ => false,
+        }
+    }
+
+    /// Whether each of `ranks` holds a commit that the history of some other process lacks. `all` have lived beside `pid`.
+    fn have_forked(&self, pid: Pid, ranks: &[Rank], all: &[(Pid, Standing)]) -> bool {
+        let (rank_of, ledger) =
+            (|it: Pid| self.net.ends[it].rank, |it: Pid| &self.processes[it].caller.ledger);
+        let is_apart = |(own, ours): &(Pid, Standing), (other, theirs): &(Pid, Standing)| {
+            let (commit, heard) = (last_commit(ledger(*own)), ledger(*other));
+            // A rank that only lags lacks it too. In a bare job nothing else shows which history it is of.
+            let is_past = heard.decided() >= ledger(*own).last_commit() || !self.scenario.is_stored();
+            (is_past && theirs.roster.is_some() && check_kept(rank_of(*own), commit.as_ref(), heard).is_err())
+                || ours.memories.iter().any(|own| theirs.memories.iter().any(|other| is_foreign(own, other)))
+        };
+        let has_forked = |&rank: &Rank| {
+            let is_named = |it: Pid| if rank == rank_of(pid) { it == pid } else { rank_of(it) == rank };
+            let mut named = all.iter().filter(|(it, _)| is_named(*it));
+            named.any(|own| all.iter().any(|other| is_apart(own, other)))
+        };
+        self.judge.may_have_forked && !ranks.is_empty() && ranks.iter().all(has_forked)
+    }
+
+    /// Whether the job has closed, or may have, and most voters have restarted, or half of them and the leader.
+    fn may_have_closed(&self, pid: Pid, round: Round, all: &[(Pid, Standing)]) -> bool {
+        let Some(roster) = &self.processes[pid].roster else { return false };
+        let is_member = |it: &Standing| it.roster.as_ref().is_some_and(|its| its.cards() == roster.cards());
+        let voters = roster.topology().voters();
+        let has_restarted = |rank: Rank| !is_member(&self.standing(self.newest(rank)));
+        let restarted = voters.iter().filter(|&&rank| has_restarted(rank)).count();
+        // A voter that knew of no leader may have been about to become it.
+        let may_have_led = |(it, standing): &(Pid, Standing)| {
+            let rank = self.net.ends[*it].rank;
+            is_member(standing)
+                && voters.contains(&rank)
+                && has_restarted(rank)
+                && standing.leader.is_none_or(has_restarted)
+        };
+        let is_cut_off =
+            2 * restarted > voters.len() || (2 * restarted == voters.len() && all.iter().any(may_have_led));
+        self.judge.is_closed || (is_cut_off && self.judge.may_have_closed(round, self.net.ends[pid].rank))
+    }
+}
