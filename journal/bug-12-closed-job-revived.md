@@ -24,7 +24,9 @@ The close then reads as failed, though the lost voters may have heard it go thro
 The close now fails, and can be called again, if the leader that appended it is running and has not heard it decided, the running voters meet every majority, and no log has a later term. Nobody can then have heard it.
 The tester proposed to count the logs that have the entry. That would fail a close that had gone through, if one voter came back on an old disk, which is within the tolerance.
 
-**Cost.** A save before such a stop, about 10 bytes in that state, and a field in the evidence. If the leader is among the half that crash, and a log has the close, the survivors still stop, and all ranks must be started again:
+**Cost.** A save before such a stop, about 10 bytes in that state, and a term in the evidence of a rank that has called `close`.
+As a byte in every rank's evidence it moved the timing of `costs_follow_what_moves_at_64_hosts`, whose smallest storm went from a skew of 1.145 to 1.156, past its bound of 1.15. That margin is still as thin.
+If the leader is among the half that crash, and a log has the close, the survivors still stop, and all ranks must be started again:
 the leader may have heard it and left. The model check has no close.
 
 **Tests.** In `closes.rs`: `ranks_that_stop_in_a_close_still_vouch_for_the_results_in_named_stores` and `a_close_fails_and_can_be_called_again_if_half_of_the_voters_crash_as_it_is_proposed` failed without these fixes.

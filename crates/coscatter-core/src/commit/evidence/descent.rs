@@ -40,10 +40,15 @@ pub(super) struct Account {
     pub is_copy: bool,
     /// The history and the id of the last epoch that this process has begun.
     pub running: Option<(EpochId, EpochId)>,
-    /// The last round in which this process has agreed to close.
-    pub last_close: Option<Round>,
-    /// The term in which it has appended a close to the log of that epoch, as its leader.
-    pub close_term: Option<u64>,
+    pub last_close: Option<Close>,
+}
+
+/// The last close that a process has agreed to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Close {
+    pub round: Round,
+    /// The term in which it has appended a close to the log of its epoch, as the leader.
+    pub term: Option<u64>,
 }
 
 impl Account {
