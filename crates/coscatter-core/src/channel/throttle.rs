@@ -195,7 +195,8 @@ impl Throttle {
             self.ample_until = now + AMPLE_FOR;
         }
         let is_ample = now < self.ample_until;
-        let allowed = self.best_trip + if is_ample { AMPLE_QUEUE_TIME } else { QUEUE_TIME };
+        // No trip to another host may have been measured, if this peer no longer counts as far.
+        let allowed = self.best_trip.saturating_add(if is_ample { AMPLE_QUEUE_TIME } else { QUEUE_TIME });
         let factor = allowed.div_duration_f64(self.last_trip);
         let fitting = LEAST_BYTES + (on_wire as f64 * factor.min(2.0)) as usize;
         if factor >= if is_ample { 1.0 } else { 8.0 } {
@@ -316,5 +317,19 @@ impl Channels {
         self.emit(to, way, (Kind::Bulk, number, eager || is_filling), payload, sum);
         self.look_by(now + self.patience.probe);
         self.avoid_suspects(now, to);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_that_is_judged_before_any_far_trip_is_known_lowers_no_limit() {
+        let mut throttle = Throttle::new();
+        throttle.share_link(1, 1 << 20);
+        let before = throttle.limit;
+        throttle.judge(Duration::from_millis(1), Timing { on_wire: Some(4096), ..Timing::default() });
+        assert!(throttle.limit >= before);
     }
 }
