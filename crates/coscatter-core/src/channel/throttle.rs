@@ -36,6 +36,8 @@ const LEAST_FRAGMENT_BYTES: usize = 1280;
 /// What a peer has on the wire stops counting after this long without progress, so a dead one holds up the others only briefly.
 const WRITTEN_OFF: Duration = Duration::from_millis(300);
 
+/// Fewer round trips to a peer may all have met a queue.
+const DISTANT_TRIPS: u32 = 16;
 /// The most frames of one round trip that are judged.
 const MOST_SAMPLES: usize = 64;
 
@@ -59,6 +61,9 @@ pub(super) struct Backlog {
     on_wire: usize,
     is_written_off: bool,
     has_turn: bool,
+    /// Its shortest round trip, and how many have been seen.
+    best_trip: Duration,
+    trips: u32,
     /// How many messages there have been, and how many of them have arrived whole.
     given: u32,
     pub arrived: u32,
@@ -169,7 +174,11 @@ impl Throttle {
     pub fn acknowledged(&mut self, now: Time, rank: Rank, is_far: bool, peer: &mut Peer, acks: [u32; 2]) {
         let [control, bulk] = [0, 1].map(|lane| peer.streams[lane].covered_by(acks[lane]));
         for frame in control.chain(bulk.clone()).filter(|_| is_far) {
-            self.best_trip = self.best_trip.min(now.saturating_sub(frame.timing.at));
+            let (trip, Backlog { best_trip, trips, .. }) =
+                (now.saturating_sub(frame.timing.at), &mut peer.backlog);
+            self.best_trip = self.best_trip.min(trip);
+            (*best_trip, *trips) =
+                (if *trips == 0 { trip } else { trip.min(*best_trip) }, trips.saturating_add(1));
         }
         let backlog = &mut peer.backlog;
         for frame in bulk.filter(|frame| frame.paced > 0) {
@@ -180,13 +189,16 @@ impl Throttle {
             (self.on_wire, backlog.on_wire) = (self.on_wire - frame.paced, backlog.on_wire - frame.paced);
             backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
             (self.heard_at, self.lump) = (now, self.lump + 1);
-            self.judge(now, frame.timing);
+            // A peer that has never been much quicker than the longest queue allowed is far away, and less on the wire would not help.
+            let distance = backlog.best_trip.saturating_sub(self.best_trip);
+            let is_far_away = backlog.trips >= DISTANT_TRIPS && distance > AMPLE_QUEUE_TIME / 2;
+            self.judge(now, frame.timing, if is_far_away { distance } else { Duration::ZERO });
         }
     }
 
     /// Sets the limit once in a round trip. On a slow link most frames must be in time, since the queue may be a receiver's.
     /// On any other the best frame decides: a queue on the link delays them all, and a busy peer only its own.
-    fn judge(&mut self, now: Time, Timing { at, on_wire, received }: Timing) {
+    fn judge(&mut self, now: Time, Timing { at, on_wire, received }: Timing, distance: Duration) {
         let Some(on_wire) = on_wire else { return };
         self.last_trip = now.saturating_sub(at);
         // Inflow counts too, or a host whose acknowledgements wait behind it would take its link for slow, and fall behind.
@@ -196,7 +208,8 @@ impl Throttle {
         }
         let is_ample = now < self.ample_until;
         // No trip to another host may have been measured, if this peer no longer counts as far.
-        let allowed = self.best_trip.saturating_add(if is_ample { AMPLE_QUEUE_TIME } else { QUEUE_TIME });
+        let queue_time = if is_ample { AMPLE_QUEUE_TIME } else { QUEUE_TIME };
+        let allowed = self.best_trip.saturating_add(distance + queue_time);
         let factor = allowed.div_duration_f64(self.last_trip);
         let fitting = LEAST_BYTES + (on_wire as f64 * factor.min(2.0)) as usize;
         if factor >= if is_ample { 1.0 } else { 8.0 } {

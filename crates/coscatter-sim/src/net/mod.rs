@@ -51,6 +51,8 @@ pub struct Machine {
     pub is_down: bool,
     /// How many times as slow as the scenario's its link is, less one.
     pub link_lag: u32,
+    /// What it adds to the latency of all that leaves or reaches it.
+    pub distance: Duration,
     /// What each turn with work takes here, if that is not drawn.
     pub turn: Option<Duration>,
     pub sent_bytes: u64,
@@ -204,7 +206,10 @@ impl Net {
 
     fn delay(&self, agenda: &mut Agenda, from: usize, to: usize) -> Duration {
         let least = if from == to { us(5) } else { self.hardware.latency };
-        least + agenda.rng.up_to(least)
+        let distance = |machine: usize| {
+            self.machines.get(machine).map_or(Duration::ZERO, |it| it.distance) * u32::from(from != to)
+        };
+        least + agenda.rng.up_to(least) + distance(from) + distance(to)
     }
 
     pub fn post(&mut self, agenda: &mut Agenda, pid: Pid, to: SocketAddr, message: Bytes) {

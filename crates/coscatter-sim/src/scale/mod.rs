@@ -108,7 +108,11 @@ impl Trial {
     }
 
     fn start(scenario: Scenario) -> Result<Trial> {
-        let mut trial = Trial { job: Job::new(scenario, 0) };
+        Trial::launch(Job::new(scenario, 0))
+    }
+
+    fn launch(job: Job) -> Result<Trial> {
+        let mut trial = Trial { job };
         for (rank, &machine) in (0..).map(Rank).zip(&trial.job.scenario.clone().places) {
             let disk = Disk::empty(&mut trial.job.agenda.rng);
             trial.job.start(rank, machine, disk);

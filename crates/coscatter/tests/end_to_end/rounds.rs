@@ -331,6 +331,8 @@ fn asking_about_a_failure_from_before_the_join_does_not_cancel_the_retry_of_a_ca
     job_with(&[1, 1], adjust, |world| {
         let restart = world.status().unwrap().decided;
         let doubted = restart.next();
+        // Rank 0 is about to fail that round alone.
+        barrier.wait();
         if world.rank() == 0 {
             let bad = world.begin(&grid(world), Sum, [0], [1_u64], Options::new().tag(99)).unwrap();
             assert!(
