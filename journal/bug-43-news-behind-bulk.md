@@ -26,3 +26,12 @@ A host with slow cores now leaves the others' links idle: in trials of the throt
 `the_links_of_the_others_do_not_stop_for_a_host_at_half_speed` ran at 2 Mbit/s, where it needed a second of queue, which is this bug. It now runs at 400 Mbit/s with the same ratios and limits, and the old form is `known_issue_links_of_2_mbit_stop_for_a_host_at_half_speed`.
 
 **Tests.** In the simulator's `scale/cuts.rs`: `a_death_in_a_large_round_is_heard_within_1_s_on_slow_links`, seen to fail without the fix, and `a_death_at_any_time_of_a_long_round_is_heard_within_1_s_on_links_of_2_to_40_mbit`, whose first kill gave the times above with the throttle off.
+
+**A tester of this fix** found two more things with real TCP, and judged the changed test.
+
+- The throttle took distance for a queue: with one host at a round trip of 300 ms, a round of 4 s was not done after 80. A peer whose best trip is over 125 ms beyond the nearest one's is now allowed that.
+  `a_distant_host_is_not_taken_for_a_long_queue` (`scale/stalls.rs`) took 8.8 s before, and takes 3. Allowing every peer its own best trip let a kill be heard after over 1 s.
+  So at 10 Mbit/s and 80 ms, rounds remain up to five times as slow as before the throttle.
+- **Still open:** where one host's link is slow and the others' are fast, the fast peers open a sender's one limit. At 1 to 4 Mbit/s that host heard of a kill after up to 17 s, and behind a queue of 2 MB rounds failed with no fault.
+  It needs a limit for each peer beside the sender's. `known_issue_one_slow_host_among_fast_ones_hears_of_a_death_late` (`scale/cuts.rs`) shows it.
+- The test at 400 Mbit/s is weaker than the one that it stands in for, which was not wrong: it shows a real cost. That one runs unchanged, and is expected to fail.

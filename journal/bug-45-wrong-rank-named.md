@@ -13,3 +13,6 @@ Reports of refused dials keep their short wait, since a kill must be heard withi
 **Cost.** Two new messages. A stall of 0.6 s costs a report up the tree and five pings, at most 16 at a time; not measured under load. If the early word is held up by a cut, the silence is heard that much later.
 
 **Tests.** `a_short_pause_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/scenes.rs`), seen to fail without the fix, and `a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/absences.rs`), not run without it.
+
+**A tester of this fix** found that a pause of the silent host's parent was added to the time in which it was named: up to 20 s, where 12 are promised. A voter that finds a doubted rank late
+now pings its children too. `a_silent_host_is_named_in_time_though_its_parent_pauses_meanwhile` (`scale/absences.rs`) failed before that.

@@ -6,7 +6,10 @@
 
 **Cause.** Inferred: a stall of 3 s came on top of seconds in the link's queue, and together they looked like a cut.
 
-**Fix.** That of [bug 43](bug-43-news-behind-bulk.md), which keeps the queue short. A stall of about half the timeout still looks like a cut, and is gone round.
+**Fix.** **In part.** That of [bug 43](bug-43-news-behind-bulk.md), which keeps the queue short. A stall of about half the timeout still looks like a cut, and is gone round.
+
+**Still open.** About one seed in a hundred has resends, where six had. That the test's hundred have none is partly luck: two trial changes to other fixes, neither kept, each made one of them fail.
+`known_issue_a_step_whose_connections_back_off_now_and_then_has_resends` looks at later seeds, and is expected to fail.
 
 **Cost.** As for bug 43.
 

@@ -342,7 +342,11 @@ mod tests {
         let mut throttle = Throttle::new();
         throttle.share_link(1, 1 << 20);
         let before = throttle.limit;
-        throttle.judge(Duration::from_millis(1), Timing { on_wire: Some(4096), ..Timing::default() });
+        throttle.judge(
+            Duration::from_millis(1),
+            Timing { on_wire: Some(4096), ..Timing::default() },
+            Duration::ZERO,
+        );
         assert!(throttle.limit >= before);
     }
 }

@@ -214,3 +214,18 @@ fn a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger
         assert!((2..5).all(|round| ledger.outcome(Round(round)) != unreachable(6)), "after {lasts:?}");
     }
 }
+
+#[test]
+fn a_silent_host_is_named_in_time_though_its_parent_pauses_meanwhile() {
+    // The timeout is 2 s. Host 7 has no voter, and hangs below rank 0.
+    let mut trial = job(&Vec::from_iter((0..16).map(|rank| rank / 2)), 0);
+    let (start, round) = (trial.now(), trial.call());
+    [14, 15].into_iter().for_each(|pid| trial.job.set_paused(pid, true));
+    trial.pass(ms(100));
+    trial.job.set_paused(0, true);
+    trial.pass(ms(1800));
+    trial.job.set_paused(0, false);
+    trial.until("a failure", |job| job.judge.witnesses[1].decided >= round).unwrap();
+    assert_eq!(trial.job.processes[1].caller.ledger.outcome(round), unreachable(14));
+    assert!(trial.now() - start < ms(4000), "heard late: {:?}", trial.now() - start);
+}

@@ -63,9 +63,16 @@ impl Council {
 
     /// Pings a rank that is doubted, unless it owes this voter an answer already.
     pub(super) fn sound(&self, mail: &mut Mail, rank: Rank) {
-        let is_other = rank != mail.me && rank.index() < self.roster.cards().len();
-        if is_other && mail.channels.unanswered_since(rank).is_none() {
-            mail.offer(rank, self.topic(), &Message::Ping);
+        if rank.index() >= self.roster.cards().len() {
+            return;
+        }
+        // Only a rank's parent doubts it, so once that is late to answer this voter too, its children are watched from here.
+        let is_late = mail.channels.fails_to_answer(mail.now, rank, REPORT_GAP / 2);
+        let children = if is_late { self.roster.topology().children(rank) } else { Vec::new() };
+        for rank in [rank].into_iter().chain(children) {
+            if rank != mail.me && mail.channels.unanswered_since(rank).is_none() {
+                mail.offer(rank, self.topic(), &Message::Ping);
+            }
         }
     }
 
