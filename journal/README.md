@@ -120,6 +120,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
 | [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
+| [fixes](fixes.md) | Which bugs did the reviews and testers of c5f75ab find, which are fixed, and at what cost? |
 | [bugs-found](bugs-found.md) | Which bugs did the tests find, and how were they cured? |
 
 ## The data path up to 841e17a

@@ -25,7 +25,7 @@
 The logs cannot tell: within the tolerance, two lagging voters and two old disks leave one log ahead of four. But every rank stores a block of each scatter, whose label shows the commit before.
 So a voter whose store has not given the last scatter but one now counts as lost, and the start stops as *log lost*, with no store changed.
 
-**Still open:** a store that is just one scatter ahead is followed, and that scatter reads as *lost*. With `COSCATTER_KEEP=1` the restored blocks are then deleted.
+**Still open:** a store that is just one scatter ahead is followed, and that scatter reads as *lost*. It counts against `COSCATTER_KEEP` like any other, so the oldest restored round may expire for it.
 The others' stores look as if they had lost that block and lagged, and then the job must go on. Gathers since the backup do not count either, but they expire nothing.
 
 **A store from before the restore stopped the running ranks**, if no log worked without its rank and nothing had committed yet. Both epochs had the running processes' history, and the one with more commits won.

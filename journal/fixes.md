@@ -1,0 +1,136 @@
+# The bugs of c5f75ab, and their fixes
+
+Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those were being fixed. Each has a page. What is still open is under
+[Known issues](../README.md#known-issues). [The costs](costs-of-the-fixes.md) and [the outside checks](outside-checks.md) have pages of their own.
+
+| bug | | state |
+|---|---|---|
+| [00](bug-00-failed-write-counts-as-stored.md) | A block whose write had failed counted as stored after a restart | fixed |
+| [01](bug-01-woken-predecessor.md) | A commit vanished under a running caller, with no error | fixed |
+| [02](bug-02-old-voter-disks.md) | Old voter disks dropped a commit that every caller had heard | fixed |
+| [03](bug-03-temporary-store-deleted.md) | A failed start, or an exception, deleted a temporary store with its commits | fixed |
+| [04](bug-04-closed-descriptors.md) | With stdin and stdout closed, `printf` overwrote the saved state | fixed |
+| [05](bug-05-launcher-deletes-stores.md) | The launcher deleted unclosed stores in a subfolder of its own | fixed |
+| [06](bug-06-launcher-loses-output.md) | `coscatter run` lost output, and exited with 0 | fixed |
+| [07](bug-07-no-grace-at-scancel.md) | One `scancel` killed the ranks at once, with no time to save | fixed |
+| [08](bug-08-fortran-components.md) | Fortran read `particles%mass` as contiguous, and a gather overwrote the other components | **in part** |
+| [09](bug-09-fortran-assumed-size.md) | Fortran dropped the writes of `cells(*)`, and an empty temporary failed every round | fixed |
+| [10](bug-10-derived-keys-recur.md) | A requeued Slurm job, or a second MPICH run, took another run's results | fixed |
+| [11](bug-11-stale-store.md) | The store of an earlier run stopped a running job, or replaced its history | **in part** |
+| [12](bug-12-closed-job-revived.md) | The next run revived a job that had closed, and their writes were summed | fixed |
+| [13](bug-13-outcome-of-a-cancelled-call.md) | `outcome` gave another call's commit for a cancelled call in doubt | fixed |
+| [14](bug-14-close-reads-as-failed.md) | A `close` that went through read as failed after a restart | fixed |
+| [15](bug-15-weak-checksum.md) | Two changes cancelled in the passes' checksum | fixed |
+| [16](bug-16-unsigned-index.md) | `scatter_from` put an unsigned index of 2^63 or more in another cell than `scatter` | fixed |
+| [17](bug-17-fortran-grids.md) | Fortran took transposed cells in a chunk, and gave a line of boxes wrong bounds | fixed |
+| [18](bug-18-python-conversions.md) | Python merged into a temporary, and `located` dropped a mask | fixed |
+| [19](bug-19-vast-budget.md) | With a budget over 1.3 TiB, writes were lost | fixed |
+| [20](bug-20-unseen-unmapping.md) | Blocks were unmapped unseen by MPI's registration cache | fixed |
+| [21](bug-21-relayed-handshake.md) | Another user read a job's values and changed its committed sum | fixed |
+| [22](bug-22-link-in-the-store.md) | Another user read and destroyed the owner's files through a link in the store | fixed |
+| [23](bug-23-frozen-by-a-descriptor.md) | Another user froze a rank with one byte | fixed |
+| [24](bug-24-gather-in-a-callback.md) | In Python, a gather in a callback hung every rank | fixed |
+| [25](bug-25-large-thread-locals.md) | A program with 2 MB of thread-local variables crashed in the join | fixed |
+| [26](bug-26-lone-retry-waits.md) | After a kill, a rank that retried alone waited without limit | fixed |
+| [27](bug-27-epochs-for-ever.md) | On slow disks, one restart founded epochs for ever | fixed |
+| [28](bug-28-straddled-roll-call.md) | A roll call that straddled a handover stopped the log | fixed |
+| [29](bug-29-blocked-stderr.md) | A blocked stderr hung a round, or made a healthy rank unreachable | fixed |
+| [30](bug-30-aborts-without-address-space.md) | Calls aborted the process when address space ran out | fixed |
+| [31](bug-31-sparse-arrays-grow.md) | A sparse array took a megabyte for each hot cell | fixed |
+| [32](bug-32-many-ranks-without-root.md) | Without root, many ranks on a host called each other unreachable | fixed |
+| [33](bug-33-valgrind.md) | Every program crashed in the join under valgrind | fixed |
+| [34](bug-34-hung-disk.md) | A hung disk outlasted the join's timeout, the deadline of `close`, and a drop | fixed |
+| [35](bug-35-python-threads.md) | A Python rank stayed after Ctrl-C, and a second waiter got an error | fixed |
+| [36](bug-36-blocked-sigchld.md) | A launcher that inherited a blocked SIGCHLD never ended | fixed |
+| [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
+| [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
+| [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part** |
+| [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
+| [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | **in part** |
+| [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
+| [44](bug-44-weights-overload-a-link.md) | Under a power law, weights overloaded a link | fixed |
+| [45](bug-45-wrong-rank-named.md) | A short pause as a partition healed got a rank of the larger side named | fixed |
+| [46](bug-46-only-detour.md) | Among 32 hosts or more, the only detour was not found in time | fixed |
+| [47](bug-47-slow-signal-handler.md) | A slow signal handler silenced its rank | **in part** |
+| [48](bug-48-full-btrfs.md) | A full btrfs stopped the log, and refused the restart | fixed |
+| [49](bug-49-refused-job-writes.md) | A job that was refused for its size changed the stores | fixed |
+| [50](bug-50-needless-resends.md) | Steps without a fault had resends and detours | **in part** |
+| [51](bug-51-history-forked-by-a-restore.md) | After a restore, one store from before it made every rank delete the rounds committed since | **in part** |
+| [52](bug-52-store-that-only-some-ranks-name.md) | Rounds committed as stored, and no restart found them | fixed |
+| [53](bug-53-machines-change-places.md) | A job whose machines had changed places started from nothing beside its own stores | fixed |
+| [54](bug-54-users-files-in-a-store.md) | A resumed job deleted a user's own files in the store | fixed |
+| [55](bug-55-scratch-purge.md) | A scratch purge took files that were in use | fixed |
+| [56](bug-56-hard-linked-copy.md) | A run on a `cp -al` copy overwrote the original store | fixed |
+| [57](bug-57-deleted-blocks-go-unnoticed.md) | A running rank vouched for blocks that had been deleted | fixed |
+| [58](bug-58-fortran-associate-names.md) | Fortran took an `associate` name of a section as contiguous | fixed |
+| [59](bug-59-second-world-resumes-the-first.md) | Under `coscatter run`, a second world got the first one's answer | fixed |
+| [60](bug-60-python-takes-what-it-should-refuse.md) | Python dropped the masks of rows, opened a real sum as complex, and let a `fill` overflow | fixed |
+| [61](bug-61-grids-miss-two-checks.md) | Ranks could differ in a grid's components, and a chunk took half cells | fixed |
+| [62](bug-62-one-interpreter-one-name.md) | Programs under one interpreter resumed each other | fixed |
+| [63](bug-63-crash-during-a-long-close.md) | One crash during a long `close` ended the job | fixed |
+| [64](bug-64-restart-recipe-for-grids.md) | The recipe of grids.md for restarts ended in a *mismatch* | fixed |
+| [65](bug-65-resume-command-drops-settings.md) | The printed command to resume dropped the job's settings | fixed |
+| [66](bug-66-mixed-builds-join.md) | Builds that could not talk joined one job | fixed |
+| [67](bug-67-report-adds-up-two-jobs.md) | `coscatter report` added up two jobs that share a key | fixed |
+| [68](bug-68-pause-uses-up-descriptors.md) | One short pause used up a rank's descriptors, and the job committed no more | fixed |
+| [69](bug-69-restarted-ranks-hide-the-dead-one.md) | With 16 restarted ranks, failures named a healthy rank | fixed |
+| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | fixed |
+
+| without a number | state |
+|---|---|
+| [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
+| [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | **in part** |
+| [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
+| [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |
+| [A panic or Ctrl-C hid the failure of its round](bug-hidden-failure.md) | fixed |
+| [Inherited variables split a job into worlds of one, each with a wrong sum](bug-inherited-launcher-variables.md) | fixed |
+| [A join that timed out named 16 ranks, where one was missing](bug-join-names-everybody.md) | fixed |
+| [The key of a communicator's world was sent in the clear](bug-key-sent-under-mpi.md) | fixed |
+| [A replaced process heard *disk* for a round that the job had failed as *restarted*](bug-late-veto.md) | the judge was wrong |
+| [The launcher deleted the store of a program that was linked with another format](bug-launcher-deletes-another-format.md) | fixed |
+| [A restart under Open MPI was refused a store's lock](bug-lock-of-a-dying-rank.md) | fixed |
+| [*restarted* named a rank that had not restarted](bug-needless-new-name.md) | fixed |
+| [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
+| [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |
+| [After a refused upgrade, the old version was refused too](bug-refused-upgrade-leaves-a-store.md) | fixed |
+| [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
+| [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |
+| [A restarted partner served no reads while the owner was down](bug-restarted-partner-serves-no-reads.md) | fixed |
+| [A restarted rank 0 found its input already read](bug-restarted-rank-0-input.md) | fixed |
+| [Results on their way could take four blocks, where the memory bound counts three](bug-results-in-transit.md) | fixed |
+| [One seed whose name did not resolve kept every restart out](bug-seed-that-does-not-resolve.md) | fixed |
+| [Five small faults of the bindings' calls](bug-small-finds-in-the-bindings.md) | fixed |
+| [A caller with a stack of 32 KiB crashed in a brief round](bug-small-stack.md) | fixed |
+| [Rounds went on committing into a store that had been moved away](bug-store-moved-away.md) | **open** |
+| [A communicator's stored rounds were never found again](bug-stored-communicator.md) | fixed |
+| [Copies from an earlier placement could keep a job on a tight quota from joining](bug-stray-copies-fill-a-disk.md) | fixed |
+| [The launcher restarted a superseded rank, which then fought its replacement](bug-superseded-rank-restarted.md) | fixed |
+| [The throttle panicked before any round trip had been measured](bug-throttle-overflow.md) | fixed |
+| [Two calls in doubt: the next call was cancelled on one rank alone](bug-two-doubts.md) | fixed |
+
+## Attempts to break the fixes
+
+Five testers who had not written them attacked the fixes on the real system, and made 28 finds. The bugs' pages say what became of each.
+
+| what they did | fixes |
+|---|---|
+| broke, at first | 04, 08, 11, 12, 22, 23, 29, 30, 34, 39, 43, 45, 47, 51, 53, 55, 57, 58, 59, 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world |
+| attacked in vain | 00, 01, 02, 03, 06, 07, 09, 10, 13 to 16, 18, 19, 25, 26, 31, 33, 36, 41, 48, 49, 56, 65, 66, 69; for answers but not for memory, 38, 40 and 42; 70 among 24 ranks |
+| only read, or ran the first reproduction | 05, 17, 20, 21, 24, 27, 28, 32, 35, 37, 44, 46, 52, 54, 61, 63, 67 |
+| did not try | 50, 64, T5, T6; and the second fixes, but for those to the launcher and the stores |
+
+## Tests that were changed
+
+The same testers checked these. They accepted the replacements for [the fault tests that were wrong](bug-fault-tests-that-were-wrong.md), the judge's allowance for [a late veto](bug-late-veto.md),
+and the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md). They found two of the umpire's new allowances too lax, and those were narrowed.
+They found the test of idle links [weaker than before](bug-43-news-behind-bulk.md); its old form is expected to fail.
+
+Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' tests that now take a refused `begin`'s failure from `wait`, or the two MPI tests that now name a store.
+
+## Seen or suspected, with no test
+
+- Among 2,048 ranks on one crowded machine, the death of 128 parents was still heard only after 2.2 to 7.4 s ([bug 70](bug-70-orphans-swamp-rank-0.md)).
+- With no address space left at all, a thread's first read can abort. Fetches for a repair may do so on their holder ([bug 30](bug-30-aborts-without-address-space.md)).
+- A full ZFS may not take the log's next save ([bug 48](bug-48-full-btrfs.md)).
+- Two tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
