@@ -31,3 +31,6 @@ A seed whose holder is closing or has not joined also passes on any claim. The c
 
 **Tests.** In `scale/scenes/newcomers.rs`: `a_newcomer_with_the_store_of_another_run_leaves_the_live_process_of_its_rank_alone`, whose scene failed without the fix,
 and `known_issue_a_newcomer_with_a_store_from_before_a_restore_ousts_the_live_process_of_its_rank`.
+
+**The repeated outside check** found that the refusal at the greeting went too far: one leftover process of a run without commits shut out a whole job on its real stores. Now only a rank whose history has a commit refuses so.
+Before the job's first commit, another run's store can therefore still oust a live rank. `a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores`, in `end_to_end/succession.rs`, failed before that.

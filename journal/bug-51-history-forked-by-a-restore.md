@@ -33,3 +33,6 @@ Now one that descends from a running process's epoch goes first, so the newcomer
 
 **Tests.** In `forks.rs`: `a_restore_within_one_epoch_that_misses_a_voter_stops_the_start` and `a_store_from_before_a_restore_stops_only_its_own_rank_also_where_no_log_works_without_it`. Both failed without these fixes.
 `known_issue_a_restore_that_misses_a_voter_one_scatter_ahead_goes_on_from_lost_blocks` shows what is open.
+
+**The model check then failed**, in two cases within the tolerance: one lost disk, and one voter whose save had failed and whose last block was gone, stopped a running job as *log lost*.
+So such voters count as lost only if no rank is running, and they alone are most of the voters. The model is unchanged, and those cases pass again.

@@ -111,7 +111,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 
 ## Attempts to break the fixes
 
-Five testers who had not written them attacked the fixes on the real system, and made 28 finds. The bugs' pages say what became of each.
+Five testers who had not written them attacked the fixes on the real system, and made 28 finds. The repeated outside check made one more, and so did the model check. The bugs' pages say what became of each.
 
 | what they did | fixes |
 |---|---|

@@ -115,6 +115,8 @@ pub(super) struct Directory {
     pub given: Option<CommitId>,
     /// This rank is in a `close`, so those who greet it may be the program's next run.
     pub is_leaving: bool,
+    /// This rank's history has a commit. A leftover process of one that has none must not shut out the job's real stores.
+    pub has_commit: bool,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -151,6 +153,7 @@ impl Directory {
             store: StoreKind::Either,
             given: None,
             is_leaving: false,
+            has_commit: false,
             out: VecDeque::new(),
         }
     }

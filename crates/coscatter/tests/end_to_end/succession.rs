@@ -197,3 +197,20 @@ fn a_process_that_was_held_up_at_its_store_is_still_the_older() {
     job.commit(2);
     job.close();
 }
+
+#[test]
+fn a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores() {
+    let mut job = Job::start(&[1, 1, 1], &[]);
+    let (round, real) = (job.commit(1), job.setting("COSCATTER_STORE").to_owned());
+    job.kill(&[0, 1, 2]);
+    let wrong = tempfile::tempdir().unwrap();
+    job.set("COSCATTER_STORE", wrong.path().display().to_string());
+    (0..3).for_each(|rank| job.spawn(rank));
+    assert_eq!(job.agreed(&[0, 1, 2]), Got::Joined { restarted: false });
+    job.kill(&[0, 1]);
+    job.move_aside(2, OLDER);
+    job.set("COSCATTER_STORE", real);
+    std::thread::sleep(2 * APART);
+    job.restart(&[0, 1, 2]);
+    assert_eq!(job.ask(&[0, 1, 2], Order::LastCommitted), Got::Commit { round, tag: 1 });
+}

@@ -20,7 +20,7 @@ impl Directory {
     ///
     /// A fork of this history is left to the roll call: a rank that lags cannot tell its commits from later ones.
     pub(super) fn refuses_store(&mut self, claim: &Claim, given: Option<CommitId>) -> bool {
-        let is_peer = !self.is_leaving && claim.card.terms == self.card().terms;
+        let is_peer = self.has_commit && !self.is_leaving && claim.card.terms == self.card().terms;
         let epoch = self.epoch.as_ref().filter(|_| is_peer);
         let Some(commit) = given.filter(|it| epoch.is_some_and(|epoch| epoch.history != it.history)) else {
             return false;
