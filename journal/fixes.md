@@ -75,7 +75,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [67](bug-67-report-adds-up-two-jobs.md) | `coscatter report` added up two jobs that share a key | fixed |
 | [68](bug-68-pause-uses-up-descriptors.md) | One short pause used up a rank's descriptors, and the job committed no more | fixed |
 | [69](bug-69-restarted-ranks-hide-the-dead-one.md) | With 16 restarted ranks, failures named a healthy rank | fixed |
-| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | fixed |
+| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | **in part** |
 
 | without a number | state |
 |---|---|
@@ -130,7 +130,6 @@ Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' 
 
 ## Seen or suspected, with no test
 
-- Among 2,048 ranks on one crowded machine, the death of 128 parents was still heard only after 2.2 to 7.4 s ([bug 70](bug-70-orphans-swamp-rank-0.md)).
 - With no address space left at all, a thread's first read can abort. Fetches for a repair may do so on their holder ([bug 30](bug-30-aborts-without-address-space.md)).
 - A full ZFS may not take the log's next save ([bug 48](bug-48-full-btrfs.md)).
 - Two tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).

@@ -153,6 +153,16 @@ fn orphans_post_nothing_that_the_seed_has_already() {
     assert!(each_second < 1500, "{each_second} bytes a second for each orphan");
 }
 
+/// The simulator charges nothing for a link, but among 2,048 real ranks these take rank 0 seconds.
+#[test]
+#[should_panic(expected = "every orphan turns to rank 0")]
+fn known_issue_the_links_of_rank_0_grow_with_the_number_of_orphans() {
+    let (trial, dead) = orphaned();
+    // One for each other host, and for each rank of its own.
+    let (links, on_rails) = (trial.job.net.neighbours(0).len(), 31 + 3);
+    assert!(links <= on_rails + dead.len(), "every orphan turns to rank 0, which has {links} links");
+}
+
 #[test]
 fn a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them() {
     let (mut trial, dead) = orphaned();
