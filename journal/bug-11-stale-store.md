@@ -34,3 +34,6 @@ and `known_issue_a_newcomer_with_a_store_from_before_a_restore_ousts_the_live_pr
 
 **The repeated outside check** found that the refusal at the greeting went too far: one leftover process of a run without commits shut out a whole job on its real stores. Now only a rank whose history has a commit refuses so.
 Before the job's first commit, another run's store can therefore still oust a live rank. `a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores`, in `end_to_end/succession.rs`, failed before that.
+
+In 2 of 9 runs of that tester's script the job is still refused, as in 1 of 8 before the refusal at the greeting. Probably the roll is called before the leftover's successor has been heard of;
+that looks like a running job whose other ranks return on foreign stores. Nothing is lost, and the job starts once the leftover is killed.

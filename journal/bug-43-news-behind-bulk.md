@@ -30,7 +30,7 @@ A host with slow cores now leaves the others' links idle: in trials of the throt
 **A tester of this fix** found two more things with real TCP, and judged the changed test.
 
 - The throttle took distance for a queue: with one host at a round trip of 300 ms, a round of 4 s was not done after 80. A peer whose best trip is over 125 ms beyond the nearest one's is now allowed that.
-  `a_distant_host_is_not_taken_for_a_long_queue` (`scale/stalls.rs`) took 8.8 s before, and takes 3. Allowing every peer its own best trip let a kill be heard after over 1 s.
+  `a_distant_host_is_not_taken_for_a_long_queue` (`scale/stalls.rs`) took 8.8 s before, and takes 3. The real round now takes 14 s. Allowing every peer its own best trip let a kill be heard after over 1 s.
   So at 10 Mbit/s and 80 ms, rounds remain up to five times as slow as before the throttle.
 - **Still open:** where one host's link is slow and the others' are fast, the fast peers open a sender's one limit. At 1 to 4 Mbit/s that host heard of a kill after up to 17 s, and behind a queue of 2 MB rounds failed with no fault.
   It needs a limit for each peer beside the sender's. `known_issue_one_slow_host_among_fast_ones_hears_of_a_death_late` (`scale/cuts.rs`) shows it.

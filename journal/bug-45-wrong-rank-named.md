@@ -16,3 +16,4 @@ Reports of refused dials keep their short wait, since a kill must be heard withi
 
 **A tester of this fix** found that a pause of the silent host's parent was added to the time in which it was named: up to 20 s, where 12 are promised. A voter that finds a doubted rank late
 now pings its children too. `a_silent_host_is_named_in_time_though_its_parent_pauses_meanwhile` (`scale/absences.rs`) failed before that.
+With real processes on a busy machine it then took 11.9 to 12.0 s, which is on the bound: the tester's script fails two runs in three.

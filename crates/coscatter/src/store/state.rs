@@ -166,9 +166,17 @@ impl StateFile {
 
     /// Empties a new file again, now that the disk has been seen to take it. A join that fails then leaves no header
     /// for which another version would refuse the store.
+    ///
+    /// The file keeps its room, or a disk that fills meanwhile would stop the log. Where it can't, it keeps its header.
     pub fn leave_blank(&mut self) -> io::Result<()> {
-        self.is_blank = self.is_new();
-        if self.is_blank { self.file.set_len(0) } else { Ok(()) }
+        use rustix::fs::{FallocateFlags, fallocate};
+        let reserve = || fallocate(&self.file, FallocateFlags::KEEP_SIZE, 0, 2 * SLOT_BYTES as u64);
+        if !self.is_new() || reserve().is_err() {
+            return Ok(());
+        }
+        self.file.set_len(0)?;
+        self.is_blank = reserve().is_ok();
+        if self.is_blank { Ok(()) } else { self.write_both(&self.file) }
     }
 
     /// Undoes [`StateFile::leave_blank`]. This must succeed before the first save.
