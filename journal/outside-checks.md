@@ -28,10 +28,10 @@ and 80 others, such as mixtures of all these, lone retries and strangers. It als
 | Memory (15), conduct (16, 18, 20, 22), bare mode, damaged stores, strangers, the launcher's restarts | held, checked in part | the same |
 | Hot spots, changing inputs (19), `madvise` (21), the edges of 23 to 26, address space, foreign formats, most of SECURITY.md, the launcher's exit codes, the bindings' own promises | not checked | not checked |
 
-Three small changes to recovery and suspicion came after 519daf3, so the check is still to be repeated on the last code.
+Five small changes to recovery, suspicion, the throttle and the store came after 519daf3, so the check is still to be repeated on the last code.
 
 ## Other checks of the fixed code
 
 - **The review's 102 reproductions:** 100 passed just before those changes. One of [42](bug-42-small-budgets.md) and that of [70](bug-70-orphans-swamp-rank-0.md) did not.
-- **The model check** failed in two cases after the second fix of [51](bug-51-history-forked-by-a-restore.md), which was then narrowed. MODEL
+- **The model check** failed in two cases after the second fix of [51](bug-51-history-forked-by-a-restore.md), which was then narrowed. Since then 46 of its cases have passed, those two among them, and none has failed. The rest have not been run to their end.
 - **New seeds of the simulator:** 8,000 with gathers, patterns and grids crossed in, after the first fixes to recovery, and none failed. That is short of 10,000 for each weather.
