@@ -6,8 +6,11 @@
 
 **Cause.** A rank reaches its files through a descriptor of its folder. It notices a file that is deleted or replaced, but not that the path no longer leads to the folder.
 
-**Fix.** **None yet, and none was tried.** The rank's check of its files could compare the folder with what its absolute path names, and fail rounds as *disk* while they differ.
+**Fix.** Before each batch of writes, and once a second, the store's thread compares its open folder with what the absolute path names. While they differ, no seal and no save succeeds, so rounds
+fail as *disk*. That covers a renamed folder above the store, a link that was pointed elsewhere, and an unmount. The engine, which makes small writes to a store in memory itself, must not follow a path that
+may cross a disk. It asks the kernel for the folder's name, and leaves the write to the thread if that has changed. There a changed link is noticed only within a second.
 
-**Cost.** None.
+**Cost.** Two `stat` calls for each batch. A job whose folder is renamed under it used to go on, and now fails its rounds until the name is back.
 
-**Tests.** `known_issue_rounds_commit_into_a_store_that_has_been_moved_away`, in `end_to_end/repairs.rs`, is expected to fail.
+**Tests.** `no_round_commits_into_a_store_that_has_been_moved_away_and_the_job_goes_on_once_it_is_back` and `no_round_commits_after_a_folder_above_the_store_is_renamed_or_swapped`, in `end_to_end/outsiders.rs`.
+Both were seen to fail without the fix. They replace the expected failure.

@@ -10,8 +10,9 @@ use rustix::io::Errno;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// As many as the kernel follows.
@@ -92,6 +93,58 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         reached.push(name);
     }
     reopen(&folder)
+}
+
+/// Whether a store's path still leads to its open folder. A purge or a user may rename the folder or one above it,
+/// point a link elsewhere, or unmount the disk.
+pub(super) struct Route {
+    /// The program may change its working directory.
+    absolute: PathBuf,
+    kernels_name: Option<PathBuf>,
+    is_intact: bool,
+}
+
+impl Route {
+    pub fn new(path: &Path, folder: &File) -> io::Result<Route> {
+        Ok(Route {
+            absolute: std::path::absolute(path)?,
+            kernels_name: kernels_name(folder),
+            is_intact: true,
+        })
+    }
+
+    pub fn follow(&mut self, folder: &File) {
+        let identity = |about: std::fs::Metadata| (about.dev(), about.ino());
+        let is_intact = match (self.absolute.metadata(), folder.metadata()) {
+            (Ok(named), Ok(open)) => identity(named) == identity(open),
+            _ => false,
+        };
+        if self.is_intact && !is_intact {
+            tracing::warn!(
+                "{} no longer leads to this rank's store, so a restart would not find it. Nothing is stored until it does",
+                self.absolute.display()
+            );
+        }
+        self.is_intact = is_intact;
+    }
+
+    /// The kernel knows of a rename or an unmount on this machine without looking at any disk.
+    pub fn seems_intact(&self, folder: &File) -> bool {
+        self.is_intact && kernels_name(folder) == self.kernels_name
+    }
+
+    /// By the last [`Route::follow`].
+    pub fn check(&self) -> io::Result<()> {
+        if self.is_intact {
+            Ok(())
+        } else {
+            Err(io::Error::other("the store has been moved away, so move it back"))
+        }
+    }
+}
+
+fn kernels_name(folder: &File) -> Option<PathBuf> {
+    std::fs::read_link(format!("/proc/self/fd/{}", folder.as_raw_fd())).ok()
 }
 
 /// Asking for a folder first is what sets off an automounter.

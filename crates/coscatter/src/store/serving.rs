@@ -86,7 +86,10 @@ impl Shared {
             };
             let reply = &mut |reply| (self.report)(Ok(reply));
             store.check_standing()?;
-            store.carry_out(self.backlog.take(), reply);
+            // In this order, nothing that was asked for after a move counts as stored.
+            let requests = self.backlog.take();
+            store.folder.follow_path();
+            store.carry_out(requests, reply);
             match order {
                 Order::Work if patrolled.elapsed() >= PATROL_GAP => {
                     store.patrol(reply);
@@ -116,6 +119,8 @@ impl Shared {
         // A write beyond that limit raises a signal, which this thread may not have blocked.
         getrlimit(Resource::Fsize).current.is_none().then_some(())?;
         store.check_standing().ok()?;
+        // The path to a store in memory may cross a disk.
+        store.folder.seems_in_place().then_some(())?;
         store.carry_out(self.backlog.take_light(LIGHT_BYTES)?, &mut |reply| (self.report)(Ok(reply)));
         Some(())
     }

@@ -4,7 +4,7 @@ use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
 use crate::harness::threads::{configs, job_with};
 use crate::harness::wait_until;
-use coscatter::{Config, Layout, Sum, World};
+use coscatter::{Config, Fault, Layout, Rank, Sum, World};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tempfile::tempdir;
@@ -44,7 +44,7 @@ fn a_rank_that_waits_in_a_round_stores_its_deleted_block_again_for_a_partner_tha
     let job = Job::start(&[1, 1], &[]);
     job.commit(1);
     job.order(&[0], Order::Step(2));
-    wait_until(|| job.ask(&[1], Order::Late) == Got::Ranks(vec![coscatter::Rank(1)]));
+    wait_until(|| job.ask(&[1], Order::Late) == Got::Ranks(vec![Rank(1)]));
     [0, 1].iter().flat_map(|&rank| block_files(&job, rank)).for_each(|path| fs::remove_file(path).unwrap());
     wait_until(|| job.log(1).contains("a copy short"));
     job.order(&[1], Order::Step(2));
@@ -68,7 +68,7 @@ fn a_rank_that_waits_for_a_slow_caller_stores_its_deleted_block_again() {
     let job = Job::start(&[1, 1], &[]);
     job.commit(1);
     job.order(&[0], Order::Close);
-    wait_until(|| job.ask(&[1], Order::Late) == Got::Ranks(vec![coscatter::Rank(1)]));
+    wait_until(|| job.ask(&[1], Order::Late) == Got::Ranks(vec![Rank(1)]));
     block_files(&job, 0).iter().for_each(|path| fs::remove_file(path).unwrap());
     wait_until(|| !block_files(&job, 0).is_empty());
 }
@@ -86,6 +86,41 @@ fn a_job_goes_on_after_a_purge_of_its_states_and_names_and_resumes_from_those_th
     job.kill(&job.all());
     job.restart(&job.all());
     job.check_kept(round, 2);
+}
+
+#[test]
+fn no_round_commits_into_a_store_that_has_been_moved_away_and_the_job_goes_on_once_it_is_back() {
+    for (shape, victim) in [(&[1][..], 0), (&[1, 1, 1], 0), (&[2, 2, 2], 5)] {
+        let mut job = Job::start(shape, &[]);
+        let (first, trash) = (job.commit(1), job.store(victim).with_file_name("purged"));
+        fs::rename(job.store(victim), &trash).unwrap();
+        let fault = job.fail(&job.all(), 2);
+        assert!(matches!(fault, Fault::Disk { rank, .. } if rank == Rank(victim as u32)), "{fault}");
+        job.check_read(&job.all(), first, 1);
+        fs::rename(&trash, job.store(victim)).unwrap();
+        let second = job.commit(2);
+        job.kill(&job.all());
+        job.restart(&job.all());
+        job.check_kept(first, 1);
+        job.check_kept(second, 2);
+    }
+}
+
+/// Small writes to a store in memory take another way than those to a disk.
+#[test]
+fn no_round_commits_after_a_folder_above_the_store_is_renamed_or_swapped() {
+    for (parent, is_swapped) in [(std::env::temp_dir(), false), ("/dev/shm".into(), true)] {
+        let root = tempfile::tempdir_in(parent).unwrap();
+        let (run, layout) = (root.path().join("run"), Layout::blocks(1, 1));
+        let world = World::join(configs(&[1], |it| it.store = Some(run.join("store"))).remove(0)).unwrap();
+        world.scatter(&layout, Sum, &[0], &[1]).unwrap();
+        fs::rename(&run, root.path().join("old")).unwrap();
+        if is_swapped {
+            fs::create_dir_all(run.join("store/rank-0")).unwrap();
+        }
+        let error = world.scatter(&layout, Sum, &[0], &[2]).map(drop).unwrap_err().to_string();
+        assert!(error.contains("moved away"), "{error}");
+    }
 }
 
 #[test]

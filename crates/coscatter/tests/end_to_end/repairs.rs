@@ -135,19 +135,3 @@ fn a_damaged_copy_from_an_earlier_placement_goes_only_if_its_block_is_on_some_di
         assert_eq!(files(1, "orphaned-").len(), if is_last { 2 } else { 0 });
     }
 }
-
-/// The rank writes through a descriptor of its folder, and never looks whether the path still leads there.
-#[test]
-#[should_panic(expected = "no restart finds")]
-fn known_issue_rounds_commit_into_a_store_that_has_been_moved_away() {
-    let (mut job, trash) = (Job::start(&[1], &[]), tempfile::tempdir().unwrap());
-    job.commit(1);
-    fs::rename(job.store(0), trash.path().join("purged")).unwrap();
-    // A rank looks at its files once a second.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let Got::Block { round, .. } = job.ask(&[0], Order::Step(2)) else { return };
-    job.kill(&[0]);
-    job.spawn(0);
-    job.got(0);
-    assert_eq!(job.ask(&[0], Order::LastCommitted), Got::Commit { round, tag: 2 }, "no restart finds it");
-}
