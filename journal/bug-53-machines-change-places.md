@@ -17,3 +17,8 @@ The job does not use the folders itself: a process would have to hold several ra
 **Found by a tester of this fix.** A copy keeps its store's id, so old copies won over the newer stores beside them. An unlocked store of a later epoch now stops the job whatever its id. The test is `old_copies_do_not_win_over_the_newer_stores_beside_them`, which was not run without the fix.
 
 **A tester of this fix found**, as did one of the new format, that stores of an earlier format counted as none, so an upgraded job whose machines had changed places started from nothing. Such a store's epoch can't be read, so it stops a job that has no other history. Test: `a_job_does_not_start_from_nothing_beside_its_stores_of_an_earlier_format` in `crates/coscatter/tests/end_to_end/formats.rs`. Seen to fail without this fix.
+
+**A later tester of the operator's tools found** two more ways to start from nothing. The library's default stores have other names than `rank-R`, and were not looked at. And a store was
+ignored unless it had the looking rank's own name for the job, though the ranks of one job may be different programs. A rank now works out the other ranks' folder names from the key, and a store counts if any
+rank of the roster has its name. Test: `machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_program_of_its_own_on_each`, seen to fail without the fix.
+The unit test that a store of another name is not *seen* now checks that its name is reported, and `the_stores_of_another_job_beside_its_own_do_not_stop_a_job` that it stops nothing.

@@ -12,7 +12,7 @@
 
 use crate::config::Config;
 use crate::key::Key;
-use crate::store::{self, Place};
+use crate::store::{self, FolderName, Place};
 use coscatter_core::model::standard_streams;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -42,13 +42,9 @@ impl Site {
         let temporary =
             |folder| Place::Temporary { folder, awaits_restart: config.size > 1 || config.key.is_some() };
         let lone = |place, depth| Site { place, depth, next_world: None, witnesses: Vec::new() };
-        let own = format!("rank-{}", config.rank);
+        let own = folder_name(config, key)(config.rank as u32);
         let Some(root) = &config.store else {
-            let key = if key.is_derived() { &Key::random() } else { key };
-            let tag =
-                key.tag(&[b"temporary store", format!("{} of {}", config.rank, config.size).as_bytes()]);
-            let name = format!("coscatter-{}-{own}", &tag.to_hex()[..24]);
-            return Ok(lone(temporary(std::env::temp_dir().join(name)), 0));
+            return Ok(lone(temporary(std::env::temp_dir().join(own)), 0));
         };
         let is_named = names_store(config);
         let closes = match count_closes(root) {
@@ -104,6 +100,17 @@ impl Site {
             let _ = File::open(next.join("..")).and_then(|root| root.sync_all());
         }
     }
+}
+
+pub(crate) fn folder_name(config: &Config, key: &Key) -> FolderName {
+    if config.store.is_some() {
+        return Box::new(|rank| format!("rank-{rank}"));
+    }
+    let (key, size) = (if key.is_derived() { Key::random() } else { key.clone() }, config.size);
+    Box::new(move |rank| {
+        let tag = key.tag(&[b"temporary store", format!("{rank} of {size}").as_bytes()]);
+        format!("coscatter-{}-rank-{rank}", &tag.to_hex()[..24])
+    })
 }
 
 /// Empty files that say who made close number `closes`: this launch, and if the rank has been restarted, this start of it.

@@ -8,6 +8,7 @@ use super::founding::Step;
 use super::{Commit, decode_state};
 use crate::channel::Mail;
 use crate::model::{OtherStore, Stop};
+use std::collections::BTreeSet;
 
 /// How many are named.
 const MOST_NAMED: usize = 4;
@@ -45,7 +46,13 @@ impl Commit {
     fn name_passed_over(&self, mail: &Mail, is_wanted: impl Fn(&Epoch) -> bool) -> Option<String> {
         let cards = mail.channels.roster()?.cards();
         let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
+        // The ranks of one job may be different programs, each with a name of its own.
+        let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
+        let names = BTreeSet::from_iter(claims.map(|claim| claim.job).chain([self.directory.job()]));
         let is_passed_over = |store: &&OtherStore| {
+            if store.job.is_some_and(|job| !names.contains(&job)) {
+                return false;
+            }
             // Its epoch can't be read. But a job that has a history in this format has gone on without it.
             let Some(saved) = &store.saved else { return last.is_none() && store.rank.index() < cards.len() };
             let epoch = decode_state(saved).ok().and_then(|(memory, _)| memory.epoch);

@@ -162,6 +162,10 @@ impl Directory {
         self.own.card()
     }
 
+    pub fn job(&self) -> u64 {
+        self.own.job()
+    }
+
     pub fn rename(&mut self, name: Incarnation) {
         self.own.rename(name);
         (self.changed, self.hello_at) = (true, Some(Time::ZERO));

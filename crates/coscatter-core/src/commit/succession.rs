@@ -268,6 +268,10 @@ impl Contender {
         &self.claim.card
     }
 
+    pub fn job(&self) -> u64 {
+        self.claim.job
+    }
+
     pub fn claim(&self, now: Time) -> Claim {
         Claim { age: now, ..self.claim.clone() }
     }

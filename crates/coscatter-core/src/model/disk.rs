@@ -57,6 +57,8 @@ pub struct OtherStore {
     pub rank: Rank,
     /// As on the card of a rank that has it.
     pub id: u64,
+    /// The digest of its job's name, unless it has lost that.
+    pub job: Option<u64>,
     /// A process has it. A copy has the same id, so that does not tell.
     pub is_locked: bool,
     /// Its saved state. A store of another format has none that can be read, nor an id.

@@ -110,7 +110,7 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
         let site = Site::choose(config, key).map_err(unchosen(config))?;
         let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
         if !site.is_outdated(config, key).map_err(unchosen(config))? {
-            store.depth = site.depth;
+            (store.depth, store.folder_name) = (site.depth, temporary::folder_name(config, key));
             return Ok(Opened { site, beside: store.look_beside(), store, found });
         }
     }

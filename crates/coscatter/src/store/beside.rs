@@ -2,7 +2,7 @@
 
 use super::folder::{Folder, open_in};
 use super::format::is_foreign;
-use super::job::JobRecord;
+use super::job::{JobRecord, name_digest};
 use super::names::{self, JOB, STATE};
 use super::path;
 use super::state::StateFile;
@@ -15,13 +15,15 @@ use std::path::Path;
 /// look at different ones.
 const MOST_LOOKED_AT: usize = 16;
 
-fn rank_of(store: &Path) -> Option<u32> {
-    let name = store.file_name()?.to_str()?;
-    name.strip_prefix("rank-")?.parse().ok().filter(|rank| name == format!("rank-{rank}"))
-}
+/// Gives the name of any rank's folder in this job. It ends in `rank-R`.
+pub(crate) type FolderName = Box<dyn Fn(u32) -> String + Send>;
 
-/// Some stores beside `folder` that hold blocks, and are of no other job than `job`. It writes nothing.
-pub(super) fn look(folder: &Folder, job: &str) -> Option<Vec<OtherStore>> {
+/// Some stores beside `folder` that hold blocks. It writes nothing.
+pub(super) fn look(folder: &Folder, name_of: &FolderName) -> Option<Vec<OtherStore>> {
+    let rank_of = |store: &Path| {
+        let name = store.file_name()?.to_str()?;
+        name.rsplit_once("rank-")?.1.parse().ok().filter(|&rank| name == name_of(rank))
+    };
     let own = folder.path();
     let (me, root) = (rank_of(own)?, own.parent()?);
     let paths = std::fs::read_dir(root).ok()?.flatten().map(|entry| entry.path());
@@ -29,23 +31,27 @@ pub(super) fn look(folder: &Folder, job: &str) -> Option<Vec<OtherStore>> {
     others.sort_unstable();
     let step = others.len().div_ceil(MOST_LOOKED_AT).max(1);
     let chosen = others.iter().skip(me as usize % step).step_by(step).filter(|(rank, _)| *rank != me);
-    Some(chosen.filter_map(|(rank, path)| read(Rank(*rank), path, job)).collect())
+    Some(chosen.filter_map(|(rank, path)| read(Rank(*rank), path, folder.is_temporary())).collect())
 }
 
-fn read(rank: Rank, store: &Path, job: &str) -> Option<OtherStore> {
+fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
     let directory = path::open(store, false).ok()?;
     let mut entries = Dir::read_from(&directory).ok()?.flatten();
     let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
     let open = |name| open_in(&directory, name, OFlags::RDONLY);
-    JobRecord::read(open(JOB)).ok()?.is_none_or(|record| record.name == job).then_some(())?;
-    let path = store.display().to_string();
+    let record = JobRecord::read(open(JOB)).ok()?;
+    // Its last process was killed between the close and the removal.
+    if is_temporary && record.as_ref().is_some_and(|it| it.is_closed) {
+        return None;
+    }
+    let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());
     if [STATE, block.file_name().to_str().ok()?].into_iter().any(|name| open(name).is_ok_and(is_foreign)) {
-        return Some(OtherStore { rank, id: 0, is_locked: false, saved: None, path });
+        return Some(OtherStore { rank, id: 0, job, is_locked: false, saved: None, path });
     }
     let state = open(STATE).ok()?;
     // A rank that is starting on it tries again.
     let is_locked =
         state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err();
     let (id, saved) = StateFile::peek(state)?;
-    Some(OtherStore { rank, id, is_locked, saved: Some(saved), path })
+    Some(OtherStore { rank, id, job, is_locked, saved: Some(saved), path })
 }

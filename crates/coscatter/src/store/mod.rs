@@ -21,6 +21,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use beside::FolderName;
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
 pub(crate) use serving::Serving;
@@ -50,6 +51,7 @@ pub(crate) struct Found {
 pub(crate) struct Store {
     /// How many of the folders above its own must not look old either.
     pub depth: usize,
+    pub folder_name: FolderName,
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
@@ -86,6 +88,7 @@ impl Store {
             let found = Found { id: state.id(), lock: folder.lock_id()?, saved, blocks, has_damaged };
             let mut store = Store {
                 depth: 0,
+                folder_name: Box::new(|rank| format!("rank-{rank}")),
                 claim,
                 is_prepared: false,
                 is_ousted: false,
@@ -106,7 +109,7 @@ impl Store {
     }
 
     pub fn look_beside(&self) -> Vec<OtherStore> {
-        beside::look(&self.folder, &self.claim.record.name).unwrap_or_default()
+        beside::look(&self.folder, &self.folder_name).unwrap_or_default()
     }
 
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.

@@ -44,6 +44,47 @@ fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resum
     }
 }
 
+/// Like [`start_on`], with the settings that `of` gives for each machine's name and disk.
+fn start_with(job: &mut Job, machines: [&str; 2], of: impl Fn(&str, String) -> [(&'static str, String); 2]) {
+    job.kill(&job.running());
+    for rank in job.all() {
+        let (machine, disk) = (machines[rank / 2], job.folder.path().join(machines[rank / 2]));
+        fs::create_dir_all(&disk).unwrap();
+        job.hosts[rank] = machine.into();
+        of(machine, disk.display().to_string()).into_iter().for_each(|(name, value)| job.set(name, value));
+        job.spawn(rank);
+    }
+}
+
+#[test]
+fn machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_program_of_its_own_on_each() {
+    for has_default_stores in [true, false] {
+        let of = |machine: &str, disk| match has_default_stores {
+            true => [("TMPDIR", disk), ("COSCATTER_STORE", String::new())],
+            false => [("COSCATTER_STORE", disk), ("COSCATTER_JOB", machine.into())],
+        };
+        let mut job = Job::new(&[2, 2], &[]);
+        start_with(&mut job, ["a", "b"], of);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+        let round = job.commit(1);
+        start_with(&mut job, ["b", "a"], of);
+        assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
+        start_with(&mut job, ["a", "b"], of);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        job.check_kept(round, 1);
+    }
+}
+
+#[test]
+fn the_stores_of_another_job_beside_its_own_do_not_stop_a_job() {
+    let mut job = Job::new(&[2, 2], &[]);
+    for (machines, name) in [(["a", "b"], "ocean"), (["b", "a"], "air")] {
+        start_with(&mut job, machines, |_, disk| [("COSCATTER_STORE", disk), ("COSCATTER_JOB", name.into())]);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+        job.commit(1);
+    }
+}
+
 #[test]
 fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
     let mut job = Job::new(&[2, 2], &[]);
