@@ -107,6 +107,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [Copies from an earlier placement could keep a job on a tight quota from joining](bug-stray-copies-fill-a-disk.md) | fixed |
 | [The launcher restarted a superseded rank, which then fought its replacement](bug-superseded-rank-restarted.md) | fixed |
 | [The throttle panicked before any round trip had been measured](bug-throttle-overflow.md) | fixed |
+| [Two jobs that shared a key file and a range of ports merged](bug-two-jobs-with-one-key-merge.md) | fixed |
 | [Two calls in doubt: the next call was cancelled on one rank alone](bug-two-doubts.md) | fixed |
 
 ## Attempts to break the fixes

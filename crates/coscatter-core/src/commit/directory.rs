@@ -1,6 +1,7 @@
 //! How ranks find each other. A rank outside an epoch posts its card to the seeds, and whoever holds
 //! a seed's address passes the cards on to rank 0. Posts may be lost, so they are repeated.
 
+mod addressee;
 mod announce;
 mod foreign;
 
@@ -8,7 +9,6 @@ use super::evidence::{CommitId, Epoch};
 use super::members::remembered_by;
 use super::store_kind::StoreKind;
 use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
-use crate::model::codec::{decode, encode};
 use crate::model::{Card, EpochId, Fault, Incarnation, Rank, Stop, Time, mix};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,8 +49,8 @@ enum Post {
     Withdrawn(Stop),
     /// A running job takes no process of this name for the receiver's rank. Another may have that address by now.
     OtherJob(u64),
-    /// The rank at this address has another roster, or none, and wants all the claims that the receiver knows.
-    Lacking(SocketAddr),
+    /// This process has another roster, or none, and wants all the claims that the receiver knows.
+    Lacking(Box<Card>),
     /// A running job takes no process whose store has this commit.
     OtherRun(CommitId),
 }
@@ -226,7 +226,7 @@ impl Directory {
         // Whoever has seen the greater name drops the holder's frames, until it takes a greater one still.
         if claim.name() > holder.name() {
             self.post(
-                holder.card.address,
+                &holder.card,
                 &Post::Taken(claim.as_hearsay(), holder.stamp(), self.epoch.clone(), true),
             );
         }
@@ -263,8 +263,9 @@ impl Directory {
     /// Takes in a claim for another rank. True if it is refused, and then its process is told.
     fn learn(&mut self, now: Time, claim: &Claim) -> bool {
         let claim = claim.as_hearsay();
-        let (Card { rank, address, terms, .. }, stamp) = (claim.card.clone(), claim.stamp());
-        if terms != self.card().terms || rank.0 >= terms.size {
+        let (card, stamp) = (claim.card.clone(), claim.stamp());
+        let rank = card.rank;
+        if card.terms != self.card().terms || rank.0 >= card.terms.size {
             return false;
         }
         // Whoever has a member's store is that member, or has outlived it: the store has a lock.
@@ -287,7 +288,7 @@ impl Directory {
         self.changed |= matches!(change, Change::Replaced);
         self.amended |= matches!(change, Change::Amended);
         let Change::Refused(rival) = change else { return false };
-        self.post(address, &Post::Taken(*rival, stamp, self.epoch.clone(), is_seated));
+        self.post(&card, &Post::Taken(*rival, stamp, self.epoch.clone(), is_seated));
         true
     }
 
@@ -312,7 +313,7 @@ impl Directory {
             }
             Verdict::Undecided if now >= self.challenge_at => {
                 self.challenge_at = now + CHALLENGE_GAP;
-                self.post(rival.card.address, &self.greeting(now, Vec::new()));
+                self.post(&rival.card, &self.greeting(now, Vec::new()));
             }
             Verdict::Undecided | Verdict::Yields => {}
         }
@@ -351,21 +352,18 @@ impl Directory {
         if others.is_empty() { self.absent(others) } else { others }
     }
 
-    fn post(&mut self, to: SocketAddr, post: &Post) {
-        self.out.push_back((to, encode(post).into()));
-    }
-
     /// Takes in a post. A rank that has joined is sure of its settings, and can find some ranks that are `away`.
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
-        match decode(bytes) {
-            Ok(Post::Hello { claim, given, .. }) if self.refuses_store(&claim, given) => {}
-            Ok(Post::Hello { claim, others, impatient, away: theirs, store, roster, .. })
+        let Some(post) = self.open(bytes) else { return };
+        match post {
+            Post::Hello { claim, given, .. } if self.refuses_store(&claim, given) => {}
+            Post::Hello { claim, others, impatient, away: theirs, store, roster, .. }
                 if claim.card != *self.card() =>
             {
-                let Card { address, rank, .. } = claim.card;
+                let (card, rank) = (claim.card.clone(), claim.card.rank);
                 self.hello(now, claim, others, store, joined);
-                self.compare_rosters(now, address, roster);
+                self.compare_rosters(now, &card, roster);
                 self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
                 let me = self.card().rank;
                 self.said_away.extend(theirs.iter().filter(|&&it| it != me).map(|&it| (it, now)));
@@ -384,25 +382,25 @@ impl Directory {
                     }
                 }
                 if !missing.is_empty() {
-                    self.post(address, &Post::Waiting(missing));
+                    self.post(&card, &Post::Waiting(missing));
                 }
             }
-            Ok(Post::Taken(rival, stamp, epoch, is_seated)) if self.is_rival(&rival) => {
+            Post::Taken(rival, stamp, epoch, is_seated) if self.is_rival(&rival) => {
                 self.rivals_epoch = epoch.or(self.rivals_epoch.take());
                 self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
-            Ok(Post::Lacking(address)) => self.post_all_claims(now, address),
-            Ok(Post::Waiting(ranks)) if !joined => self.waiting_for = ranks,
-            Ok(Post::Refused(stop)) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
-            Ok(Post::OtherJob(job)) if !joined && job == self.own.claim(now).job => {
+            Post::Lacking(card) => self.post_all_claims(now, &card),
+            Post::Waiting(ranks) if !joined => self.waiting_for = ranks,
+            Post::Refused(stop) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
+            Post::OtherJob(job) if !joined && job == self.own.claim(now).job => {
                 let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
                 self.refusal = Some((Stop::Disagreement { rank: self.card().rank, its, jobs }, now));
             }
-            Ok(Post::OtherRun(commit)) if self.given == Some(commit) => {
+            Post::OtherRun(commit) if self.given == Some(commit) => {
                 self.refusal =
                     Some((Stop::Forked { ranks: vec![self.card().rank], round: commit.round }, now));
             }
-            Ok(Post::Withdrawn(stop)) if !joined => self.refuse_all(now, stop),
+            Post::Withdrawn(stop) if !joined => self.refuse_all(now, stop),
             _ => {}
         }
     }
@@ -430,7 +428,7 @@ impl Directory {
             refusal = Some(stop);
         }
         if let Some(stop) = refusal {
-            return self.post(card.address, &Post::Refused(stop));
+            return self.post(&card, &Post::Refused(stop));
         }
         if self.refuses_name(&claim) {
             return;
@@ -444,10 +442,8 @@ impl Directory {
         }
         if self.is_rival(&claim) {
             self.meet(now, &claim, Time::ZERO);
-            return self.post(
-                card.address,
-                &Post::Taken(self.own.claim(now), claim.stamp(), self.epoch.clone(), true),
-            );
+            return self
+                .post(&card, &Post::Taken(self.own.claim(now), claim.stamp(), self.epoch.clone(), true));
         }
         for claim in &others {
             if claim.card.rank != me {
@@ -473,11 +469,11 @@ impl Directory {
             let news = self.seats.values().filter(|seat| is_news(seat.card()));
             let others: Vec<Claim> = news.map(|seat| seat.claim(now)).collect();
             if !others.is_empty() || is_news(self.card()) {
-                self.post(founder.address, &self.greeting(now, others));
+                self.post(founder, &self.greeting(now, others));
             }
         }
         if self.owes_hello && now >= self.announced_at + FIRST_GAP {
-            self.announce(now, Voice::Quiet, founder.as_ref().map(|card| card.address), away());
+            self.announce(now, Voice::Quiet, founder.as_ref(), away());
         }
         if voice == Voice::Quiet {
             if self.card().rank == Rank(0) && now >= self.announced_at + REMINDER_GAP {
@@ -486,12 +482,7 @@ impl Directory {
             (self.hello_at, self.gap) = (None, Duration::from_millis(250));
         } else if *self.hello_at.get_or_insert(now + self.gap) <= now {
             // Rank 0 hears from the seeds. Only the few ranks that are cut off from the tree also try it directly.
-            self.announce(
-                now,
-                voice,
-                founder.filter(|_| voice == Voice::AllCards).map(|card| card.address),
-                away(),
-            );
+            self.announce(now, voice, founder.as_ref().filter(|_| voice == Voice::AllCards), away());
             std::mem::take(&mut self.disputed).into_iter().for_each(|held| self.dispute(now, held.at(now)));
         }
         if self.is_superseded {
@@ -502,4 +493,4 @@ impl Directory {
 }
 
 #[cfg(test)]
-crate::model::wire::pin!(posts: Post);
+crate::model::wire::pin!(posts: (Post, addressee::Addressee));

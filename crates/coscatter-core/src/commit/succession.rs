@@ -272,6 +272,10 @@ impl Contender {
         self.claim.job
     }
 
+    pub fn has_been_called(&self, name: Incarnation) -> bool {
+        [self.claim.name(), self.claim.first_name].iter().chain(&self.former_names).any(|&it| it == name)
+    }
+
     pub fn claim(&self, now: Time) -> Claim {
         Claim { age: now, ..self.claim.clone() }
     }

@@ -2,10 +2,11 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order};
-use crate::harness::{PATIENCE, wait_until};
+use crate::harness::{PATIENCE, new_seed, wait_until};
 use crate::restarts::restart_and_go_on;
 use coscatter::{Key, Rank, Round, observe};
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Promise 11 lets wall clocks order starts that are closer than this.
@@ -217,4 +218,35 @@ fn a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_
     job.spawn(1);
     assert_eq!(job.agreed(&[0, 1, 2]), Got::Joined { restarted: true });
     assert_eq!(job.ask(&[0, 1, 2], Order::LastCommitted), Got::Commit { round, tag: 1 });
+}
+
+#[test]
+fn a_rank_of_another_job_with_the_same_key_that_gets_a_dead_ranks_port_or_a_seeds_joins_only_its_own() {
+    for takes_seed in [false, true] {
+        let (mut old, spare) = (Job::new(&[1, 1, 1], &[]), new_seed());
+        let seed: SocketAddr = old.setting("COSCATTER_SEEDS").parse().unwrap();
+        let only = |port: u16| format!("{port}-{port}");
+        // Its own loopback address stands for a machine.
+        old.set("COSCATTER_INTERFACE", seed.ip().to_string());
+        old.set("COSCATTER_PORTS", only(spare.port()));
+        old.spawn_seed(0);
+        old.set("COSCATTER_PORTS", String::new());
+        [1, 2].into_iter().for_each(|rank| old.spawn(rank));
+        assert_eq!(old.agreed(&old.all()), Got::Joined { restarted: false });
+        old.commit(1);
+
+        let mut new = Job::new(&[1, 1, 1], &[("COSCATTER_KEY", old.setting("COSCATTER_KEY"))]);
+        new.set("COSCATTER_INTERFACE", seed.ip().to_string());
+        new.set("COSCATTER_PORTS", only(if takes_seed { seed.port() } else { spare.port() }));
+        [1, 2].into_iter().for_each(|rank| old.pause(rank));
+        old.kill(&[0]);
+        new.spawn_seed(0);
+        [1, 2].into_iter().for_each(|rank| old.resume(rank));
+        // The old job's survivors post twice a second.
+        std::thread::sleep(2 * APART);
+        new.set("COSCATTER_PORTS", String::new());
+        [1, 2].into_iter().for_each(|rank| new.spawn(rank));
+        assert_eq!(new.agreed(&new.all()), Got::Joined { restarted: false });
+        assert_eq!(new.commit(2), Round(1));
+    }
 }

@@ -20,17 +20,17 @@ impl Directory {
         self.enrolled.iter().fold(0, |digest, name| mix(digest ^ name.0))
     }
 
-    /// Asks the rank at `address` for all its claims, if it has another roster.
-    pub(super) fn compare_rosters(&mut self, now: Time, address: SocketAddr, theirs: Option<u64>) {
+    /// Asks the process with this `card` for all its claims, if it has another roster.
+    pub(super) fn compare_rosters(&mut self, now: Time, card: &Card, theirs: Option<u64>) {
         if now >= self.ask_at
             && theirs.is_some_and(|it| self.enrolled.is_empty() || it != self.roster_digest())
         {
             self.ask_at = now + ASK_GAP_PER_CLAIM * self.card().terms.size;
-            self.post(address, &Post::Lacking(self.card().address));
+            self.post(card, &Post::Lacking(self.card().clone().into()));
         }
     }
 
-    pub(super) fn post_all_claims(&mut self, now: Time, to: SocketAddr) {
+    pub(super) fn post_all_claims(&mut self, now: Time, to: &Card) {
         let claims = self.seats.values().flat_map(|seat| seat.claims(now)).collect();
         self.post(to, &self.greeting(now, claims));
     }
@@ -72,7 +72,7 @@ impl Directory {
         &mut self,
         now: Time,
         voice: Voice,
-        founder: Option<SocketAddr>,
+        founder: Option<&Card>,
         away: Option<Vec<Rank>>,
     ) {
         let others = match voice {
@@ -98,8 +98,9 @@ impl Directory {
             },
         };
         self.owes_hello = false;
-        for to in self.seeds.clone().into_iter().chain(founder) {
-            self.post(to, &hello);
+        self.post_to_seeds(&hello);
+        if let Some(founder) = founder {
+            self.post(founder, &hello);
         }
         // The seeds take about a thousand posts a second from the whole job, however large it is.
         let per_rank = Duration::from_millis(self.card().terms.size.into());

@@ -11,7 +11,7 @@ impl Directory {
             None => rank == self.card().rank && self.own.is_of_another_job(claim),
         };
         if is_foreign {
-            self.post(claim.card.address, &Post::OtherJob(claim.job));
+            self.post(&claim.card, &Post::OtherJob(claim.job));
         }
         is_foreign
     }
@@ -26,7 +26,7 @@ impl Directory {
             return false;
         };
         if !self.refuses_name(claim) {
-            self.post(claim.card.address, &Post::OtherRun(commit));
+            self.post(&claim.card, &Post::OtherRun(commit));
         }
         true
     }
