@@ -11,3 +11,5 @@
 **Cost.** A walk of the folder at the launcher's end.
 
 **Tests.** `an_unclosed_store_is_kept_at_any_depth_and_beside_a_closed_one` in `crates/coscatter-cli/tests/resuming.rs`. It failed without the fix.
+
+**A tester of this fix found** that a plain file such as `logs/rank-0.log` counted as a store, so that a closed job's folder stayed. Only folders count now. Test: `a_file_that_is_named_like_a_store_is_none`.

@@ -22,3 +22,6 @@ The job does not use the folders itself: a process would have to hold several ra
 ignored unless it had the looking rank's own name for the job, though the ranks of one job may be different programs. A rank now works out the other ranks' folder names from the key, and a store counts if any
 rank of the roster has its name. Test: `machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_program_of_its_own_on_each`, seen to fail without the fix.
 The unit test that a store of another name is not *seen* now checks that its name is reported, and `the_stores_of_another_job_beside_its_own_do_not_stop_a_job` that it stops nothing.
+
+**A tester of the second fix found** that copies from earlier in the *same* epoch still won. The order to promise now carries the last commit that the job goes on from, which changes the wire, and an unlocked
+store that has heard a later one stops the job. Test: `copies_that_were_made_earlier_in_the_same_run_do_not_win_over_the_stores_beside_them`, seen to fail without the fix.

@@ -46,6 +46,7 @@ impl Commit {
     fn name_passed_over(&self, mail: &Mail, is_wanted: impl Fn(&Epoch) -> bool) -> Option<String> {
         let cards = mail.channels.roster()?.cards();
         let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
+        let last_commit = self.attempt.as_ref().and_then(|attempt| attempt.last_commit);
         // The ranks of one job may be different programs, each with a name of its own.
         let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
         let names = BTreeSet::from_iter(claims.map(|claim| claim.job).chain([self.directory.job()]));
@@ -55,9 +56,11 @@ impl Commit {
             }
             // Its epoch can't be read. But a job that has a history in this format has gone on without it.
             let Some(saved) = &store.saved else { return last.is_none() && store.rank.index() < cards.len() };
-            let epoch = decode_state(saved).ok().and_then(|(memory, _)| memory.epoch);
-            epoch.zip(cards.get(store.rank.index())).is_some_and(|(its, card)| {
-                let is_newer = !store.is_locked && last.is_some_and(|last| its.number > last.number);
+            let Ok((memory, _)) = decode_state(saved) else { return false };
+            let has_more = last_commit.is_some_and(|last| memory.heard.last_commit() > last);
+            memory.epoch.zip(cards.get(store.rank.index())).is_some_and(|(its, card)| {
+                let is_newer =
+                    !store.is_locked && (has_more || last.is_some_and(|last| its.number > last.number));
                 (card.store != store.id || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
             })
         };

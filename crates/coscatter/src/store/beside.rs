@@ -2,7 +2,7 @@
 
 use super::folder::{Folder, open_in};
 use super::format::is_foreign;
-use super::job::{JobRecord, name_digest};
+use super::job::{End, JobRecord, name_digest};
 use super::names::{self, JOB, STATE};
 use super::path;
 use super::state::StateFile;
@@ -41,7 +41,7 @@ fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
     let open = |name| open_in(&directory, name, OFlags::RDONLY);
     let record = JobRecord::read(open(JOB)).ok()?;
     // Its last process was killed between the close and the removal.
-    if is_temporary && record.as_ref().is_some_and(|it| it.is_closed) {
+    if is_temporary && record.as_ref().is_some_and(|it| it.end == End::Discarded) {
         return None;
     }
     let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());

@@ -31,8 +31,9 @@ use bytes::Bytes;
 use coscatter_core::model::{BlockId, DiskReply, DiskRequest, LockId, OtherStore};
 use files::{Files, is_beyond_repair};
 use folder::{Folder, Standing};
-use job::Claim;
+use job::{Claim, End};
 use quarantine::Quarantine;
+use rustix::fs::OFlags;
 use state::StateFile;
 use std::io;
 
@@ -70,8 +71,7 @@ impl Store {
         let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
         let open = || {
             let mut folder = Folder::lock(place.clone())?;
-            // Its last process was killed between the close and the removal.
-            if matches!(place, Place::Temporary { .. }) && job::has_closed(&folder) {
+            if folder.is_temporary() && job::is_discarded(folder.open(names::JOB, OFlags::RDONLY)) {
                 folder.discard_if_temporary();
                 drop(folder);
                 folder = Folder::lock(place)?;
@@ -164,13 +164,13 @@ impl Store {
 
     fn stop(&mut self) {
         self.files.remove_spares(&self.folder);
-        if !self.is_prepared && !self.claim.record.is_closed {
+        if !self.is_prepared && self.claim.record.end == End::Unclosed {
             self.folder.leave_untouched();
         }
     }
 
     fn close(&mut self) {
-        self.claim.record.is_closed = true;
+        self.claim.record.end = if self.folder.is_temporary() { End::Discarded } else { End::Kept };
         // If this fails, a launcher keeps a store that it could have removed.
         let _ = self.claim.record.write(&self.folder);
         self.folder.discard_if_temporary();

@@ -85,13 +85,8 @@ fn the_stores_of_another_job_beside_its_own_do_not_stop_a_job() {
     }
 }
 
-#[test]
-fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
-    let mut job = Job::new(&[2, 2], &[]);
-    start_on(&mut job, &["a", "b"]);
-    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
-    job.commit(1);
-    job.kill(&job.all());
+/// Gives each of two machines copies of the other's stores.
+fn mirror(job: &Job) {
     for (rank, from, to) in [(0, "a", "b"), (1, "a", "b"), (2, "b", "a"), (3, "b", "a")] {
         let [from, to] = [from, to].map(|it| job.folder.path().join(format!("{it}/rank-{rank}")));
         fs::create_dir(&to).unwrap();
@@ -99,6 +94,31 @@ fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
             fs::copy(file.path(), to.join(file.file_name())).unwrap();
         }
     }
+}
+
+#[test]
+fn copies_that_were_made_earlier_in_the_same_run_do_not_win_over_the_stores_beside_them() {
+    let mut job = Job::new(&[2, 2], &[]);
+    start_on(&mut job, &["a", "b"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    job.commit(1);
+    mirror(&job);
+    let round = job.commit(2);
+    start_on(&mut job, &["b", "a"]);
+    assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
+    start_on(&mut job, &["a", "b"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 2);
+}
+
+#[test]
+fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
+    let mut job = Job::new(&[2, 2], &[]);
+    start_on(&mut job, &["a", "b"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    job.commit(1);
+    job.kill(&job.all());
+    mirror(&job);
     start_on(&mut job, &["b", "a"]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     job.commit(2);

@@ -89,13 +89,27 @@ fn only_a_close_removes_a_temporary_store_that_an_earlier_process_has_left() {
 #[test]
 fn a_temporary_store_whose_removal_was_cut_short_is_not_resumed() {
     let root = tempdir().unwrap();
-    let folder = root.path().join("store");
+    let place = Place::Temporary { folder: root.path().join("rank-0"), awaits_restart: true };
+    let (mut store, _) = Store::open(place.clone(), "job").unwrap();
+    ask(&mut store, [block(1, &["a"]), vec![Save("s".into())]].concat());
+    store.close();
+    store.folder.leave_untouched();
+    drop(store);
+    assert!(files(place.path()) == 2 && !holds_unclosed_job(root.path()));
+    let (_, found) = Store::open(place, "job").unwrap();
+    assert_eq!((found.saved, found.blocks), (None, vec![]));
+}
+
+#[test]
+fn a_store_that_closed_as_a_named_one_is_resumed_as_a_temporary_one() {
+    let root = tempdir().unwrap();
+    let folder = root.path().join("rank-0");
     let (mut store, _) = open(&folder);
     ask(&mut store, [block(1, &["a"]), vec![Save("s".into())]].concat());
     store.close();
     drop(store);
     let (_, found) = Store::open(Place::Temporary { folder, awaits_restart: true }, "job").unwrap();
-    assert_eq!((found.saved, found.blocks), (None, vec![]));
+    assert_eq!((found.saved, found.blocks.len()), (Some("s".into()), 1));
 }
 
 #[test]
