@@ -25,14 +25,26 @@
 The logs cannot tell: within the tolerance, two lagging voters and two old disks leave one log ahead of four. But every rank stores a block of each scatter, whose label shows the commit before.
 So a voter whose store has not given the last scatter but one now counts as lost, and the start stops as *log lost*, with no store changed.
 
-**Still open:** a store that is just one scatter ahead is followed, and that scatter reads as *lost*. It counts against `COSCATTER_KEEP` like any other, so the oldest restored round may expire for it.
-The others' stores look as if they had lost that block and lagged, and then the job must go on. Gathers since the backup do not count either, but they expire nothing.
+That left a store which is just one scatter ahead: see [below](#one-scatter-ahead).
 
 **A store from before the restore stopped the running ranks**, if no log worked without its rank and nothing had committed yet. Both epochs had the running processes' history, and the one with more commits won.
 Now one that descends from a running process's epoch goes first, so the newcomer stops as *forked*. An epoch with all 64 ancestors has the benefit of the doubt.
 
 **Tests.** In `forks.rs`: `a_restore_within_one_epoch_that_misses_a_voter_stops_the_start` and `a_store_from_before_a_restore_stops_only_its_own_rank_also_where_no_log_works_without_it`. Both failed without these fixes.
-`known_issue_a_restore_that_misses_a_voter_one_scatter_ahead_goes_on_from_lost_blocks` shows what is open.
 
 **The model check then failed**, in two cases within the tolerance: one lost disk, and one voter whose save had failed and whose last block was gone, stopped a running job as *log lost*.
 So such voters count as lost only if no rank is running, and they alone are most of the voters. The model is unchanged, and those cases pass again.
+
+## One scatter ahead
+
+**How it showed.** The job went on from the missed voter's scatter, which read as *lost*, and the oldest restored round could expire for it.
+
+**Cause.** The rule above went by labels, and no label shows its own round.
+
+**Fix.** The block itself does. No commit is proposed until every rank has stored a block of that round. So a voter that has neither such a block nor that round in its log has a disk that is old or damaged.
+Each rank now says how far its log and its blocks reach. If most voters' fall short of the last scatter in any log, and no rank is running, the start stops as *log lost*. This replaces the rule by labels.
+
+**Cost.** Most voters that lag by the last scatter *and* have lost its blocks now stop the start too, which is beyond the tolerance. A few bytes in the roll call.
+The model keeps no blocks, so there each rank may have stored the next round, and only the simulator tries the rule in full. Gathers since the backup still do not count: they leave nothing to lose, and the job goes on after them.
+
+**Tests.** In `forks.rs`: `a_restore_that_misses_a_voter_one_scatter_ahead_stops_the_start`, which was the expected failure, and `a_power_loss_at_any_moment_of_a_scatter_is_not_taken_for_a_restore`.

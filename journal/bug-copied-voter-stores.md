@@ -6,22 +6,56 @@
 
 **Cause.** A voter counted as sealed if a process had its store's id, since that would hold the lock. A copy has the id, and a lock of its own.
 
-**Fix.** **In part.** The saved state records which lock its writer held: the machine's name, and the folder's inode and birth time. If these differ, the store is a copy until it stores another epoch.
+**Fix.** The saved state records which lock its writer held: the machine's name, and the folder's inode and birth time. If these differ, the store is a copy until it stores another epoch.
 A copy's log is still evidence. But if copies and lost stores together are most of the voters, and every survivor has voted for a round that is undecided, all stop as *unfenced*.
 No outcome can be given there: the old voters may commit that round, or fail it.
 
-**Still open:** if no rank survives, the job goes on, and old voters that only hang can still commit the open round. To every new process that looks the same as a job that crashed and was then moved or restored,
-which must resume. Refusing it would need a setting by which the user vouches for the old processes' death. The error of the first case asks for just that, before a restart of all ranks.
-An old process that has given that commit stops as *forked* once it reaches a seed, so the loss is not silent.
-A volume's snapshot on a machine of the same name is not seen as a copy either.
+That left the case with no survivor, which is [below](#a-whole-job-on-copies).
 
-**Cost.** Most voters that restart at once on other machines, as on a shared file system, now stop the job if a round was open and voted for. A restart of all ranks resumes it. About 20 bytes in the saved state.
+**Cost.** Most voters that restart at once on other machines, as on a shared file system, now stop the job if a round was open and voted for. A restart of all ranks on the same folders resumes it. About 20 bytes in the saved state.
 
-**Tests.** In `crates/coscatter-sim/src/scale/scenes/forks.rs`: `voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit`, which failed with the fix switched off, and
-`known_issue_a_whole_job_that_restarts_on_copies_of_live_stores_fails_a_round_that_the_old_voters_commit`. `a_copy_of_a_store_has_its_id_and_another_lock` tests the store.
+**Tests.** In `crates/coscatter-sim/src/scale/scenes/copies.rs`: `voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit`, which failed with the fix switched off.
+`a_copy_of_a_store_has_its_id_and_another_lock` tests the store.
 
 ## A `close` got past it, found by a tester of that fix
 
 A close is no yes, and the rule of [bug 12](bug-12-closed-job-revived.md) counted lost stores but not copies. So a survivor heard its close fail, and the old voters woke and decided it.
 That rule now counts copies too, and the survivor stops as *may have closed*. It costs what the rule above does: all ranks must be started again.
 `voters_on_copied_stores_fail_no_close_that_their_hung_predecessors_can_decide`, in `closes.rs`, failed without it.
+
+## A whole job on copies
+
+**How it showed.** With no survivor the job went on, and failed the open round. Old voters that only hung then committed it.
+
+**Cause.** No choice of outcome is safe there. The old processes may commit that round or fail it, and if all ranks hang they may commit any number more. So the job must not begin until they are known to be dead.
+
+**Fix.** Each process saves where it can be found: its machine's name and boot, its pid namespace, its pid, and its descriptor of the folder (`store/writer.rs`). The next one on that state finds:
+
+| the last writer | its fence |
+|---|---|
+| had this very folder under this kernel; or is not in `/proc`, or has closed that descriptor; or its machine has booted since | holds |
+| had a folder of this inode and birth time on another machine | is trusted at a start of all ranks, as before |
+| still has the original open, or had another folder on another machine or in another container | is open |
+
+If lost voters and those with open fences are a majority, all stop as *unfenced* with no store changed, unless a survivor has not voted, or most voters' logs end with a close.
+`COSCATTER_FENCED=yes` is the user's word for what the job can't see. Survivors on the same machine now go on where the old processes are seen to be dead, and had to stop before.
+A state that was saved before this fix names no writer, and is taken as it was then.
+
+**Cost.** A copy of a job that crashed or still runs needs the setting, if it is started on another machine or in another container, or beside the running original. Under 70 bytes in each save, and a few reads of `/proc` in a join. Speed was not measured.
+
+**Tests.** In `copies.rs`: `a_whole_job_that_restarts_on_copies_of_live_stores_fails_no_round_that_the_old_voters_commit`, which was the expected failure, and two that guard against refusing too much.
+With real processes: `a_job_starts_on_copies_of_its_stores_only_once_the_old_processes_are_dead_or_vouched_for`. `the_writer_of_a_copy_is_gone_only_if_this_machine_can_know_it` has the table.
+The first test of this page now vouches at its last restart, as the error says to.
+
+## What no fix can lift
+
+Take a job whose open round has every vote, and three runs from there.
+
+1. All machines lose power. The job is started again on the same volumes, on the same machines or on others.
+2. All machines hang, for any time, and wake.
+3. All machines hang. Their volumes are cloned block by block, and the job is started on the clones, on machines like those of run 1. No message passes between old and new. Then the old ones wake.
+
+In run 1 the job must resume unasked (promise 13, and restart.md), and must fail the round, since no log has its commit. In run 2 the round must be able to commit, or the job to commit a later one (a pause).
+In run 3 the new processes read the very bytes and get the very messages of run 1, and the old ones those of run 2. So each side does what it does there, and both use the same round numbers.
+A lease would not help: to the old side it is a pause that outlasts the lease, after which the job must still go on.
+The same holds if files are copied to machines that have the old ones' names, which is a reboot and a restore; and on a shared file system that locks for each machine apart, until the old side's next write.

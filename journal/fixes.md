@@ -56,7 +56,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [48](bug-48-full-btrfs.md) | A full btrfs stopped the log, and refused the restart | fixed |
 | [49](bug-49-refused-job-writes.md) | A job that was refused for its size changed the stores | fixed |
 | [50](bug-50-needless-resends.md) | Steps without a fault had resends and detours | **in part** |
-| [51](bug-51-history-forked-by-a-restore.md) | After a restore, one store from before it made every rank delete the rounds committed since | **in part** |
+| [51](bug-51-history-forked-by-a-restore.md) | After a restore, one store from before it made every rank delete the rounds committed since | fixed |
 | [52](bug-52-store-that-only-some-ranks-name.md) | Rounds committed as stored, and no restart found them | fixed |
 | [53](bug-53-machines-change-places.md) | A job whose machines had changed places started from nothing beside its own stores | fixed |
 | [54](bug-54-users-files-in-a-store.md) | A resumed job deleted a user's own files in the store | fixed |
@@ -80,7 +80,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | without a number | state |
 |---|---|
 | [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
-| [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | **in part** |
+| [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed |
 | [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
 | [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |
 | [A panic or Ctrl-C hid the failure of its round](bug-hidden-failure.md) | fixed |

@@ -2,7 +2,7 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest, LockId, Outcome, Round};
+use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest, LockId, Outcome, Predecessor, Round};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -45,6 +45,8 @@ pub enum Fate {
 pub struct Disk {
     pub image: Image,
     pub lock: LockId,
+    /// What the next process is to find of the one that saved the state.
+    pub predecessor: Predecessor,
     pub health: Health,
     /// What each wait for the device takes, beyond the usual.
     pub stall: Duration,

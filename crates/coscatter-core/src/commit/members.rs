@@ -4,10 +4,12 @@
 //! Ages go on by the machine's uptime, which all processes of one boot share. After a reboot or a move they are only
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
-use super::evidence::Memory;
+use super::Commit;
+use super::evidence::{Fence, Memory};
 use super::succession::{Claim, Held};
-use crate::model::codec::{append, decode, decode_prefix};
-use crate::model::{EpochId, LockId, Malformed, Rank, Round, Time, Uptime};
+use crate::model::codec::{append, decode, decode_prefix, encode};
+use crate::model::{EpochId, LockId, Malformed, Predecessor, Rank, Round, Time, Uptime};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// How many ranks remember each member. A voter writes their claims with each entry of its log.
@@ -24,18 +26,40 @@ pub(super) struct SavedMembers {
     /// The last yes of a process that has left this epoch for good, in a `close` that was in doubt.
     #[serde(skip)]
     pub parting_yes: Option<(EpochId, Round)>,
+    /// How its writer can be found, and that one's fence against the last epoch. The first states of this format have none.
+    #[serde(skip)]
+    pub writer: Option<(Bytes, Fence)>,
 }
 
+/// Stands for no parting yes, so that the writer can follow.
+const NO_YES: (EpochId, Round) = (EpochId(0), Round(u64::MAX));
+
 impl SavedMembers {
-    /// Adds them to a saved state. Few states have a parting yes, and the others end before it.
-    pub fn append_to(&self, state: &mut Vec<u8>) {
-        append(self, state);
-        self.parting_yes.iter().for_each(|yes| append(yes, state));
+    /// Adds them to a saved state.
+    fn append_to(&self, state: &mut Vec<u8>) {
+        append(&(self, self.parting_yes.unwrap_or(NO_YES)), state);
+        self.writer.iter().for_each(|writer| append(writer, state));
     }
 
     fn decode(bytes: &[u8]) -> Result<SavedMembers, Malformed> {
         let (members, rest) = decode_prefix(bytes)?;
-        Ok(SavedMembers { parting_yes: (!rest.is_empty()).then(|| decode(rest)).transpose()?, ..members })
+        let (yes, rest) = if rest.is_empty() { (NO_YES, rest) } else { decode_prefix(rest)? };
+        let writer = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
+        Ok(SavedMembers { parting_yes: Some(yes).filter(|&yes| yes != NO_YES), writer, ..members })
+    }
+
+    /// The fence of a process that holds `lock`, and has found this of their writer.
+    pub fn fence(&self, lock: LockId, predecessor: Predecessor) -> Fence {
+        let own = match predecessor {
+            Predecessor::Vouched => return Fence::Holds,
+            Predecessor::Gone => Fence::Holds,
+            Predecessor::Alive => Fence::Open,
+            _ if !self.lock.differs_from(lock) => Fence::Holds,
+            Predecessor::Unknown if self.writer.is_some() => Fence::Open,
+            Predecessor::Unknown | Predecessor::Elsewhere => Fence::Moved,
+        };
+        let unrecorded = if self.is_copy { Fence::Moved } else { Fence::Holds };
+        own.max(self.writer.as_ref().map_or(unrecorded, |&(_, fence)| fence))
     }
 
     /// The claims as they stand for a process that started at `start`.
@@ -50,6 +74,27 @@ impl SavedMembers {
             self.claims.iter().map(|claim| if since.is_zero() { recall(claim) } else { claim.clone() });
         claims.map(|claim| Held::new(since, claim)).collect()
     }
+}
+
+impl Commit {
+    pub(super) fn state(&self, now: Time) -> Bytes {
+        let members = SavedMembers {
+            at: self.started.after(now),
+            claims: self.directory.members(now),
+            lock: self.lock,
+            is_copy: self.fence != Fence::Holds,
+            parting_yes: self.parting_yes,
+            writer: Some((self.writer.clone(), self.fence)),
+        };
+        let mut state = encode(&self.memory);
+        members.append_to(&mut state);
+        state.into()
+    }
+}
+
+/// The [`Boot::writer`](crate::node::Boot::writer) of the process that saved this state.
+pub fn last_writer(saved: &[u8]) -> Option<Bytes> {
+    Some(decode_state(saved).ok()?.1?.writer?.0)
 }
 
 /// A saved state, or a block's label, which has no members.

@@ -112,3 +112,19 @@ impl LockId {
         self.place != other.place || self.born.zip(other.born).is_some_and(|(ours, theirs)| ours != theirs)
     }
 }
+
+/// What the driver has found out about the process that saved a store's state, which may have had another copy of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Predecessor {
+    /// Nothing, so only the locks can tell.
+    #[default]
+    Unknown,
+    /// It had this very folder, as far as its inode shows, but on another machine.
+    Elsewhere,
+    /// It still has its store open.
+    Alive,
+    /// It has ended, or given up its store.
+    Gone,
+    /// The user says that every process which had an original of this store has ended.
+    Vouched,
+}

@@ -28,7 +28,7 @@ mod writes;
 
 pub use allowance::Allowance;
 pub use codec::Malformed;
-pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LockId, OtherStore};
+pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LockId, OtherStore, Predecessor};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use gathering::{Gathering, ValuesMut};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};

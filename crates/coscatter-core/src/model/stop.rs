@@ -43,8 +43,9 @@ pub enum Stop {
     MayHaveClosed { round: Round },
     /// Most voters have restarted on copies of their stores, whose locks do not show that the old processes are dead.
     #[error(
-        "the outcome of round {round} cannot be known: the stores of {} have been copied or moved, and their old processes \
-         could still commit it. Make sure that those are dead, and then start all ranks again, on the newest stores",
+        "the outcome of round {round} cannot be known: the stores of {} were copied or moved while in use, and their old processes \
+         could still commit it. Make sure that those are dead, and then start all ranks again, on the newest stores, \
+         with COSCATTER_FENCED=yes",
         name_ranks(.ranks)
     )]
     Unfenced { ranks: Vec<Rank>, round: Round },

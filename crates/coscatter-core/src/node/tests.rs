@@ -45,6 +45,8 @@ impl Alone {
             card,
             job: 0,
             lock: Default::default(),
+            writer: Default::default(),
+            predecessor: Default::default(),
             seeds: Vec::new(),
             saved: store.saved.clone(),
             blocks,

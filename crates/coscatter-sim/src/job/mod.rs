@@ -190,6 +190,8 @@ impl Job {
             card,
             job: self.job_name,
             lock: disk.lock,
+            writer: Default::default(),
+            predecessor: disk.predecessor,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),
             blocks: disk.image.sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect(),

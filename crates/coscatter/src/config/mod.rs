@@ -69,6 +69,8 @@ pub struct Config {
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
+    /// `COSCATTER_FENCED`: the store may be a copy, and every process that had the original has ended. Default: no.
+    pub fenced: bool,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
     /// and no store; see also [`Config::introduce`].
     pub durability: Durability,
@@ -129,6 +131,7 @@ impl Default for Config {
             ports: None,
             store: None,
             job: program::name(),
+            fenced: false,
             durability: Durability::default(),
             policy: Policy::default(),
             budget_bytes: 256 << 20,
@@ -355,6 +358,7 @@ impl fmt::Debug for Config {
             .field("ports", &self.ports)
             .field("store", &self.store)
             .field("job", &self.job)
+            .field("fenced", &self.fenced)
             .field("durability", &self.durability)
             .field("policy", &self.policy)
             .field("budget_bytes", &self.budget_bytes)

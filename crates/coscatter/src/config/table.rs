@@ -24,6 +24,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),
     ("COSCATTER_JOB", |config, text| text::name(text).map(|name| config.job = name)),
+    ("COSCATTER_FENCED", |config, text| choice(text, ANSWERS).map(|fenced| config.fenced = fenced)),
     ("COSCATTER_DURABILITY", |config, text| {
         choice(text, DURABILITIES).map(|it| (config.durability, config.durability_is_set) = (it, true))
     }),
@@ -40,6 +41,8 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     #[cfg(debug_assertions)]
     ("COSCATTER_PLANTED", |config, text| choice(text, BUGS).map(|bug| config.planted = Some(bug))),
 ];
+
+const ANSWERS: &[(&str, bool)] = &[("yes", true), ("no", false), ("true", true), ("false", false)];
 
 const DURABILITIES: &[(&str, Durability)] = &[("stored", Durability::Stored), ("bare", Durability::Bare)];
 

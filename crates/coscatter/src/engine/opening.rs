@@ -11,7 +11,8 @@ use crate::observe::wear_badge;
 use crate::store::{Found, Store};
 use crate::temporary::{self, Site};
 use crate::threads;
-use coscatter_core::model::{OtherStore, Settings};
+use bytes::Bytes;
+use coscatter_core::model::{OtherStore, Predecessor, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ pub(super) struct Opened {
     pub store: Store,
     pub found: Found,
     pub beside: Vec<OtherStore>,
+    /// See [`Store::writers`].
+    pub writers: (Bytes, Predecessor),
 }
 
 pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Opened> {
@@ -111,7 +114,9 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
         let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
         if !site.is_outdated(config, key).map_err(unchosen(config))? {
             (store.depth, store.folder_name) = (site.depth, temporary::folder_name(config, key));
-            return Ok(Opened { site, beside: store.look_beside(), store, found });
+            let (own, predecessor) = store.writers(found.saved.as_deref());
+            let writers = (own, if config.fenced { Predecessor::Vouched } else { predecessor });
+            return Ok(Opened { site, beside: store.look_beside(), store, found, writers });
         }
     }
 }

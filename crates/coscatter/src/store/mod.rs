@@ -20,6 +20,7 @@ mod serving;
 mod state;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 pub(crate) use beside::FolderName;
 pub(crate) use folder::Place;

@@ -6,7 +6,7 @@
 //! Invariant: no rank takes part in an epoch that lacks a commit which its disk or its process has given to a caller.
 //! It is an *outsider*, and stops before any rank has saved anything.
 
-use super::{CommitId, Epoch, Evidence, Memory};
+use super::{CommitId, Epoch, Evidence, Fence, Memory};
 use crate::model::{EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,12 @@ pub(super) struct Account {
     pub promised: u64,
     /// The last commit that it has given, and those that the labels of other epochs in its store show.
     pub given: Vec<CommitId>,
-    /// Its store has been copied or moved since it stored its last epoch.
-    pub is_copy: bool,
+    pub fence: Fence,
+    /// The last round that it has heard of or has in its log, and whether its log ends with a close.
+    pub decided: Round,
+    pub has_closed: bool,
+    /// The last round that it may have stored a block of.
+    pub stored: Round,
     /// The history and the id of the last epoch that this process has begun.
     pub running: Option<(EpochId, EpochId)>,
     pub last_close: Option<Close>,

@@ -35,7 +35,7 @@ impl Trial {
     }
 
     /// Kills all ranks, with all that their disks were still to do, and gives their stores.
-    fn power_off(&mut self) -> Vec<Image> {
+    pub(super) fn power_off(&mut self) -> Vec<Image> {
         let pids = self.newest();
         let images = pids.iter().map(|&pid| self.job.processes[pid].disk.image.clone()).collect();
         pids.into_iter().for_each(|pid| self.job.kill(pid));
@@ -47,7 +47,7 @@ impl Trial {
         self.job.newest(Rank(rank as u32))
     }
 
-    fn start_all_on(&mut self, images: &[Image]) -> Vec<Pid> {
+    pub(super) fn start_all_on(&mut self, images: &[Image]) -> Vec<Pid> {
         images.iter().enumerate().map(|(rank, image)| self.start_on(rank, image)).collect()
     }
 
@@ -74,7 +74,7 @@ impl Trial {
     }
 }
 
-fn forked(stop: Option<Stop>) -> Vec<u32> {
+pub(super) fn forked(stop: Option<Stop>) -> Vec<u32> {
     match stop {
         Some(Stop::Forked { ranks, .. }) => ranks.iter().map(|rank| rank.0).collect(),
         other => panic!("it has not stopped for a fork: {other:?}"),
@@ -242,10 +242,26 @@ fn a_restore_within_one_epoch_that_misses_a_voter_stops_the_start() {
 }
 
 #[test]
-#[should_panic(expected = "the job has gone on")]
-fn known_issue_a_restore_that_misses_a_voter_one_scatter_ahead_goes_on_from_lost_blocks() {
-    let (mut trial, images) = restore_all_but_rank_3(1);
-    trial.refuse(&images);
+fn a_restore_that_misses_a_voter_one_scatter_ahead_stops_the_start() {
+    let (mut trial, mut images) = restore_all_but_rank_3(1);
+    assert_eq!(trial.refuse(&images), Stop::LogLost { round: Round(3), voters: vec![0, 1, 2, 4] });
+    images[3] = Disk::empty(&mut trial.job.agenda.rng).image;
+    let founder = trial.start_all_on(&images)[0];
+    trial.await_join(founder);
+    assert_eq!(trial.last_commit(founder).map(|(round, _)| round), Some(Round(1)));
+}
+
+#[test]
+fn a_power_loss_at_any_moment_of_a_scatter_is_not_taken_for_a_restore() {
+    for delay in (0..80).map(|nth| us(250 * nth)) {
+        let mut trial = job(&[0, 1, 2, 3, 4], 0);
+        trial.pass(ms(100));
+        trial.call();
+        trial.pass_time(delay).unwrap();
+        trial.job.habits.rest_after = Some(Round(0));
+        let images = trial.power_off();
+        trial.start_all_on(&images).into_iter().for_each(|pid| trial.await_join(pid));
+    }
 }
 
 #[test]
@@ -407,70 +423,5 @@ fn a_process_of_another_name_takes_no_rank_of_a_running_job() {
         trial.job.kill(rank);
         trial.start_afresh(rank as u32, rank);
         trial.commit_among(&trial.newest());
-    }
-}
-
-/// Ranks 0 and 1, two of the three voters, hang so long after a round is called, and are started on copies of their
-/// stores. Rank 2 survives, or restarts too. Then the two wake. Gives the outcomes that any caller has heard of that round.
-fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool) -> (Trial, Vec<bool>) {
-    let mut trial = job(&[0, 0, 1], 1);
-    trial.pass(ms(100));
-    let round = trial.call();
-    trial.pass_time(delay).unwrap();
-    (0..2).for_each(|pid| trial.job.set_paused(pid, true));
-    trial.pass(ms(1500));
-    if !survives {
-        trial.job.kill(2);
-        restart(&mut trial.job, 2, Fate::Intact, false);
-    }
-    for rank in 0..2 {
-        let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
-        copy.lock.place = 1;
-        trial.job.start(Rank(rank as u32), 2, copy);
-        // The judge is to go on, so that the callers' ledgers tell the whole story.
-        trial.job.lose_disk(Rank(rank as u32), true);
-    }
-    trial.pass(ms(5000));
-    (0..2).for_each(|pid| trial.job.set_paused(pid, false));
-    trial.pass(ms(5000));
-    let outcomes = trial.job.processes.iter().filter_map(|it| it.caller.ledger.outcome(round));
-    let is_commit = outcomes.map(|outcome| !matches!(outcome, Outcome::Failed(_))).collect();
-    (trial, is_commit)
-}
-
-fn is_split(commits: &[bool]) -> bool {
-    commits.contains(&true) && commits.contains(&false)
-}
-
-#[test]
-fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit() {
-    let mut refusals = 0;
-    for delay in (0..80).map(|nth| us(250 * nth)) {
-        let (mut trial, commits) = copy_the_stores_of_a_hung_host(delay, true);
-        assert!(!is_split(&commits), "after {delay:?}");
-        let Some(stop) = trial.stop_of(2) else { continue };
-        assert_eq!(stop, Stop::Unfenced { ranks: vec![Rank(0), Rank(1)], round: Round(2) });
-        refusals += 1;
-        (0..2).for_each(|pid| trial.job.kill(pid));
-        trial.newest().into_iter().for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
-        trial.await_join(trial.job.newest(Rank(2)));
-    }
-    assert!((1..80).contains(&refusals), "{refusals} of 80 were refused");
-}
-
-#[test]
-fn a_process_that_is_shut_out_by_a_history_without_its_commit_says_so() {
-    let runs = (0..80).map(|nth| copy_the_stores_of_a_hung_host(us(250 * nth), false));
-    let (trial, _) = runs.into_iter().find(|(_, commits)| is_split(commits)).unwrap();
-    assert_eq!(forked(trial.stop_of(0)), [0]);
-}
-
-/// With no survivor, nothing tells this from a job that was stopped and moved.
-#[test]
-#[should_panic(expected = "one round has both committed and failed")]
-fn known_issue_a_whole_job_that_restarts_on_copies_of_live_stores_fails_a_round_that_the_old_voters_commit() {
-    for delay in (0..80).map(|nth| us(250 * nth)) {
-        let (_, commits) = copy_the_stores_of_a_hung_host(delay, false);
-        assert!(!is_split(&commits), "one round has both committed and failed");
     }
 }

@@ -1,0 +1,54 @@
+//! Which voters of the last epoch a recovery can rely on: those that have its log, and whose old processes are fenced.
+
+use super::{Epoch, Evidence, Memory};
+use crate::model::{Card, Ledger, Rank, Round};
+use serde::{Deserialize, Serialize};
+
+/// How far a process can rule out that the one which stored its last epoch still serves that. The surest comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Fence {
+    /// It is that process, or holds its lock, or knows that it has ended.
+    #[default]
+    Holds,
+    /// It has the same folder on another machine. That may be a snapshot, or have a lock for each machine.
+    Moved,
+    /// It has a copy of the folder, and the process with the original may be alive.
+    Open,
+}
+
+impl Evidence {
+    /// The voters of `old` whose stores are not among those with these cards, or are from before that epoch, or
+    /// from before the last scatter in `all` that is remembered of it.
+    ///
+    /// Any other is sealed: it is the same process, which has promised, or it holds the lock that the old one would
+    /// need. If those meet every majority, the rest can decide nothing more, and one of their logs has all that was decided.
+    pub(super) fn lost_voters(&self, old: &Epoch, all: &Memory, cards: &[Card]) -> Vec<Rank> {
+        // A voter's log may lag. But no commit is proposed until every rank has stored a block of that round.
+        let scatters = [&all.heard, &all.tail.ledger].map(|ledger| ledger.kept().last());
+        let last = scatters.into_iter().flatten().filter(|it| it.epoch == old.id).map(|it| it.round).max();
+        let mut stale = self
+            .ranks(|it| it.promised >= old.number && it.decided.max(it.stored) < last.unwrap_or(Round(0)));
+        // So may one look that lags and whose block is gone. Only a whole job's start on most such stores is a restore.
+        stale.retain(|&rank| old.has_voter(rank));
+        let is_restored = !self.is_running() && stale.len() > old.voters.len() / 2;
+        // A copy of a store has its id. But no epoch is stored before every store has promised its number.
+        let is_here = |&(rank, store): &(Rank, u64)| {
+            cards.get(rank.index()).is_some_and(|card| card.store == store)
+                && self.accounts.iter().any(|(it, ranks)| it.promised >= old.number && ranks.contains(&rank))
+                && !(is_restored && stale.contains(&rank))
+        };
+        old.voters.iter().filter(|voter| !is_here(voter)).map(|(rank, _)| *rank).collect()
+    }
+
+    /// The voters of `old` that are not `lost`, but whose fences are no better than `fence`.
+    pub(super) fn unfenced_voters(&self, old: &Epoch, lost: &[Rank], fence: Fence) -> Vec<Rank> {
+        let copies = self.ranks(|it| it.fence >= fence).into_iter();
+        copies.filter(|it| old.has_voter(*it) && !lost.contains(it)).collect()
+    }
+
+    /// Whether `tail` ends with a close that most voters of `old` have saved, so that it decides nothing more.
+    pub(super) fn is_closed_by_most(&self, old: &Epoch, tail: &Ledger) -> bool {
+        let closed = self.ranks(|it| it.has_closed && it.decided == tail.decided());
+        tail.is_closed() && closed.into_iter().filter(|&it| old.has_voter(it)).count() > old.voters.len() / 2
+    }
+}

@@ -1,0 +1,111 @@
+//! Voters that start on copies of their stores, while the processes with the originals may only hang.
+
+use super::forks::forked;
+use super::*;
+use coscatter_core::model::Predecessor;
+
+fn start_on_a_copy(trial: &mut Trial, rank: usize, predecessor: Predecessor) {
+    let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
+    (copy.lock.place, copy.predecessor) = (1, predecessor);
+    trial.job.start(Rank(rank as u32), 2, copy);
+}
+
+/// Ranks 0 and 1, two of the three voters, hang so long after a round is called, and are started on copies of their
+/// stores, where they `find` this of them. Rank 2 survives, or restarts too. Then the two wake. Gives the outcomes that
+/// any caller has heard of that round.
+fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, find: Predecessor) -> (Trial, Vec<bool>) {
+    let mut trial = job(&[0, 0, 1], 1);
+    trial.pass(ms(100));
+    let round = trial.call();
+    trial.pass_time(delay).unwrap();
+    (0..2).for_each(|pid| trial.job.set_paused(pid, true));
+    trial.pass(ms(1500));
+    if !survives {
+        trial.job.kill(2);
+        restart(&mut trial.job, 2, Fate::Intact, false);
+    }
+    for rank in 0..2 {
+        start_on_a_copy(&mut trial, rank, find);
+        // The judge is to go on, so that the callers' ledgers tell the whole story.
+        trial.job.lose_disk(Rank(rank as u32), true);
+    }
+    trial.pass(ms(5000));
+    (0..2).for_each(|pid| trial.job.set_paused(pid, false));
+    trial.pass(ms(5000));
+    let outcomes = trial.job.processes.iter().filter_map(|it| it.caller.ledger.outcome(round));
+    let is_commit = outcomes.map(|outcome| !matches!(outcome, Outcome::Failed(_))).collect();
+    (trial, is_commit)
+}
+
+fn is_split(commits: &[bool]) -> bool {
+    commits.contains(&true) && commits.contains(&false)
+}
+
+/// Kills the old processes and starts all ranks again, as the error says to.
+fn vouch_and_resume(trial: &mut Trial) {
+    (0..2).for_each(|pid| trial.job.kill(pid));
+    for pid in trial.newest() {
+        trial.job.processes[pid].disk.predecessor = Predecessor::Vouched;
+        restart(&mut trial.job, pid, Fate::Intact, false);
+    }
+    trial.await_join(trial.job.newest(Rank(2)));
+}
+
+#[test]
+fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit() {
+    for find in [Predecessor::Unknown, Predecessor::Elsewhere] {
+        let mut refusals = 0;
+        for delay in (0..80).map(|nth| us(250 * nth)) {
+            let (mut trial, commits) = copy_the_stores_of_a_hung_host(delay, true, find);
+            assert!(!is_split(&commits), "after {delay:?}");
+            let Some(stop) = trial.stop_of(2) else { continue };
+            assert_eq!(stop, Stop::Unfenced { ranks: vec![Rank(0), Rank(1)], round: Round(2) });
+            refusals += 1;
+            vouch_and_resume(&mut trial);
+        }
+        assert!((1..80).contains(&refusals), "{refusals} of 80 were refused");
+    }
+}
+
+#[test]
+fn a_whole_job_that_restarts_on_copies_of_live_stores_fails_no_round_that_the_old_voters_commit() {
+    for delay in (0..80).map(|nth| us(250 * nth)) {
+        let (trial, commits) = copy_the_stores_of_a_hung_host(delay, false, Predecessor::Unknown);
+        assert!(!is_split(&commits), "one round has both committed and failed");
+        for pid in trial.newest() {
+            assert!(matches!(trial.stop_of(pid), Some(Stop::Unfenced { .. })), "after {delay:?}");
+        }
+    }
+    vouch_and_resume(&mut copy_the_stores_of_a_hung_host(ms(0), false, Predecessor::Alive).0);
+}
+
+#[test]
+fn a_process_that_is_shut_out_by_a_history_without_its_commit_says_so() {
+    let runs = (0..80).map(|nth| copy_the_stores_of_a_hung_host(us(250 * nth), false, Predecessor::Vouched));
+    let (trial, _) = runs.into_iter().find(|(_, commits)| is_split(commits)).unwrap();
+    assert_eq!(forked(trial.stop_of(0)), [0]);
+}
+
+#[test]
+fn a_whole_job_resumes_unasked_on_the_same_folders_or_if_most_old_voters_are_known_to_be_dead() {
+    use Predecessor::{Alive, Elsewhere, Gone};
+    for finds in [[Elsewhere; 2], [Gone; 2], [Gone, Alive]] {
+        let mut trial = job(&[0, 0, 1], 1);
+        trial.power_off();
+        restart(&mut trial.job, 2, Fate::Intact, false);
+        (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, finds[rank]));
+        trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+    }
+}
+
+#[test]
+fn a_job_that_has_closed_resumes_unasked_on_copies_of_its_stores() {
+    let mut trial = job(&[0, 0, 1], 1);
+    trial.job.habits.close_at = Some(0);
+    trial.call();
+    trial.until("the close", |job| job.processes.iter().all(|it| it.node.is_none())).unwrap();
+    trial.job.habits.close_at = None;
+    restart(&mut trial.job, 2, Fate::Intact, false);
+    (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
+    trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+}
