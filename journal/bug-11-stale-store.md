@@ -24,16 +24,39 @@ If the rank's own process was alive, both stopped: the seat changed hands by age
 A process that has not joined now greets with its store's last commit. One that has begun an epoch of another history refuses it as *forked*, and takes in no claim (`commit/directory/foreign.rs`).
 A rank in a `close` refuses nobody, since it may be greeted by the next run.
 
-**Still open:** a store of the job's own history, from before a restore. A seed that lags cannot tell its commit from a later one, so only the roll call can judge it.
-A seed whose holder is closing or has not joined also passes on any claim. The cure would be to stop a live member only once its successor has passed a roll call; that was not tried. Nothing is lost.
+That left stores from before a restore, and seeds that are closing or joining. It has since been [replaced](#the-newcomer-holds-back).
 
 **Cost.** Up to about 20 bytes in each greeting.
 
-**Tests.** In `scale/scenes/newcomers.rs`: `a_newcomer_with_the_store_of_another_run_leaves_the_live_process_of_its_rank_alone`, whose scene failed without the fix,
-and `known_issue_a_newcomer_with_a_store_from_before_a_restore_ousts_the_live_process_of_its_rank`.
+**Tests.** In `scale/scenes/newcomers.rs`: `a_newcomer_with_the_store_of_another_run_leaves_the_live_process_of_its_rank_alone`, whose scene failed without the fix.
 
 **The repeated outside check** found that the refusal at the greeting went too far: one leftover process of a run without commits shut out a whole job on its real stores. Now only a rank whose history has a commit refuses so.
-Before the job's first commit, another run's store can therefore still oust a live rank. `a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores`, in `end_to_end/succession.rs`, failed before that.
+`a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores`, in `end_to_end/succession.rs`, failed before that.
 
-In 2 of 9 runs of that tester's script the job is still refused, as in 1 of 8 before the refusal at the greeting. Probably the roll is called before the leftover's successor has been heard of;
-that looks like a running job whose other ranks return on foreign stores. Nothing is lost, and the job starts once the leftover is killed.
+A tester of that fix showed that a leftover with a commit still did, and so did any whose successor came a second late: the roll was called with the leftover on it.
+
+## The newcomer holds back
+
+**Cause.** A seed judged the store, and could know too little. And one process passed for a running job.
+
+**Fix.** Nobody gives a member's seat to a process until that has settled with the member. So the newcomer now judges its own store, by the epoch that comes with each refusal of its claim (`commit/directory/foreign.rs`).
+If that epoch lacks its commit and is not among its ancestors, it does not settle, and greets the member. Any rank that has joined may answer (`commit/newcomers.rs`):
+
+| the answer | the newcomer |
+|---|---|
+| The job's log works. | stops alone as *forked*, when it has heard that twice in half a second |
+| From the member: the log may not work, but I stay. | waits, and warns |
+| That rank is away, or gives way. | takes the seat, and the roll call judges it |
+| None for 3 s; or for 1 s, if it has only hearsay of the member's epoch. | the same |
+
+A roll call that finds such newcomers in a job with no log no longer stops them at once. For 3 s, and a timeout more if they are most ranks, the running processes give way to their successors.
+Then the roll is called again, and can end only if none has. A process with neither a commit nor most voters gives way at once.
+
+**What remains.** A successor that comes later than that finds the job refused, with no store changed. Until it comes, the same processes and stores could be a running job whose other ranks
+have come back on the wrong stores, and those must stop. A member that is silent for 3 s while no rank can vouch for a working log looks dead, and loses its seat.
+
+**Cost.** Those waits. A rank on an old disk may join 1 s later if the seed's holder is joining too. Not measured otherwise. A new post and a new order on the wire.
+
+**Tests.** In `newcomers.rs`: `a_newcomer_with_a_store_from_before_a_restore_leaves_the_live_process_of_its_rank_alone`, which was the expected failure; five more, for blocks alone, before the first commit,
+a seed that is joining or closing, and most voters down; and `leftovers_of_another_run_do_not_shut_out_the_job_on_its_real_stores`, in 72 cases.
+With real processes, `a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores` has its first order of starts again, which had been changed to avoid the race.

@@ -16,7 +16,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [08](bug-08-fortran-components.md) | Fortran read `particles%mass` as contiguous, and a gather overwrote the other components | **in part** |
 | [09](bug-09-fortran-assumed-size.md) | Fortran dropped the writes of `cells(*)`, and an empty temporary failed every round | fixed |
 | [10](bug-10-derived-keys-recur.md) | A requeued Slurm job, or a second MPICH run, took another run's results | fixed |
-| [11](bug-11-stale-store.md) | The store of an earlier run stopped a running job, or replaced its history | **in part** |
+| [11](bug-11-stale-store.md) | The store of an earlier run stopped a running job, or replaced its history | fixed |
 | [12](bug-12-closed-job-revived.md) | The next run revived a job that had closed, and their writes were summed | fixed |
 | [13](bug-13-outcome-of-a-cancelled-call.md) | `outcome` gave another call's commit for a cancelled call in doubt | fixed |
 | [14](bug-14-close-reads-as-failed.md) | A `close` that went through read as failed after a restart | fixed |
@@ -132,7 +132,6 @@ Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' 
 
 ## Seen or suspected, with no test
 
-- A leftover process of another run can still get a job refused on its real stores, by a race ([bug 11](bug-11-stale-store.md)).
 - A silent host whose parent pauses is named only just within the promised time, or just after ([bug 45](bug-45-wrong-rank-named.md)).
 - With no address space left at all, a thread's first read can abort. Fetches for a repair may do so on their holder ([bug 30](bug-30-aborts-without-address-space.md)).
 - A full ZFS may not take the log's next save ([bug 48](bug-48-full-btrfs.md)).

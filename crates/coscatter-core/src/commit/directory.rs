@@ -11,13 +11,13 @@ use super::store_kind::StoreKind;
 use super::succession::{Change, Claim, Contender, Held, Seat, Stamp, Verdict};
 use crate::model::{Card, EpochId, Fault, Incarnation, Rank, Stop, Time, mix};
 use bytes::Bytes;
+pub(super) use foreign::{Standing, Vetting};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 const FIRST_GAP: Duration = Duration::from_millis(10);
-const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 const FEW_CARDS: usize = 16;
 /// How often rank 0 announces itself while all is well. A seed may have passed to a process that knows nobody.
 const REMINDER_GAP: Duration = Duration::from_secs(3);
@@ -38,7 +38,7 @@ enum Post {
         store: StoreKind,
         /// In place of all the claims that it knows: a digest of its last roster.
         roster: Option<u64>,
-        given: Option<CommitId>,
+        given: Vec<CommitId>,
     },
     /// A claim that the sender holds in place of the receiver's, the stamp of the one that it refused, and its epoch.
     /// Last, whether links may know that claim's name. They don't if only the sender's disk recalls it.
@@ -51,8 +51,8 @@ enum Post {
     OtherJob(u64),
     /// This process has another roster, or none, and wants all the claims that the receiver knows.
     Lacking(Box<Card>),
-    /// A running job takes no process whose store has this commit.
-    OtherRun(CommitId),
+    /// To the process of this name, whose store may be of another history than this epoch.
+    Apart(Incarnation, Box<Epoch>, Standing),
 }
 
 /// How much a rank has to announce.
@@ -111,12 +111,7 @@ pub(super) struct Directory {
     /// This rank is the reason.
     pub has_withdrawn: bool,
     pub store: StoreKind,
-    /// The last commit that this process found in its store, until it begins an epoch.
-    pub given: Option<CommitId>,
-    /// This rank is in a `close`, so those who greet it may be the program's next run.
-    pub is_leaving: bool,
-    /// This rank's history has a commit. A leftover process of one that has none must not shut out the job's real stores.
-    pub has_commit: bool,
+    pub vetting: Vetting,
     pub out: VecDeque<(SocketAddr, Bytes)>,
 }
 
@@ -151,9 +146,7 @@ impl Directory {
             refusal: None,
             has_withdrawn: false,
             store: StoreKind::Either,
-            given: None,
-            is_leaving: false,
-            has_commit: false,
+            vetting: Vetting::default(),
             out: VecDeque::new(),
         }
     }
@@ -187,6 +180,7 @@ impl Directory {
     /// Takes in a roster's claims, and says whether each holds its seat.
     pub fn enrol(&mut self, now: Time, claims: &[Claim]) -> bool {
         self.disputed.clear();
+        self.vetting.recall_at = None;
         let me = self.card().rank;
         for claim in claims.iter().filter(|claim| claim.card.rank != me) {
             self.dispute(now, claim.clone());
@@ -256,7 +250,7 @@ impl Directory {
 
     pub fn begin(&mut self, epoch: &Epoch) {
         self.own.begin(epoch);
-        (self.epoch, self.given) = (Some(epoch.clone().into()), None);
+        (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::default());
         self.store.begin();
     }
 
@@ -293,6 +287,9 @@ impl Directory {
     }
 
     fn meet(&mut self, now: Time, rival: &Claim, sent: Time) -> Verdict {
+        if self.spares(now, rival) {
+            return Verdict::Undecided;
+        }
         let (version, lead) = (self.own.version(), self.own.lead());
         let verdict = self.own.meet(now, rival, sent);
         // A proof against the present name says nothing about the start that this process now stands for.
@@ -311,11 +308,8 @@ impl Directory {
                 let name = Some(rival.name()).filter(|&name| may_rename && name > self.card().incarnation);
                 (self.name_to_pass, self.owes_hello) = (self.name_to_pass.max(name), true);
             }
-            Verdict::Undecided if now >= self.challenge_at => {
-                self.challenge_at = now + CHALLENGE_GAP;
-                self.post(&rival.card, &self.greeting(now, Vec::new()));
-            }
-            Verdict::Undecided | Verdict::Yields => {}
+            Verdict::Undecided => self.challenge(now, rival),
+            Verdict::Yields => {}
         }
     }
 
@@ -345,24 +339,16 @@ impl Directory {
         [self.own.claim(now)].into_iter().chain(self.seats.values().map(|seat| seat.claim(now))).collect()
     }
 
-    /// Some ranks that the job is waiting for before it can begin.
-    pub fn missing(&self) -> Vec<Rank> {
-        let others: Vec<Rank> =
-            self.waiting_for.iter().copied().filter(|&rank| rank != self.card().rank).collect();
-        if others.is_empty() { self.absent(others) } else { others }
-    }
-
     /// Takes in a post. A rank that has joined is sure of its settings, and can find some ranks that are `away`.
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
         let Some(post) = self.open(bytes) else { return };
         match post {
-            Post::Hello { claim, given, .. } if self.refuses_store(&claim, given) => {}
-            Post::Hello { claim, others, impatient, away: theirs, store, roster, .. }
+            Post::Hello { claim, others, impatient, away: theirs, store, roster, given }
                 if claim.card != *self.card() =>
             {
                 let (card, rank) = (claim.card.clone(), claim.card.rank);
-                self.hello(now, claim, others, store, joined);
+                self.hello(now, claim, others, (store, &given), joined);
                 self.compare_rosters(now, &card, roster);
                 self.said_away.retain(|_, at| now < *at + AWAY_LIFE);
                 let me = self.card().rank;
@@ -386,6 +372,7 @@ impl Directory {
                 }
             }
             Post::Taken(rival, stamp, epoch, is_seated) if self.is_rival(&rival) => {
+                epoch.iter().for_each(|epoch| _ = self.compare_store(epoch));
                 self.rivals_epoch = epoch.or(self.rivals_epoch.take());
                 self.contest(now, &rival, self.own.date(stamp), is_seated || !joined)
             }
@@ -396,9 +383,8 @@ impl Directory {
                 let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
                 self.refusal = Some((Stop::Disagreement { rank: self.card().rank, its, jobs }, now));
             }
-            Post::OtherRun(commit) if self.given == Some(commit) => {
-                self.refusal =
-                    Some((Stop::Forked { ranks: vec![self.card().rank], round: commit.round }, now));
+            Post::Apart(name, epoch, standing) if name == self.card().incarnation => {
+                self.hear_standing(now, &epoch, standing)
             }
             Post::Withdrawn(stop) if !joined => self.refuse_all(now, stop),
             _ => {}
@@ -409,14 +395,14 @@ impl Directory {
         claim.card.rank == self.card().rank && claim.name() != self.card().incarnation
     }
 
-    fn absent(&self, mut away: Vec<Rank>) -> Vec<Rank> {
-        let is_absent = |rank: &Rank| *rank != self.card().rank && !self.seats.contains_key(rank);
-        away.extend((0..self.card().terms.size).map(Rank).filter(is_absent));
-        away.truncate(Fault::MAX_LISTED);
-        away
-    }
-
-    fn hello(&mut self, now: Time, claim: Claim, others: Vec<Claim>, store: StoreKind, joined: bool) {
+    fn hello(
+        &mut self,
+        now: Time,
+        claim: Claim,
+        others: Vec<Claim>,
+        (store, given): (StoreKind, &[CommitId]),
+        joined: bool,
+    ) {
         let card = claim.card.clone();
         let mut refusal = self.refusal.as_ref().map(|(stop, _)| stop.clone());
         if let Some([its, jobs]) = card.terms.difference(&self.card().terms).or(store.difference(self.store))
@@ -434,6 +420,7 @@ impl Directory {
             return;
         }
         self.store.follow(store);
+        self.note_store(&card, given);
         let me = self.card().rank;
         // What a refused process knows is out of date, and could make every rank take a new name.
         // If it wins its seat, it will say it again.
@@ -485,6 +472,7 @@ impl Directory {
             self.announce(now, voice, founder.as_ref().filter(|_| voice == Voice::AllCards), away());
             std::mem::take(&mut self.disputed).into_iter().for_each(|held| self.dispute(now, held.at(now)));
         }
+        self.changed |= self.vetting.recall_at.take_if(|at| *at <= now).is_some();
         if self.is_superseded {
             return Some(Stop::Superseded { rank: self.card().rank });
         }

@@ -18,9 +18,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long a rival has to show that it started later.
-const GRACE: Duration = Duration::from_secs(1);
+pub(super) const GRACE: Duration = Duration::from_secs(1);
 /// The most of it that passes between two pieces of news. In a longer gap the rival could not be asked.
-const GRACE_STEP: Duration = Duration::from_millis(500);
+pub(super) const GRACE_STEP: Duration = Duration::from_millis(500);
 /// Starts this close together may have to be told apart by their wall clocks.
 const CLOSE: Duration = Duration::from_millis(500);
 /// How many rivals are remembered. One that is forgotten is settled with again.

@@ -213,10 +213,7 @@ fn a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_
     job.move_aside(2, OLDER);
     job.set("COSCATTER_STORE", real);
     std::thread::sleep(2 * APART);
-    // Rank 1 comes last. A roll call before rank 2's newer process is known would be of a running job with two newcomers.
-    [0, 2].into_iter().for_each(|rank| job.spawn(rank));
-    wait_until(|| matches!(job.ask(&[OLDER], Order::Shortage), Got::Other(_)));
-    job.spawn(1);
+    (0..3).for_each(|rank| job.spawn(rank));
     assert_eq!(job.agreed(&[0, 1, 2]), Got::Joined { restarted: true });
     assert_eq!(job.ask(&[0, 1, 2], Order::LastCommitted), Got::Commit { round, tag: 1 });
 }

@@ -9,14 +9,45 @@ use super::*;
 const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
 /// The same for how often a rank may ask any other for them.
 const ASK_GAP_PER_CLAIM: Duration = Duration::from_micros(200);
+const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 
 impl Directory {
     pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Post {
         let (claim, store) = (self.own.claim(now), self.store);
-        Post::Hello { claim, others, impatient: false, away: vec![], store, roster: None, given: self.given }
+        Post::Hello {
+            claim,
+            others,
+            impatient: false,
+            away: vec![],
+            store,
+            roster: None,
+            given: self.vetting.given(),
+        }
     }
 
-    fn roster_digest(&self) -> u64 {
+    /// Greets another process of this rank, which answers if it is alive.
+    pub(super) fn challenge(&mut self, now: Time, rival: &Claim) {
+        if now >= self.challenge_at {
+            self.challenge_at = now + CHALLENGE_GAP;
+            self.post(&rival.card, &self.greeting(now, Vec::new()));
+        }
+    }
+
+    /// Some ranks that the job is waiting for before it can begin.
+    pub fn missing(&self) -> Vec<Rank> {
+        let others: Vec<Rank> =
+            self.waiting_for.iter().copied().filter(|&rank| rank != self.card().rank).collect();
+        if others.is_empty() { self.absent(others) } else { others }
+    }
+
+    pub(super) fn absent(&self, mut away: Vec<Rank>) -> Vec<Rank> {
+        let is_absent = |rank: &Rank| *rank != self.card().rank && !self.seats.contains_key(rank);
+        away.extend((0..self.card().terms.size).map(Rank).filter(is_absent));
+        away.truncate(Fault::MAX_LISTED);
+        away
+    }
+
+    pub(super) fn roster_digest(&self) -> u64 {
         self.enrolled.iter().fold(0, |digest, name| mix(digest ^ name.0))
     }
 
@@ -94,7 +125,7 @@ impl Directory {
                 away,
                 store: self.store,
                 roster,
-                given: self.given,
+                given: self.vetting.given(),
             },
         };
         self.owes_hello = false;

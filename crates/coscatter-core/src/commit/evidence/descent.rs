@@ -82,6 +82,12 @@ impl Evidence {
         self.count(|it| it.running.is_some()) > 0
     }
 
+    /// Whether the running processes may be left over from another run: they have no log, and none is among the `outsiders`.
+    pub fn may_be_left_over(&self, outsiders: &[Rank]) -> bool {
+        !self.epochs().any(|(epoch, _)| self.has_working_log(epoch))
+            && self.ranks(|it| it.running.is_some()).iter().all(|rank| !outsiders.contains(rank))
+    }
+
     /// The epoch that the job goes on from.
     pub(super) fn choose(&self) -> Option<(&Epoch, &Branch)> {
         if self.branches.len() < 2 {

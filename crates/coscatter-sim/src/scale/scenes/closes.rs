@@ -3,7 +3,7 @@
 use super::*;
 
 /// Only this process calls `close`.
-fn close_alone(trial: &mut Trial, pid: Pid) {
+pub(super) fn close_alone(trial: &mut Trial, pid: Pid) {
     let round = trial.job.processes[pid].caller.next;
     (trial.job.habits.close_at, trial.job.habits.rest_after) = (Some(0), Some(round));
     trial.job.attend(Due::Caller(pid)).unwrap();

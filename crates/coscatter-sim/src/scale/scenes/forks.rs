@@ -10,12 +10,12 @@ impl Trial {
         self.job.judge.witnesses.iter().map(|it| it.pid).collect()
     }
 
-    fn last_commit(&self, pid: Pid) -> Option<(Round, Outcome)> {
+    pub(super) fn last_commit(&self, pid: Pid) -> Option<(Round, Outcome)> {
         last_commit(&self.job.processes[pid].caller.ledger)
     }
 
     /// Has these processes commit a round, until the moment at which the last of them is told. It asks no judge.
-    fn commit_among(&mut self, pids: &[Pid]) -> Option<(Round, Outcome)> {
+    pub(super) fn commit_among(&mut self, pids: &[Pid]) -> Option<(Round, Outcome)> {
         pids.iter().for_each(|&pid| self.await_join(pid));
         self.pass(ms(100));
         self.call();
@@ -42,7 +42,7 @@ impl Trial {
         images
     }
 
-    fn start_on(&mut self, rank: usize, image: &Image) -> Pid {
+    pub(super) fn start_on(&mut self, rank: usize, image: &Image) -> Pid {
         self.job.start(Rank(rank as u32), self.job.scenario.places[rank], Disk::of(image.clone()));
         self.job.newest(Rank(rank as u32))
     }
@@ -65,7 +65,7 @@ impl Trial {
     }
 
     /// Tells the judge that every disk is an old one.
-    fn roll_back(&mut self) {
+    pub(super) fn roll_back(&mut self) {
         (0..self.job.scenario.size()).for_each(|rank| self.job.lose_disk(Rank(rank as u32), true));
     }
 

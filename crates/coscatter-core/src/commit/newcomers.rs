@@ -1,0 +1,69 @@
+//! What a running process does about newcomers whose stores have a commit that its history lacks.
+//!
+//! Either their stores are the wrong ones, or it is left over from another run, and the whole job is being started again.
+
+use super::Commit;
+use super::directory::Standing;
+use super::evidence::Evidence;
+use super::founding::Order;
+use crate::channel::Mail;
+use crate::model::{Rank, Settings, Stop};
+use std::time::Duration;
+
+/// How long the last ranks of a start may come after the others, if those are not most of the job.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+impl Commit {
+    pub(super) fn answer_newcomer(&mut self, mail: &Mail) {
+        let Some(council) = &self.council else { return };
+        // Those who greet a rank in a `close` may be the program's next run.
+        let is_leaving = self.last_close == Some(council.round()) || council.ledger.is_closed();
+        self.directory.answer(mail.now, |rank| {
+            let (missed, epoch) = (council.missed(mail), &council.charter.epoch);
+            let lacks_voters =
+                2 * missed.iter().filter(|&&it| epoch.has_voter(it)).count() >= epoch.voters.len();
+            let has_log = match epoch.has_voter(mail.me) {
+                true => council.leader().is_some() && !lacks_voters,
+                false => missed.is_empty() && !council.sealed,
+            };
+            if has_log && !is_leaving {
+                Some(Standing::Running)
+            } else if rank != mail.me {
+                missed.contains(&rank).then_some(Standing::Free)
+            } else if lacks_voters && self.memory.given.is_none() {
+                // With neither a log nor a commit, it has nothing to keep its seat for.
+                Some(Standing::Free)
+            } else {
+                Some(Standing::Held)
+            }
+        });
+    }
+
+    pub(super) fn defer(&mut self, mail: &Mail, outsiders: &[Rank], patience: Duration) {
+        if outsiders.first() == Some(&mail.me) {
+            tracing::warn!(
+                "the running ranks lack a commit of this store; if they are left over from another run, kill them"
+            );
+        }
+        self.directory.await_successors(mail.now.saturating_add(patience));
+    }
+}
+
+/// What follows a roll call that has found outsiders.
+pub(super) fn verdict(
+    settings: &Settings,
+    evidence: &Evidence,
+    (ranks, stop): (Vec<Rank>, Stop),
+    has_waited: bool,
+) -> Order {
+    // With no job to keep running, every rank gives the cause.
+    if !evidence.is_running() {
+        Order::Abort(stop)
+    } else if has_waited || !evidence.may_be_left_over(&ranks) {
+        Order::Dismiss(ranks, stop)
+    } else if 2 * ranks.len() > settings.terms.size as usize {
+        Order::Defer(ranks, PATIENCE + settings.timeout)
+    } else {
+        Order::Defer(ranks, PATIENCE)
+    }
+}
