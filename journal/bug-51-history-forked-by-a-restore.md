@@ -48,3 +48,19 @@ Each rank now says how far its log and its blocks reach. If most voters' fall sh
 The model keeps no blocks, so there each rank may have stored the next round, and only the simulator tries the rule in full. Gathers since the backup still do not count: they leave nothing to lose, and the job goes on after them.
 
 **Tests.** In `forks.rs`: `a_restore_that_misses_a_voter_one_scatter_ahead_stops_the_start`, which was the expected failure, and `a_power_loss_at_any_moment_of_a_scatter_is_not_taken_for_a_restore`.
+
+## Three more, found by testers of recovery and of the operator's tools
+
+| how it showed | cause | fix |
+|---|---|---|
+| A restore with one empty store and one missed went on from lost blocks, and deleted the restored ones. | Stale voters counted only if they alone were most. | With no rank running, stale and lost ones count together. |
+| So did one whose missed store had been through a restart with no commit. | The restored job had used the same number for its own epoch, so its voters seemed to have promised the other. | A voter whose own epoch is another of that number, or of a greater one, counts as lost. |
+| After 64 epochs, a store from before a restore stopped the running ranks again. | Every epoch with 64 ancestors had the benefit of the doubt. | Only one whose number is more than 64 above the running epoch's has. |
+
+**If half of the voters are missed, the job must go on**: the restored stores are then old disks within the tolerance. For that, and as a backstop for any wrong choice, a process no longer deletes the blocks that have expired when it joins.
+It holds them until all ranks have caught up, and leaves them as `orphaned-*` if a kept block is on no disk. If its disk refuses a block before that, it deletes them, unless it has met such a loss itself.
+
+**Cost.** An old disk has its old blocks and its new ones for the time of the repair. More starts beyond the tolerance stop as *log lost*.
+
+**Tests.** In `scale/scenes/backups.rs`: `a_restore_with_an_empty_store_and_a_missed_one_stops_the_start`, `a_promise_for_another_epoch_of_the_same_number_does_not_make_a_restored_voter_current`,
+`a_store_from_before_a_restore_stops_only_its_own_rank_also_after_64_epochs` and `expired_blocks_of_old_disks_are_left_to_the_user_if_later_ones_are_lost_and_else_deleted`. All failed without these fixes.

@@ -38,7 +38,7 @@ That rule now counts copies too, and the survivor stops as *may have closed*. It
 | still has the original open, or had another folder on another machine or in another container | is open |
 
 If lost voters and those with open fences are a majority, all stop as *unfenced* with no store changed, unless a survivor has not voted, or most voters' logs end with a close.
-`COSCATTER_FENCED=yes` is the user's word for what the job can't see. Survivors on the same machine now go on where the old processes are seen to be dead, and had to stop before.
+`COSCATTER_FENCED=yes` is the user's word for what the job can't see. Survivors on the same machine now go on where the old processes are seen to be dead, and had to stop before. The outside check had met that with one moved store beside two empty ones.
 A state that was saved before this fix names no writer, and is taken as it was then.
 
 **Cost.** A copy of a job that crashed or still runs needs the setting, if it is started on another machine or in another container, or beside the running original. Under 70 bytes in each save, and a few reads of `/proc` in a join. Speed was not measured.

@@ -5,7 +5,7 @@
 //! lower bounds. Then the member is asked at its address, and counts only if it answers.
 
 use super::Commit;
-use super::evidence::{Fence, Memory};
+use super::evidence::{Fence, Memory, Origin};
 use super::succession::{Claim, Held};
 use crate::model::codec::{append, decode, decode_prefix, encode};
 use crate::model::{EpochId, LockId, Malformed, Predecessor, Rank, Round, Time, Uptime};
@@ -26,9 +26,9 @@ pub(super) struct SavedMembers {
     /// The last yes of a process that has left this epoch for good, in a `close` that was in doubt.
     #[serde(skip)]
     pub parting_yes: Option<(EpochId, Round)>,
-    /// How its writer can be found, and that one's fence against the last epoch. The first states of this format have none.
+    /// How its writer can be found, and what that knew of its store. The first states of this format have none.
     #[serde(skip)]
-    pub writer: Option<(Bytes, Fence)>,
+    pub writer: Option<(Bytes, Origin)>,
 }
 
 /// Stands for no parting yes, so that the writer can follow.
@@ -48,8 +48,23 @@ impl SavedMembers {
         Ok(SavedMembers { parting_yes: Some(yes).filter(|&yes| yes != NO_YES), writer, ..members })
     }
 
-    /// The fence of a process that holds `lock`, and has found this of their writer.
-    pub fn fence(&self, lock: LockId, predecessor: Predecessor) -> Fence {
+    /// The origin of a store that had them beside `memory`, for a process that holds `lock` and has found this of their writer.
+    /// Its blocks have `labels`.
+    pub fn origin(
+        &self,
+        (memory, labels): (&Memory, &[Memory]),
+        lock: LockId,
+        predecessor: Predecessor,
+    ) -> Origin {
+        let mut origin = self.writer.as_ref().map(|(_, origin)| origin.clone()).unwrap_or_default();
+        origin.fence = self.fence(lock, predecessor);
+        if self.lock.differs_from(lock) || predecessor == Predecessor::Alive {
+            origin.note_copy(memory, labels);
+        }
+        origin
+    }
+
+    fn fence(&self, lock: LockId, predecessor: Predecessor) -> Fence {
         let own = match predecessor {
             Predecessor::Vouched => return Fence::Holds,
             Predecessor::Gone => Fence::Holds,
@@ -59,11 +74,11 @@ impl SavedMembers {
             Predecessor::Unknown | Predecessor::Elsewhere => Fence::Moved,
         };
         let unrecorded = if self.is_copy { Fence::Moved } else { Fence::Holds };
-        own.max(self.writer.as_ref().map_or(unrecorded, |&(_, fence)| fence))
+        own.max(self.writer.as_ref().map_or(unrecorded, |(_, origin)| origin.fence))
     }
 
     /// The claims as they stand for a process that started at `start`.
-    pub fn recall(self, start: Uptime) -> Vec<Held> {
+    pub fn recall(&self, start: Uptime) -> Vec<Held> {
         let recall = |claim: &Claim| match start.since(self.at) {
             Some(gap) => claim.aged(gap),
             None => claim.as_hearsay(),
@@ -82,9 +97,9 @@ impl Commit {
             at: self.started.after(now),
             claims: self.directory.members(now),
             lock: self.lock,
-            is_copy: self.fence != Fence::Holds,
+            is_copy: self.origin.fence != Fence::Holds,
             parting_yes: self.parting_yes,
-            writer: Some((self.writer.clone(), self.fence)),
+            writer: Some((self.writer.clone(), self.origin.clone())),
         };
         let mut state = encode(&self.memory);
         members.append_to(&mut state);

@@ -97,6 +97,9 @@ impl Results {
     }
 
     pub fn decided(&mut self, ledger: Arc<Ledger>) {
+        if self.holders.is_none() {
+            self.shelf.withhold_expired(&ledger);
+        }
         self.shelf.prune(&ledger, false);
         self.note_surplus(&ledger);
         self.repair.decided(&ledger);
@@ -141,7 +144,7 @@ impl Results {
         self.shortage.take_refusal()
     }
 
-    /// Has damaged files deleted once all that they can have held is durable again, or kept if it never will be.
+    /// Has damaged files and withheld blocks deleted once all kept blocks are durable again, or kept if they never will be.
     pub fn settle_damaged(&mut self, mail: &mut Mail, is_state_saved: bool) {
         let Some(holders) = self.holders.as_ref().filter(|it| it.durability == Durability::Stored) else {
             return;
@@ -152,8 +155,10 @@ impl Results {
         let has_loss = self.census.has_loss(holders);
         if self.repair.lost() > 0 || has_loss == Some(true) {
             self.shelf.keep_damaged();
+            self.shelf.release_withheld(true);
         } else if has_loss == Some(false) && is_state_saved && self.repair.is_done() {
             self.shelf.drop_damaged();
+            self.shelf.release_withheld(false);
         }
     }
 
@@ -279,6 +284,8 @@ impl Results {
     pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
         let was_fetched = self.repair.end_sealing(id) && !self.settings.has(Bug::FailedRepair);
         if result.is_err() && self.shelf.written.contains(&id) {
+            // Without their room this rank may never catch up, and so never hear whether a block is lost.
+            self.shelf.release_withheld(self.repair.lost() > 0);
             self.ask_about_strays(mail);
         }
         match result {

@@ -34,6 +34,8 @@ pub(crate) struct Shelf {
     first_indices: BTreeMap<Rank, (BlockId, u64)>,
     /// Blocks that have all their pieces, and wait for that.
     unindexed: BTreeSet<BlockId>,
+    /// Blocks that had expired when this process joined. After a restore that missed some stores, they may be the last whole results.
+    pub(super) withheld: BTreeSet<BlockId>,
     /// The store has set damaged files aside, and has not been told what becomes of them.
     pub has_damaged: bool,
     pub disk: VecDeque<DiskRequest>,
@@ -144,6 +146,17 @@ impl Shelf {
             self.written.remove(&id);
             self.disk.push_back(DiskRequest::Orphan(id));
         }
+    }
+
+    pub(super) fn withhold_expired(&mut self, ledger: &Ledger) {
+        self.withheld.extend(self.sealed.extract_if(.., |id| ledger.has_expired(id.round)));
+        self.written.retain(|id| !self.withheld.contains(id));
+    }
+
+    /// Deletes the withheld blocks, or leaves them to the user if the job `has_loss` among the later ones.
+    pub(super) fn release_withheld(&mut self, has_loss: bool) {
+        let request = if has_loss { DiskRequest::Orphan } else { DiskRequest::Remove };
+        self.disk.extend(std::mem::take(&mut self.withheld).into_iter().map(request));
     }
 
     /// Drops what `ledger` has failed or expired; and, when an epoch begins, all that it does not keep.

@@ -85,9 +85,21 @@ impl Job {
         let has_forked = |&rank: &Rank| {
             let is_named = |it: Pid| if rank == rank_of(pid) { it == pid } else { rank_of(it) == rank };
             let mut named = all.iter().filter(|(it, _)| is_named(*it));
-            named.any(|own| all.iter().any(|other| is_apart(own, other)))
+            named.any(|own| !self.is_in_running_job(own.0) && all.iter().any(|other| is_apart(own, other)))
         };
         self.judge.may_have_forked && !ranks.is_empty() && ranks.iter().all(has_forked)
+    }
+
+    /// Whether `pid` and most voters of its roster are alive, and the newest of their ranks. Its history is then the job's.
+    fn is_in_running_job(&self, pid: Pid) -> bool {
+        let Some(roster) = &self.processes[pid].roster else { return false };
+        let serves = |it: Pid| {
+            let process = &self.processes[it];
+            process.node.is_some() && process.roster.as_ref().is_some_and(|its| its.cards() == roster.cards())
+        };
+        let voters = roster.topology().voters();
+        self.newest(self.net.ends[pid].rank) == pid
+            && 2 * voters.iter().filter(|&&rank| serves(self.newest(rank))).count() > voters.len()
     }
 
     /// Whether the job has closed, or may have, and most voters have restarted, or half of them and the leader.
@@ -107,6 +119,7 @@ impl Job {
         };
         let is_cut_off =
             2 * restarted > voters.len() || (2 * restarted == voters.len() && all.iter().any(may_have_led));
-        self.judge.is_closed || (is_cut_off && self.judge.may_have_closed(round, self.net.ends[pid].rank))
+        self.judge.has_closed_in(round)
+            || (is_cut_off && self.judge.may_have_closed(round, self.net.ends[pid].rank))
     }
 }

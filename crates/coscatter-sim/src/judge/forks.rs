@@ -56,6 +56,10 @@ impl Judge {
         newest != pid && is_unsaved && is_restart && self.restarts_without_disks.contains(&round)
     }
 
+    pub fn has_closed_in(&self, round: Round) -> bool {
+        self.outcomes.get(&round) == Some(&Outcome::Closed)
+    }
+
     /// Whether every rank has called `close` in `round`, or `rank` has and the log that could say otherwise is lost.
     pub fn may_have_closed(&self, round: Round, rank: Rank) -> bool {
         let calls = self.calls.get(&round).into_iter().flatten();

@@ -49,7 +49,7 @@ impl Quarantine {
         let name = folder.rename(name, &aside).map_or(name, |()| &aside);
         let path = folder.path().display();
         tracing::warn!(
-            "{path}/{name} is a block of another history than the job's, and stays until you remove it"
+            "{path}/{name} is a block of another history than the job's, or from before blocks that are lost, and stays until you remove it"
         );
     }
 

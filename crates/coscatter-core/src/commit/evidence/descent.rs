@@ -6,7 +6,7 @@
 //! Invariant: no rank takes part in an epoch that lacks a commit which its disk or its process has given to a caller.
 //! It is an *outsider*, and stops before any rank has saved anything.
 
-use super::{CommitId, Epoch, Evidence, Fence, Memory};
+use super::{CommitId, Epoch, Evidence, Memory, Origin};
 use crate::model::{EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
 
@@ -36,10 +36,14 @@ pub(super) struct Account {
     pub promised: u64,
     /// The last commit that it has given, and those that the labels of other epochs in its store show.
     pub given: Vec<CommitId>,
-    pub fence: Fence,
+    pub origin: Origin,
+    /// The history, the number and the id of the last epoch that it has stored.
+    pub epoch: Option<(EpochId, u64, EpochId)>,
     /// The last round that it has heard of or has in its log, and whether its log ends with a close.
     pub decided: Round,
     pub has_closed: bool,
+    /// The last commit in its log, decided or not.
+    pub logged: Round,
     /// The last round that it may have stored a block of.
     pub stored: Round,
     /// The history and the id of the last epoch that this process has begun.
@@ -56,13 +60,21 @@ pub(super) struct Close {
 }
 
 impl Account {
+    /// Whether its store was there when `epoch` was founded, as far as it shows. No epoch is stored before every store has
+    /// promised its number. But after a restore, or on a copy, the promise may have been for another epoch.
+    pub fn may_have_founded(&self, epoch: &Epoch) -> bool {
+        let is_beside =
+            |(history, number, id)| history == epoch.history && number >= epoch.number && id != epoch.id;
+        self.promised >= epoch.number && !self.epoch.is_some_and(is_beside)
+    }
+
     fn lacking_in(&self, branch: &Branch) -> Option<CommitId> {
         self.given.iter().copied().find(|&commit| !branch.memory.has(commit))
     }
 }
 
 impl Evidence {
-    fn epochs(&self) -> impl Iterator<Item = (&Epoch, &Branch)> {
+    pub(super) fn epochs(&self) -> impl Iterator<Item = (&Epoch, &Branch)> {
         self.branches.iter().filter_map(|branch| Some((branch.memory.epoch.as_ref()?, branch)))
     }
 
@@ -99,8 +111,9 @@ impl Evidence {
             let members = self.count(|it| it.running.is_some_and(|(history, _)| history == epoch.history));
             // After a restore the abandoned epochs have the job's history too, and commits that it lacks.
             let is_run = self.count(|it| it.running.is_some_and(|(_, id)| epoch.descends_from(id))) > 0;
-            let may_be_run = is_run || (members > 0 && epoch.has_forgotten_ancestors());
-            let running = (self.epochs().filter(is_served).count(), members, may_be_run);
+            let may_be_run = is_run || (members > 0 && self.may_have_forgotten_a_running_one(epoch));
+            let is_aside = self.was_founded_on_copies(epoch, branch);
+            let running = (self.epochs().filter(is_served).count(), members, may_be_run && !is_aside);
             // Then the one that leaves the fewest ranks outside.
             let has_all = |it: &Account| it.lacking_in(branch).is_none();
             let insiders = (self.count(|it| it.running.is_some() && has_all(it)), self.count(has_all));
@@ -110,8 +123,25 @@ impl Evidence {
             let history = (kin().any(|(_, it)| it.matters()), has_voters);
             // Two epochs have one number only if no disk took part in both foundings.
             let has_begun = self.count(|it| it.running.is_some_and(|(_, id)| id == epoch.id)) > 0;
-            (running, insiders, history, epoch.number, has_begun, epoch.id)
+            (
+                running,
+                insiders,
+                history,
+                !(is_aside && self.is_dispensable(epoch, branch)),
+                epoch.number,
+                has_begun,
+                epoch.id,
+            )
         })
+    }
+
+    /// Whether a running process's epoch may be among the ancestors that `epoch` no longer records.
+    fn may_have_forgotten_a_running_one(&self, epoch: &Epoch) -> bool {
+        let is_recent = |id| self.epochs().any(|(it, _)| it.id == id && !epoch.may_have_forgotten(it.number));
+        epoch.has_forgotten_ancestors()
+            && self.count(|it| {
+                it.running.is_some_and(|(history, id)| history == epoch.history && !is_recent(id))
+            }) > 0
     }
 
     /// Whether most ranks have promised the number of `epoch`, as all had when it was founded.

@@ -26,23 +26,26 @@ impl Evidence {
         // A voter's log may lag. But no commit is proposed until every rank has stored a block of that round.
         let scatters = [&all.heard, &all.tail.ledger].map(|ledger| ledger.kept().last());
         let last = scatters.into_iter().flatten().filter(|it| it.epoch == old.id).map(|it| it.round).max();
-        let mut stale = self
-            .ranks(|it| it.promised >= old.number && it.decided.max(it.stored) < last.unwrap_or(Round(0)));
-        // So may one look that lags and whose block is gone. Only a whole job's start on most such stores is a restore.
-        stale.retain(|&rank| old.has_voter(rank));
-        let is_restored = !self.is_running() && stale.len() > old.voters.len() / 2;
-        // A copy of a store has its id. But no epoch is stored before every store has promised its number.
-        let is_here = |&(rank, store): &(Rank, u64)| {
-            cards.get(rank.index()).is_some_and(|card| card.store == store)
-                && self.accounts.iter().any(|(it, ranks)| it.promised >= old.number && ranks.contains(&rank))
-                && !(is_restored && stale.contains(&rank))
+        let stale = self.ranks(|it| it.decided.max(it.stored) < last.unwrap_or(Round(0)));
+        // A copy of a store has its id, so that alone shows nothing.
+        let founders = self.ranks(|it| it.may_have_founded(old));
+        let lost_with = |stale: &[Rank]| {
+            let is_here = |&(rank, store): &(Rank, u64)| {
+                cards.get(rank.index()).is_some_and(|card| card.store == store)
+                    && founders.contains(&rank)
+                    && !stale.contains(&rank)
+            };
+            Vec::from_iter(old.voters.iter().filter(|voter| !is_here(voter)).map(|(rank, _)| *rank))
         };
-        old.voters.iter().filter(|voter| !is_here(voter)).map(|(rank, _)| *rank).collect()
+        // So may one look that lags and whose block is gone. Only a whole job's start on mostly bad disks is a restore.
+        let restored =
+            Some(lost_with(&stale)).filter(|lost| !self.is_running() && lost.len() > old.voters.len() / 2);
+        restored.unwrap_or_else(|| lost_with(&[]))
     }
 
     /// The voters of `old` that are not `lost`, but whose fences are no better than `fence`.
     pub(super) fn unfenced_voters(&self, old: &Epoch, lost: &[Rank], fence: Fence) -> Vec<Rank> {
-        let copies = self.ranks(|it| it.fence >= fence).into_iter();
+        let copies = self.ranks(|it| it.origin.fence >= fence).into_iter();
         copies.filter(|it| old.has_voter(*it) && !lost.contains(it)).collect()
     }
 

@@ -52,7 +52,7 @@ impl Trial {
     }
 
     /// Starts the whole job, which must stop with no store changed. Gives the cause, which is the same for all.
-    fn refuse(&mut self, images: &[Image]) -> Stop {
+    pub(super) fn refuse(&mut self, images: &[Image]) -> Stop {
         let pids = self.start_all_on(images);
         self.pass(ms(5000));
         let stop = self.stop_of(pids[0]).expect("the job has gone on");
@@ -341,7 +341,7 @@ fn a_job_that_goes_on_without_a_commit_that_one_of_its_stores_has_given_is_caugh
 }
 
 /// `rank` of a running job restarts on a store that must be refused. The job goes on once it has an empty one.
-fn come_back_on(trial: &mut Trial, rank: usize, image: &Image) {
+pub(super) fn come_back_on(trial: &mut Trial, rank: usize, image: &Image) {
     let survivor = trial.job.newest(Rank((rank == 0).into()));
     let commit = trial.last_commit(survivor);
     trial.job.kill(trial.job.newest(Rank(rank as u32)));
@@ -385,6 +385,16 @@ fn a_stop_as_forked_has_no_cause_if_the_named_store_is_only_old_or_new() {
         let ranks = vec![trial.job.net.ends[pid].rank];
         assert!(!trial.job.has_cause(pid, &Stop::Forked { ranks, round: Round(1) }));
     }
+}
+
+#[test]
+fn a_stop_as_forked_has_no_cause_if_it_names_the_running_job() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.job.kill(1);
+    let newcomer = trial.start_on(1, &trial.store_of_another_run_for(1));
+    trial.job.judge.may_have_forked = true;
+    let names = |rank| Stop::Forked { ranks: vec![Rank(rank)], round: Round(1) };
+    assert!(trial.job.has_cause(newcomer, &names(1)) && !trial.job.has_cause(0, &names(0)));
 }
 
 #[test]

@@ -1,0 +1,173 @@
+//! Restores that miss some stores, and backups that have been started.
+
+use super::forks::come_back_on;
+use super::*;
+use crate::disk::Image;
+use coscatter_core::model::{BlockId, Predecessor};
+
+fn images(trial: &Trial) -> Vec<Image> {
+    trial.newest().into_iter().map(|pid| trial.job.processes[pid].disk.image.clone()).collect()
+}
+
+fn join_all(trial: &mut Trial) {
+    trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+    trial.pass(ms(100));
+}
+
+fn last_commit(trial: &Trial) -> Option<(Round, Outcome)> {
+    trial.last_commit(trial.job.newest(Rank(0)))
+}
+
+/// Backs a job up, and has it commit ten more scatters. Each rank's store is then restored, empty or missed.
+fn restore(fates: &str) -> (Trial, Vec<Image>) {
+    let mut trial = job(&Vec::from_iter(0..fates.len()), 0);
+    trial.pass(ms(100));
+    let backup = images(&trial);
+    (0..10).for_each(|_| _ = trial.commit_among(&trial.newest()));
+    trial.job.habits.rest_after = Some(Round(0));
+    let mut stores = trial.power_off();
+    for (rank, fate) in fates.chars().enumerate() {
+        match fate {
+            'r' => stores[rank] = backup[rank].clone(),
+            'e' => stores[rank] = Disk::empty(&mut trial.job.agenda.rng).image,
+            _ => continue,
+        }
+        trial.job.lose_disk(Rank(rank as u32), fate == 'r');
+    }
+    (trial, stores)
+}
+
+#[test]
+fn a_restore_with_an_empty_store_and_a_missed_one_stops_the_start() {
+    for fates in ["rem", "rrem", "rerem"] {
+        let (mut trial, stores) = restore(fates);
+        assert!(matches!(trial.refuse(&stores), Stop::LogLost { .. }), "{fates}");
+    }
+}
+
+#[test]
+fn expired_blocks_of_old_disks_are_left_to_the_user_if_later_ones_are_lost_and_else_deleted() {
+    for (fates, has_loss) in [("rrmm", true), ("rmrm", false)] {
+        let (mut trial, stores) = restore(fates);
+        let pid = trial.start_all_on(&stores)[0];
+        join_all(&mut trial);
+        let (restored, image): (Vec<BlockId>, _) =
+            (stores[0].sealed.keys().copied().collect(), &trial.job.processes[pid].disk.image);
+        assert!(!restored.is_empty() && restored.iter().all(|id| !image.sealed.contains_key(id)));
+        assert_eq!(image.orphans, if has_loss { restored } else { Vec::new() });
+    }
+}
+
+#[test]
+fn a_promise_for_another_epoch_of_the_same_number_does_not_make_a_restored_voter_current() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.pass(ms(100));
+    let mut backup = images(&trial);
+    (0..6).for_each(|_| _ = trial.commit_among(&trial.newest()));
+    trial.job.habits.rest_after = Some(Round(0));
+    let crashed = trial.power_off();
+    trial.start_all_on(&crashed);
+    join_all(&mut trial);
+    let missed = trial.power_off().remove(2);
+    backup[2] = Disk::empty(&mut trial.job.agenda.rng).image;
+    trial.roll_back();
+    trial.start_all_on(&backup);
+    join_all(&mut trial);
+    let mut stores = trial.power_off();
+    stores[2] = missed;
+    assert!(matches!(trial.refuse(&stores), Stop::LogLost { .. }));
+}
+
+#[test]
+fn a_store_from_before_a_restore_stops_only_its_own_rank_also_after_64_epochs() {
+    let mut trial = job(&[0, 1], 0);
+    let run = |trial: &mut Trial, stores: &[Image]| {
+        let pids = trial.start_all_on(stores);
+        trial.commit_among(&pids);
+        trial.job.habits.rest_after = Some(Round(0));
+        trial.power_off()
+    };
+    let first = trial.power_off();
+    let backup = (0..66).fold(first, |stores, _| run(&mut trial, &stores));
+    let abandoned = (0..2).fold(backup.clone(), |stores, _| run(&mut trial, &stores));
+    trial.roll_back();
+    trial.start_all_on(&backup);
+    join_all(&mut trial);
+    come_back_on(&mut trial, 1, &abandoned[1]);
+}
+
+/// What a job that is started on a copy of these stores leaves there. It runs apart from `trial`'s.
+fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
+    let mut test = job(&trial.job.scenario.places, 0);
+    test.power_off();
+    test.roll_back();
+    for (rank, image) in backup.iter().enumerate() {
+        let mut copy = Disk::of(image.clone());
+        (copy.lock.place, copy.predecessor) = (1, Predecessor::Vouched);
+        test.job.start(Rank(rank as u32), test.job.scenario.places[rank], copy);
+    }
+    join_all(&mut test);
+    test.power_off()
+}
+
+fn start_restored(trial: &mut Trial, rank: usize, image: &Image) {
+    let mut disk = Disk::of(image.clone());
+    disk.predecessor = Predecessor::Gone;
+    trial.job.start(Rank(rank as u32), trial.job.scenario.places[rank], disk);
+    trial.job.lose_disk(Rank(rank as u32), true);
+}
+
+#[test]
+fn a_host_is_restored_from_a_backup_that_has_been_started_and_the_job_goes_on() {
+    for (is_running, restarts) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
+        trial.pass(ms(100));
+        let commit = last_commit(&trial);
+        let tested = test_the_backup(&trial, &test_the_backup(&trial, &images(&trial)));
+        for _ in 0..restarts {
+            let stores = trial.power_off();
+            trial.start_all_on(&stores);
+            join_all(&mut trial);
+        }
+        if is_running {
+            trial.newest()[4..].iter().for_each(|&pid| trial.job.kill(pid));
+        } else {
+            let stores = trial.power_off();
+            trial.start_all_on(&stores[..4]);
+        }
+        (4..6).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), commit);
+        trial.commit_among(&trial.newest());
+    }
+}
+
+#[test]
+fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commit_is_dropped() {
+    let mut rescued = 0;
+    for delay in (0..80).map(|nth| us(250 * nth)) {
+        let mut trial = job(&[0, 0, 1, 1], 0);
+        trial.pass(ms(100));
+        let tested = test_the_backup(&trial, &images(&trial));
+        let round = trial.call();
+        trial.pass_time(delay).unwrap();
+        (2..4).for_each(|pid| trial.job.set_paused(pid, true));
+        let stores = images(&trial);
+        (2..4).for_each(|pid| trial.job.kill(pid));
+        trial.pass(ms(100));
+        trial.job.habits.rest_after = Some(Round(0));
+        let was_given = trial.job.processes[0].caller.ledger.last_commit() == round;
+        let [second, third] = [2, 3].map(|pid| trial.job.processes[pid].disk.image.clone());
+        let is_unheard = was_given && stores[2].given.as_ref().is_none_or(|it| it.0 < round);
+        (0..2).for_each(|pid| trial.job.kill(pid));
+        (0..2).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        let pid = [trial.start_on(2, &second), trial.start_on(3, &third)][0];
+        trial.pass(ms(5000));
+        match trial.stop_of(pid) {
+            Some(stop) => assert_eq!(stop, Stop::LogLost { round, voters: vec![0, 1] }),
+            None => assert!(!was_given || last_commit(&trial).unwrap().0 == round, "after {delay:?}"),
+        }
+        rescued += usize::from(is_unheard && trial.stop_of(pid).is_none());
+    }
+    assert!(rescued > 0);
+}
