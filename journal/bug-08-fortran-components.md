@@ -11,11 +11,6 @@ The calls are written once for all types (`coscatter_calls.f90`), and copy what 
 since gfortran gives it the address of the whole structure. Its arrays are now `asynchronous`, because the new test found that a vector subscript
 compiled, and so lent the round a temporary.
 
-**Still open.** With gfortran 12, an `associate` name or an assumed-shape dummy that stands for a *pointer dummy* to a component has
-lost that distance in the caller's own code: `print *, name` is wrong too. A `bind(C)` interface would still see the name's stride, but
-misreads others ([bug 09](bug-09-fortran-assumed-size.md)). `test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read_rightly` is expected to fail.
-The few numbers that make a layout are passed as to any Fortran procedure.
-
 **Cost.** The module takes about 10 s longer to build, and needs the compiler's C header. The time of a call was not measured.
 
 **Tests.** `bindings/tests/test_fortran_arguments.py`, which gives each array of each of the nine procedures every kind of argument, for five cells, one and none. It fails without the fix.
@@ -38,11 +33,69 @@ The few numbers that make a layout are passed as to any Fortran procedure.
 | `contiguous` in the interfaces | right | wrong, in a copy that looks like any other |
 | the size of an item in the descriptor; chosen | refused | right |
 
-**Still open.** An `associate` name of `transpose(t%flux)` is wrong in the caller's own code, and as values it comes with the descriptor of a plain transpose.
-So is a caller's own assumed-shape dummy for it, and an expression such as `transpose(f())`, where `f` returns a pointer to a component.
-`test_known_issue_an_associate_name_of_a_transposed_component_is_read_rightly_or_refused` is expected to fail.
-
 **Cost.** Two calls refuse what they once read rightly. Only the rounds' messages name the cause: `coscatter_chunk_add` and `coscatter_read` speak of a null array.
-`coscatter_layout_boxes` refuses a table of another rank when it runs, and no longer when it is compiled. Time was not measured.
+Time was not measured.
 
 **Tests.** Six more kinds of argument in `test_fortran_arguments.py`, which fails without the fix, and `test_the_boxes_of_a_layout_are_read_rightly_or_refused`, whose first call gives wrong boxes without it.
+
+## Names for a component, and sections of a pointer to one
+
+**Found by** testers of the fixes above; the sections and the layouts' rows by compiling 30 kinds of argument against 35 declarations.
+
+**How it showed.** An `associate` name of a pointer dummy to a component, or of `transpose(t%flux)`, gave other numbers with `stat` 0.
+So did `mass(first:last)`, where `mass` points to a component and is a dummy, a module's or in a structure.
+
+**Cause.** For a dummy of assumed rank, gfortran makes a new descriptor of such a name, and forgets the distance between its items (the *span*).
+For a section of such a pointer it keeps the span, but finds the first item as if the array were dense.
+
+**Fix.** Every array has an assumed shape in the interfaces, which gets the name's own descriptor. `describe` reads the span from that, and refuses one that is larger than an item:
+a whole pointer looks just like a misplaced section. `particles%mass` itself, and its `associate` name, are still read rightly. The rows of the layouts' calls go the same way.
+
+| declaration, with gfortran 12 | why not |
+|---|---|
+| assumed rank | loses the span of a name |
+| `bind(C)` | has the strides but not the span, takes `transpose(t%flux)` for a valid array, and crashes the compiler on a vector subscript |
+| `class(*)` | can't find `particles%mass`, the commonest case, and checks no type |
+| `pointer` | takes only targets, and no expression |
+| `contiguous` | copies a section of a pointer rightly, but a function's pointer wrongly, and that can't be refused |
+
+**Cost.** A pointer to a component is refused, though a whole one was read rightly; so is a transpose of its name. In the layouts' calls the message is that of an empty row or a null handle.
+There are 2,441 procedures, and gfortran compares them in pairs at each `use`: 1.2 s, where a module of the old size took 0.02. The module takes 40 s to build.
+To keep that down, a gather's block has rank 1 to 4, and values only the ranks that go with their indices. An assumed size or rank does not compile.
+
+**Tests.** In `test_fortran_arguments.py`: four more kinds of argument, `test_the_rows_of_a_layout_are_read_rightly_or_refused`, and
+`test_an_associate_name_of_a_pointer_dummy_or_a_transposed_component_is_read_rightly_or_refused`, whose two cases were expected to fail before.
+
+## What no library can mend
+
+In these cases the caller's own code has lost the span before the call. Let `p` point to the middle component of structures of three numbers, in memory that holds 0, 1, 2 and so on.
+So `p` means 1, 4, 7, 10, 13, 16. `test_fortran_descriptors.py` makes each call with `p`, and then with a valid pointer to the plain numbers 1 to 6. A callee in C prints the descriptor and the items.
+
+| the call | what a dummy `real(8), target :: x(:, :)` gets, from both |
+|---|---|
+| the program's own assumed-shape dummy for `p`, or for a function that returns it | `8 bytes, span 8, at byte 8, 2 by 3, strides 8 and 16: 1 2 3 4 5 6` |
+| `its(:, 1:3)`, where `its => p` | the same |
+| `its + 0`, and `f(p) + 0` | `8 bytes, span 8, a temporary, 2 by 3, strides 8 and 16: 1 2 3 4 5 6` |
+| `transpose(f(p))` | `8 bytes, span 8, at byte 8, 3 by 2, strides 16 and 8: 1 3 5 2 4 6` |
+| `its(1:3, :)`, where `its => transpose(structures%item)`; its twin is a plain transpose | `8 bytes, span 8, at byte 0, 3 by 2, strides 16 and 8: 0 2 4 1 3 5` |
+
+The two are alike in every field, address and item for each declaration that compiles, 43 on average: `real(8)`, `type(*)` or `class(*)`; of assumed rank, shape or size; plain, `target`, `contiguous`,
+`pointer` or `asynchronous`; with `bind(C)` and without. So a procedure that is right for the valid call is wrong for the other, and one that refuses it refuses plain arrays.
+One spelling differs: `bind(C)` and `class(*)` would see the span of `its(:, :)`, with no bounds at all. The table above says why they are not used.
+
+`test_known_issue_a_section_of_an_associate_name_of_a_pointer_to_a_component_is_read_rightly_or_refused` is expected to fail.
+
+## A copy that is freed under an open round
+
+**Found by** a tester of the clients. **Still open.**
+
+A procedure of the program's has `real(8), target :: masses(:)`, calls `coscatter_begin`, and returns. If it was given `particles%mass`, gfortran passed it a dense copy and frees that at the return, though the standard says that pointers to it stay valid.
+The round then reads whatever lies there. `coscatter_begin` gets a dense array on the heap, as from any allocatable, so it can neither refuse that nor mend it alone.
+
+| weighed | |
+|---|---|
+| Copy every input | Breaks the memory bound for every valid call. |
+| Copy small ones | Hides the bug until the arrays are large. |
+| Return only once the input has been read | That can take the other ranks' calls, so `begin` would block. |
+
+`test_known_issue_a_round_that_a_helper_begins_with_a_component_gives_its_sum` is expected to fail.

@@ -15,9 +15,12 @@
 !>   A table of (n, k) fails the round, and has no room for a read. So does any shape that lies across that of the
 !>   indices, as (n, 8) does for (8, n). A square table can't be told from its transpose.
 !> - Any array, section, component, pointer, `associate` name or expression will do. One that is not contiguous is copied.
-!>   Only transpose(structures%component) is refused, since gfortran hides the component. Put it in brackets.
-!>   An assumed size, as in cells(*), is refused: by the compiler for indices, and by the call for values. Pass cells(1:n).
-!>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new.
+!>   Only a pointer to a component of structures, and a transpose of a component, are refused where gfortran does not
+!>   copy them, since it may give a wrong address. Pass structures%component itself, or put an input in brackets.
+!>   The compiler refuses an assumed size, as in cells(*), and an assumed rank. Pass cells(1:n).
+!>   Indices have rank 1 to 3, or up to 7 in coscatter_chunk_add and coscatter_pattern_new. Values have their rank, one more
+!>   or one less, or any from 1 to 3 if the indices' is at most 3. The block of a gather has rank 1 to 4.
+!> - gfortran 12 itself misreads some names for a component of structures, and hands on the wrong numbers: see docs/porting.md.
 !> - For COSCATTER_SUM, values may be complex. For COSCATTER_MINLOC and COSCATTER_MAXLOC they are of a type such as
 !>   coscatter_located_f64, which has a `value` and an integer `payload` of the same width.
 !>
@@ -61,13 +64,10 @@ module coscatter
                             coscatter_located_f32, coscatter_located_f64, coscatter_located_i32, coscatter_located_i64, &
                             coscatter_config_set, join_launched, coscatter_close, coscatter_free, &
                             coscatter_host_of, coscatter_host_name, coscatter_status_json, coscatter_memory_bound, &
-                            coscatter_layout_blocks, coscatter_layout_ranges, coscatter_layout_block, &
+                            coscatter_layout_blocks, coscatter_layout_block, &
                             coscatter_layout_owner, coscatter_ready, coscatter_wait, coscatter_refuse, &
                             coscatter_outcome, coscatter_last_committed, coscatter_kept, coscatter_open, &
                             coscatter_stat, coscatter_stats_json, coscatter_last_error, coscatter_last_failure
-  use coscatter_calls, only: coscatter_layout_boxes
-  use coscatter_grids, only: coscatter_layout_grid, coscatter_layout_even_grid, &
-                             coscatter_layout_box
   use coscatter_mpi
   use coscatter_on_demand, only: coscatter_chunk, coscatter_callback, coscatter_scatter_from
   use coscatter_patterns, only: coscatter_pattern, coscatter_pattern_bytes, coscatter_free

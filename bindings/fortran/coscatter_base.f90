@@ -163,7 +163,7 @@ contains
   end subroutine
 
   !> Explicit blocks: `starts` has the first cell of each rank's, from 1, and then the cell after the last.
-  subroutine coscatter_layout_ranges(starts, layout, components, stat)
+  subroutine layout_ranges(starts, layout, components, stat)
     integer(c_int64_t), intent(in) :: starts(:)
     type(coscatter_layout), intent(out) :: layout
     integer, intent(in), optional :: components

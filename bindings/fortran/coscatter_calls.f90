@@ -8,7 +8,7 @@ module coscatter_calls
   character(*), parameter, private :: TRANSPOSED = 'a table lies the wrong way: it must be (k, n) for n cells, as they lie'
   character(*), parameter, private :: OTHER_BOX = 'block has not the shape of this rank''s part of the layout'
   character(*), parameter, private :: NO_SIZE = 'an array is empty, or has an assumed size: pass a section such as a(1:n)'
-  character(*), parameter, private :: LOST = 'the compiler hides which component is transposed: pass (transpose(a%b))'
+  character(*), parameter, private :: LOST = 'gfortran may misplace a pointer to a component, or its transpose: pass a copy'
 
 contains
 
@@ -22,42 +22,6 @@ contains
     if (cells%count > 0 .and. values%count == 0) complaint = NO_SIZE
     if (cells%is_lost .or. values%is_lost) complaint = LOST
   end function
-
-  !> The grid in which rank r owns the box from firsts(:, r + 1) to lasts(:, r + 1). Not collective.
-  subroutine coscatter_layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat)
-    integer, intent(in) :: shape(:)
-    integer, intent(in), target :: firsts(..), lasts(..)
-    type(coscatter_layout), intent(out) :: layout
-    logical, intent(in), optional :: periodic(:)
-    integer, intent(in), optional :: components, order
-    integer, intent(out), optional :: stat
-    integer, allocatable :: from(:, :), to(:, :)
-    type(c_box), allocatable :: boxes(:)
-    integer :: r
-    call copy_table(firsts, from)
-    call copy_table(lasts, to)
-    allocate (boxes(max(size(from, 2), size(to, 2))))
-    do r = 1, min(size(from, 2), size(to, 2))
-      boxes(r) = box_of(from(:, r), to(:, r))
-    end do
-    call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, size(boxes), layout%handle), stat)
-  end subroutine
-
-  !> What is no table, or can't be read, gives an empty one. The library refuses boxes that do not cover the grid.
-  subroutine copy_table(given, table)
-    integer, intent(in), target :: given(..)
-    integer, allocatable, intent(out) :: table(:, :)
-    integer, pointer :: items(:, :)
-    type(argument) :: it
-    call describe(given, storage_size(given, c_size_t)/8, COSCATTER_I32, it)
-    call pack_row(it)
-    allocate (table(0, 0))
-    if (it%rank == 2 .and. c_associated(it%row)) then
-      call c_f_pointer(it%row, items, it%extents(:2))
-      table = items
-    end if
-    call release_row(it, INPUT)
-  end subroutine
 
   integer(c_int32_t) function scatter(world, layout, op, cells, values, options, result) result(status)
     type(coscatter_world), intent(in) :: world
@@ -215,7 +179,7 @@ contains
     type(coscatter_pattern), intent(in) :: pattern
     type(argument), intent(inout) :: block, values
     type(c_options), intent(in) :: options
-    if (pattern%is_lost .or. block%is_lost) then
+    if (pattern%is_lost .or. block%is_lost .or. values%is_lost) then
       status = c_refuse_with(c_null_ptr, pattern%handle, c_text(LOST), options)
     else if (is_transposed(values, pattern%cells, pattern%cuts)) then
       status = c_refuse_with(c_null_ptr, pattern%handle, c_text(TRANSPOSED), options)

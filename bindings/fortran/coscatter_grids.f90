@@ -1,4 +1,5 @@
 ! Grids: layouts whose blocks are boxes. A box runs from its `first` cell to its `last`, counted from 1.
+! Programs call layout_grid as coscatter_layout_grid, and so on: see layouts.inc.
 module coscatter_grids
   use coscatter_base
   implicit none
@@ -67,7 +68,7 @@ module coscatter_grids
 contains
 
   !> Collective: the grid in which this rank owns the box from `first` to `last`. Its order is Fortran's by default.
-  subroutine coscatter_layout_grid(world, shape, first, last, layout, periodic, components, order, stat)
+  subroutine layout_grid(world, shape, first, last, layout, periodic, components, order, stat)
     type(coscatter_world), intent(in) :: world
     integer, intent(in) :: shape(:), first(:), last(:)
     type(coscatter_layout), intent(out) :: layout
@@ -78,8 +79,24 @@ contains
                               layout%handle), stat)
   end subroutine
 
+  !> The grid in which rank r owns the box from firsts(:, r + 1) to lasts(:, r + 1). Not collective.
+  subroutine layout_boxes(shape, firsts, lasts, layout, periodic, components, order, stat)
+    integer, intent(in) :: shape(:), firsts(:, :), lasts(:, :)
+    type(coscatter_layout), intent(out) :: layout
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: components, order
+    integer, intent(out), optional :: stat
+    type(c_box), allocatable :: boxes(:)
+    integer :: r
+    allocate (boxes(max(size(firsts, 2), size(lasts, 2))))
+    do r = 1, min(size(firsts, 2), size(lasts, 2))
+      boxes(r) = box_of(firsts(:, r), lasts(:, r))
+    end do
+    call finish(c_layout_boxes(grid_of(shape, periodic, components, order), boxes, size(boxes), layout%handle), stat)
+  end subroutine
+
   !> The grid that is cut evenly into so many `parts` along each axis, as a DMDA is. Not collective.
-  subroutine coscatter_layout_even_grid(shape, parts, layout, periodic, components, order, stat)
+  subroutine layout_even_grid(shape, parts, layout, periodic, components, order, stat)
     integer, intent(in) :: shape(:), parts(:)
     type(coscatter_layout), intent(out) :: layout
     logical, intent(in), optional :: periodic(:)
@@ -89,7 +106,7 @@ contains
   end subroutine
 
   !> The first and the last cell of a rank's box, as far as the arrays have room.
-  subroutine coscatter_layout_box(layout, rank, first, last, stat)
+  subroutine layout_box(layout, rank, first, last, stat)
     type(coscatter_layout), intent(in) :: layout
     integer, intent(in) :: rank
     integer, intent(out) :: first(:), last(:)

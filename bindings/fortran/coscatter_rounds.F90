@@ -1,21 +1,25 @@
-! The interfaces of the calls that take indices: one for each type of value, kind of index and rank of the indices.
+! The interfaces of the calls that take arrays: one for each type of value, kind of index and rank of each array.
 !
-! The indices have an assumed shape, so that the compiler refuses an assumed size. At run time gfortran describes
-! cells(0:*) just as it does an empty expression. All other arrays must fit the indices, so they may have any rank.
+! The arrays have an assumed shape. To a dummy of assumed rank, gfortran describes an `associate` name of a component as
+! if it were dense, and cells(0:*) just as it does an empty expression.
+! At each `use`, gfortran compares all procedures of a generic name in pairs, so only ranks that go together have one.
 ! The procedures are external, in coscatter_bodies.F90, which says why.
 
 #define GENERIC(name) interface name
 #define END_GENERIC end interface
 #define NAMES import
-#define SHAPED(shape) cells shape
+#define SHAPED(name,shape) name shape
 
 module coscatter_rounds
   use coscatter_calls
   implicit none
   private
   public :: coscatter_scatter, coscatter_begin, coscatter_gather, coscatter_read
-  public :: coscatter_chunk_add, coscatter_pattern_new
+  public :: coscatter_chunk_add, coscatter_pattern_new, coscatter_pattern_scatter, coscatter_pattern_gather
+  public :: coscatter_merge_into, coscatter_layout_ranges, coscatter_layout_grid, coscatter_layout_even_grid
+  public :: coscatter_layout_boxes, coscatter_layout_box
 
+#include "layouts.inc"
 #define EACH "indices.inc"
 #include "types.inc"
 end module

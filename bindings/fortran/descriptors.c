@@ -2,13 +2,14 @@
  * gfortran's `is_contiguous` ignores the other components of a structure, and `contiguous` copies no `associate` name. */
 #include <ISO_Fortran_binding.h>
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
 
 #define MOST_AXES 15
 
-/* The type `argument` of coscatter_arguments.f90. */
+/* The type `argument` of coscatter_arguments.F90. */
 typedef struct {
     char *first, *row;
     size_t count, item_bytes;
@@ -17,8 +18,19 @@ typedef struct {
     int64_t extents[MOST_AXES], strides[MOST_AXES];
 } argument;
 
-/* An array of assumed size has no last extent, and counts as empty. So it fits no indices but none. */
-void coscatter_fortran_describe(const CFI_cdesc_t *items, size_t item_bytes, int32_t type, argument *it) {
+/* The head of gfortran's own descriptor, as it has been since version 8. Its strides count in units of `span` bytes. */
+typedef struct {
+    void *first;
+    size_t offset, item_bytes;
+    int version;
+    signed char rank, type;
+    short attribute;
+    ptrdiff_t span;
+} gfortran_descriptor;
+
+size_t coscatter_fortran_span_(const gfortran_descriptor *items) { return (size_t)items->span; }
+
+void coscatter_fortran_describe(const CFI_cdesc_t *items, size_t item_bytes, size_t span, int32_t type, argument *it) {
     it->first = items->base_addr;
     it->count = it->first != NULL;
     it->item_bytes = item_bytes;
@@ -35,8 +47,9 @@ void coscatter_fortran_describe(const CFI_cdesc_t *items, size_t item_bytes, int
         it->count *= (size_t)it->extents[axis];
     }
     it->is_dense |= it->count == 0;
-    /* For transpose(structures%component), gfortran describes the structures, and nothing says which part was meant. */
-    it->is_lost = it->count > 0 && items->elem_len > item_bytes;
+    /* For transpose(structures%component), gfortran describes the structures, and nothing says which part was meant.
+     * For a section of a pointer to a component it gives a wrong address, and nothing tells that from a whole pointer. */
+    it->is_lost = it->count > 0 && (items->elem_len > item_bytes || span > item_bytes);
     it->is_dense &= !it->is_lost;
     it->row = it->is_dense ? it->first : NULL;
 }

@@ -1,6 +1,13 @@
-! The procedures for one VALUE_TYPE, one INDEX_KIND and one RANK of indices. coscatter_rounds.F90 explains them.
+! The procedures for one VALUE_TYPE, one INDEX_KIND, one RANK of indices and one VALUE_RANK. coscatter_rounds.F90 explains them.
 
-#if RANK >= 1 && RANK <= 3
+! Which ranks of values go with these indices, and whether to make the calls that take no indices.
+#define FITS (VALUE_RANK <= 3 && RANK <= 3 && (VALUE_RANK > 0 || RANK <= 1) || VALUE_RANK >= RANK - 1 && VALUE_RANK <= RANK + 1)
+#define IN_ROUNDS (FITS && RANK >= 1 && RANK <= 3)
+#define NO_INDICES (RANK == 0 && INDEX_BITS == 32)
+
+#include "block_ranks.inc"
+
+#if IN_ROUNDS
 GENERIC(coscatter_scatter)
   subroutine SPECIFIC(coscatter_scatter)( &
     world, layout, op, cells, values, result, tag, fill, deadline, first_index, stat)
@@ -9,7 +16,7 @@ GENERIC(coscatter_scatter)
     type(coscatter_layout), intent(in) :: layout
     integer(c_int32_t), intent(in) :: op
     integer(INDEX_KIND), intent(in), target :: CELLS
-    VALUE_TYPE, intent(in), target :: values(..)
+    VALUE_TYPE, intent(in), target :: VALUES
     type(coscatter_result), intent(out) :: result
     integer(c_int64_t), intent(in), optional :: tag
     VALUE_TYPE, intent(in), optional, target :: fill
@@ -27,34 +34,12 @@ GENERIC(coscatter_scatter)
   end subroutine
 END_GENERIC
 
-GENERIC(coscatter_gather)
-  subroutine SPECIFIC(coscatter_gather)(world, layout, block, cells, values, tag, deadline, first_index, stat)
-    NAMES
-    type(coscatter_world), intent(in) :: world
-    type(coscatter_layout), intent(in) :: layout
-    VALUE_TYPE, intent(in), target :: block(..)
-    integer(INDEX_KIND), intent(in), target :: CELLS
-    VALUE_TYPE, intent(inout), target :: values(..)
-    integer(c_int64_t), intent(in), optional :: tag
-    real(c_double), intent(in), optional :: deadline
-    integer, intent(in), optional :: first_index
-    integer, intent(out), optional :: stat
-#ifdef BODIES
-    type(argument) :: mine, indices, room
-    call describe(block, storage_size(block, c_size_t)/8, VALUE_CODE, mine)
-    call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
-    call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, room)
-    call finish(gather(world, layout, mine, indices, room, options_of(tag, deadline=deadline, first_index=first_index)), stat)
-#endif
-  end subroutine
-END_GENERIC
-
 GENERIC(coscatter_read)
   subroutine SPECIFIC(coscatter_read)(result, cells, values, stat)
     NAMES
     type(coscatter_result), intent(in) :: result
     integer(INDEX_KIND), intent(in), target :: CELLS
-    VALUE_TYPE, intent(inout), target :: values(..)
+    VALUE_TYPE, intent(inout), target :: VALUES
     integer, intent(out), optional :: stat
 #ifdef BODIES
     type(argument) :: indices, room
@@ -66,12 +51,13 @@ GENERIC(coscatter_read)
 END_GENERIC
 #endif
 
+#if FITS
 GENERIC(coscatter_chunk_add)
   subroutine SPECIFIC(coscatter_chunk_add)(out, cells, values, stat)
     NAMES
     type(coscatter_chunk), intent(in) :: out
     integer(INDEX_KIND), intent(in), target :: CELLS
-    VALUE_TYPE, intent(in), target :: values(..)
+    VALUE_TYPE, intent(in), target :: VALUES
     integer, intent(out), optional :: stat
 #ifdef BODIES
     type(argument) :: indices, given
@@ -81,9 +67,10 @@ GENERIC(coscatter_chunk_add)
 #endif
   end subroutine
 END_GENERIC
+#endif
 
-! It takes no values, so one of their types will do.
-#ifdef FIRST_TYPE
+! It takes no values, so one of their types and ranks will do.
+#if defined(FIRST_TYPE) && VALUE_RANK == 0
 GENERIC(coscatter_pattern_new)
   subroutine SPECIFIC(coscatter_pattern_new)(world, layout, cells, pattern, first_index, stat)
     NAMES
@@ -104,7 +91,7 @@ END_GENERIC
 
 ! The arrays are pointers so that the compiler refuses an expression, which would be gone after this call, and an
 ! assumed size. So one procedure serves all ranks. They are asynchronous so that it refuses a vector subscript too.
-#if RANK == 1
+#if RANK == 1 && VALUE_RANK == 1
 GENERIC(coscatter_begin)
   subroutine SPECIFIC(coscatter_begin)( &
     world, layout, op, cells, values, pending, tag, fill, deadline, first_index, stat)
@@ -125,6 +112,45 @@ GENERIC(coscatter_begin)
     call describe(cells, storage_size(cells, c_size_t)/8, INDEX_CODE, indices)
     call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
     call finish(begin(world, layout, op, indices, given, options_of(tag, fill, deadline, first_index), pending), stat)
+#endif
+  end subroutine
+END_GENERIC
+#endif
+
+#if NO_INDICES
+GENERIC(coscatter_pattern_scatter)
+  subroutine SPECIFIC(coscatter_pattern_scatter)( &
+    pattern, op, values, result, tag, fill, deadline, stat)
+    NAMES
+    type(coscatter_pattern), intent(in) :: pattern
+    integer(c_int32_t), intent(in) :: op
+    VALUE_TYPE, intent(in), target :: VALUES
+    type(coscatter_result), intent(out) :: result
+    integer(c_int64_t), intent(in), optional :: tag
+    VALUE_TYPE, intent(in), optional, target :: fill
+    real(c_double), intent(in), optional :: deadline
+    integer, intent(out), optional :: stat
+#ifdef BODIES
+    type(argument) :: given
+    integer(c_int32_t) :: status
+    call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, given)
+    status = pattern_scatter(pattern, op, given, options_of(tag, fill, deadline), result)
+    call finish_result(status, result, stat)
+#endif
+  end subroutine
+END_GENERIC
+
+GENERIC(coscatter_merge_into)
+  subroutine SPECIFIC(coscatter_merge_into)( &
+    result, values, stat)
+    NAMES
+    type(coscatter_result), intent(in) :: result
+    VALUE_TYPE, intent(inout), target :: VALUES
+    integer, intent(out), optional :: stat
+#ifdef BODIES
+    type(argument) :: mine
+    call describe(values, storage_size(values, c_size_t)/8, VALUE_CODE, mine)
+    call finish(merge_into(result, mine), stat)
 #endif
   end subroutine
 END_GENERIC

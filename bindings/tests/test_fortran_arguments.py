@@ -39,6 +39,7 @@ LAYOUTS = {
 def kinds(shape, is_output):
     """By name: where the items are held, what is passed, and how it gets to the call."""
     every = ", ".join(":" * len(shape))
+    rest = ":, " * (len(shape) - 1) + "2:"
     strided, component = f"wide(2, {every})", "structures%item"
     ways = {
         "strided": (strided, strided, None),
@@ -46,9 +47,11 @@ def kinds(shape, is_output):
         "negative_bounds": ("below", "below", None),
         "component": (component, component, None),
         "pointer_to_component": (component, "name", "pointer"),
+        "section_of_pointer_to_component": (f"longer({rest})%item", f"name({rest})", "longer"),
         "pointer_with_strides": (strided, "name", "pointer"),
         "associated_section": (strided, "name", "associate"),
         "associated_component": (component, "name", "associate"),
+        "associated_pointer_to_component": (component, "its", "associate pointer"),
         "assumed_shape": (strided, "name", "shape"),
         "selected_rank": (strided, "name", "rank"),
         "assumed_size": ("same", "name", "*"),
@@ -57,6 +60,7 @@ def kinds(shape, is_output):
     if not is_output:
         ways["expression"] = (strided, f"{strided} + 0", None)
         ways["vector_subscript"] = ("same", f"same({':, ' * (len(shape) - 1)}[(i, i=1, {shape[-1]})])", None)
+        ways["pointer_to_component_in_brackets"] = (component, "(name)", "pointer")
         ways["function_that_points_to_component"] = (component, "name()", "function")
     if len(shape) == 2:
         ways["wrong_way"] = ("turned", "turned", None)
@@ -68,6 +72,7 @@ def kinds(shape, is_output):
             ways["transposed_component_in_brackets"] = ("across%item", "(transpose(across%item))", None)
             ways["transposed_pointer_to_component"] = ("across%item", "transpose(name)", "pointer")
             ways["transposed_associated_component"] = ("across%item", "transpose(name)", "associate")
+            ways["transposed_component_associated"] = ("across%item", "name", "associate transpose")
     return ways
 
 
@@ -80,10 +85,15 @@ def case(label, call, array, shape, held, passed, way):
         None: ("", call),
         "function": ("", call),
         "associate": ("", f"associate (name => {held})\n{call}\nend associate"),
+        "associate transpose": ("", f"associate (name => transpose({held}))\n{call}\nend associate"),
+        "associate pointer": (f"pointer :: name({every})", f"view => {held}\ncall inner(view)"),
+        "longer": (f"pointer :: name({every})", "view => longer%item\ncall inner(view)"),
         "pointer": (f"pointer :: name({every})", f"view => {held}\ncall inner(view)"),
         "shape": (f"target :: name({every})", f"call inner({held})"),
         "rank": ("target :: name(..)", f"call inner({held})"),
     }.get(way) or (f"target :: name({', '.join([*shape[:-1], way])})", f"call inner({held})")
+    if way == "associate pointer":
+        call = f"associate (its => name)\n{call}\nend associate"
     if way == "rank":
         call = f"select rank (name)\nrank ({len(shape)})\n{call}\nend select"
     inner = f"contains\nsubroutine inner(name)\n{number}, {dummy}\n{call}\nend subroutine" if dummy else ""
@@ -98,12 +108,14 @@ def case(label, call, array, shape, held, passed, way):
             {number} :: before, item, after
           end type
           type(structure), target :: structures({", ".join(shape)}), across({", ".join(shape[::-1])})
+          type(structure), target :: longer({", ".join(shape)} + 1)
           {number}, target :: wide(3, {", ".join(shape)}), same({", ".join(shape)}), turned({", ".join(shape[::-1])})
           {number}, target :: below({", ".join(f"-{extent}:-1" for extent in shape)})
           {number}, pointer :: view({every})
           integer :: i
           structures = structure(1, 1, 1)
           across = structure(1, 1, 1)
+          longer = structure(1, 1, 1)
           wide = 1
           {held} = {turn}({array})
           {use}
@@ -193,10 +205,25 @@ def all_cases(layout):
                 yield procedure, array, kind
 
 
+NO_TARGETS = {"expression", "vector_subscript", "pointer_to_component_in_brackets"}
+# gfortran describes these just as it does others whose address is wrong: see test_fortran_descriptors.py.
+IN_DOUBT = {
+    "transposed_component",
+    "transposed_component_twice",
+    "transposed_component_associated",
+    "pointer_to_component",
+    "section_of_pointer_to_component",
+    "associated_pointer_to_component",
+    "function_that_points_to_component",
+}
+# So it does these, unless it makes a copy.
+COPIED_OR_IN_DOUBT = {"transposed_pointer_to_component", "transposed_associated_component"}
+
+
 def compiles(procedure, array, kind):
-    if procedure == "begin" and (kind in ("expression", "vector_subscript") or kind.startswith("transposed")):
+    if procedure == "begin" and (kind in NO_TARGETS or kind.startswith("transposed")):
         return False
-    return "assumed_size" not in kind or not (procedure == "begin" or array == "cells")
+    return "assumed_size" not in kind
 
 
 def verdicts(procedure, array, kind, n):
@@ -205,7 +232,9 @@ def verdicts(procedure, array, kind, n):
         return {"right"}
     if kind == "wrong_way" and n == 1 and array in ("values", "room"):  # Its items lie in the same order.
         return {"refused", "right"}
-    if kind in ("wrong_way", "transposed_component", "transposed_component_twice") or "assumed_size" in kind:
+    if kind in COPIED_OR_IN_DOUBT:
+        return {"refused", "right"}
+    if kind == "wrong_way" or kind in IN_DOUBT:
         return {"refused"}
     if procedure == "begin" and kind not in ("plain", "negative_bounds"):
         return {"refused"} if n > 1 else {"refused", "right"}
@@ -227,10 +256,13 @@ def test_every_procedure_reads_every_kind_of_array_rightly_or_refuses_it(layout,
 def test_the_compiler_refuses_what_no_call_could_judge(tmp_path, prefix):
     need("gfortran")
     source = tmp_path / "refused.f90"
-    for refused in (it for it in all_cases("grid") if not compiles(*it)):
-        source.write_text(program("grid", [refused]))
-        flags = "-fsyntax-only", "-ffree-line-length-none", f"-I{prefix}/include", f"-J{tmp_path}"
-        assert "no specific subroutine" in run("gfortran", *flags, source, succeeds=False), refused
+    # Each case has one call with that array, so each must give one error.
+    refused = [it for it in all_cases("grid") if not compiles(*it)]
+    source.write_text(program("grid", refused))
+    flags = "-fsyntax-only", "-ffree-line-length-none", "-fmax-errors=0", f"-I{prefix}/include", f"-J{tmp_path}"
+    said = run("gfortran", *flags, source, succeeds=False)
+    named = re.findall(r"no specific subroutine for the generic .coscatter_(\w+)", said)
+    assert sorted(named) == sorted(procedure for procedure, _, _ in refused)
 
 
 def test_the_boxes_of_a_layout_are_read_rightly_or_refused(tmp_path):
@@ -253,8 +285,9 @@ def test_the_boxes_of_a_layout_are_read_rightly_or_refused(tmp_path):
           associate (name => wide(2:2, :))
             call coscatter_layout_boxes([4], name, lasts, grid, stat=stat); call show()
           end associate
-          call coscatter_layout_boxes([4], [1, 5], lasts, grid, stat=stat); call show()
-          call coscatter_layout_boxes([4], [1, 5], [4, 4], grid, stat=stat); call show()
+          associate (name => transpose(corners%at))
+            call coscatter_layout_boxes([4], name, lasts, grid, stat=stat); call show()
+          end associate
         contains
           subroutine show()
             if (stat /= 0) print '(a)', 'refused'
@@ -264,38 +297,129 @@ def test_the_boxes_of_a_layout_are_read_rightly_or_refused(tmp_path):
           end subroutine
         end program
     """)
-    assert run(build("gfortran", source)).split() == ["refused", "1-4", "1-4", "refused", "refused"]
+    assert run(build("gfortran", source)).split() == ["refused", "1-4", "1-4", "refused"]
 
 
-@pytest.mark.xfail(strict=True, reason="gfortran 12 loses the stride in the caller's own code")
-def test_known_issue_an_associate_name_of_a_pointer_dummy_to_a_component_is_read_rightly(tmp_path):
+def test_the_compiler_refuses_boxes_that_are_no_table(tmp_path, prefix):
     need("gfortran")
-    if not run("gfortran", "-dumpversion").startswith("12"):
-        pytest.skip("only gfortran 12 is known to do so")
-    source = tmp_path / "name.f90"
-    source.write_text(
-        program("row", [("scatter", "values", "plain"), ("scatter", "values", "pointer_to_component")]).replace(
-            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, name, made, stat=stat)",
-            "associate (its => name)\n"
-            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, its, made, stat=stat)\n"
-            "end associate",
-        )
+    source = tmp_path / "refused.f90"
+    for tables in "[1, 5], lasts", "[1, 5], [4, 4]":
+        call = f"call coscatter_layout_boxes([4], {tables}, grid)"
+        source.write_text(f"use coscatter\ntype(coscatter_layout) :: grid\ninteger :: lasts(1, 2)\n{call}\nend")
+        assert "no specific" in run("gfortran", "-fsyntax-only", f"-I{prefix}/include", source, succeeds=False)
+
+
+def test_the_rows_of_a_layout_are_read_rightly_or_refused(tmp_path):
+    source = tmp_path / "rows.f90"
+    source.write_text("""
+        program rows
+          use coscatter
+          implicit none
+          type axis
+            integer :: cells, other, parts, last
+            logical :: wraps
+            integer(8) :: start, after
+          end type
+          type(axis), target :: axes(2) = [axis(4, 9, 1, 0, .true., 1, 3), axis(6, 9, 2, 0, .true., 8, 3)]
+          type(coscatter_layout) :: grid
+          integer :: stat, first(2), last(2), wide(2, 2) = reshape([4, 9, 6, 9], [2, 2])
+          call coscatter_layout_even_grid(axes%cells, axes%parts, grid, axes%wraps, stat=stat); call show()
+          call coscatter_layout_box(grid, 0, first, axes%last)
+          print '(i0, a, i0)', axes(1)%last, '-', axes(2)%last
+          associate (name => wide(1, :))
+            call coscatter_layout_even_grid(name, [1, 2], grid, stat=stat); call show()
+          end associate
+          call through(axes%cells, axes%parts, axes%wraps, axes%start)
+        contains
+          subroutine through(cells, parts, wraps, starts)
+            integer, pointer, intent(in) :: cells(:), parts(:)
+            logical, pointer, intent(in) :: wraps(:)
+            integer(8), pointer, intent(in) :: starts(:)
+            call coscatter_layout_box(grid, 0, first, cells, stat); call show()
+            call coscatter_layout_even_grid(cells, [1, 2], grid, stat=stat); call show()
+            call coscatter_layout_even_grid([4, 6], parts, grid, stat=stat); call show()
+            call coscatter_layout_even_grid([4, 6], [1, 2], grid, wraps, stat=stat); call show()
+            call coscatter_layout_ranges(starts, grid, stat=stat); call show()
+          end subroutine
+          subroutine show()
+            if (stat /= 0) print '(a)', 'refused'
+            if (stat /= 0) return
+            call coscatter_layout_box(grid, 0, first, last)
+            print '(i0, a, i0)', last(1), '-', last(2)
+          end subroutine
+        end program
+    """)
+    assert run(build("gfortran", source, options=("-w", "-fcheck=no-array-temps"))).split() == 3 * ["4-3"] + 5 * ["refused"]
+
+
+def named(kind, passed, name):
+    """What a scatter makes of values that are passed as `its`, which stands for `name`."""
+    scatter = "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, {}, made, stat=stat)".format
+    return program("row", [("scatter", "values", "plain"), ("scatter", "values", kind)]).replace(
+        scatter(name), f"associate (its => {name})\n{scatter(passed)}\nend associate"
     )
+
+
+@pytest.mark.parametrize(
+    "kind, name", [("pointer_to_component", "name"), ("transposed_component", "transpose(across%item)")]
+)
+def test_an_associate_name_of_a_pointer_dummy_or_a_transposed_component_is_read_rightly_or_refused(kind, name, tmp_path):
+    source = tmp_path / f"{kind}.f90"
+    source.write_text(named(kind, "its", name))
     assert "WRONG" not in launch(2, build("gfortran", source, options=("-w", "-ffree-line-length-none")), 5)
 
 
 @pytest.mark.xfail(strict=True, reason="gfortran 12 loses the component in the caller's own code")
-def test_known_issue_an_associate_name_of_a_transposed_component_is_read_rightly_or_refused(tmp_path):
+def test_known_issue_a_section_of_an_associate_name_of_a_pointer_to_a_component_is_read_rightly_or_refused(tmp_path):
     need("gfortran")
     if not run("gfortran", "-dumpversion").startswith("12"):
         pytest.skip("only gfortran 12 is known to do so")
     source = tmp_path / "name.f90"
-    source.write_text(
-        program("row", [("scatter", "values", "plain"), ("scatter", "values", "transposed_component")]).replace(
-            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, transpose(across%item), made, stat=stat)",
-            "associate (its => transpose(across%item))\n"
-            "call coscatter_scatter(world, grid, COSCATTER_SUM, cells, its, made, stat=stat)\n"
-            "end associate",
-        )
-    )
+    source.write_text(named("pointer_to_component", "its(:, 1:n)", "name"))
     assert "WRONG" not in launch(2, build("gfortran", source, options=("-w", "-ffree-line-length-none")), 5)
+
+
+@pytest.mark.xfail(strict=True, raises=ArithmeticError, reason="gfortran frees its copy when the helper returns")
+def test_known_issue_a_round_that_a_helper_begins_with_a_component_gives_its_sum(tmp_path):
+    source = tmp_path / "helper.f90"
+    source.write_text("""
+        use coscatter
+        implicit none
+        type particle
+          real(8) :: x, mass
+        end type
+        type(particle), allocatable, target :: particles(:)
+        type(coscatter_world) :: world
+        type(coscatter_layout) :: grid
+        type(coscatter_pending) :: earlier, round
+        type(coscatter_result) :: result
+        integer, target :: cells(100) = 1
+        real(8), target :: ones(100) = 1, total(1)
+        real(8), allocatable :: work(:)
+        logical :: has_worked = .false.
+        call coscatter_join(world)
+        call coscatter_layout_blocks(world, 4, grid)
+        allocate (particles(100), source=particle(0, 1))
+        ! The earlier round waits for rank 1, so rank 0's input is not read before it has gone.
+        do while (world%rank == 1 .and. .not. has_worked)
+          inquire (file='worked', exist=has_worked)
+        end do
+        call coscatter_begin(world, grid, COSCATTER_SUM, cells, ones, earlier)
+        call start(particles%mass)
+        allocate (work(100), source=7d0)
+        open (10, file='worked')
+        close (10)
+        call coscatter_wait(earlier, result)
+        call coscatter_wait(round, result)
+        call coscatter_read(result, [1], total)
+        print *, merge('right', 'WRONG', total == 200), work(1)
+        call coscatter_close(world)
+        contains
+          subroutine start(masses)
+            real(8), intent(in), target :: masses(:)
+            call coscatter_begin(world, grid, COSCATTER_SUM, cells, masses, round)
+          end subroutine
+        end
+    """)
+    if "WRONG" in (said := launch(2, "env", "-C", tmp_path, build("gfortran", source, options=("-w",)))):
+        raise ArithmeticError(said)

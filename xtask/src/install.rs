@@ -13,7 +13,7 @@ const FORTRAN_SOURCES: [&str; 13] = [
     "coscatter_grids.f90",
     "coscatter_on_demand.f90",
     "coscatter_patterns.f90",
-    "coscatter_arguments.f90",
+    "coscatter_arguments.F90",
     "coscatter_calls.f90",
     "coscatter_rounds.F90",
     "coscatter_bodies.F90",

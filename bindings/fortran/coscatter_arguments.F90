@@ -14,13 +14,19 @@ module coscatter_arguments
 
   ! These are in descriptors.c.
   interface
-    subroutine c_describe_array(items, item_bytes, type, it) bind(C, name='coscatter_fortran_describe')
+    subroutine c_describe_array(items, item_bytes, span, type, it) bind(C, name='coscatter_fortran_describe')
       import
       type(*), intent(in), target :: items(..)
-      integer(c_size_t), value :: item_bytes
+      integer(c_size_t), value :: item_bytes, span
       integer(c_int32_t), value :: type
       type(argument), intent(out) :: it
     end subroutine
+
+    ! Without bind(C) it gets gfortran's own descriptor.
+    integer(c_size_t) function coscatter_fortran_span(items)
+      import
+      type(*), intent(in), target :: items(..)
+    end function
 
     subroutine pack_row(it) bind(C, name='coscatter_fortran_pack')
       import
@@ -45,7 +51,84 @@ contains
     integer(c_size_t), value :: item_bytes
     integer(c_int32_t), value :: type
     type(argument), intent(out) :: it
-    call c_describe_array(items, item_bytes, type, it)
+#ifdef __GFORTRAN__
+    call c_describe_array(items, item_bytes, coscatter_fortran_span(items), type, it)
+#else
+    call c_describe_array(items, item_bytes, item_bytes, type, it)
+#endif
+  end subroutine
+
+  !> A copy of a small array's items. It is empty if they are lost.
+  function bytes_of(items, item_bits) result(bytes)
+    type(*), intent(in), target :: items(..)
+    integer, intent(in) :: item_bits
+    integer(c_int8_t), allocatable :: bytes(:)
+    integer(c_int8_t), pointer :: row(:)
+    type(argument) :: it
+    call describe(items, int(item_bits/8, c_size_t), COSCATTER_I32, it)
+    call pack_row(it)
+    allocate (bytes(0))
+    if (c_associated(it%row)) then
+      call c_f_pointer(it%row, row, [it%count*it%item_bytes])
+      bytes = row
+    end if
+    call release_row(it, INPUT)
+  end function
+
+  logical function is_lost(items, item_bits)
+    type(*), intent(in), optional, target :: items(..)
+    integer, intent(in) :: item_bits
+    type(argument) :: it
+    is_lost = .false.
+    if (.not. present(items)) return
+    call describe(items, int(item_bits/8, c_size_t), COSCATTER_I32, it)
+    is_lost = it%is_lost
+  end function
+
+  !> The shape of a grid. It is empty, which the library refuses, if one of the grid's other rows is lost.
+  function shape_of(shape, periodic, parts)
+    integer, intent(in), target :: shape(..)
+    logical, intent(in), optional, target :: periodic(..)
+    integer, intent(in), optional, target :: parts(..)
+    integer, allocatable :: shape_of(:)
+    shape_of = numbers(shape)
+    if (is_lost(periodic, storage_size(.true.)) .or. is_lost(parts, storage_size(0))) shape_of = [integer ::]
+  end function
+
+  function numbers(given)
+    integer, intent(in), target :: given(..)
+    integer, allocatable :: numbers(:)
+    numbers = transfer(bytes_of(given, storage_size(given)), [0])
+  end function
+
+  function flags(given)
+    logical, intent(in), optional, target :: given(..)
+    logical, allocatable :: flags(:)
+    allocate (flags(0))
+    if (present(given)) flags = transfer(bytes_of(given, storage_size(given)), [.false.])
+  end function
+
+  !> One that can't be read gives an empty one. The library refuses boxes that do not cover the grid.
+  function table(given)
+    integer, intent(in), target :: given(..)
+    integer, allocatable :: table(:, :)
+    associate (items => numbers(given))
+      table = reshape(items, [size(given, 1), size(items)/max(size(given, 1), 1)])
+    end associate
+  end function
+
+  !> Copies a few numbers into a caller's array of as many.
+  subroutine give_numbers(from, room)
+    integer, intent(in) :: from(:)
+    integer, intent(inout), target :: room(..)
+    integer, pointer :: row(:)
+    type(argument) :: it
+    call describe(room, storage_size(room, c_size_t)/8, COSCATTER_I32, it)
+    call pack_row(it)
+    if (.not. c_associated(it%row)) return
+    call c_f_pointer(it%row, row, [it%count])
+    row = from
+    call release_row(it, OUTPUT)
   end subroutine
 
   type(c_array) function row_of(it)
