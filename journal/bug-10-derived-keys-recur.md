@@ -13,3 +13,20 @@
 **Cost.** A script that restarts a rank within one `srun` or `mpirun` now needs a key or a store. MPICH's kin whose proxy has no `--control-port` need a key on several machines. Open MPI 5 was not tried.
 
 **Tests.** `a_derived_key_that_recurs_resumes_no_temporary_store` and `the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last` in `crates/coscatter-cli/tests/resuming.rs`; `test_two_mpich_jobs_on_several_machines_get_different_keys` in `bindings/tests/test_launchers.py`; `a_requeued_job_gets_other_keys`, `no_key_is_derived_for_a_job_that_nothing_names` and `a_secret_that_another_user_can_read_or_has_made_is_refused` in `config/launch.rs`. All failed without the fix.
+
+## The next case of a sweep joined the last, though each had a store of its own
+
+**Found by** a tester of the clients.
+
+**How it showed.** A rank crashed in one case of a script under `mpirun`, and its next case was taken for a restart: both cases' writes were summed. So it was with a subfolder for each world under `coscatter run`.
+A rank that crashed before its first join founded one job with the others, though each case had its own `COSCATTER_JOB`.
+
+**Cause.** All worlds of a launch share key, seeds and the program's name. The folder was no part of a job's identity, and names are not compared at a first join.
+
+**Fix.** The digest by which a running job knows a rank's processes also covers the store's path under a derived key, and its subfolder under `coscatter run`. A name that the user has set is mixed into a derived key.
+
+**A limit.** With no name for each case, a rank that crashed before its first join still joins the others' case with its next. That looks just like a job whose ranks have different paths for their disks.
+
+**Cost.** Under a derived key, a rank can't be restarted into a running job on another path, and all ranks must set the same `COSCATTER_JOB` or none. A key lifts both.
+
+**Tests.** `a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_last` and `a_rank_that_has_missed_a_run_of_its_launch_does_not_found_it_under_the_next_ones_name` in `crates/coscatter-cli/tests/resuming.rs`.

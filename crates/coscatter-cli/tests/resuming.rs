@@ -354,6 +354,30 @@ fn the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last() {
 }
 
 #[test]
+fn a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_last() {
+    for (launcher, root) in [(AS_UNDER_SRUN, "$HOME"), ("true", "$COSCATTER_STORE")] {
+        let temporary = tempdir().unwrap();
+        let script = format!(
+            "{launcher}; root={root}; COSCATTER_STORE=$root/first END=kill-rank-1 rank; \
+             COSCATTER_STORE=$root/second END=close rank; echo over"
+        );
+        let mut job = start_script("", temporary.path(), &script);
+        eventually("the second run is refused", || job.stderr().contains("folder for its store"));
+        while job.line() != "over" {}
+    }
+}
+
+#[test]
+fn a_rank_that_has_missed_a_run_of_its_launch_does_not_found_it_under_the_next_ones_name() {
+    let temporary = tempdir().unwrap();
+    let script = format!(
+        "{AS_UNDER_SRUN}; COSCATTER_JOB=case-$((SLURM_PROCID % 2)) COSCATTER_JOIN_TIMEOUT=2s END=close rank; true"
+    );
+    let ended = start_script("", temporary.path(), &script).wait();
+    assert!(counts(&ended.stdout).is_empty() && ended.stderr.matches("panicked").count() == 3, "{ended:?}");
+}
+
+#[test]
 fn a_superseded_rank_is_not_restarted_and_the_others_go_on() {
     let temporary = tempdir().unwrap();
     let script = "[ $COSCATTER_RANK = 1 ] && env | grep -E '^COSCATTER_(SEEDS|KEY)=' >$HOME/job; \

@@ -380,7 +380,10 @@ impl Directory {
             Post::Waiting(ranks) if !joined => self.waiting_for = ranks,
             Post::Refused(stop) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
             Post::OtherJob(job) if !joined && job == self.own.claim(now).job => {
-                let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
+                let (its, jobs) = (
+                    "another COSCATTER_JOB or folder for its store".into(),
+                    "the one that it began with".into(),
+                );
                 self.refusal = Some((Stop::Disagreement { rank: self.card().rank, its, jobs }, now));
             }
             Post::Apart(name, epoch, standing) if name == self.card().incarnation => {

@@ -107,6 +107,13 @@ impl Launch {
         Ok(drawn.map(|port| SocketAddr::new(ip, port)).collect())
     }
 
+    /// Gives the ranks that were told this name for their job a key of their own. The runs of one script have no other.
+    pub fn set_apart(&mut self, job: &str) {
+        if !self.name.is_empty() {
+            self.name = format!("{} {job:?}", self.name);
+        }
+    }
+
     pub fn key(&self, seeds: &[SocketAddr]) -> Parsed<Key> {
         let advice = "give all ranks the same secret, here or in COSCATTER_KEY_FILE";
         if self.name.is_empty() {

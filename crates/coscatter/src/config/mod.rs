@@ -27,7 +27,7 @@ use std::ffi::OsString;
 use std::fmt;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tracing::level_filters::LevelFilter;
@@ -115,6 +115,8 @@ pub struct Config {
     pub(crate) unresolved_seeds: Vec<String>,
     /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
     pub(crate) temporary_folder: Option<PathBuf>,
+    /// The store that `coscatter run` gave this rank.
+    launchers_store: Option<PathBuf>,
     /// What `mpirun` or `srun` says about the job.
     launch: Option<Launch>,
 }
@@ -152,6 +154,7 @@ impl Default for Config {
             seed_names: None,
             unresolved_seeds: Vec::new(),
             temporary_folder: None,
+            launchers_store: None,
             launch: None,
         }
     }
@@ -203,7 +206,9 @@ impl Config {
         variables.retain(|name, _| !inherited.contains(&name.as_str()));
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
-        let mut config = Config { temporary_folder, ..Config::default() };
+        let launchers_store =
+            variables.get("COSCATTER_STORE").filter(|_| has("COSCATTER_RESTARTS")).map(PathBuf::from);
+        let mut config = Config { temporary_folder, launchers_store, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("COSCATTER_")) {
             config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
         }
@@ -269,17 +274,32 @@ impl Config {
         self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
     }
 
+    /// What tells apart the worlds of one launch, which share a key that nobody chose for them: the folder of the store.
+    ///
+    /// A rank that has crashed out of one world may come back for another, and must not be taken for a restart.
+    pub(crate) fn world_folder(&self) -> Option<&Path> {
+        let store = self.store.as_deref()?;
+        if self.key.as_ref().is_some_and(Key::is_derived) {
+            return Some(store);
+        }
+        let mut roots = self.temporary_folder.iter().chain(&self.launchers_store);
+        roots.find_map(|root| store.strip_prefix(root).ok()).filter(|rest| !rest.as_os_str().is_empty())
+    }
+
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
     pub(crate) fn completed(mut self) -> Result<Config> {
         if let Some(problem) = self.unknown_place {
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
-        let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
+        let Some(mut launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
         if self.seeds.is_empty() {
             let seeds = launch.seeds(self.ports.clone());
             self.seeds = seeds.map_err(|problem| Error::bad_setting("COSCATTER_SEEDS", problem))?;
         }
         if self.key.is_none() {
+            if self.job != program::name() {
+                launch.set_apart(&self.job);
+            }
             let key =
                 launch.key(&self.seeds).map_err(|problem| Error::bad_setting("COSCATTER_KEY", problem))?;
             self.key = Some(key);
