@@ -34,3 +34,15 @@ the program holds then. Without `/proc` nothing is counted, as before.
 
 **Tests.** `a_pause_leaves_descriptors_for_the_store_also_where_the_program_has_opened_most_of_them` in `tests/end_to_end/ordinary_users.rs`, and
 `the_descriptors_that_the_program_holds_at_the_join_count_against_the_limit` in `net/tests/confined.rs`. Both failed without the fix.
+
+## Silent strangers kept descriptors that the store needed
+
+**Found by** a tester of this fix. Under a steady flood, rounds failed as *disk* once the program had opened 900 files.
+
+**Cause.** When the door's share shrank, it only threw out one visitor for each that it let in.
+
+**Fix.** The silent beyond the new share go at once.
+
+**Cost.** A rank among them dials again.
+
+**Tests.** `the_silent_give_up_their_descriptors_when_the_door_gets_fewer` in `net/tests/strangers.rs`.

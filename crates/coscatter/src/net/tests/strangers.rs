@@ -117,6 +117,23 @@ fn an_idle_flood_takes_few_descriptors_and_keeps_no_rank_out() {
 }
 
 #[test]
+fn the_silent_give_up_their_descriptors_when_the_door_gets_fewer() {
+    let mut peers = job(&["a"]);
+    narrow_door(&mut peers, 8);
+    let (key, address) = (config(0, "").key, peers[0].card.address);
+    let _idle = [(); 8].map(|()| Socket::connect_locally(&key, address).unwrap());
+    for step in 0.. {
+        peers[0].turn(Duration::ZERO);
+        assert!(step < 500);
+        if peers[0].net.door.visitors().0 == 8 {
+            break;
+        }
+    }
+    peers[0].net.door.set_places(3);
+    assert_eq!(peers[0].net.door.visitors(), (3, 0));
+}
+
+#[test]
 fn an_idle_stranger_is_thrown_out_in_the_end() {
     let mut peers = job(&["a"]);
     let idle = Socket::connect_locally(&config(0, "").key, peers[0].card.address).unwrap();
