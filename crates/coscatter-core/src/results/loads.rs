@@ -8,7 +8,7 @@ use super::assembly::{Assembly, Quantum};
 use super::message::{Message, Nonce, Refusal};
 use crate::channel::{Mail, Topic};
 use crate::combine::{Block, BlockError};
-use crate::model::{Batch, BlockId, DiskRequest, Rank, Time};
+use crate::model::{Allowance, BATCH_BYTES, Batch, BlockId, DiskRequest, Rank, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,6 +88,12 @@ impl Loads {
 }
 
 impl Results {
+    /// Short of address space, there is one batch at a time. Reading another could take the room in which the first is sent.
+    pub(super) fn has_room_for_batch(&self) -> bool {
+        let asked = self.loads.asked.len();
+        Allowance::take((asked + 1) * 2 * BATCH_BYTES).is_some() || (asked == 0 && self.outbox.is_empty())
+    }
+
     pub(super) fn load(&mut self, load: Load) {
         self.shelf.disk.push_back(DiskRequest::Load(load.id, load.first));
         self.loads.asked.push_back(load);

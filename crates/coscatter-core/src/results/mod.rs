@@ -218,7 +218,12 @@ impl Results {
     fn serve(&mut self, mail: &mut Mail, from: Rank, question: Message) {
         let reply = match question {
             Message::Fetch(nonce, id, first) if self.shelf.sealed.contains(&id) => {
-                return self.load(Load { id, first, purpose: Purpose::Fetch(from, nonce) });
+                let load = Load { id, first, purpose: Purpose::Fetch(from, nonce) };
+                return if self.has_room_for_batch() {
+                    self.load(load)
+                } else {
+                    self.loads.wait(mail.now, load)
+                };
             }
             Message::Fetch(nonce, id, first) if self.will_store(id) => {
                 self.repair.hurry(id);

@@ -11,6 +11,7 @@ use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
 use coscatter_core::model::{BATCH_BYTES, Batch, BlockId, EpochId, Rank, Round};
+use std::hint::black_box;
 use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
 
 pub(super) const TITLE_BYTES: usize = 28;
@@ -189,6 +190,9 @@ pub(super) fn decode_batch(
     if end == total && read_record(&mut input, &title, total)?.is_some() {
         return Err(damaged());
     }
+    // The engine copies a record at a time into its message, and can't fail cleanly. So the batch must leave room for that.
+    let longest = records.iter().map(Bytes::len).max().unwrap_or(0);
+    black_box(&mut Vec::<u8>::new()).try_reserve_exact(2 * longest + (256 << 10))?;
     Ok(Batch { records, total })
 }
 

@@ -362,3 +362,23 @@ fn an_owner_without_address_space_has_only_a_few_long_replies_under_way() {
     let _none = crate::model::Allowance::of(0);
     assert_eq!([8192, 8192, 10].map(put_off), [92, 92, 0]);
 }
+
+#[test]
+fn a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs() {
+    let mut holder = Asker::start(1, Durability::Stored);
+    let id = holder.record.block(Rank(0));
+    holder.results.shelf.sealed.insert(id);
+    let loads = |holder: &mut Asker| {
+        holder.results.shelf.disk.drain(..).filter(|it| matches!(it, DiskRequest::Load(..))).count()
+    };
+    let _none = crate::model::Allowance::of(0);
+    (0..3).for_each(|nonce| holder.hear(Message::Fetch(nonce, id, 0)));
+    for _ in 0..3 {
+        assert_eq!(loads(&mut holder), 1);
+        holder.results.loaded(&mut holder.mail, id, Ok(Batch { records: Vec::new(), total: 1 }));
+        holder.results.work(&mut holder.mail, false);
+        holder.mail.now += Duration::from_secs(1);
+        holder.results.work(&mut holder.mail, false);
+    }
+    assert_eq!(loads(&mut holder), 0);
+}
