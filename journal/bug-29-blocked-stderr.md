@@ -35,3 +35,15 @@ The one that notes a bare world's close starts when the sockets are gone.
 **Tests.** `a_first_warning_does_not_wait_for_a_library_that_is_being_loaded` in `logs/mod.rs`, and
 `a_post_to_the_seeds_does_not_wait_for_a_library_that_is_being_loaded` in `config/seeds.rs`, and
 `looking_for_rank_0_does_not_wait_for_a_library_that_is_being_loaded` in `net/bypass.rs`. All failed without the fix.
+
+## An election waited for the program's `dlopen`
+
+**Found by** a tester of this fix. A healthy rank fell silent at a restart, while another thread loaded a library from a slow disk.
+
+**Cause.** A thread's first use of a thread-local variable with a destructor takes the loader's lock. `raft` has one, which a caller who drove the engine first met at a founding.
+
+**Fix.** A thread uses that, and those of the logs, before it first turns the engine (`make_room` in `spare.rs`).
+
+**Cost.** `rand` is a direct dependency, and must stay at `raft`'s version.
+
+**Tests.** `a_caller_that_has_waited_for_a_round_can_hold_an_election_while_a_library_loads`.

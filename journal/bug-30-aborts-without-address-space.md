@@ -16,7 +16,7 @@ The notes' other suspects (`Thin::add`, results in the outbox, the lists of a ha
 A limit that a running program lowers to what it has mapped may still abort an engine that is serving other ranks' long reads:
 the engine reads the limits only at a call, or every 100 ms. An owner under a steady limit was not swept.
 
-**Cost.** A read of over 4,096 remote values needs a sixteenth of the budget free. Making a pattern tries 2 MiB twice, and sorts by an unstable sort with a longer key.
+**Cost.** Making a pattern tries 2 MiB twice, and sorts by an unstable sort with a longer key.
 A read and a chunk check their capacity for each cell or write. Speed was not measured.
 
 **Tests.** In `tests/end_to_end/address_space.rs`, the six whose names end in `gives_the_cause` sweep the limit over each call. All failed without the fix.
@@ -33,9 +33,26 @@ Python's `touched` has `test_touched_without_address_space_raises_and_can_be_ask
 **Fix.** A reply of over 64 values is charged to the turn's allowance. Beyond that, one is made only while under 256 KiB of replies are under way
 (`results/replies.rs`). Other readers hear *not yet*, and ask again or ask the copy's holder. The questions themselves still come out of the reserve.
 
-The tester also suspects fetches for repairs, and twice saw a read abort on a thread that had never allocated, with no address space left at all. Neither was
-reproduced or changed here.
-
 **Cost.** Reads from an owner without room are slower, and one that gets no turn for three timeouts is *unavailable*. Not measured.
 
 **Tests.** `an_owner_without_address_space_has_only_a_few_long_replies_under_way` in `results/tests/mod.rs`. It failed without the fix.
+
+## New threads, long reads, and the holder in a repair
+
+**Found by** the same tester, who saw the first twice and suspected the last. Sweeps reproduced both.
+
+**How it showed.** With no address space left, a call aborted on a thread for which malloc had no arena. A holder with 1,000 KiB left aborted while four wards fetched their blocks.
+And a read of over 4,096 remote values was refused without a sixteenth of the budget free.
+
+**Cause.** Such a thread maps a page for each allocation, and a call makes small ones before the engine hears of it. The holder's store read batches as long as they fitted, and left the engine no room to send them.
+
+**Fix.** The process keeps 1 MiB of address space spare, which a call gives up if a trial allocation fails (`spare.rs`). The heap of the bindings has a reserve of 8 MiB, for the engine and for callers' small allocations.
+Python's `read`, which raised `BlockingIOError` without room for its thread, is then made on the caller's.
+A read that finds no room begins again, in batches of 4,096 values. A holder that is short of room reads one batch at a time, and puts off one that leaves no room to copy its records.
+
+**Cost.** 1 MiB of address space, and 8 more in the bindings, which is not resident, and a few trial allocations in each call. Wards wait their turn at a holder without room. Not measured.
+
+**Tests.** In `tests/end_to_end/address_space.rs`: `a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause`, which aborted without the spare;
+`a_holder_without_room_serves_the_repairs_of_all_its_wards`, which aborted at one limit of 28; and `a_long_read_without_the_room_for_a_round_goes_in_small_steps`.
+In the core, `a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs`. `bindings/tests/test_memory.py` sweeps the limit over ten calls of C, each on a new thread.
+Python has `test_a_read_without_room_for_a_thread_gives_its_values`.

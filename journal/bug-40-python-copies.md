@@ -8,11 +8,22 @@
 
 **Fix.** Indices are lent in their own type. In a Python process, blocks from 32 KiB on are mapped, and small ones have files of their own for their copies. Promise 15 no longer leaves the copies out.
 
-**Still open.** `local` is a plain copy of a block that gets no file: under `ulimit -f`, under 32 KiB, under 2 MiB with fewer than 1,024 descriptors, or beyond 70 held results.
-Linux has copy-on-write within a process only for files. Not tried: closing each file once it is mapped would lift the limit of 70, but a program that keeps every step's result
-would then use up the kernel's mappings; giving NumPy the block itself would break promise 3.
-
 **Cost.** Up to 70 more descriptors in a Python program that holds many small results, and a few system calls for each `local`; not measured.
 
 **Tests.** `test_indices_are_not_copied_beyond_the_memory_bound` and `test_the_locals_of_small_blocks_stay_within_the_memory_bound` in `test_python_arguments.py`, which fail without the fix.
-`test_known_issue_locals_stay_within_the_memory_bound_under_a_limit_on_files` is expected to fail.
+
+## Blocks that get no file
+
+**How it showed.** `local` was still a plain copy under `ulimit -f`, for blocks under 32 KiB, with fewer than 1,024 descriptors, or beyond 70 held results.
+Sibling: each `open` of a sparse round had pages of its own for its `local`, without limit.
+
+**Cause.** Linux has copy-on-write within a process only for files, and each file kept a descriptor.
+
+**Fix.** Blocks are mapped from one page on. A file beyond those that may stay open is closed once its copy is mapped, up to 8,192 of them, which leaves the kernel's mappings to others.
+What is still a plain copy is charged to a 64th of the budget, out of the slack, until it is dropped or its round expires. So is a sparse block's fifth copy, and each after it.
+Beyond that share `local` raises `NoMemory`. Giving NumPy the block itself would break promise 3, and a mapping that can't be written would crash the rank.
+
+**Cost.** Under `ulimit -f`, a block that is larger than both that limit and the share has no `local`; `touched`, `merge_into` and `read` work. The array of a closed file is not recycled,
+and a second `local` of its round is a plain copy. Not measured.
+
+**Tests.** Four in `test_python_arguments.py`, from `test_locals_stay_within_the_memory_bound_without_descriptors_to_keep` on. That under a limit on files was expected to fail, and now also takes a refusal.

@@ -9,23 +9,30 @@
 **Fix.** A caller blocks its signals while it drives, except those that faults raise. Siblings: it also does while it holds the lock of the
 desk, of the queue of chunks, of the loan of its core, of the logs, or of the registry of descriptors (`signals.rs`). While it sleeps, signals come as before.
 
-A handler can still hold up the engine if it interrupts `malloc`, or the few instructions in which the core puts a freed block or buffer
-back on its list. Those locks are taken wherever a value is dropped, and I did not see it happen.
-
 **Cost.** Two system calls each time that a caller takes one of those locks. A signal can wait for as long as a caller drives, which porting.md gives. Not measured.
 
 **Tests.** `a_signal_handler_does_not_stop_the_engine` in `bindings/tests/test_hosts.py`: each of 300 handlers returns only when the engine has answered
 another thread. It hung without the fix. `signals_are_blocked_for_just_as_long_as_the_lock_is_held` tests the new lock.
 
-## Still open: a handler that interrupts the allocator
+## A handler that interrupts the allocator
 
 **Found by** a tester of this fix, about once in 10,000 signals, mostly while a chunk of `scatter_from` grew.
 
-**Cause.** The handler keeps the lock of the caller's malloc arena, which the engine needs to free what the caller allocated.
+**Cause.** The handler keeps the lock of the caller's malloc arena, which the engine needs to free what the caller allocated, or for everything if they share an arena.
 
-**What was tried.** A chunk now allocates with signals blocked, for two system calls each time (not measured). That is not enough: the tester's script
-then stalled in `free`. To block signals round all of the library's allocations would still leave the program's own. A whole fix needs an engine that shares no
-arena with the program, so an allocator of its own, which was not attempted. It costs a failed round, and no wrong answer was seen.
+**Fix.** The libraries for C, Fortran and Python have a heap of their own (`allocator.rs`): the crate `dlmalloc`, behind a lock that is taken only with signals blocked, and that `fork` takes too.
+Allocations of 2 MiB or more are mappings. Siblings: signals are blocked while a caller holds the lock of the spare blocks, and while `fork` holds that of the descriptors.
 
-**Tests.** In `bindings/tests/test_hosts.py`: `test_no_handler_runs_while_a_chunk_allocates`, which failed without the change, and
-`test_known_issue_a_round_goes_on_while_a_handler_interrupts_the_allocator`, which is expected to fail.
+| option | |
+|---|---|
+| Block signals round the library's allocations | Tried. The program's own remain. |
+| Never free on the engine what a caller allocated | Threads share arenas when there are many, or under `MALLOC_ARENA_MAX`. |
+| **A heap of our own** | Built. |
+
+**A limit.** A Rust program has one global allocator, and a library that named one would clash with every program that does. So a Rust program with slow handlers must choose `coscatter::Allocator` itself.
+The C library still uses `malloc` where one of our threads starts, looks up a name or lists a folder. That takes the lock of the thread's own arena, which is a caller's only if they share one.
+
+**Cost.** Two system calls for each small allocation on a caller's thread, and one lock for all threads. COSTS
+
+**Tests.** In `bindings/tests/test_hosts.py`: `test_a_round_goes_on_while_a_handler_interrupts_the_allocator`, which was expected to fail before, `test_the_librarys_threads_need_no_malloc_once_they_have_started`,
+and `test_no_handler_runs_while_a_chunk_allocates`, which now allows no call of `malloc` at all. The two siblings have no test.

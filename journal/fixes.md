@@ -13,7 +13,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [05](bug-05-launcher-deletes-stores.md) | The launcher deleted unclosed stores in a subfolder of its own | fixed |
 | [06](bug-06-launcher-loses-output.md) | `coscatter run` lost output, and exited with 0 | fixed |
 | [07](bug-07-no-grace-at-scancel.md) | One `scancel` killed the ranks at once, with no time to save | fixed |
-| [08](bug-08-fortran-components.md) | Fortran read `particles%mass` as contiguous, and a gather overwrote the other components | **in part** |
+| [08](bug-08-fortran-components.md) | Fortran read `particles%mass` as contiguous, and a gather overwrote the other components | fixed, but for what **no library can tell** |
 | [09](bug-09-fortran-assumed-size.md) | Fortran dropped the writes of `cells(*)`, and an empty temporary failed every round | fixed |
 | [10](bug-10-derived-keys-recur.md) | A requeued Slurm job, or a second MPICH run, took another run's results | fixed |
 | [11](bug-11-stale-store.md) | The store of an earlier run stopped a running job, or replaced its history | fixed |
@@ -45,14 +45,14 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part** |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | **in part** |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
 | [44](bug-44-weights-overload-a-link.md) | Under a power law, weights overloaded a link | fixed |
 | [45](bug-45-wrong-rank-named.md) | A short pause as a partition healed got a rank of the larger side named | fixed |
 | [46](bug-46-only-detour.md) | Among 32 hosts or more, the only detour was not found in time | fixed |
-| [47](bug-47-slow-signal-handler.md) | A slow signal handler silenced its rank | **in part** |
+| [47](bug-47-slow-signal-handler.md) | A slow signal handler silenced its rank | fixed; in Rust, with `coscatter::Allocator` |
 | [48](bug-48-full-btrfs.md) | A full btrfs stopped the log, and refused the restart | fixed |
 | [49](bug-49-refused-job-writes.md) | A job that was refused for its size changed the stores | fixed |
 | [50](bug-50-needless-resends.md) | Steps without a fault had resends and detours | **in part** |
@@ -82,6 +82,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
 | [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed |
 | [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed |
+| [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | fixed |
 | [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
 | [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |
 | [A panic or Ctrl-C hid the failure of its round](bug-hidden-failure.md) | fixed |
@@ -134,6 +135,5 @@ Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' 
 ## Seen or suspected, with no test
 
 - A silent host whose parent pauses is named only just within the promised time, or just after ([bug 45](bug-45-wrong-rank-named.md)).
-- With no address space left at all, a thread's first read can abort. Fetches for a repair may do so on their holder ([bug 30](bug-30-aborts-without-address-space.md)).
 - A full ZFS may not take the log's next save ([bug 48](bug-48-full-btrfs.md)).
 - Two tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).

@@ -1,7 +1,5 @@
 """Programs that are unusual hosts for a library. The cases themselves are in programs/hosts.c."""
 
-import re
-
 import pytest
 from tools import PROGRAMS, build, launch, need, run
 
@@ -42,12 +40,14 @@ def test_no_handler_runs_while_a_chunk_allocates():
     assert "passed" in run("env", "COSCATTER_BUDGET=16MiB", program, "no_handler_runs_while_a_chunk_allocates")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the engine needs the allocator's lock too")
-def test_known_issue_a_round_goes_on_while_a_handler_interrupts_the_allocator(tmp_path):
+def test_a_round_goes_on_while_a_handler_interrupts_the_allocator(tmp_path):
     # With one arena it happens every time. With more, only if the engine then frees what the caller allocated.
     settings = ["MALLOC_ARENA_MAX=1", "COSCATTER_TIMEOUT=3s", "COSCATTER_DURABILITY=bare"]
     case = [build("cc", PROGRAMS / "allocator.c"), "a_round_goes_on_while_a_handler_interrupts_the_allocator"]
     output = launch(3, "env", "-C", tmp_path, *settings, *case)
-    if re.search("the round: .*rank 1 is unreachable", output):
-        raise TimeoutError(output)
     assert "the round: committed" in output
+
+
+def test_the_librarys_threads_need_no_malloc_once_they_have_started():
+    program = build("cc", PROGRAMS / "allocator.c")
+    assert launch(3, program, "the_librarys_threads_need_no_malloc").count("passed") == 3

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from tools import PROGRAMS, build, run
+from tools import PROGRAMS, build, launch, run
 
 CODE_IS_TOO_LARGE = pytest.mark.xfail(
     strict=True, raises=MemoryError, reason="known issue: the code alone takes most of the least budget"
@@ -18,3 +18,8 @@ def test_a_small_budget_keeps_to_its_bound_with_the_shared_librarys_code(budget)
     assert len(excess_kib) == 8
     if max(excess_kib) > 0:
         raise MemoryError(excess_kib)
+
+
+@pytest.mark.parametrize("spare_kib", [0, 4, 64, 256, 1 << 10, 3 << 10, 8 << 10, 1 << 20])
+def test_each_call_of_a_new_thread_succeeds_or_names_the_cause_with_any_address_space_left(spare_kib):
+    assert launch(2, build("cc", PROGRAMS / "squeezed.c"), spare_kib).count("passed") == 2

@@ -2,6 +2,8 @@
 
 import array
 import collections
+import os
+import signal
 import sys
 
 import numpy as np
@@ -162,10 +164,10 @@ def test_indices_are_not_copied_beyond_the_memory_bound(call):
     run(sys.executable, "-c", script)
 
 
-def holding_every_kept_local(limit):
+def holding_every_kept_local(limit, may_refuse=False):
     """A program that must stay within the bound, though it holds the `local` of each of 64 blocks of 1 MiB."""
     return f"""if True:
-        import coscatter, numpy as np, resource
+        import contextlib, coscatter, numpy as np, resource
         def resident():
             fields = dict(line.split()[:2] for line in open("/proc/self/smaps_rollup"))
             return (int(fields["Pss_Anon:"]) + int(fields["Pss_Shmem:"])) << 10
@@ -176,7 +178,9 @@ def holding_every_kept_local(limit):
             {limit}
             grid = coscatter.Layout.blocks(len(cells), 1)
             held = [world.scatter(grid, "sum", cells, values) for _ in range(64)]
-            assert all((result.local == 1).all() for result in held)
+            for result in held:
+                with contextlib.suppress(coscatter.NoMemory if {may_refuse} else ()):
+                    assert (result.local == 1).all()
             print("within" if resident() - before <= world.memory_bound_bytes(grid) else "beyond")
     """
 
@@ -185,16 +189,118 @@ def test_the_locals_of_small_blocks_stay_within_the_memory_bound():
     assert "within" in run(sys.executable, "-c", holding_every_kept_local(""))
 
 
-@pytest.mark.xfail(strict=True, reason="without a file in memory, `local` is a plain copy")
-def test_known_issue_locals_stay_within_the_memory_bound_under_a_limit_on_files():
+@pytest.mark.parametrize(
+    "before",
+    [
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))",
+        # These hold on to every file that stays open. Once they have expired they are the program's own.
+        "small = coscatter.Layout.blocks(5000, 1);"
+        "old = [world.scatter(small, 'sum', cells[:5000], values[:5000]).local for _ in range(80)]",
+    ],
+)
+def test_locals_stay_within_the_memory_bound_without_descriptors_to_keep(before):
+    assert "within" in run(sys.executable, "-c", holding_every_kept_local(before))
+
+
+def test_locals_stay_within_the_memory_bound_under_a_limit_on_files():
     limit = "resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))"
-    assert "within" in run(sys.executable, "-c", holding_every_kept_local(limit))
+    assert "within" in run(sys.executable, "-c", holding_every_kept_local(limit, may_refuse=True))
+
+
+def test_a_local_that_is_refused_for_the_bound_is_given_once_another_is_dropped_or_has_expired():
+    script = """if True:
+        import coscatter, numpy as np, pytest, resource
+        with coscatter.join(budget="32MiB", keep=2, durability="bare") as world:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+            cells = np.arange(50_000)  # One copy fits the room for them, and two don't.
+            step = lambda value: world.scatter(coscatter.Layout.blocks(len(cells), 1), "sum", cells, cells * 0 + value)
+            first, second = step(1), step(2)
+            np.add.at(first.local, [0], 40)
+            with pytest.raises(coscatter.NoMemory, match="-f"):
+                second.local
+            assert first.read([0]) == [1] and (second.touched()[1] == 2).all()
+            del first
+            assert (second.local == 2).all()
+            assert (step(3), step(4))[1].local[0] == 4 and second.local[0] == 2
+    """
+    run(sys.executable, "-c", script)
+
+
+def test_the_locals_of_a_sparse_round_that_is_opened_again_and_again_stay_within_the_memory_bound():
+    script = """if True:
+        import coscatter, numpy as np, pytest
+        with coscatter.join(budget="32MiB", durability="bare") as world:
+            grid, cells = coscatter.Layout.blocks(1 << 22, 1), np.arange(0, 1 << 22, 1 << 13)
+            world.scatter(grid, "sum", cells, np.ones(len(cells)))
+            held = [world.open(world.last_committed(), grid).local for _ in range(4)]
+            with pytest.raises(coscatter.NoMemory):  # Each takes 2 MiB, and the bound is 352.
+                held += (world.open(world.last_committed(), grid).local for _ in range(200))
+            assert held.pop().sum() == len(cells)
+    """
+    run(sys.executable, "-c", script)
+
+
+def test_a_handlers_exception_in_a_conversion_is_raised_and_an_arguments_own_is_the_cause_of_bad_input(world):
+    class Slow:
+        def __array__(self, *args, **keywords):
+            signal.raise_signal(signal.SIGUSR1)
+            raise OSError("the file has gone")
+
+    def handler(*_):
+        raise OSError("time is up")
+
+    before, last = signal.signal(signal.SIGUSR1, handler), world.scatter(ONE, "sum", [0], [1.0]).round
+    try:
+        with pytest.raises(OSError, match="time is up"):
+            world.scatter(ONE, "sum", [0], Slow())
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        with pytest.raises(RoundFailed) as failure:
+            world.scatter(ONE, "sum", [0], Slow())
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert failure.value.round == last + 1 and str(failure.value.__cause__) == "the file has gone"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("call", ["last_committed", "kept"])
+def test_a_forked_child_is_not_told_that_nothing_has_committed(world, call):
+    world.scatter(ONE, "sum", [0], [1.0])
+    if not (child := os.fork()):
+        try:
+            getattr(world, call)()
+        finally:
+            os._exit(sys.exc_info()[0] is not UsageError)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_scatter_is_a_round_however_many_are_open(world):
+    open_rounds = [world.begin(ONE, "sum", [0], [1.0]) for _ in range(3)]
+    assert world.scatter(ONE, "sum", [0], [2.0]).round == max(it.wait().round for it in open_rounds) + 1
 
 
 def test_a_begin_with_unusable_arguments_returns_at_once(world):
     pending = world.begin(ONE, "sum", [0], np.ones(1, "f2"))
     with pytest.raises(RoundFailed):
         pending.wait()
+
+
+@pytest.mark.parametrize("spare_kib", [0, 1024, 2100, 4200])
+def test_a_read_without_room_for_a_thread_gives_its_values(spare_kib):
+    script = f"""if True:
+        import coscatter, resource, threading
+        with coscatter.join(durability="bare") as world:
+            result = world.scatter(coscatter.Layout.blocks(9, 1), "sum", [3], [1.0])
+            threading.stack_size(2 << 20)  # These take the stacks that the C library has kept.
+            for _ in range(6):
+                threading.Thread(target=threading.Event().wait, daemon=True).start()
+            used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+            before = resource.getrlimit(resource.RLIMIT_AS)
+            resource.setrlimit(resource.RLIMIT_AS, (used + ({spare_kib} << 10), before[1]))
+            values = result.read([3])
+            resource.setrlimit(resource.RLIMIT_AS, before)
+            assert values == [1]
+    """
+    run(sys.executable, "-c", script)
 
 
 def test_touched_without_address_space_raises_and_can_be_asked_again():

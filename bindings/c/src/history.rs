@@ -61,7 +61,7 @@ pub extern "C" fn coscatter_last_committed(
     commit: Option<&mut MaybeUninit<Commit>>,
 ) -> Code {
     guard(|| {
-        let last = given(world, "world")?.0.last_committed();
+        let last = given(world, "world")?.0.try_kept()?.pop();
         given(commit, "commit")?.write(last.map(Commit::from).unwrap_or_default());
         Ok(())
     })
@@ -77,7 +77,7 @@ pub unsafe extern "C" fn coscatter_kept(
     count: Option<&mut MaybeUninit<usize>>,
 ) -> Code {
     guard(|| {
-        let kept = given(world, "world")?.0.kept();
+        let kept = given(world, "world")?.0.try_kept()?;
         // SAFETY: the caller has room for `capacity` commits, which need not be initialised.
         let room =
             unsafe { args::items(commits.cast::<MaybeUninit<Commit>>(), capacity, "commits")?.as_mut() };

@@ -1,5 +1,9 @@
 """What can go wrong. The library sets the attributes."""
 
+import signal
+import traceback
+from types import TracebackType
+
 
 class Error(Exception):
     """Any error of coscatter's."""
@@ -61,3 +65,9 @@ class JoinTimeout(Error, TimeoutError):
 
 class Stopped(Error):
     """This rank cannot go on, and should exit."""
+
+
+def _has_handler(trace: TracebackType | None) -> bool:
+    """Whether an exception has come through one of the program's signal handlers."""
+    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
+    return any(frame.f_code in handlers for frame, _ in traceback.walk_tb(trace))

@@ -51,3 +51,17 @@ fn fault_name(fault: &Fault) -> &'static str {
         _ => "other",
     }
 }
+
+/// Whether an exception in the conversion of arguments is about them. Ctrl-C is not, nor what a signal handler has raised.
+pub(crate) fn is_complaint(py: Python<'_>, error: &PyErr) -> bool {
+    let is_from_handler =
+        || py.import("coscatter._errors")?.call_method1("_has_handler", (error.traceback(py),))?.is_truthy();
+    error.is_instance_of::<pyo3::exceptions::PyException>(py) && !is_from_handler().unwrap_or(false)
+}
+
+/// Chains an argument's own exception to the failure of its round. A complaint of ours is all in that one's text.
+pub(crate) fn add_cause(py: Python<'_>, error: &PyErr, complaint: PyErr) {
+    if !complaint.is_instance(py, &usage("").get_type(py)) {
+        error.set_cause(py, Some(complaint));
+    }
+}

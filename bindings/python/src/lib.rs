@@ -19,6 +19,10 @@ mod round;
 mod waiting;
 mod world;
 
+/// The engine must not wait for malloc, whose lock a signal handler of the program's can keep.
+#[global_allocator]
+static ALLOCATOR: coscatter::Allocator = coscatter::Allocator;
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]

@@ -1,13 +1,12 @@
 //! Indices that stay the same from round to round.
 
 use crate::arrays::{Array, flat_view, with_index};
-use crate::errors::{raise, usage};
+use crate::errors::{add_cause, is_complaint, raise, usage};
 use crate::layout::Layout;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
 use crate::{convert, gather, waiting};
 use coscatter::{Index, World, with_element};
-use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 
 /// One rank's indices, from `World.pattern`, for any number of rounds of any operation and dtype.
@@ -54,9 +53,10 @@ impl Pattern {
         ended: Ended<T>,
     ) -> PyResult<T> {
         match ended {
-            Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
+            Err(complaint) if is_complaint(py, &complaint) => {
                 let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
                 waiting::blocking(py, || Err(self.prepared.refuse_within(&why, deadline)))
+                    .inspect_err(|error| add_cause(py, error, complaint))
             }
             ended => ended?,
         }

@@ -68,9 +68,8 @@ impl Call<'_, '_> {
         let (cells, values) =
             if stays_open { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
         values.check_rows(cells.shape()[0], layout)?;
-        let deadline = self.keywords.deadline()?;
-        let checked =
-            Checked { call: self, world, layout, cells, values, deadline: deadline.or(default_deadline) };
+        let deadline = self.keywords.deadline()?.or(default_deadline);
+        let checked = Checked { call: self, world, layout, cells, values, deadline, stays_open };
         with_element!(checked.values.ty, begin_with_values(&checked))
     }
 }
@@ -82,6 +81,7 @@ struct Checked<'a, 'py> {
     cells: Array<'py>,
     values: Array<'py>,
     deadline: Option<Duration>,
+    stays_open: bool,
 }
 
 fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
@@ -89,12 +89,17 @@ fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
 }
 
 fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun {
-    let Checked { call, world, layout, cells, values, deadline } = checked;
+    let Checked { call, world, layout, cells, values, deadline, stays_open } = checked;
     let options = call.keywords.untimed_options(values.item)?;
     let op = convert::op(&call.op.str()?.to_string())?;
     values.item.check(op).map_err(usage)?;
-    let begun =
-        world.begin(&values.item.flat_layout(layout), op, cells.lend::<I>()?, values.lend::<T>()?, options);
+    let begun = world.begin_scatter(
+        *stays_open,
+        (&values.item.flat_layout(layout), op),
+        cells.lend::<I>()?,
+        values.lend::<T>()?,
+        options,
+    );
     Ok(begun.map(|open| Pending::new(open, values.item, *deadline)))
 }
 

@@ -4,9 +4,12 @@
 //! into short ones.
 
 use crate::errors::raise;
+use crate::locking::lock;
 use pyo3::prelude::*;
 use std::cell::RefCell;
+use std::hint::black_box;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// How long Ctrl-C can go unnoticed.
@@ -30,14 +33,24 @@ pub(crate) fn poll(
 }
 
 /// For the join and for reads, which are no rounds and hold no world: makes it on a thread, which Ctrl-C leaves to finish alone.
+/// With no thread to be had, it is made on this one.
 pub(crate) fn aside<T: Send + 'static>(
     py: Python<'_>,
     call: impl FnOnce() -> coscatter::Result<T> + Send + 'static,
 ) -> PyResult<T> {
     coscatter::check_not_in_callback().map_err(raise)?;
     let (sender, mut receiver) = mpsc::channel();
-    let builder = std::thread::Builder::new().stack_size((2 << 20) + coscatter::thread_local_bytes());
-    builder.name("coscatter-call".into()).spawn(move || drop(sender.send(call())))?;
+    let stack_bytes = (2 << 20) + coscatter::thread_local_bytes();
+    // A thread whose stack only just fits would abort for want of its thread-local variables.
+    let has_room = black_box(&mut Vec::<u8>::new()).try_reserve_exact(stack_bytes + (2 << 20)).is_ok();
+    let (kept, builder) =
+        (Arc::new(Mutex::new(Some(call))), std::thread::Builder::new().stack_size(stack_bytes));
+    let lent = kept.clone();
+    let take = |call: &Mutex<Option<_>>| lock(call).take().expect("one thread makes the call");
+    let body = move || drop(sender.send(take(&lent)()));
+    if !has_room || builder.name("coscatter-call".into()).spawn(body).is_err() {
+        return blocking(py, take(&kept));
+    }
     loop {
         let receiver = &mut receiver; // Only a unique borrow of it is `Send`.
         match py.detach(move || receiver.recv_timeout(SLICE)) {

@@ -1,7 +1,7 @@
 //! One rank's handle on its job.
 
 use crate::convert;
-use crate::errors::{raise, usage};
+use crate::errors::{add_cause, is_complaint, raise, usage};
 use crate::gather;
 use crate::grid;
 use crate::layout::Layout;
@@ -13,7 +13,6 @@ use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call, Keywords};
 use crate::waiting;
 use coscatter::{Element, Item, Op, Round, with_element};
-use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -53,7 +52,7 @@ impl World {
     fn begin_call(&self, call: Call, stays_open: bool) -> PyResult<Pending> {
         let (py, world) = (call.layout.py(), self.joined()?);
         let begun = match call.begin(&world, self.deadline, stays_open) {
-            Err(complaint) if stays_open && complaint.is_instance_of::<PyException>(py) => {
+            Err(complaint) if stays_open && is_complaint(py, &complaint) => {
                 let deadline = call.keywords.deadline_if_sound().or(self.deadline);
                 let open = world.begin_refusal(&complaint.value(py).to_string(), None);
                 open.map(|open| Pending::new(open, Item::Plain(u32::TYPE), deadline))
@@ -71,10 +70,11 @@ impl World {
     ) -> PyResult<T> {
         match checked {
             Ok(begun) => Ok(begun),
-            Err(complaint) if complaint.is_instance_of::<PyException>(py) => {
+            Err(complaint) if is_complaint(py, &complaint) => {
                 let world = self.joined()?;
                 let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
                 waiting::blocking(py, move || Err(world.refuse_within(&why, deadline)))
+                    .inspect_err(|error| add_cause(py, error, complaint))
             }
             Err(interrupt) => Err(interrupt),
         }
@@ -189,9 +189,9 @@ impl World {
             let (mine, periodic) = (grid::ranges(r#box, &shape)?, grid::periodic(periodic, shape.len())?);
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
         };
-        let checked = checked().map_err(|complaint| complaint.value(py).to_string());
+        let keywords = Keywords { tag: None, fill: None, deadline: None, first_index: None };
+        let (shape, mine, order, periodic, components) = self.unless_refused(py, keywords, checked())?;
         waiting::blocking(py, move || {
-            let (shape, mine, order, periodic, components) = checked.map_err(|why| world.refuse(&why))?;
             world.grid_with_components((&shape, &mine), order, &periodic, components).map(Layout)
         })
     }
@@ -236,12 +236,12 @@ impl World {
 
     /// The round that committed last, if any has.
     fn last_committed(&self) -> PyResult<Option<Commit>> {
-        Ok(self.joined()?.last_committed().map(Commit))
+        Ok(self.joined()?.try_kept().map_err(raise)?.pop().map(Commit))
     }
 
     /// The committed rounds that can still be opened, oldest first.
     fn kept(&self) -> PyResult<Vec<Commit>> {
-        Ok(self.joined()?.kept().into_iter().map(Commit).collect())
+        Ok(self.joined()?.try_kept().map_err(raise)?.into_iter().map(Commit).collect())
     }
 
     /// The result of a kept round, which had this layout. Not collective.

@@ -12,16 +12,22 @@ static uint64_t cells[WRITES];
 static double values[WRITES];
 
 /* These count the allocations of a watched thread that a signal could interrupt. */
-static _Thread_local volatile int is_watched, allocations, exposed;
-void *__libc_malloc(size_t), *__libc_realloc(void *, size_t);
+static _Thread_local volatile int is_watched, allocations, exposed, is_main;
+static _Atomic int calls_of_other_threads;
+void *__libc_malloc(size_t), *__libc_calloc(size_t, size_t), *__libc_realloc(void *, size_t), __libc_free(void *);
 static void note(void) {
     sigset_t blocked;
+    calls_of_other_threads += !is_main;
     if (!is_watched) return;
     pthread_sigmask(SIG_BLOCK, NULL, &blocked);
     allocations++;
     exposed += !sigismember(&blocked, SIGUSR1);
 }
 void *malloc(size_t bytes) { return note(), __libc_malloc(bytes); }
+void *calloc(size_t count, size_t bytes) { return note(), __libc_calloc(count, bytes); }
+void free(void *old) {
+    if (old) note(), __libc_free(old);
+}
 void *realloc(void *old, size_t bytes) { return note(), __libc_realloc(old, bytes); }
 
 static int add(void *unused, size_t start, size_t end, coscatter_chunk *out) {
@@ -40,7 +46,28 @@ static void no_handler_runs_while_a_chunk_allocates(void) {
     OK(coscatter_join(NULL, &world));
     OK(coscatter_layout_blocks(world, 10, 1, &layout));
     OK(coscatter_scatter_from(world, layout, COSCATTER_SUM, COSCATTER_F64, WRITES, add, NULL, NULL, &result));
-    EXPECT(allocations > 0 && exposed == 0);
+    EXPECT(allocations == 0);
+    OK(coscatter_close(world));
+}
+
+/* The stores are on disk, and are looked over once a second. */
+static void the_librarys_threads_need_no_malloc(void) {
+    coscatter_world *world;
+    coscatter_layout *layout;
+    coscatter_result *result;
+    is_main = 1;
+    for (size_t at = 0; at < WRITES; at++) cells[at] = at * 7919 % WRITES;
+    OK(coscatter_join(NULL, &world));
+    OK(coscatter_layout_blocks(world, WRITES, 1, &layout));
+    sum_over(world, 1);
+    calls_of_other_threads = 0;
+    for (int step = 0; step < 6; step++) {
+        OK(coscatter_scatter(world, layout, COSCATTER_SUM, ALL(cells), ALL(values), NULL, &result));
+        OK(coscatter_read(result, cells, WRITES, COSCATTER_F64, values, WRITES));
+        coscatter_result_free(result);
+        usleep(200000);
+    }
+    EXPECT(calls_of_other_threads == 0);
     OK(coscatter_close(world));
 }
 
@@ -92,5 +119,6 @@ static void a_round_goes_on_while_a_handler_interrupts_the_allocator(void) {
 int main(int argc, char **argv) {
     EXPECT(argc == 2);
     CASE(no_handler_runs_while_a_chunk_allocates)
+    CASE(the_librarys_threads_need_no_malloc)
     CASE(a_round_goes_on_while_a_handler_interrupts_the_allocator)
 }

@@ -23,9 +23,12 @@ struct Registry {
 
 static REGISTRY: Mutex<Registry> = Mutex::new(Registry { open: BTreeSet::new(), generation: 0 });
 
+/// The lock is free before a handler runs.
+type Held = (MutexGuard<'static, Registry>, Blocked);
+
 thread_local! {
     /// The lock, while this thread forks. It has no destructor, so that a thread can fork as it exits.
-    static FORKING: Cell<Option<ManuallyDrop<MutexGuard<'static, Registry>>>> = const { Cell::new(None) };
+    static FORKING: Cell<Option<ManuallyDrop<Held>>> = const { Cell::new(None) };
 }
 
 fn registry() -> MutexGuard<'static, Registry> {
@@ -39,7 +42,8 @@ pub(crate) fn count() -> usize {
 }
 
 extern "C" fn before_fork() {
-    FORKING.set(Some(ManuallyDrop::new(registry())));
+    let blocked = Blocked::new();
+    FORKING.set(Some(ManuallyDrop::new((registry(), blocked))));
 }
 
 extern "C" fn in_parent() {
@@ -47,7 +51,7 @@ extern "C" fn in_parent() {
 }
 
 extern "C" fn in_child() {
-    let Some(mut registry) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
+    let Some((registry, _)) = &mut FORKING.take().map(ManuallyDrop::into_inner) else { return };
     registry.generation += 1;
     // Not freed: the child of a threaded program may not be able to use the allocator.
     for &fd in ManuallyDrop::new(std::mem::take(&mut registry.open)).iter() {

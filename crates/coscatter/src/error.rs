@@ -73,8 +73,8 @@ pub enum Error {
     },
     /// There is no memory for this rank's block of a committed round as one dense slice, or for a read.
     #[error(
-        "the values of round {round} that this rank asked for need {bytes} bytes as a dense array, which the system refused; \
-         walk its touched cells or read fewer at a time, use more ranks, or raise ulimit -v"
+        "the values of round {round} that this rank asked for need {bytes} bytes as a dense array, which the system refused or the budget lacks; \
+         walk its touched cells or read fewer at a time, use more ranks, or raise ulimit -v (for Python's local also -f and -n)"
     )]
     NoMemory {
         /// The round.

@@ -3,6 +3,7 @@
 use crate::error::{Error, Result};
 use crate::options::Options;
 use crate::scattered::Scattered;
+use crate::spare;
 use crate::world::World;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Cells, GridError, Layout, Order, Round};
@@ -62,6 +63,7 @@ impl World {
         periodic: &[bool],
         components: u32,
     ) -> Result<Layout> {
+        spare::make_room();
         if !(1..=3).contains(&shape.len()) || mine.len() != shape.len() || periodic.len() != shape.len() {
             return Err(self.refuse(&format!(
                 "the shape {shape:?}, the box {mine:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
@@ -218,4 +220,21 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
     for rounds in [1, 2] {
         assert_eq!((make(), world.engine.desk.ledger().unwrap().decided()), (layout.clone(), Round(rounds)));
     }
+}
+
+#[test]
+fn a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_rank() {
+    use coscatter_core::model::{Fault, Outcome};
+    use coscatter_core::node::{Answer, Call, Request};
+    let world = World::join(crate::Config::default()).unwrap();
+    world.grid([4], std::slice::from_ref(&(0..4)), Order::C, [false]).unwrap();
+    // A desk of its own, whose ledger no engine replaces.
+    let (poll, mut ledger) = (mio::Poll::new().unwrap(), (*world.engine.desk.ledger().unwrap()).clone());
+    let desk = crate::desk::Desk::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into(), None);
+    ledger.push(Outcome::Failed(Fault::Forgotten), 4);
+    desk.set_ledger(ledger.into());
+    desk.hand_over(Answer::InDoubt(Round(1), Vec::new()));
+    assert!(desk.gathered_last_in_doubt(Round(1)));
+    desk.open(|ticket| Request::Begin(ticket, Call::Close)).unwrap();
+    assert!(!desk.gathered_last_in_doubt(Round(1)));
 }

@@ -30,6 +30,7 @@
 //! A [`World`] runs two threads, and a third if it records. They block all signals, and it installs no
 //! signal handlers. A forked child has none of its sockets and locks.
 
+mod allocator;
 mod close_on_fork;
 mod config;
 mod desk;
@@ -54,11 +55,13 @@ mod pending;
 mod read;
 mod scattered;
 mod signals;
+mod spare;
 mod store;
 mod temporary;
 mod threads;
 mod world;
 
+pub use allocator::Allocator;
 pub use config::Config;
 pub use coscatter_core::combine::{Element, LocalCopy, Located};
 pub use coscatter_core::model::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};

@@ -5,6 +5,7 @@ use crate::error::{Error, Result};
 use crate::input;
 use crate::options::Options;
 use crate::scattered::Scattered;
+use crate::spare;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{Layout, Op, Rank, Stats, Terms};
 use coscatter_core::node::Call;
@@ -44,6 +45,7 @@ impl Pattern {
         (rank, terms): (Rank, Terms),
         prepared: coscatter_core::Pattern,
     ) -> Pattern {
+        spare::make_room();
         Pattern { desk, rank, terms, prepared: Arc::new(prepared), doubled: Arc::default() }
     }
 
@@ -52,6 +54,7 @@ impl Pattern {
     /// It takes as long to make as this one did, and remembers its own rounds.
     #[must_use]
     pub fn with_components(&self, components: u32) -> Pattern {
+        spare::make_room();
         let prepared = crate::with_default_floats(|| self.prepared.with_components(components));
         Pattern::new(self.desk.clone(), (self.rank, self.terms), prepared)
     }

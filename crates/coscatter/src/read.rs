@@ -7,6 +7,7 @@ use crate::engine::lacking_bytes;
 use crate::error::{Error, Result};
 use crate::input::Index;
 use crate::scattered::Scattered;
+use crate::spare::{SMALL_BYTES, make_room};
 use coscatter_core::combine::{Element, Lookup};
 use coscatter_core::model::cpu::prefetch;
 use coscatter_core::model::{BadInput, Cells, Layout, Rank};
@@ -48,7 +49,22 @@ impl<T: Element> Scattered<T> {
 
     /// Like [`read`](Self::read), into a slice of exactly the right length. After an error that holds no promise.
     pub fn read_into<I: Index>(&self, cells: &[I], out: &mut [T]) -> Result<()> {
-        let (layout, cells, began) = (self.layout(), I::as_cells(cells), Instant::now());
+        let (cells, began) = (I::as_cells(cells), Instant::now());
+        match self.read_in_batches(usize::MAX, (cells, began), out) {
+            Err(Error::NoMemory { .. }) => self.read_in_batches(FEW_VALUES, (cells, began), out),
+            read => read,
+        }
+    }
+
+    /// A batch has at most `most_values`, or one cell.
+    fn read_in_batches(
+        &self,
+        most_values: usize,
+        (cells, began): (Cells, Instant),
+        out: &mut [T],
+    ) -> Result<()> {
+        let layout = self.layout();
+        self.check_room()?;
         let (count, width) = (layout.checked_count(cells).map_err(|it| self.unfit(it))?, layout.components());
         if out.len() != count * width as usize {
             return Err(Error::Usage(format!(
@@ -60,7 +76,8 @@ impl<T: Element> Scattered<T> {
         // A forked child is turned away before it waits for a seat that nobody will leave.
         self.desk.ledger()?;
         let whole = self.desk.roster().map_or(0, |roster| roster.cards()[0].terms.read_batch_values());
-        let [wide, narrow] = [whole, whole / NARROW_PART].map(|values| (values / width as usize).max(1));
+        let [wide, narrow] =
+            [whole, whole / NARROW_PART].map(|values| (values.min(most_values) / width as usize).max(1));
         // Beside its two batches, a read has a vector for each owner, which takes as much as three values.
         let seats = (whole / (2 * narrow * width as usize + 3 * layout.ranks())).max(2);
         let time_left = || self.desk.default_deadline.map(|whole| whole.saturating_sub(began.elapsed()));
@@ -76,10 +93,13 @@ impl<T: Element> Scattered<T> {
         loop {
             self.desk.wide_batches.fetch_add(u64::from(most == wide), Relaxed);
             // A vector that is never quite freed grows where it began, and not in the arena of each thread in turn.
-            batch.buffers.runs.resize_with(layout.ranks(), || Vec::with_capacity(usize::from(most == wide)));
+            batch
+                .make_runs(layout.ranks(), usize::from(most == wide))
+                .map_err(|_| self.no_memory(SMALL_BYTES))?;
             while let Some(piece) = pieces.next_if(|piece| batch.len() + piece.len() <= most) {
                 self.sift((cells, piece), (&own, out), &mut batch)?;
             }
+            self.check_room()?;
             // Even if all cells are this rank's, only the engine knows whether the round has expired.
             let asked = std::mem::take(&mut batch.buffers.runs);
             batch.ticket =
@@ -114,6 +134,10 @@ impl<T: Element> Scattered<T> {
         let owner = layout.owner(first[0]).filter(|_| is_sound).map_or(self.rank, |owner| Rank(owner as u32));
         let absent = self.desk.status().ok().and_then(|it| it.unreachable.into_iter().chain(it.quiet).next());
         self.desk.error_for(self.round(), Answer::Unavailable(absent.unwrap_or(owner)))
+    }
+
+    fn check_room(&self) -> Result<()> {
+        if make_room() { Ok(()) } else { Err(self.no_memory(SMALL_BYTES)) }
     }
 
     fn no_memory(&self, bytes: usize) -> Error {
@@ -209,6 +233,14 @@ impl<'a> Batch<'a> {
 
     fn len(&self) -> usize {
         self.buffers.tags.len()
+    }
+
+    fn make_runs(&mut self, owners: usize, capacity: usize) -> Result<(), TryReserveError> {
+        let runs = &mut self.buffers.runs;
+        runs.truncate(owners);
+        runs.try_reserve_exact(owners - runs.len())?;
+        runs.resize_with(owners, Vec::new);
+        runs.iter_mut().try_for_each(|run| run.try_reserve_exact(capacity))
     }
 
     /// Adds some of the `cells` of the piece that begins at `start`. They are listed from the last to the first.

@@ -3,6 +3,7 @@
 use crate::desk::Desk;
 use crate::error::{Error, Result};
 use crate::floats::with_default_floats;
+use crate::spare;
 use coscatter_core::combine::{Block, BlockError, Element, LocalCopy};
 use coscatter_core::model::{Layout, Op, Rank, Record, Round, Stats, Type};
 use coscatter_core::node::Answer;
@@ -66,6 +67,7 @@ impl<T: Element> Scattered<T> {
             return Err(desk.hand_over(answer));
         };
         let block = block.ok_or(Error::Lost { round: record.round, owner: rank })?;
+        spare::make_room();
         let (desk, layout, first) = (desk.clone(), layout.clone(), block.first_index);
         for range in &mut stats.hot_ranges {
             (range.start, range.end) = (range.start.wrapping_add(first), range.end.wrapping_add(first));
@@ -115,7 +117,16 @@ impl<T: Element> Scattered<T> {
     /// # Errors
     /// As for [`try_local`](Self::try_local).
     pub fn local_copy(&self) -> Result<LocalCopy<T>> {
-        self.block.copy().map_err(|error| self.error_of(error))
+        spare::make_room();
+        self.block.copy(|_, _| true).map_err(|error| self.error_of(error))
+    }
+
+    /// Like [`local_copy`](Self::local_copy), but within the memory bound, or else refused.
+    #[doc(hidden)] // For Python, whose `local` is a copy that nobody has asked for.
+    pub fn bounded_copy(&self) -> Result<LocalCopy<T>> {
+        spare::make_room();
+        let has_room = |bytes, lease| self.desk.take_room_for_copy(self.round(), bytes, lease);
+        self.block.copy(has_room).map_err(|error| self.error_of(error))
     }
 
     fn error_of(&self, error: BlockError) -> Error {

@@ -37,6 +37,11 @@ impl Blocked {
         ARE_BLOCKED.set(before.is_some());
         Blocked(before, PhantomData)
     }
+
+    /// Whether they were so already: the thread is one of ours, or is doing the engine's work.
+    pub fn was_blocked(&self) -> bool {
+        self.0.is_none()
+    }
 }
 
 impl Drop for Blocked {

@@ -12,6 +12,7 @@ use crate::options::{Options, complex_digest};
 use crate::pattern::Pattern;
 use crate::pending::Pending;
 use crate::scattered::{Commit, Scattered};
+use crate::spare;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Durability, Fault, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
@@ -256,28 +257,43 @@ impl World {
         values: impl AsRef<[T]> + Send + 'static,
         options: Options<T>,
     ) -> Result<Pending<T>> {
+        self.begin_scatter(true, (layout, op), cells, values, options)
+    }
+
+    /// [`begin`](Self::begin), if it `stays_open`. Otherwise it is waited for at once, and so is no more refused than a scatter is.
+    #[doc(hidden)] // For Python, whose scatter waits in steps.
+    pub fn begin_scatter<I: Index, T: Element>(
+        &self,
+        stays_open: bool,
+        (layout, op): (&Layout, Op),
+        cells: impl AsRef<[I]> + Send + 'static,
+        values: impl AsRef<[T]> + Send + 'static,
+        options: Options<T>,
+    ) -> Result<Pending<T>> {
+        spare::make_room();
         let (owner, input) = Owner::new(cells, values, options.first_index);
         self.expect_scatter(layout, input.writes().values.shape().1);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
-        self.begin_call(call, layout.clone(), options.deadline, Some(owner))
+        self.begin_call((call, stays_open), layout.clone(), options.deadline, Some(owner))
     }
 
     /// Like [`refuse`](Self::refuse), in the place of a [`begin`](Self::begin): the failure comes from the wait.
     #[doc(hidden)] // For the bindings.
     pub fn begin_refusal(&self, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
+        spare::make_room();
         let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
-        self.begin_call(call, Layout::blocks(1, 1), deadline, None)
+        self.begin_call((call, true), Layout::blocks(1, 1), deadline, None)
     }
 
     fn begin_call<T>(
         &self,
-        call: Call,
+        (call, stays_open): (Call, bool),
         layout: Layout,
         deadline: Option<Duration>,
         input: Option<Owner>,
     ) -> Result<Pending<T>> {
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
-        let ticket = desk.begin(most_open, |ticket| Request::Begin(ticket, call))?;
+        let ticket = desk.begin(stays_open.then_some(most_open), |ticket| Request::Begin(ticket, call))?;
         Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, input, element: PhantomData })
     }
 
@@ -294,6 +310,7 @@ impl World {
     pub fn pattern_with<I: Index>(&self, layout: &Layout, cells: &[I], first_index: u64) -> Result<Pattern> {
         let (desk, host) = (self.engine.desk.clone(), self.roster().topology().host(self.rank));
         desk.ledger()?;
+        spare::make_room();
         let prepared = crate::with_default_floats(|| {
             coscatter_core::Pattern::new((&self.terms, host), layout, input::cells(cells), first_index)
         });
@@ -365,13 +382,25 @@ impl World {
     }
 
     /// The last scatter that this rank knows to have committed.
+    ///
+    /// # Panics
+    /// In a forked child, as [`kept`](Self::kept) does.
     pub fn last_committed(&self) -> Option<Commit> {
-        self.engine.desk.ledger().ok()?.kept().last().map(Commit::of)
+        self.kept().pop()
     }
 
     /// The committed rounds that can still be opened and read, oldest first.
+    ///
+    /// # Panics
+    /// In a forked child, which can't know.
     pub fn kept(&self) -> Vec<Commit> {
-        self.engine.desk.ledger().map_or(Vec::new(), |ledger| ledger.kept().iter().map(Commit::of).collect())
+        self.try_kept().unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    #[doc(hidden)] // For the bindings, which can give an error.
+    pub fn try_kept(&self) -> Result<Vec<Commit>> {
+        spare::make_room();
+        Ok(self.engine.desk.ledger()?.kept().iter().map(Commit::of).collect())
     }
 
     /// The result of a kept round, as after a restart. `T` and `layout` must be the round's own.
@@ -401,6 +430,7 @@ impl World {
     /// Like [`open`](World::open), with a layout of `item`s. A complex sum can also be opened as its parts.
     #[doc(hidden)] // For the bindings.
     pub fn open_items<T: Element>(&self, round: Round, layout: &Layout, item: Item) -> Result<Scattered<T>> {
+        spare::make_room();
         let (desk, layout) = (&self.engine.desk, &item.flat_layout(layout));
         let fits = |digest| {
             digest == complex_digest(layout)
@@ -452,7 +482,7 @@ mod tests {
         let spec = Options::<f64>::new().spec(&layout, Op::Max);
         let call = Call::Scatter { spec, layout: layout.clone(), input: Box::new(Treacherous) };
         let (desk, broken) = (&world.engine.desk, Error::Internal("on purpose".into()));
-        let ticket = desk.begin(1, |ticket| Request::Begin(ticket, call)).unwrap();
+        let ticket = desk.begin(Some(1), |ticket| Request::Begin(ticket, call)).unwrap();
         assert_eq!(world.scatter(&layout, Op::Max, &[0], &[1.0]).unwrap_err(), broken);
         for error in [desk.take(ticket, None).err(), world.status().err(), world.close().err()] {
             assert_eq!(error.as_ref(), Some(&broken));

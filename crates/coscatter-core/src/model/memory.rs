@@ -25,6 +25,22 @@ pub fn before_unmap(hook: fn(usize)) {
     BEFORE_UNMAP.get_or_init(|| hook);
 }
 
+type Shield = fn(&mut dyn FnMut());
+static SHIELD: OnceLock<Shield> = OnceLock::new();
+
+/// Has `shield` run the brief work in which a caller's thread holds a lock that the node needs, so that it can block signals.
+pub fn shield_locks(shield: Shield) {
+    SHIELD.get_or_init(|| shield);
+}
+
+/// Runs `work` under the shield, if there is one.
+pub(crate) fn uninterrupted<R>(work: impl FnOnce() -> R) -> R {
+    let Some(shield) = SHIELD.get() else { return work() };
+    let (mut work, mut result) = (Some(work), None);
+    shield(&mut || result = work.take().map(|work| work()));
+    result.expect("a shield runs its work once")
+}
+
 static EXPECTS_COPIES: AtomicBool = AtomicBool::new(false);
 
 /// Says that this process will ask for copies of its blocks. Small ones are then mapped too, so that a copy can share their pages.
@@ -69,14 +85,18 @@ impl<T: Pod> Mapping<T> {
     /// [`is_reusable`](Buffer::is_reusable).
     pub unsafe fn copy_on_write(&self) -> Option<Mapping<T>> {
         let bytes = Self::page_bytes(self.len);
+        let mut lent = None;
         if self.file.get().is_none() {
             let pages = std::ptr::slice_from_raw_parts_mut(self.start.as_ptr().cast(), bytes);
+            let file;
+            (file, lent) = MemoryFile::new(pages)?;
             // Set first, so that a child that is forked halfway knows that some pages are shared.
-            let file = self.file.set(MemoryFile::new(pages)?);
+            let file = self.file.set(file);
             // SAFETY: the pages are ours by the invariant, and the caller excludes writes.
-            unsafe { file.take_over(pages) }?;
+            unsafe { file.take_over(file.descriptor().or(lent.as_ref())?, pages) }?;
         }
-        let start = NonNull::new(self.file.get()?.map_copy(bytes)?.cast())?;
+        let file = self.file.get()?;
+        let start = NonNull::new(file.map_copy(file.descriptor().or(lent.as_ref())?, bytes)?.cast())?;
         Some(Mapping { start, len: self.len, file: SetOnce::default() })
     }
 
@@ -151,12 +171,14 @@ pub enum Freed {
     MayBeCached,
     /// It may not, beyond a few pages: the same share of the budget is about to be used for something else.
     GoesToKernel,
+    /// It may not, beyond one page: only a mapping can share its pages with a copy.
+    AfterCopies,
 }
 
 impl Freed {
     /// For a block's dense array. A copy of one on the heap would take as much memory again.
     pub fn for_a_block() -> Freed {
-        if EXPECTS_COPIES.load(Relaxed) { Freed::GoesToKernel } else { Freed::MayBeCached }
+        if EXPECTS_COPIES.load(Relaxed) { Freed::AfterCopies } else { Freed::MayBeCached }
     }
 }
 
@@ -175,6 +197,7 @@ impl<T: Pod> Buffer<T> {
         let mapped_from_bytes = match freed {
             Freed::MayBeCached => HUGE_PAGE_BYTES,
             Freed::GoesToKernel => 32 << 10,
+            Freed::AfterCopies => 4 << 10,
         };
         if len.saturating_mul(size_of::<T>()) < mapped_from_bytes {
             Allowance::take(len * size_of::<T>())?;

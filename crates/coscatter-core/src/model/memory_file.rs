@@ -20,18 +20,22 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 /// Enough for the blocks of the memory bound at the greatest `keep`. A program that holds on to thousands of
-/// results must not use up the descriptors that its sockets need.
-const MOST_FILES: usize = 64 + 6;
+/// results must not use up the descriptors that its sockets need, so further files are closed after their first copy.
+const MOST_OPEN_FILES: usize = 64 + 6;
+/// Each takes two mappings, of the 65,530 that Linux usually allows a process.
+const MOST_FILES: usize = 8192;
 
-/// Small arrays get files only if the process may have so many descriptors.
+/// The files of small arrays stay open only if the process may have so many descriptors.
 const AMPLE_DESCRIPTORS: u64 = 1024;
 
 /// Those of large arrays and of small ones, which must not take the files that save the most.
-static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+static OPEN_FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+static FILES: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Debug)]
 pub(super) struct MemoryFile {
-    file: OwnedFd,
+    /// Without it the array can have no further copy.
+    kept: Option<OwnedFd>,
     /// Where the array begins in the file. A huge page can be mapped only where address and offset are both aligned.
     offset: usize,
     made: Mark,
@@ -40,30 +44,38 @@ pub(super) struct MemoryFile {
 }
 
 impl MemoryFile {
-    /// An empty file for the array in `pages`, if the limits allow one.
-    pub fn new(pages: *mut [u8]) -> Option<MemoryFile> {
-        let offset = pages.addr() % HUGE_PAGE_BYTES;
+    /// An empty file for the array in `pages`, if the limits allow one. With it comes its descriptor, unless it keeps that.
+    pub fn new(pages: *mut [u8]) -> Option<(MemoryFile, Option<OwnedFd>)> {
+        let is_small = pages.len() < HUGE_PAGE_BYTES;
+        let offset = if is_small { 0 } else { pages.addr() % HUGE_PAGE_BYTES };
         // Writing beyond `ulimit -f` raises a signal.
         let is_too_large =
             getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < (offset + pages.len()) as u64);
-        let is_small = pages.len() < HUGE_PAGE_BYTES;
         let is_short =
             is_small && getrlimit(Resource::Nofile).current.is_some_and(|it| it < AMPLE_DESCRIPTORS);
-        if is_too_large || is_short || FILES[usize::from(is_small)].load(SeqCst) >= MOST_FILES {
+        if is_too_large || FILES.load(SeqCst) >= MOST_FILES {
             return None;
         }
         let made = Mark::now();
         let file =
             standard_streams::avoid(|| memfd_create("block of coscatter", MemfdFlags::CLOEXEC)).ok()?;
-        FILES[usize::from(is_small)].fetch_add(1, SeqCst);
-        Some(MemoryFile { file, offset, made, is_small, is_whole: false.into() })
+        let open = &OPEN_FILES[usize::from(is_small)];
+        let stays_open = !is_short && open.load(SeqCst) < MOST_OPEN_FILES;
+        open.fetch_add(stays_open.into(), SeqCst);
+        FILES.fetch_add(1, SeqCst);
+        let (kept, lent) = if stays_open { (Some(file), None) } else { (None, Some(file)) };
+        Some((MemoryFile { kept, offset, made, is_small, is_whole: false.into() }, lent))
+    }
+
+    pub fn descriptor(&self) -> Option<&OwnedFd> {
+        self.kept.as_ref()
     }
 
     /// Writes the array to the file, and maps the file in its place. Other threads may read it meanwhile.
     ///
     /// # Safety
     /// `pages` must be those that the file was made for, of a mapping of ours. Nobody may write to them during the call.
-    pub unsafe fn take_over(&self, pages: *mut [u8]) -> Option<()> {
+    pub unsafe fn take_over(&self, file: &OwnedFd, pages: *mut [u8]) -> Option<()> {
         let (flags, end) = (MapFlags::SHARED | MapFlags::FIXED, self.offset + pages.len());
         // A huge page at a time, so that little is held twice.
         for step in (0..end).step_by(HUGE_PAGE_BYTES) {
@@ -72,9 +84,9 @@ impl MemoryFile {
             // SAFETY: the pages are ours, and are replaced at one go by others with the same contents.
             unsafe {
                 let start = pages.cast::<u8>().add(at - self.offset);
-                let written = pwrite(&self.file, std::slice::from_raw_parts(start, bytes), at as u64);
+                let written = pwrite(file, std::slice::from_raw_parts(start, bytes), at as u64);
                 (written == Ok(bytes)).then_some(())?;
-                mmap(start.cast(), bytes, READ_WRITE, flags, &self.file, at as u64).ok()?;
+                mmap(start.cast(), bytes, READ_WRITE, flags, file, at as u64).ok()?;
                 // In small pages, faulting a copy in costs as much as copying would. Where this is refused, they stay.
                 libc::madvise(start.cast(), bytes, MADV_COLLAPSE);
             }
@@ -84,30 +96,30 @@ impl MemoryFile {
     }
 
     /// A new private mapping of the array, which the caller must unmap.
-    pub fn map_copy(&self, bytes: usize) -> Option<*mut c_void> {
+    pub fn map_copy(&self, file: &OwnedFd, bytes: usize) -> Option<*mut c_void> {
         self.is_whole.load(SeqCst).then_some(())?;
         let room = Region::anonymous(bytes + 2 * HUGE_PAGE_BYTES)?.as_ptr();
         let hint = room.map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES) + self.offset);
         // SAFETY: the address is only a hint, so nothing is replaced.
-        unsafe { mmap(hint.cast(), bytes, READ_WRITE, MapFlags::PRIVATE, &self.file, self.offset as u64) }
-            .ok()
+        unsafe { mmap(hint.cast(), bytes, READ_WRITE, MapFlags::PRIVATE, file, self.offset as u64) }.ok()
     }
 
     /// Whether the array may take other values, once this process has no more use for these.
     pub fn is_reusable(&self) -> bool {
-        self.is_whole.load(SeqCst) && !self.made.has_forked_since()
+        self.kept.is_some() && self.is_whole.load(SeqCst) && !self.made.has_forked_since()
     }
 
     /// Frees the pages beyond `bytes`, unless another process may need them.
     pub fn truncate(&self, bytes: usize) {
-        if self.is_reusable() {
-            _ = ftruncate(&self.file, (self.offset + bytes) as u64);
+        if let Some(file) = self.kept.as_ref().filter(|_| self.is_reusable()) {
+            _ = ftruncate(file, (self.offset + bytes) as u64);
         }
     }
 }
 
 impl Drop for MemoryFile {
     fn drop(&mut self) {
-        FILES[usize::from(self.is_small)].fetch_sub(1, SeqCst);
+        OPEN_FILES[usize::from(self.is_small)].fetch_sub(self.kept.is_some().into(), SeqCst);
+        FILES.fetch_sub(1, SeqCst);
     }
 }

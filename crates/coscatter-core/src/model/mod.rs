@@ -34,7 +34,7 @@ pub use gathering::{Gathering, ValuesMut};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use layout::{GridError, Layout, LayoutError, Order};
 pub use ledger::{Ledger, Outcome, Record};
-pub use memory::{before_unmap, expect_copies};
+pub use memory::{before_unmap, expect_copies, shield_locks};
 pub(crate) use region::HUGE_PAGE_BYTES;
 pub use region::{Access, Region};
 pub use roster::{Card, HostName, Roster, Topology};

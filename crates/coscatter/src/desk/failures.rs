@@ -37,16 +37,19 @@ impl Desk {
             && self.enter().is_ok_and(|it| it.ledger.decided() == round && !it.cancelled.contains(&round))
     }
 
-    /// Whether the last round that was decided is this one: a gather that committed after it had been left in doubt.
+    /// Whether this is a gather that committed after it had been left in doubt, and no collective call has been made since.
+    ///
+    /// Later rounds may have failed meanwhile, without this rank.
     pub fn gathered_last_in_doubt(&self, round: Round) -> bool {
         self.enter().is_ok_and(|it| {
-            let has_gathered = matches!(it.ledger.outcome(round), Some(Outcome::Gathered(_)));
-            has_gathered && it.ledger.decided() == round && it.doubted.contains(&round)
+            it.last_call_in_doubt == Some(round)
+                && matches!(it.ledger.outcome(round), Some(Outcome::Gathered(_)))
         })
     }
 
     fn doubt(&self, round: Round) {
         let Ok(mut state) = self.enter() else { return };
+        state.last_call_in_doubt = state.last_call_in_doubt.max(Some(round));
         let State { doubted, cancelled, ledger, .. } = &mut *state;
         cancelled.remove(&round);
         doubted.retain(|&it| it > ledger.decided() || matches!(ledger.outcome(it), Some(Outcome::Failed(_))));
@@ -54,14 +57,13 @@ impl Desk {
     }
 
     fn hear_of_failure(&self, round: Round) {
-        if let Ok(mut state) = self.enter() {
-            state.given_before_failure = state.tickets_given;
-            if round > state.heard {
-                state.heard = round;
-                let State { doubted, cancelled, .. } = &mut *state;
-                cancelled.append(doubted);
-                cancelled.retain(|&it| it > round);
-            }
+        if let Ok(mut state) = self.enter()
+            && round > state.heard
+        {
+            (state.heard, state.given_before_failure) = (round, state.tickets_given);
+            let State { doubted, cancelled, .. } = &mut *state;
+            cancelled.append(doubted);
+            cancelled.retain(|&it| it > round);
         }
         self.tell(Request::Heard(round));
     }

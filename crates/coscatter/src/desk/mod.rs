@@ -14,8 +14,9 @@ pub(crate) use seats::{Seat, Seats};
 
 use crate::error::{Error, Result};
 use crate::logs;
-use crate::signals::{Guard, Monitor};
-use coscatter_core::model::{Ledger, Roster, Round};
+use crate::signals::{Blocked, Guard, Monitor};
+use crate::spare;
+use coscatter_core::model::{Ledger, Roster, Round, shield_locks};
 use coscatter_core::node::{Answer, Event, Status, Ticket};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::AtomicU64;
@@ -101,6 +102,10 @@ struct State {
     doubted: BTreeSet<Round>,
     /// The numbers after that failure under which a call was in doubt, and is cancelled.
     cancelled: BTreeSet<Round>,
+    /// The latest round that has been in doubt since the last collective call was made.
+    last_call_in_doubt: Option<Round>,
+    /// The copies of blocks that take memory of their own: the round, the bytes, and whether the copy lives.
+    copies: Vec<(Round, usize, Weak<()>)>,
     /// The threads that may drive the engine.
     drivers: Vec<ThreadId>,
     /// Once joined: whether the job has a history.
@@ -135,6 +140,11 @@ pub(crate) struct Desk {
 /// The engine's side.
 impl Desk {
     pub fn new(waker: Arc<mio::Waker>, default_deadline: Option<Duration>) -> Desk {
+        shield_locks(|work| {
+            let _blocked = Blocked::new();
+            work();
+        });
+        spare::make_room();
         let process = std::process::id();
         let (engine, state) = (OnceLock::new(), Monitor::default());
         let (logs, wide_read, narrow_reads) = (logs::current(), Seats::default(), Seats::default());
@@ -262,12 +272,28 @@ impl Desk {
     }
 
     pub fn status(&self) -> Result<Status> {
+        spare::make_room();
         let (reply, status) = sync_channel(1);
         self.send(Message::Status(reply))?;
         status.recv().or_else(|_| {
             let state = self.wait_until(Duration::MAX, |state| state.end.is_some())?;
             Err(state.end.as_ref().unwrap_or(&End::Dropped).error())
         })
+    }
+
+    /// Charges a copy of a block to the budget, unless its share is used up. It counts until its round expires or the `lease` ends.
+    pub fn take_room_for_copy(&self, round: Round, bytes: usize, lease: Weak<()>) -> bool {
+        // A forked child is no rank, and a world that has ended keeps nothing.
+        let Ok(mut state) = self.enter() else { return true };
+        let State { copies, ledger, roster: Some(roster), end: None, .. } = &mut *state else { return true };
+        if ledger.has_expired(round) {
+            return true;
+        }
+        copies.retain(|(round, _, lease)| lease.strong_count() > 0 && !ledger.has_expired(*round));
+        let taken: usize = copies.iter().map(|(_, bytes, _)| bytes).sum();
+        let fits = taken.saturating_add(bytes) <= roster.cards()[0].terms.copy_bytes();
+        copies.extend(fits.then_some((round, bytes, lease)));
+        fits
     }
 
     pub fn is_closed(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use super::Desk;
 use crate::error::{Error, Result};
+use crate::spare;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Fault, Layout, Stats, Terms};
 use coscatter_core::node::{Answer, Call, Request};
@@ -11,6 +12,7 @@ impl Desk {
     /// Says how many values the next round has. Callers don't drive large ones: the allocator would keep
     /// a second set of the round's buffers, for their thread.
     pub fn expect_scatter(&self, terms: &Terms, layout: &Layout, values: usize) {
+        spare::make_room();
         let block_values = layout.largest_block().saturating_mul(layout.components().into());
         let is_large = block_values.saturating_add(values as u64) > terms.light_values();
         let Ok(mut state) = self.enter() else { return };
@@ -38,6 +40,7 @@ impl Desk {
     }
 
     pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
+        spare::make_room();
         match self.call(Call::Refuse(BadInput::Refused { why: Fault::brief(why) }), deadline, None) {
             Ok(answer) => self.hand_over(answer),
             Err(error) => error,
@@ -46,8 +49,9 @@ impl Desk {
 
     /// A gather's output. Without the memory for it, the round is refused.
     pub fn output<T: Element>(&self, values: usize) -> Result<Vec<T>> {
-        bytemuck::allocation::try_zeroed_vec(values)
-            .map_err(|()| self.refuse(&format!("there is no memory for the {values} values asked for")))
+        let output = bytemuck::allocation::try_zeroed_vec(values);
+        spare::make_room();
+        output.map_err(|()| self.refuse(&format!("there is no memory for the {values} values asked for")))
     }
 
     /// What a gather's caller gets for its answer.

@@ -12,6 +12,7 @@ use crate::floats::with_default_floats;
 use crate::heap::Reserve;
 use crate::logs::Logs;
 use crate::signals::Blocked;
+use crate::spare;
 use crate::threads;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -55,6 +56,7 @@ impl Shared {
 
     /// The loop of the engine's own thread.
     pub fn run(&self, logs: &mut Logs) -> End {
+        spare::make_room();
         let mut logs_checked = Instant::now();
         let (run_queue, mut waited) = (RunQueue::of_this_thread(), Duration::ZERO);
         loop {
@@ -119,4 +121,13 @@ impl Drive for Shared {
 
 pub(super) fn alarm_failed(error: std::io::Error) -> Error {
     Error::from_io("setting the engine's alarm", error)
+}
+
+#[test]
+fn a_caller_that_has_waited_for_a_round_can_hold_an_election_while_a_library_loads() {
+    if crate::net::tests::confined::confined("", "can_hold_an_election_while") {
+        let world = crate::World::join(Default::default()).unwrap();
+        world.scatter(&crate::Layout::blocks(1, 1), crate::Sum, &[0], &[1]).unwrap();
+        threads::tests::while_a_library_loads(|| drop(rand::thread_rng()));
+    }
 }

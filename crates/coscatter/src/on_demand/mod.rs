@@ -12,6 +12,7 @@ use crate::input::Index;
 use crate::options::Options;
 use crate::pending::Pending;
 use crate::scattered::Scattered;
+use crate::spare;
 use crate::world::World;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Fault, Layout, Op};
@@ -125,6 +126,7 @@ impl World {
         mut callback: impl FnMut(Range<usize>, &mut Chunk<I, T>) -> Option<String>,
         mut is_interrupted: impl FnMut() -> bool,
     ) -> Result<Pending<T>> {
+        spare::make_room();
         let _in_callback = InCallback::enter()?;
         let desk = self.engine.desk.clone();
         let mut chunk = Chunk::new((self, layout, op, options), &mut is_interrupted);

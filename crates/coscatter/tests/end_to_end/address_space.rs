@@ -2,8 +2,9 @@
 
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order, SPARE_MIB};
-use crate::harness::squeeze::Call;
+use crate::harness::squeeze::{Call, NEW_THREAD};
 use coscatter::{Fault, Rank};
+use rustix::process::Resource;
 use std::process::Command;
 
 /// Otherwise each thread has 64 MiB set aside, in which malloc goes on for a while.
@@ -133,6 +134,51 @@ fn a_read_without_room_gives_the_cause() {
         DEFAULT_BUDGET,
         &[0, 256, 1 << 10, 2 << 10, 4 << 10, 8 << 10, 16 << 10, 24 << 10, 40 << 10, 1 << 20],
     );
+}
+
+#[test]
+fn a_long_read_without_the_room_for_a_round_goes_in_small_steps() {
+    let job = Job::start(&[1, 1], &[ONE_ARENA, DEFAULT_BUDGET]);
+    job.order(&[0], Order::Squeeze(Call::ReadInto, None));
+    assert_eq!(job.ask(&[1], Order::Squeeze(Call::ReadInto, Some(2 << 20))), Got::Done);
+}
+
+#[test]
+fn a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause() {
+    for call in [Call::ReadInto, Call::Each, Call::OnDemand, Call::Pattern] {
+        for kib in [0, 4, 16, 64, 80, 128, 256, 1 << 10] {
+            let job = Job::start(&[1, 1], &[(NEW_THREAD, "1"), ("COSCATTER_DURABILITY", "bare")]);
+            job.order(&[0], Order::Squeeze(call, None));
+            eprintln!("{call:?} with {kib} KiB");
+            match job.ask(&[1], Order::Squeeze(call, Some(kib << 10))) {
+                Got::Done | Got::Failed { fault: Fault::OutOfMemory { rank: Rank(1), .. }, .. } => {}
+                Got::Other(error) if matches!(call, Call::ReadInto) && error.contains("ulimit -v") => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_holder_without_room_serves_the_repairs_of_all_its_wards() {
+    const WARDS: [usize; 4] = [0, 1, 2, 3];
+    for spare_kib in [0, 1000, 2500] {
+        let mut job = Job::start(&[4, 1], &[ONE_ARENA, DEFAULT_BUDGET]);
+        assert_eq!(job.ask(&job.all(), Order::FillSqueezed(4_000_000, 1 << 40)), Got::Done);
+        // A new process has no free memory left over from a round.
+        job.kill(&[4]);
+        job.restart(&[4]);
+        job.kill(&WARDS);
+        for path in WARDS.into_iter().flat_map(|rank| job.files(rank)).map(|(path, _)| path) {
+            if path.file_name().unwrap().to_str().unwrap().starts_with("block-") {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+        let counts = std::fs::read_to_string(format!("/proc/{}/statm", job.pid(4).as_raw_pid())).unwrap();
+        let pages: u64 = counts.split(' ').next().unwrap().parse().unwrap();
+        job.limit(&[4], Resource::As, Some(pages * rustix::param::page_size() as u64 + (spare_kib << 10)));
+        job.restart(&WARDS);
+    }
 }
 
 #[test]

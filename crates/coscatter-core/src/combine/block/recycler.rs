@@ -1,7 +1,7 @@
 //! A pool of blocks' memory. A page fault costs several times as much as writing the page.
 
 use super::{Block, Packed};
-use crate::model::memory::{Buffer, Mapping};
+use crate::model::memory::{Buffer, Mapping, uninterrupted};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -202,9 +202,10 @@ impl WeakRecycler {
     /// `work` returns what it displaces, so that the lock is not held while that is freed.
     fn with<R>(&self, work: impl FnOnce(&mut Spares) -> Option<R>) -> Option<R> {
         let shared = self.0.upgrade()?;
-        let mut spares = shared.spares.try_lock().ok()?;
-        let (result, _shed) = (work(&mut spares), spares.shed(shared.block_words.load(Relaxed)));
-        drop(spares);
+        let (result, _shed) = uninterrupted(|| {
+            let mut spares = shared.spares.try_lock().ok()?;
+            Some((work(&mut spares), spares.shed(shared.block_words.load(Relaxed))))
+        })?;
         result
     }
 }

@@ -5,6 +5,8 @@ use coscatter::{Error, Layout, Options, Sum, World};
 use coscatter_core::model::mix;
 use serde::{Deserialize, Serialize};
 
+/// Set for a rank that makes the call on a thread for which malloc has had no room to make an arena.
+pub const NEW_THREAD: &str = "END_TO_END_NEW_THREAD";
 const CELLS: u64 = 2_000_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -14,6 +16,10 @@ pub enum Call {
     OnDemand,
     Pattern,
     Read,
+    /// The same into an array that is there already, and nothing else.
+    ReadInto,
+    /// The calls that need little memory, one after another.
+    Each,
     /// All ranks but one ask for rank 0's block. That one votes at once, and goes on aggregating for its host.
     GatherPast(usize),
     /// Of two hosts of two ranks, rank 0 writes to rank 3's block. Rank 1 owns nothing and votes at once, but aggregates for rank 3.
@@ -23,8 +29,14 @@ pub enum Call {
 impl Call {
     /// Collective. It checks the answer, if there is one.
     pub fn make(self, world: &World, spare_bytes: Option<u64>) -> Result<Got, Error> {
-        let run = |call: &mut dyn FnMut() -> Result<bool, Error>| {
-            let is_right = if let Some(bytes) = spare_bytes { squeezed(bytes, call) } else { call() }?;
+        let run = |call: &mut (dyn FnMut() -> Result<bool, Error> + Send)| {
+            let is_right = match spare_bytes {
+                Some(bytes) if std::env::var_os(NEW_THREAD).is_some() => squeezed(8 << 20, || {
+                    std::thread::scope(|scope| scope.spawn(|| squeezed(bytes, call)).join().unwrap())
+                }),
+                Some(bytes) => squeezed(bytes, call),
+                None => call(),
+            }?;
             Ok(if is_right { Got::Done } else { Got::Other("wrong values".into()) })
         };
         let (layout, size) = (Layout::blocks(CELLS, world.size()), world.size() as u64);
@@ -45,16 +57,41 @@ impl Call {
                     .map(is_whole)
             }),
             Call::Pattern => run(&mut || world.pattern(&layout, &cells)?.scatter(Sum, &values).map(is_whole)),
-            Call::Read => {
+            Call::Read | Call::ReadInto => {
                 let sum = world.scatter(&layout, Sum, &[0], &[0_u64])?;
                 // The others don't read: an engine that is busy serving them takes up to 100 ms to notice a new limit.
                 let cells = &cells[..if spare_bytes.is_some() { cells.len() } else { 0 }];
                 values.truncate(cells.len());
                 let read = run(&mut || {
                     sum.read_into(cells, &mut values)?;
+                    if matches!(self, Call::ReadInto) {
+                        return Ok(values.iter().all(|&value| value == 0));
+                    }
                     Ok(sum.read(cells)?.iter().chain(&values).all(|&value| value == 0))
                 });
                 world.scatter(&layout, Sum, &[0], &[0_u64]).and(read)
+            }
+            Call::Each => {
+                let (small, rank) = (Layout::blocks(size, world.size()), world.rank() as u64);
+                let (round, mut lent) =
+                    (world.scatter(&small, Sum, &[rank], &[7_u64])?.round(), Some(vec![0_u64]));
+                run(&mut || {
+                    let sum = world.open::<u64>(round, &small)?;
+                    let is_right = world.kept().len() == 1
+                        && world.outcome(round, None)?.is_some()
+                        && world.status().is_ok()
+                        && sum.try_local()? == [7]
+                        && sum.local_copy()?[..] == [7];
+                    // After a failure every rank stops here.
+                    world.begin(&small, Sum, lent.take().unwrap(), [1_u64], Options::new())?.wait()?;
+                    world.grid(
+                        [size],
+                        std::slice::from_ref(&(rank..rank + 1)),
+                        coscatter::Order::C,
+                        [false],
+                    )?;
+                    Ok(is_right && world.gather(&small, &[rank], &[1])? == [1])
+                })
             }
             Call::ScatterPast => {
                 let layout = Layout::ranges([0..0, 0..0, 0..0, 0..CELLS]).unwrap();

@@ -1,0 +1,29 @@
+# Three calls put their rank out of step with the others
+
+**Found by** a tester of the clients (the first two), and a tester of the fixes to the calls (the third).
+
+**How it showed.**
+
+1. After a failure, the retry of a step of three begun scatters got a usage error, if the handles of the cancelled ones were still held, as they are in Python.
+2. A rank whose `World::grid` was in doubt, and had committed, called it again as told. If the next round had failed meanwhile, that made a new gather, and the job ended in a *mismatch*.
+3. With the most rounds open, Python's `scatter` was refused, but one with bad arguments became a round. From then on the ranks were one call apart, and could commit a mix of two steps.
+
+**Cause.** 1: only cancelled calls that had been dropped were not counted as open. 2: the claims were kept only until the next round was decided, which can happen without this rank.
+3: Python's `scatter` is a `begin` and a `wait`, and so met the limit on open rounds.
+
+**Fix.** 1: no call from before the failure that the caller has heard counts, unless it has committed. Sibling: hearing of an old failure again no longer takes the retries out of the count.
+2: the claims are kept until the caller's next collective call. 3: it does not count as open, as in the other languages.
+
+A round that was dropped still counts until it is decided. So whether a `begin` at the limit is refused can differ between ranks, and a program must not pass over that error.
+
+**Cost.** None measured.
+
+**Tests.** `cancelled_calls_that_are_still_held_leave_room_for_the_retry_and_make_none_when_they_are_waited_for` in `desk/tickets.rs`,
+`a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_rank` in `grid.rs`, and `test_a_scatter_is_a_round_however_many_are_open` in `test_python_arguments.py`.
+
+## Two more, found by the tester of the clients
+
+- **A forked child heard that nothing had committed.** `last_committed` and `kept` are now refused there; in Rust, where they can give no error, by a panic.
+  `test_a_forked_child_is_not_told_that_nothing_has_committed` holds it.
+- **Python took a signal handler's exception for bad input**, if it came while an argument was converted. One whose traceback has a handler in it is now raised, as Ctrl-C is, and makes no round.
+  An argument's own is the `__cause__` of the blocking call's failure. `test_a_handlers_exception_in_a_conversion_is_raised_and_an_arguments_own_is_the_cause_of_bad_input` holds it.
