@@ -64,7 +64,7 @@ There are 2,441 procedures, and gfortran compares them in pairs at each `use`: 1
 To keep that down, a gather's block has rank 1 to 4, and values only the ranks that go with their indices. An assumed size or rank does not compile.
 
 **Tests.** In `test_fortran_arguments.py`: four more kinds of argument, `test_the_rows_of_a_layout_are_read_rightly_or_refused`, and
-`test_an_associate_name_of_a_pointer_dummy_or_a_transposed_component_is_read_rightly_or_refused`, whose two cases were expected to fail before.
+`test_an_associate_name_of_a_pointer_dummy_or_a_transposed_component_is_read_rightly_or_refused`, whose two cases were expected to fail before. Both fail without the fix.
 
 ## What no library can mend
 

@@ -32,7 +32,8 @@ Allocations of 2 MiB or more are mappings. Siblings: signals are blocked while a
 **A limit.** A Rust program has one global allocator, and a library that named one would clash with every program that does. So a Rust program with slow handlers must choose `coscatter::Allocator` itself.
 The C library still uses `malloc` where one of our threads starts, looks up a name or lists a folder. That takes the lock of the thread's own arena, which is a caller's only if they share one.
 
-**Cost.** Two system calls for each small allocation on a caller's thread, and one lock for all threads. COSTS
+**Cost.** Two system calls for each small allocation on a caller's thread, and one lock for all threads.
+In a world of one in C, three runs each on a busy machine: a round of 10 writes took 75 to 107 µs of processor time, from 65 to 68, and one of 4e6 writes 36 to 41 ms, from 33 to 39. The peaks under small budgets did not rise.
 
 **Tests.** In `bindings/tests/test_hosts.py`: `test_a_round_goes_on_while_a_handler_interrupts_the_allocator`, which was expected to fail before, `test_the_librarys_threads_need_no_malloc_once_they_have_started`,
-and `test_no_handler_runs_while_a_chunk_allocates`, which now allows no call of `malloc` at all. The two siblings have no test.
+and `test_no_handler_runs_while_a_chunk_allocates`, which now allows no call of `malloc` at all. All three fail without it. The two siblings have no test.

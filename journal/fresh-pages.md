@@ -10,7 +10,7 @@ waited at once, within each holder's share. How much does wait is the scheduler'
 | Keep all until the room is needed, with a list of buffers for each size | Until f0a14ea. Sizes displaced each other, which failed the test under load. Each new high-water mark took up to 7,000 pages. |
 | Touch every share in the first round | Weighed. A tiny job would touch its whole budget, and the first round is the dear one. |
 | **Stock in the second round, in proportion to the first** | Built. A job of one round pays only for its rings. |
-| `mallopt`, or an allocator of our own | No: [the heap is the program's](callers-process.md). Only this could give exactly none. |
+| `mallopt`, or an allocator of our own | No: [the heap is the program's](callers-process.md). Only this could give exactly none. The bindings have since got one, [for another reason](bug-47-slow-signal-handler.md). |
 | **A reserve in malloc's heap, held by a block at its top** | Built. It needs only `malloc` and `free`, and serves every vector and map at once. |
 | Map the neighbours' pools ahead of need | No. The first sight of a page is a fault, but no fresh memory. Page tables would grow with the square of a host's ranks, and so would the sum of their resident sizes. |
 | Hold the mergers back while the disk lags | Weighed. Results have no credit, so this is a new way to jam. The bound already has room for them. |
