@@ -47,6 +47,12 @@ A state that was saved before this fix names no writer, and is taken as it was t
 With real processes: `a_job_starts_on_copies_of_its_stores_only_once_the_old_processes_are_dead_or_vouched_for`. `the_writer_of_a_copy_is_gone_only_if_this_machine_can_know_it` has the table.
 The first test of this page now vouches at its last restart, as the error says to.
 
+## Survivors wait, found by the outside check
+
+One store that was moved to another machine, beside two empty ones of five, stopped every rank, though the log tolerates two lost disks. The job cannot go on there unasked: the three old processes could be
+hung, with every vote, and the new ones would see nothing else. But only the ranks on copies need stop. Survivors now wait, and go on once those are started with the setting. The check's script wants a commit with no setting, and so still fails.
+`survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_are_vouched_for` tests it. The first test of this page now expects the stop of the newcomer, and none of the survivor.
+
 ## What no fix can lift
 
 Take a job whose open round has every vote, and three runs from there.

@@ -44,7 +44,7 @@ pub enum Stop {
     /// Most voters have restarted on copies of their stores, whose locks do not show that the old processes are dead.
     #[error(
         "the outcome of round {round} cannot be known: the stores of {} were copied or moved while in use, and their old processes \
-         could still commit it. Make sure that those are dead, and then start all ranks again, on the newest stores, \
+         could still commit it. Make sure that those are dead, and then start the ranks that have stopped again, on the newest stores, \
          with COSCATTER_FENCED=yes",
         name_ranks(.ranks)
     )]

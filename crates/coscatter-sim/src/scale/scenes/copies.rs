@@ -58,13 +58,40 @@ fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit
         for delay in (0..80).map(|nth| us(250 * nth)) {
             let (mut trial, commits) = copy_the_stores_of_a_hung_host(delay, true, find);
             assert!(!is_split(&commits), "after {delay:?}");
-            let Some(stop) = trial.stop_of(2) else { continue };
+            assert_eq!(trial.stop_of(2), None, "after {delay:?}");
+            let Some(stop) = trial.stop_of(3) else { continue };
             assert_eq!(stop, Stop::Unfenced { ranks: vec![Rank(0), Rank(1)], round: Round(2) });
             refusals += 1;
+            trial.job.kill(2);
             vouch_and_resume(&mut trial);
         }
         assert!((1..80).contains(&refusals), "{refusals} of 80 were refused");
     }
+}
+
+#[test]
+fn survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_are_vouched_for() {
+    let mut refusals = 0;
+    for delay in (0..80).map(|nth| us(250 * nth)) {
+        let mut trial = job(&[0, 0, 1], 1);
+        trial.pass(ms(100));
+        trial.call();
+        trial.pass_time(delay).unwrap();
+        trial.job.habits.rest_after = Some(Round(0));
+        (0..2).for_each(|pid| trial.job.kill(pid));
+        (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
+        trial.pass(ms(5000));
+        for pid in 3..5 {
+            if trial.stop_of(pid).is_some() {
+                refusals += 1;
+                trial.job.processes[pid].disk.predecessor = Predecessor::Vouched;
+                restart(&mut trial.job, pid, Fate::Intact, false);
+            }
+        }
+        assert_eq!(trial.newest()[2], 2);
+        trial.commit_among(&trial.newest());
+    }
+    assert!(refusals > 0);
 }
 
 #[test]
