@@ -23,10 +23,6 @@ A rank that crashed before its first join founded one job with the others, thoug
 
 **Cause.** All worlds of a launch share key, seeds and the program's name. The folder was no part of a job's identity, and names are not compared at a first join.
 
-**Fix.** The digest by which a running job knows a rank's processes also covers the store's path under a derived key, and its subfolder under `coscatter run`. A name that the user has set is mixed into a derived key.
-
-**A limit.** With no name for each case, a rank that crashed before its first join still joins the others' case with its next. That looks just like a job whose ranks have different paths for their disks.
-
-**Cost.** Under a derived key, a rank can't be restarted into a running job on another path, and all ranks must set the same `COSCATTER_JOB` or none. A key lifts both.
+**Fix.** The first one put the folder into the digest of the job's name, and a name that was set into a derived key. [A general rule](bug-another-world-of-the-launch.md) has replaced it, and that page has the cost and the limits.
 
 **Tests.** `a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_last` and `a_rank_that_has_missed_a_run_of_its_launch_does_not_found_it_under_the_next_ones_name` in `crates/coscatter-cli/tests/resuming.rs`.

@@ -14,3 +14,5 @@
 
 A tester of this fix lost commits by it: a bare world's close passed for that of a stored world that was open beside it, so the launcher removed that one's store.
 Bare worlds now count their closes in a subfolder of their own. `the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open` failed before that.
+
+This fix was local to one launcher's folder, and a rebooted machine got past it. Ranks now [compare their counts](bug-another-world-of-the-launch.md).

@@ -8,7 +8,7 @@ Rounds then committed the sum of both inputs.
 **Cause.** A post named no addressee. Survivors post to a dead rank's last address, and whoever listened there with the key took their claims in.
 
 **Fix.** A post names the incarnation that it is for, and any other process drops it. Its sibling: in one range of ports, a rank may get the port of the other job's seed. So a post to a seed names
-that seed's port, and a rank drops one that names its own port. Jobs with the same key and the same seeds are still one job: that is all that names a job.
+that seed's port, and a rank drops one that names its own port. Jobs with the same key and the same seeds are still one job: that is all that names a job, unless [`mpirun` or `srun` does](bug-another-world-of-the-launch.md).
 
 **Cost.** The wire's version is 12. A restarted rank 0 that gets its old port hears of the survivors only through a seed, as it does on any other port. Time was not measured.
 

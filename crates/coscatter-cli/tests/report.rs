@@ -264,6 +264,28 @@ fn of_two_jobs_that_share_a_key_only_the_latest_is_shown() {
 }
 
 #[test]
+fn the_rounds_that_a_restore_has_undone_are_not_counted() {
+    let (folder, _) = record("-n 2 --hosts 2", "", STORM);
+    let counted = || page(folder.path(), &[]).split_once(" rounds committed").unwrap().0.to_owned();
+    let once = counted();
+    // Later processes make the rounds from 3 on again, in another epoch.
+    for file in files(folder.path()) {
+        let mut again = String::new();
+        for mut line in fs::read_to_string(&file).unwrap().lines().map(|it| it.parse::<Value>().unwrap()) {
+            match line.get_mut("committed") {
+                Some(part) if part["round"].as_u64() < Some(3) => continue,
+                Some(part) => part["epoch"] = 7.into(),
+                None => {}
+            }
+            again += &format!("{line}\n");
+        }
+        assert!(again.contains(r#""epoch":7,"#));
+        fs::write(file.with_extension("").display().to_string() + "0.jsonl", again).unwrap();
+    }
+    assert_eq!(counted().rsplit([' ', '>']).next(), once.rsplit([' ', '>']).next());
+}
+
+#[test]
 fn a_host_name_cannot_send_escape_codes_to_the_terminal() {
     let (folder, _) = record("-n 2 --hosts 2", "", STORM);
     for file in files(folder.path()) {

@@ -42,6 +42,7 @@ mod gather;
 mod grid;
 mod heap;
 mod input;
+mod intent;
 mod introduction;
 mod item;
 mod key;

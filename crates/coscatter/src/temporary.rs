@@ -4,6 +4,7 @@
 //! |---|---|
 //! | a store that the user named | `STORE/rank-R`, which is never removed. A copy of the launcher's folder keeps its `after-close-N` |
 //! | a store in the launcher's temporary folder | the same, and `STORE/after-close-N/rank-R` once N worlds have closed there |
+//! | the same, and fewer ranks than the launch | as above, in `STORE/size-N-by-rank-R`, since the other ranks have no part in its close |
 //! | no store, and a key that it was given | in `TMPDIR`, named after the key |
 //! | no store, and a key from its launcher's name for the job | in `TMPDIR`, with a random name, since that key can recur |
 //!
@@ -14,6 +15,7 @@ use crate::config::Config;
 use crate::key::Key;
 use crate::store::{self, FolderName, Place};
 use coscatter_core::model::standard_streams;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
@@ -24,6 +26,7 @@ use std::path::{Component, Path, PathBuf};
 pub const TEMPORARY_STORE: &str = "TEMPORARY_COSCATTER_STORE";
 
 const AFTER_CLOSE: &str = "after-close-";
+const BEFORE_CLOSE: &str = "before-close-";
 
 /// Where a rank's store is.
 #[derive(PartialEq)]
@@ -33,6 +36,10 @@ pub(crate) struct Site {
     pub depth: usize,
     /// Under the launcher: where the next world's stores will be.
     next_world: Option<PathBuf>,
+    /// An empty folder that becomes that one, since a full disk may have no room for a new one at the close.
+    spare: Option<PathBuf>,
+    /// A file whose length counts the closes since this start of the rank, and that length. A length needs no room either.
+    tally: Option<(PathBuf, u64)>,
     /// The files that this rank's close makes first. See [`witnesses`].
     witnesses: Vec<PathBuf>,
 }
@@ -41,12 +48,22 @@ impl Site {
     pub fn choose(config: &Config, key: &Key) -> io::Result<Site> {
         let temporary =
             |folder| Place::Temporary { folder, awaits_restart: config.size > 1 || config.key.is_some() };
-        let lone = |place, depth| Site { place, depth, next_world: None, witnesses: Vec::new() };
+        let lone = |place, depth| Site {
+            place,
+            depth,
+            next_world: None,
+            spare: None,
+            tally: None,
+            witnesses: Vec::new(),
+        };
         let own = folder_name(config, key)(config.rank as u32);
-        let Some(root) = &config.store else {
+        let Some(store) = &config.store else {
             return Ok(lone(temporary(std::env::temp_dir().join(own)), 0));
         };
         let is_named = names_store(config);
+        // A copy of the launcher's folder has that subfolder too.
+        let part = part_of_launch(config).map(|name| store.join(name)).filter(|it| !is_named || it.is_dir());
+        let root = part.as_ref().unwrap_or(store);
         let closes = match count_closes(root) {
             // A shared folder may hide its names. If it can't be entered either, the store says so.
             Err(error)
@@ -58,7 +75,7 @@ impl Site {
             closes => closes?,
         };
         let folder = world(root, closes).join(own);
-        let top = config.temporary_folder.as_ref().filter(|_| !is_named).unwrap_or(root);
+        let top = config.temporary_folder.as_ref().filter(|_| !is_named).unwrap_or(store);
         let depth = folder.strip_prefix(top).map_or(0, |rest| rest.components().count());
         if is_named {
             return Ok(lone(Place::Given(folder), depth));
@@ -76,8 +93,21 @@ impl Site {
             place: temporary(folder),
             depth,
             next_world: Some(world(root, closes + 1)),
+            spare: Some(root.join(format!("{BEFORE_CLOSE}{}", closes + 1))),
+            tally: tally(config, key, root)?,
             witnesses: witnesses(config, key, root, closes + 1),
         })
+    }
+
+    /// How many worlds the rank has closed here since it was started, if that is known.
+    pub fn closes(&self) -> Option<u64> {
+        self.tally.as_ref().map(|(_, closes)| *closes)
+    }
+
+    /// Takes the room that [`Site::note_close`] needs. If there is none, that tries again.
+    pub fn prepare_close(&self) {
+        let _ = self.spare.as_ref().map(fs::create_dir);
+        let _ = self.tally.as_ref().map(|(file, _)| open_tally(file));
     }
 
     /// Whether a world has closed since this site was chosen. Ask with the store's lock held: until it lets go of
@@ -93,9 +123,11 @@ impl Site {
         for witness in &self.witnesses {
             let _ = standard_streams::avoid(|| File::create_new(witness));
         }
+        let _ = self.tally.as_ref().map(|(file, closes)| open_tally(file)?.set_len(closes + 1));
         // If this fails, the next world takes this one's folder, which is then empty unless a rank was killed.
-        if let Some(next) = &self.next_world
-            && fs::create_dir(next).is_ok()
+        if let Some((spare, next)) = self.spare.as_ref().zip(self.next_world.as_ref())
+            && (renameat_with(CWD, spare, CWD, next, RenameFlags::NOREPLACE).is_ok()
+                || fs::create_dir(next).is_ok())
         {
             let _ = File::open(next.join("..")).and_then(|root| root.sync_all());
         }
@@ -120,6 +152,32 @@ fn witnesses(config: &Config, key: &Key, root: &Path, closes: u64) -> Vec<PathBu
     let launch = format!("close-{closes}-by-{}", &key.tag(&[b"close"]).to_hex()[..16]);
     let start = (config.restarts > 0).then(|| format!("{launch}-{}-{}", config.rank, config.restarts));
     [Some(launch), start].into_iter().flatten().map(|name| root.join(name)).collect()
+}
+
+/// Whether the world has several ranks, and they are those that `coscatter run` has started.
+pub(crate) fn is_whole_launch(config: &Config) -> bool {
+    config.size > 1 && config.start.as_ref().is_some_and(|it| it.place == Some((config.rank, config.size)))
+}
+
+/// The subfolder for a world that only some ranks of the launch are in, as that of a serial tool.
+fn part_of_launch(config: &Config) -> Option<String> {
+    let (rank, size) = config.start.as_ref()?.place?;
+    (config.size < size).then(|| format!("size-{}-by-rank-{rank}", config.size))
+}
+
+fn tally(config: &Config, key: &Key, root: &Path) -> io::Result<Option<(PathBuf, u64)>> {
+    let Some(start) = config.start.as_ref().filter(|_| is_whole_launch(config)) else { return Ok(None) };
+    let whose = format!("{} {:?}", start.launch, crate::intent::seed_ports(config));
+    let whose = key.tag(&[b"closes", whose.as_bytes()]).to_hex();
+    let file = root.join(format!("closes-of-{}-{}-{}", &whose[..16], config.rank, config.restarts));
+    match fs::metadata(&file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some((file, 0))),
+        about => Ok(Some((file, about?.len()))),
+    }
+}
+
+fn open_tally(file: &Path) -> io::Result<File> {
+    standard_streams::avoid(|| File::options().write(true).create(true).truncate(false).open(file))
 }
 
 /// Whether the store is one that outlives a close.

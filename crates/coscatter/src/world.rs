@@ -67,7 +67,12 @@ impl World {
             }
         }
         // Alone and under a random key, a store could serve neither another rank nor a later start.
-        if config.size == 1 && config.key.is_none() && !config.has_chosen_storage() {
+        if config.size == 1 && config.key.is_none() && config.store.is_none() {
+            if config.has_chosen_storage() && config.durability == Durability::Stored {
+                let problem = "is needed for a stored world of one that has no key, since no restart could find a \
+                               temporary store; or set COSCATTER_DURABILITY=bare";
+                return Err(Error::bad_setting("COSCATTER_STORE", problem));
+            }
             config.durability = Durability::Bare;
         }
         let settings = config.settings()?;

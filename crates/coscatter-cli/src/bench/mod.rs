@@ -36,8 +36,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (mut config, meter) = (Config::from_env()?, Meter::start());
-    // A world of one would be bare unless this is named, and the table says what was measured.
+    // A world of one would be bare without this and a key, and the table says what was measured.
     config.set("COSCATTER_DURABILITY", &format!("{:?}", config.durability).to_lowercase())?;
+    config.key.get_or_insert_with(coscatter::Key::random);
     let judge = (config.rank == 0).then(|| Judge::new(args, config.durability)).transpose()?;
     let world = World::join(config.clone())?;
     let rounds = Rounds::new(&world, args.digest());

@@ -3,7 +3,7 @@
 use crate::units::printable;
 use anyhow::{Context, Result};
 use coscatter::observe::{Line, Place};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::ops::RangeInclusive;
@@ -14,6 +14,8 @@ const MAX_RANKS: u32 = 1 << 20;
 
 pub struct Recording {
     files: Vec<PathBuf>,
+    /// For each of those, by history: the round from which a restore has undone what it tells.
+    undone: Vec<BTreeMap<u64, u64>>,
     rounds: RangeInclusive<u64>,
     /// The folder's files that belong to earlier jobs.
     pub other_files: usize,
@@ -30,13 +32,14 @@ impl Recording {
         let (ours, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(_, job, _)| *job == latest);
         let with_key = ours.len();
         let files = of_latest_history(ours.into_iter().map(|(_, _, path)| path))?;
-        Ok(Recording { other_files: others.len() + with_key - files.len(), files, rounds })
+        let undone = undone_rounds(&files);
+        Ok(Recording { other_files: others.len() + with_key - files.len(), files, undone, rounds })
     }
 
     /// Shows each line with the place of its rank, and counts those that make no sense, as a crash leaves them.
     pub fn each(&self, mut visit: impl FnMut(&Place, &Line) -> Result<()>) -> Result<usize> {
         let mut unreadable = 0;
-        for path in &self.files {
+        for (path, undone) in self.files.iter().zip(&self.undone) {
             let context = || format!("cannot read {}", path.display());
             let mut place = None;
             for bytes in BufReader::new(File::open(path).with_context(context)?).split(b'\n') {
@@ -50,7 +53,9 @@ impl Recording {
                     place = Some(new.clone()).filter(is_possible);
                 }
                 match (&place, &line) {
-                    (Some(place), Some(line)) if self.is_wanted(line) => visit(place, line)?,
+                    (Some(place), Some(line)) if self.is_wanted(line, undone.get(&place.history)) => {
+                        visit(place, line)?
+                    }
                     (Some(_), Some(_)) => {}
                     _ => unreadable += 1,
                 }
@@ -59,10 +64,11 @@ impl Recording {
         Ok(unreadable)
     }
 
-    fn is_wanted(&self, line: &Line) -> bool {
+    fn is_wanted(&self, line: &Line, undone: Option<&u64>) -> bool {
+        let is_wanted = |round| self.rounds.contains(&round) && undone.is_none_or(|first| round < *first);
         match line {
-            Line::Committed(part) => self.rounds.contains(&part.round.0),
-            Line::Failed { round, .. } => self.rounds.contains(&round.0),
+            Line::Committed(part) => is_wanted(part.round.0),
+            Line::Failed { round, .. } => is_wanted(round.0),
             _ => true,
         }
     }
@@ -88,6 +94,32 @@ fn of_latest_history(paths: impl Iterator<Item = PathBuf>) -> Result<Vec<PathBuf
         }
     }
     Ok(files.into_iter().filter(|(_, histories)| histories.is_subset(&ours)).map(|(path, _)| path).collect())
+}
+
+/// A rank commits a round twice only if the job has gone back to a backup. `files` are in the order of their starts.
+fn undone_rounds(files: &[PathBuf]) -> Vec<BTreeMap<u64, u64>> {
+    let mut later: BTreeMap<u32, BTreeMap<u64, u64>> = BTreeMap::new();
+    let mut undone = Vec::from_iter(files.iter().rev().map(|path| {
+        let Some((place, first)) = first_commit(path) else { return BTreeMap::new() };
+        let its = later.entry(place.rank.0).or_default();
+        let undone = its.clone();
+        its.entry(place.history).and_modify(|least| *least = first.min(*least)).or_insert(first);
+        undone
+    }));
+    undone.reverse();
+    undone
+}
+
+fn first_commit(path: &Path) -> Option<(Place, u64)> {
+    let mut place = None;
+    for bytes in BufReader::new(File::open(path).ok()?).split(b'\n') {
+        match serde_json::from_slice(&bytes.ok()?) {
+            Ok(Line::Place(new)) => place = Some(new),
+            Ok(Line::Committed(part)) => return Some((place?, part.round.0)),
+            _ => {}
+        }
+    }
+    None
 }
 
 fn histories(path: &Path) -> std::io::Result<BTreeSet<u64>> {

@@ -6,7 +6,7 @@ use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::{TemporaryStore, given_settings};
 use anyhow::{Context, Result, ensure};
 use coscatter::Key;
-use coscatter::observe::TEMPORARY_STORE;
+use coscatter::observe::{TEMPORARY_STORE, launch_variable};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTSTP};
 use signal_hook::iterator::Signals;
@@ -38,6 +38,10 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
     let store = settle_store(args, &mut supervisor)?;
+    let root = store.as_ref().map(|it| it.0.clone()).or(args.store.clone());
+    let root =
+        std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;
+    supervisor.envs([launch_variable(place.size, &root)]);
     supervisor.args(env::args_os().skip(2));
 
     // Declared last, so that all processes are gone before their store and port are.

@@ -49,11 +49,9 @@ impl Commit {
         let last_commit = self.attempt.as_ref().and_then(|attempt| attempt.last_commit);
         // The ranks of one job may be different programs, each with a name of its own.
         let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
-        let names = BTreeSet::from_iter(
-            claims.map(|claim| claim.job).chain([self.directory.job()]).map(|job| job as u32),
-        );
+        let names = BTreeSet::from_iter(claims.map(|claim| claim.job.name).chain([self.directory.job()]));
         let is_passed_over = |store: &&OtherStore| {
-            if store.job.is_some_and(|job| !names.contains(&(job as u32))) {
+            if store.job.is_some_and(|job| !names.contains(&job)) {
                 return false;
             }
             // Its epoch can't be read. But a job that has a history in this format has gone on without it.

@@ -4,6 +4,7 @@
 mod addressee;
 mod announce;
 mod foreign;
+mod worlds;
 
 use super::evidence::{CommitId, Epoch};
 use super::members::remembered_by;
@@ -53,6 +54,7 @@ enum Post {
     Lacking(Box<Card>),
     /// To the process of this name, whose store may be of another history than this epoch.
     Apart(Incarnation, Box<Epoch>, Standing),
+    OtherWorld(worlds::OtherWorld),
 }
 
 /// How much a rank has to announce.
@@ -68,6 +70,7 @@ pub(super) enum Voice {
 
 pub(super) struct Directory {
     own: Contender,
+    pub world: worlds::World,
     seeds: Vec<SocketAddr>,
     /// Who is taken to be each of the other ranks. Boxed, since a B-tree that is filled in order is half empty.
     seats: BTreeMap<Rank, Box<Seat>>,
@@ -121,6 +124,7 @@ impl Directory {
             seats: BTreeMap::new(),
             turn: card.rank,
             own: Contender::new(card, job),
+            world: worlds::World::default(),
             seeds,
             recalled: Vec::new(),
             lineage: Vec::new(),
@@ -245,7 +249,7 @@ impl Directory {
         let seats =
             remembered_by(self.card().rank, self.card().terms.size).filter_map(|it| self.seats.get(&it));
         let recalled = self.recalled.iter().map(|held| held.at(now));
-        seats.filter_map(|seat| seat.member(now)).chain(recalled).collect()
+        seats.filter_map(|seat| seat.member(now)).chain(recalled).map(Claim::for_saving).collect()
     }
 
     pub fn begin(&mut self, epoch: &Epoch) {
@@ -379,16 +383,14 @@ impl Directory {
             Post::Lacking(card) => self.post_all_claims(now, &card),
             Post::Waiting(ranks) if !joined => self.waiting_for = ranks,
             Post::Refused(stop) if !joined => _ = self.refusal.get_or_insert((stop, now + LINGER / 4)),
-            Post::OtherJob(job) if !joined && job == self.own.claim(now).job => {
-                let (its, jobs) = (
-                    "another COSCATTER_JOB or folder for its store".into(),
-                    "the one that it began with".into(),
-                );
+            Post::OtherJob(job) if !joined && job == self.job() => {
+                let (its, jobs) = ("another COSCATTER_JOB".into(), "the one that it began with".into());
                 self.refusal = Some((Stop::Disagreement { rank: self.card().rank, its, jobs }, now));
             }
             Post::Apart(name, epoch, standing) if name == self.card().incarnation => {
                 self.hear_standing(now, &epoch, standing)
             }
+            Post::OtherWorld(other) => self.hear_of_other_world(now, other),
             Post::Withdrawn(stop) if !joined => self.refuse_all(now, stop),
             _ => {}
         }
@@ -438,7 +440,7 @@ impl Directory {
         for claim in &others {
             if claim.card.rank != me {
                 self.overhear(now, claim);
-            } else if self.is_rival(claim) && !self.own.is_of_another_job(claim) {
+            } else if self.is_rival(claim) && self.own.foreign_to(claim).is_none() {
                 // A rank 0 that is the only seed hears of its predecessor in this way alone.
                 self.contest(now, &claim.as_hearsay(), now, true);
             }
@@ -484,4 +486,4 @@ impl Directory {
 }
 
 #[cfg(test)]
-crate::model::wire::pin!(posts: (Post, addressee::Addressee));
+crate::model::wire::pin!(posts: (Post, addressee::Addressee, BTreeMap<crate::model::Topic, u64>));

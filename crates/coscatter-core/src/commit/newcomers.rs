@@ -14,10 +14,14 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 impl Commit {
+    /// Those who greet a rank in a `close` may be the program's next run.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.council.as_ref().is_some_and(|it| self.last_close == Some(it.round()) || it.ledger.is_closed())
+    }
+
     pub(super) fn answer_newcomer(&mut self, mail: &Mail) {
         let Some(council) = &self.council else { return };
-        // Those who greet a rank in a `close` may be the program's next run.
-        let is_leaving = self.last_close == Some(council.round()) || council.ledger.is_closed();
+        let is_leaving = self.is_leaving();
         self.directory.answer(mail.now, |rank| {
             let (missed, epoch) = (council.missed(mail), &council.charter.epoch);
             let lacks_voters =

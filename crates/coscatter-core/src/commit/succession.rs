@@ -11,7 +11,7 @@
 //! Names only tell the channels which incarnation is the newer. A process that prevails takes a greater one.
 
 use super::evidence::Epoch;
-use crate::model::{Card, EpochId, Incarnation, Time};
+use crate::model::{Card, EpochId, Incarnation, Origin, Time};
 use serde::{Deserialize, Serialize};
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -40,12 +40,35 @@ impl Ground {
     }
 }
 
+/// What a rank's processes must share. It is encoded as one number, which is the name alone if there is no origin.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub(super) struct Job {
+    /// A digest of the job's name. Ranks may differ in it, as programs of one job do.
+    pub name: u64,
+    pub origin: Origin,
+}
+
+impl From<Job> for u128 {
+    fn from(Job { name, origin: Origin { start: [a, b, c], command: [d, e, f], closes } }: Job) -> u128 {
+        let [g, h] = closes.to_le_bytes();
+        u128::from(u64::from_le_bytes([a, b, c, d, e, f, g, h])) << 64 | u128::from(name)
+    }
+}
+
+impl From<u128> for Job {
+    fn from(number: u128) -> Job {
+        let [a, b, c, d, e, f, g, h] = ((number >> 64) as u64).to_le_bytes();
+        let origin = Origin { start: [a, b, c], command: [d, e, f], closes: u16::from_le_bytes([g, h]) };
+        Job { name: number as u64, origin }
+    }
+}
+
 /// A process's claim to be its rank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Claim {
     pub card: Card,
-    /// A digest of the name of its job. Ranks may differ in it, as programs of one job do, but not a rank's processes.
-    pub job: u64,
+    pub job: Job,
     /// The process is at least this old.
     age: Duration,
     /// The history, the number and the id of the last epoch that it is known to have joined.
@@ -80,6 +103,18 @@ impl Claim {
     /// The claim, for one who has only been told of it.
     pub fn as_hearsay(&self) -> Claim {
         Claim { is_witnessed: false, ..self.clone() }
+    }
+
+    /// An origin counts only while the world runs, and is no part of the store's format.
+    pub fn for_saving(self) -> Claim {
+        Claim { job: Job { origin: Origin::default(), ..self.job }, ..self }
+    }
+
+    /// Its job, if it is a member's claim and `rival` means another job or world.
+    fn foreign_to(&self, rival: &Claim) -> Option<Job> {
+        let differs =
+            self.job.name != rival.job.name || self.job.origin.difference(rival.job.origin).is_some();
+        (self.is_witnessed && differs).then_some(self.job)
     }
 
     fn ground(&self, rival: Incarnation) -> Option<Ground> {
@@ -192,10 +227,10 @@ impl Seat {
         known.find(|held| held.claim.is_witnessed).map(|held| held.at(now))
     }
 
-    /// Whether `claim` is of another job than the member that it would replace.
-    pub fn is_of_another_job(&self, claim: &Claim) -> bool {
+    /// The job of the member that `claim` would replace, if that is another.
+    pub fn foreign_to(&self, claim: &Claim) -> Option<Job> {
         let mut known = [&self.holder].into_iter().chain(self.ousted.as_deref());
-        known.any(|held| held.claim.is_witnessed && held.claim.job != claim.job)
+        known.find_map(|held| held.claim.foreign_to(claim))
     }
 
     /// Whether the holder is `claim`'s process, or is known to succeed it.
@@ -259,6 +294,7 @@ pub(super) struct Contender {
 impl Contender {
     pub fn new(card: Card, job: u64) -> Contender {
         let (first_name, age, succeeds) = (card.incarnation, Duration::ZERO, Vec::new());
+        let job = Job { name: job, origin: Origin::default() };
         let claim =
             Claim { card, job, age, joined: None, is_witnessed: false, first_name, succeeds, version: 0 };
         Contender { claim, former_names: Vec::new(), doubts: BTreeMap::new() }
@@ -269,7 +305,11 @@ impl Contender {
     }
 
     pub fn job(&self) -> u64 {
-        self.claim.job
+        self.claim.job.name
+    }
+
+    pub fn set_origin(&mut self, origin: Origin) {
+        self.claim.job.origin = origin;
     }
 
     pub fn has_been_called(&self, name: Incarnation) -> bool {
@@ -280,9 +320,9 @@ impl Contender {
         Claim { age: now, ..self.claim.clone() }
     }
 
-    /// Whether this process is a member, and `rival` would replace it under the name of another job.
-    pub fn is_of_another_job(&self, rival: &Claim) -> bool {
-        self.claim.is_witnessed && self.claim.job != rival.job
+    /// This process's job, if it is a member and `rival` would replace it from another.
+    pub fn foreign_to(&self, rival: &Claim) -> Option<Job> {
+        self.claim.foreign_to(rival)
     }
 
     pub fn version(&self) -> u32 {

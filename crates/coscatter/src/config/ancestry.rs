@@ -76,18 +76,35 @@ pub(crate) fn ancestors_below_launcher() -> impl Iterator<Item = String> {
     ancestors().take_while(|pid| launcher(pid).is_none())
 }
 
-fn launcher(pid: &str) -> Option<Launcher> {
+/// The file that a process runs. For a script that is the interpreter, so no script can pass for a launcher.
+///
+/// Another user's process shows only its name, which is cut to 15 bytes.
+fn executable(pid: &str) -> Option<String> {
+    let Ok(path) = fs::read_link(format!("/proc/{pid}/exe")) else { return field(pid, "Name:") };
+    Some(path.file_name()?.to_string_lossy().trim_end_matches(" (deleted)").to_owned())
+}
+
+pub(super) fn launcher(pid: &str) -> Option<Launcher> {
     let command_line = || fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     let has = |words: &str| String::from_utf8_lossy(&command_line()).contains(words);
-    let name = field(pid, "Name:")?;
+    let name = executable(pid)?;
     match name.split('.').next()? {
         "slurmstepd" if has(".batch]") || has(".interactive]") => Some(Launcher::SlurmBatch),
         "slurmstepd" => Some(Launcher::SlurmStep),
-        name if name.starts_with("hydra_") => Some(Launcher::Mpich),
+        "hydra_pmi_proxy" | "hydra_bstrap_proxy" | "hydra_bstrap_pr" => Some(Launcher::Mpich),
         // Other MPIs use the last two names too, and their marks are then no foreign ones.
         "orted" | "prted" | "orterun" | "prterun" | "prte" | "mpirun" | "mpiexec" => {
             std::env::var_os("OMPI_COMM_WORLD_RANK").map(|_| Launcher::OpenMpi)
         }
-        _ => has("\0supervise\0--launcher=").then_some(Launcher::Ours),
+        _ => {
+            let line = command_line();
+            let mut words = line.split(|&byte| byte == 0).skip(1);
+            let id = words
+                .next()
+                .filter(|it| *it == b"supervise")
+                .and(words.next())?
+                .strip_prefix(b"--launcher=")?;
+            id.iter().all(u8::is_ascii_digit).then_some(Launcher::Ours)
+        }
     }
 }

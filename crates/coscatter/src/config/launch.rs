@@ -3,7 +3,7 @@
 //! A launcher's variables tell which job this is and where it runs, but hold no secret. So the job's name
 //! picks the seeds' ports, and the key is that name mixed with a secret that the user keeps at home.
 
-use super::ancestry::{ancestors, field};
+use super::ancestry::{Launcher, ancestors, launcher};
 use super::text::{self, Parsed};
 use crate::key::Key;
 use coscatter_core::model::standard_streams;
@@ -26,7 +26,9 @@ const SEEDS: usize = 3;
 pub(super) struct Launch {
     /// The same on all its ranks, and another in the jobs that run beside it. A later job may get it again.
     /// It is empty if the launcher does not tell jobs apart.
-    name: String,
+    pub name: String,
+    /// It is a heterogeneous job of Slurm, whose parts have other names.
+    pub has_parts: bool,
     place: Place,
     home: Option<PathBuf>,
 }
@@ -83,7 +85,8 @@ impl Launch {
                 )
             }
         };
-        Some(Launch { name, place, home: variable("HOME").map(PathBuf::from) })
+        let has_parts = variable("SLURM_HET_SIZE").is_some();
+        Some(Launch { name, has_parts, place, home: variable("HOME").map(PathBuf::from) })
     }
 
     pub fn seeds(&self, ports: Option<RangeInclusive<u16>>) -> Parsed<Vec<SocketAddr>> {
@@ -105,13 +108,6 @@ impl Launch {
             digest.as_bytes().chunks(2).map(|pair| usize::from(u16::from_le_bytes([pair[0], pair[1]])));
         let drawn = draws.take(SEEDS).filter_map(|draw| ports.clone().nth(draw.checked_rem(ports.len())?));
         Ok(drawn.map(|port| SocketAddr::new(ip, port)).collect())
-    }
-
-    /// Gives the ranks that were told this name for their job a key of their own. The runs of one script have no other.
-    pub fn set_apart(&mut self, job: &str) {
-        if !self.name.is_empty() {
-            self.name = format!("{} {job:?}", self.name);
-        }
     }
 
     pub fn key(&self, seeds: &[SocketAddr]) -> Parsed<Key> {
@@ -176,7 +172,7 @@ fn first_node(list: &str) -> String {
 
 /// The process id of the nearest ancestor that is MPICH's proxy.
 fn hydra_proxy() -> Option<String> {
-    ancestors().find(|pid| field(pid, "Name:").is_some_and(|name| name.starts_with("hydra_")))
+    ancestors().find(|pid| launcher(pid) == Some(Launcher::Mpich))
 }
 
 /// Tells a process from all others of this boot. Its id alone recurs, later and in other containers.

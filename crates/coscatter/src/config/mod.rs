@@ -4,6 +4,7 @@ mod ancestry;
 mod launch;
 mod program;
 mod seeds;
+mod start;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,9 @@ mod text;
 
 pub use ancestry::LAUNCHED_RANK;
 pub(crate) use ancestry::ancestors_below_launcher;
+pub(crate) use program::program;
 pub(crate) use seeds::MovedSeeds;
+pub use start::launch_variable;
 
 use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};
@@ -22,12 +25,13 @@ use ancestry::{Launcher, Nearest};
 use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
+use start::Start;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fmt;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tracing::level_filters::LevelFilter;
@@ -101,6 +105,8 @@ pub struct Config {
     pub(crate) planted: Option<Bug>,
     /// `COSCATTER_DURABILITY` was set, perhaps to the default.
     durability_is_set: bool,
+    /// So was `COSCATTER_JOB`.
+    pub(crate) job_is_set: bool,
     /// The key is one that never recurs, and no rank chose a store or a durability when it was made.
     pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
@@ -115,10 +121,10 @@ pub struct Config {
     pub(crate) unresolved_seeds: Vec<String>,
     /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
     pub(crate) temporary_folder: Option<PathBuf>,
-    /// The store that `coscatter run` gave this rank.
-    launchers_store: Option<PathBuf>,
     /// What `mpirun` or `srun` says about the job.
     launch: Option<Launch>,
+    /// It has none if it was started by hand, or joins from a communicator.
+    pub(crate) start: Option<Start>,
 }
 
 impl Default for Config {
@@ -147,6 +153,7 @@ impl Default for Config {
             restarts: 0,
             planted: None,
             durability_is_set: false,
+            job_is_set: false,
             is_bare_by_default: false,
             held_port: None,
             unknown_place: None,
@@ -154,8 +161,8 @@ impl Default for Config {
             seed_names: None,
             unresolved_seeds: Vec::new(),
             temporary_folder: None,
-            launchers_store: None,
             launch: None,
+            start: None,
         }
     }
 }
@@ -206,9 +213,8 @@ impl Config {
         variables.retain(|name, _| !inherited.contains(&name.as_str()));
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
-        let launchers_store =
-            variables.get("COSCATTER_STORE").filter(|_| has("COSCATTER_RESTARTS")).map(PathBuf::from);
-        let mut config = Config { temporary_folder, launchers_store, ..Config::default() };
+        let start = Start::by_ours(|name| variables.get(name));
+        let mut config = Config { temporary_folder, start, ..Config::default() };
         for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("COSCATTER_")) {
             config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
         }
@@ -274,16 +280,9 @@ impl Config {
         self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
     }
 
-    /// What tells apart the worlds of one launch, which share a key that nobody chose for them: the folder of the store.
-    ///
-    /// A rank that has crashed out of one world may come back for another, and must not be taken for a restart.
-    pub(crate) fn world_folder(&self) -> Option<&Path> {
-        let store = self.store.as_deref()?;
-        if self.key.as_ref().is_some_and(Key::is_derived) {
-            return Some(store);
-        }
-        let mut roots = self.temporary_folder.iter().chain(&self.launchers_store);
-        roots.find_map(|root| store.strip_prefix(root).ok()).filter(|rest| !rest.as_os_str().is_empty())
+    /// No other world can have the key of one that joins from a communicator.
+    pub(crate) fn forget_launcher(&mut self) {
+        (self.launch, self.start) = (None, None);
     }
 
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
@@ -291,15 +290,16 @@ impl Config {
         if let Some(problem) = self.unknown_place {
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
-        let Some(mut launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
+        let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
+        let start = self.start.get_or_insert_default();
+        start.launch += &launch.name;
+        start.name = Some(launch.name.clone()).filter(|name| !name.is_empty() && !launch.has_parts);
         if self.seeds.is_empty() {
             let seeds = launch.seeds(self.ports.clone());
             self.seeds = seeds.map_err(|problem| Error::bad_setting("COSCATTER_SEEDS", problem))?;
+            start.drawn = self.seeds.clone();
         }
         if self.key.is_none() {
-            if self.job != program::name() {
-                launch.set_apart(&self.job);
-            }
             let key =
                 launch.key(&self.seeds).map_err(|problem| Error::bad_setting("COSCATTER_KEY", problem))?;
             self.key = Some(key);

@@ -19,6 +19,12 @@ pub(super) fn name() -> String {
     name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
 }
 
+/// What the ranks that run one program share, whatever its input, and whether that surely tells it from any other.
+pub(crate) fn program() -> (String, bool) {
+    let words = std::env::args_os().take(3).map(|word| file_name(word.as_ref()));
+    Some(name()).filter(|it| !it.is_empty()).map_or_else(|| (words.collect(), false), |it| (it, true))
+}
+
 fn file_name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }

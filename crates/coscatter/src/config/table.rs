@@ -23,7 +23,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_INTERFACE", |config, text| text::name(text).map(|name| config.interface = Some(name))),
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),
-    ("COSCATTER_JOB", |config, text| text::name(text).map(|name| config.job = name)),
+    ("COSCATTER_JOB", |config, text| {
+        text::name(text).map(|name| (config.job, config.job_is_set) = (name, true))
+    }),
     ("COSCATTER_FENCED", |config, text| choice(text, ANSWERS).map(|fenced| config.fenced = fenced)),
     ("COSCATTER_DURABILITY", |config, text| {
         choice(text, DURABILITIES).map(|it| (config.durability, config.durability_is_set) = (it, true))

@@ -34,11 +34,12 @@ pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Op
     beside_the_caller(config, settings, key, open_here)
 }
 
-/// A bare world has no store. But if its launcher restarts ranks, it too must count its closes in that one's folder.
+/// A bare world has no store. But if a rank of it can come back, it too must count its closes in that one's folder.
 ///
 /// It counts them in a subfolder, or they would pass for the close of a stored world that is open beside it.
 pub(super) fn bare_site(config: &Config, settings: &Settings, key: &Key) -> Result<Option<Site>> {
-    if !crate::observe::launcher_restarts() || config.store.is_none() || temporary::names_store(config) {
+    let can_come_back = crate::observe::launcher_restarts() || temporary::is_whole_launch(config);
+    if !can_come_back || config.store.is_none() || temporary::names_store(config) {
         return Ok(None);
     }
     let mut config = config.clone();
@@ -113,6 +114,7 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
         let site = Site::choose(config, key).map_err(unchosen(config))?;
         let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
         if !site.is_outdated(config, key).map_err(unchosen(config))? {
+            site.prepare_close();
             (store.depth, store.folder_name) = (site.depth, temporary::folder_name(config, key));
             let (own, predecessor) = store.writers(found.saved.as_deref());
             let writers = (own, if config.fenced { Predecessor::Vouched } else { predecessor });

@@ -73,6 +73,7 @@ impl Config {
             (seeds[0].ok_or_else(|| garbled(0))?, agreement.secret(&public_keys, &differences));
 
         (config.rank, config.size) = (rank, size);
+        config.forget_launcher();
         (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(&secret)));
         config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
         Ok(config)

@@ -132,6 +132,14 @@ fn a_rank_that_comes_back_without_the_jobs_named_store_is_refused_alone() {
 }
 
 #[test]
+fn a_world_of_one_is_not_stored_where_no_restart_could_find_it() {
+    let mut config = Config::default();
+    config.set("COSCATTER_DURABILITY", "stored").unwrap();
+    let refusal = World::join(config).err().unwrap();
+    assert!(refusal.to_string().contains("COSCATTER_STORE: is needed"), "{refusal}");
+}
+
+#[test]
 fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
     let mut config = Config::default();
     config.set("COSCATTER_DURABILITY", "stored").unwrap();

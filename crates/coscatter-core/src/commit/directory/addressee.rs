@@ -4,7 +4,7 @@
 //! rank, nor by one to their seed.
 
 use super::*;
-use crate::model::codec::{decode, encode};
+use crate::model::codec::{append, decode, decode_prefix, encode};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Addressee {
@@ -15,17 +15,27 @@ pub(super) enum Addressee {
 
 impl Directory {
     pub(super) fn post(&mut self, to: &Card, post: &Post) {
-        self.out.push_back((to.address, encode(&(post, Addressee::Process(to.incarnation))).into()));
+        self.out.push_back((to.address, self.seal(post, Addressee::Process(to.incarnation))));
     }
 
     pub(super) fn post_to_seeds(&mut self, post: &Post) {
-        let sealed = |seed: &SocketAddr| (*seed, encode(&(post, Addressee::Seed(seed.port()))).into());
-        self.out.extend(self.seeds.iter().map(sealed));
+        let sealed = |seed: &SocketAddr| (*seed, self.seal(post, Addressee::Seed(seed.port())));
+        self.out.extend(Vec::from_iter(self.seeds.iter().map(sealed)));
     }
 
-    /// Gives nothing for a post that is malformed, or meant for somebody else.
-    pub(super) fn open(&self, bytes: &[u8]) -> Option<Post> {
-        let (post, addressee) = decode(bytes).ok()?;
+    /// What the sender knows of its world comes last, if it knows anything. A refusal must cross between worlds.
+    fn seal(&self, post: &Post, addressee: Addressee) -> Bytes {
+        let mut bytes = encode(&(post, addressee));
+        if !self.world.answers.is_empty() && !matches!(post, Post::OtherWorld(_)) {
+            append(&self.world.answers, &mut bytes);
+        }
+        bytes.into()
+    }
+
+    /// Gives nothing for a post that is malformed, or meant for somebody else or for another world.
+    pub(super) fn open(&mut self, bytes: &[u8]) -> Option<Post> {
+        let ((post, addressee), rest) = decode_prefix(bytes).ok()?;
+        let answers = if rest.is_empty() { BTreeMap::new() } else { decode(rest).ok()? };
         let is_mine = match addressee {
             Addressee::Process(name) => self.own.has_been_called(name),
             // A seed may be forwarded from another port, so an unknown one proves nothing.
@@ -33,6 +43,6 @@ impl Directory {
                 port != self.card().address.port() || self.seeds.iter().any(|seed| seed.port() == port)
             }
         };
-        is_mine.then_some(post)
+        (is_mine && self.admits(&post, answers)).then_some(post)
     }
 }

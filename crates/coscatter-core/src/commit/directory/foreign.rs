@@ -53,17 +53,19 @@ impl Vetting {
 }
 
 impl Directory {
-    /// Whether `claim` would replace a member under another job's name. Its process is then told.
+    /// Whether `claim` would replace a member under another job's name, or from another world. Its process is then told.
     pub(super) fn refuses_name(&mut self, claim: &Claim) -> bool {
         let rank = claim.card.rank;
-        let is_foreign = match self.seats.get(&rank) {
-            Some(seat) => seat.is_of_another_job(claim),
-            None => rank == self.card().rank && self.own.is_of_another_job(claim),
+        let member = match self.seats.get(&rank) {
+            Some(seat) => seat.foreign_to(claim),
+            None => self.own.foreign_to(claim).filter(|_| rank == self.card().rank),
         };
-        if is_foreign {
-            self.post(&claim.card, &Post::OtherJob(claim.job));
+        let Some(member) = member else { return false };
+        match member.origin.difference(claim.job.origin) {
+            Some(topic) if member.name == claim.job.name => self.turn_away(&claim.card, topic),
+            _ => self.post(&claim.card, &Post::OtherJob(claim.job.name)),
         }
-        is_foreign
+        true
     }
 
     /// Notes a process that has `given` a commit which this rank's epoch did not begin with, for [`Directory::answer`].

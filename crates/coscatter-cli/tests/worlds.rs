@@ -1,0 +1,337 @@
+//! Ranks that mean different worlds of one launch never join each other.
+//!
+//! The ranks are shell scripts, in which `case_ N` runs this test program on the input N.
+
+mod common;
+
+use common::{Ended, Job, eventually, run};
+use coscatter::{Config, Fault, Layout, Options, Sum, World};
+use rustix::process::{Signal, getpid, kill_process};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+use tempfile::{TempDir, tempdir};
+
+const STEPS: u64 = 3;
+
+/// Runs a world for each input in `INPUT`. `AT` has words such as `10:1:step:die`: an input, a rank, a point and a deed.
+#[test]
+#[ignore = "not a test: the others start it as their ranks"]
+fn rank() {
+    let Ok(inputs) = std::env::var("INPUT") else { return };
+    for input in inputs.split(',').map(|it| it.parse().unwrap()) {
+        let config = Config::from_env().unwrap();
+        at(input, config.rank, "join");
+        let world = World::join(config).unwrap_or_else(|error| {
+            println!("\ncase: {input} refused: {error}");
+            std::process::exit(3)
+        });
+        while let Err(error) = solve(&world, input) {
+            assert!(
+                error.fault().is_some_and(|it| it.is_restart() || matches!(it, Fault::Unreachable { .. }))
+            );
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        at(input, world.rank(), "end");
+    }
+}
+
+fn solve(world: &World, input: u64) -> coscatter::Result<()> {
+    let layout = Layout::blocks(1, world.size());
+    let mut last = world.last_committed().map(|it| world.open::<u64>(it.round, &layout)).transpose()?;
+    for step in last.as_ref().map_or(0, |it| it.tag() + 1)..STEPS {
+        if step == 1 {
+            at(input, world.rank(), "step");
+        }
+        let value = input + last.map_or(0, |it| it.local().iter().sum());
+        last = Some(world.scatter_with(&layout, Sum, &[0_u32], &[value], Options::new().tag(step))?);
+    }
+    for &sum in last.unwrap().local() {
+        let is_right = sum == input * STEPS * world.size() as u64;
+        println!("\ncase: {input} {}", if is_right { "right" } else { "WRONG" });
+    }
+    at(input, world.rank(), "close");
+    world.close()
+}
+
+/// Each deed is done once, and leaves a file of its name. A rank that waits goes on when that is removed.
+fn at(input: u64, rank: usize, point: &str) {
+    let deeds = std::env::var("AT").unwrap_or_default();
+    for deed in deeds.split(' ').filter(|it| it.starts_with(&format!("{input}:{rank}:{point}:"))) {
+        let mark = PathBuf::from(std::env::var("HOME").unwrap()).join(deed);
+        if std::fs::File::create_new(mark.with_extension("once")).is_ok() {
+            std::fs::write(&mark, "").unwrap();
+            if deed.ends_with("die") {
+                kill_process(getpid(), Signal::KILL).unwrap();
+            }
+            eventually("it may go on", || !mark.exists());
+        }
+    }
+}
+
+/// Makes a rank look as one of `srun` does.
+const AS_UNDER_SRUN: &str = "export SLURM_PROCID=$COSCATTER_RANK SLURM_STEP_NUM_TASKS=$COSCATTER_SIZE \
+    SLURM_STEP_NUM_NODES=1 SLURM_JOB_ID=$HOME SLURM_STEP_ID=${STEP:-0}; \
+    unset COSCATTER_RANK COSCATTER_STORE LAUNCH_OF_COSCATTER";
+
+fn script(options: &str, home: &Path, at: &str, script: &str) -> Command {
+    let case = "case_() { INPUT=$1 \"$0\" --exact rank --ignored --nocapture $2; }";
+    let mut command = run(options);
+    command.args(["sh", "-c", &format!("{case}; {script}")]).arg(std::env::current_exe().unwrap());
+    command.env("TMPDIR", home).env("HOME", home).env("AT", at).env("COSCATTER_TIMEOUT", "60s");
+    command
+}
+
+fn results(ended: &Ended) -> Vec<&str> {
+    ended.stdout.lines().filter_map(|line| Some(line.split_once("case: ")?.1)).collect()
+}
+
+fn next_result(job: &mut Job) -> String {
+    std::iter::repeat_with(|| job.line()).find_map(|line| Some(line.strip_prefix("case: ")?.into())).unwrap()
+}
+
+fn assert_refused(result: String, input: u64, cause: &str) {
+    assert!(result.starts_with(&format!("{input} refused")) && result.contains(cause), "{result}");
+}
+
+/// Options for launchers that share a key and a seed. The address is this process's own.
+fn shared(home: &TempDir, port: u16) -> String {
+    let ([_, a, b, c], key) = (std::process::id().to_be_bytes(), home.path().join("key"));
+    std::fs::write(&key, coscatter::Key::new_secret()).unwrap();
+    format!("--seeds 127.{}.{b}.{c}:{port} --key-file {}", a + 128, key.display())
+}
+
+#[test]
+fn the_next_case_of_a_crashed_rank_does_not_join_the_survivors_of_the_last() {
+    let stores = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
+    let under_srun = format!("{AS_UNDER_SRUN}; unset COSCATTER_KEY; {stores}");
+    let (arguments, folders) =
+        ("for c in 1 10; do case_ $c $c; done", "for c in 1 10; do mkdir -p ~/$c; cd ~/$c; case_ $c; done");
+    let cases =
+        [(&*under_srun, "1:1:step"), (stores, "1:0:step"), (arguments, "1:2:step"), (folders, "1:1:step")];
+    let jobs = cases.map(|(text, point)| {
+        let home = tempdir().unwrap();
+        (Job::start(&mut script("-n 3", home.path(), &format!("{point}:die"), text)), home)
+    });
+    for (mut job, _home) in jobs {
+        assert_refused(next_result(&mut job), 10, "had another command");
+    }
+}
+
+#[test]
+fn a_script_restarts_its_rank_by_the_same_command_or_by_saying_so() {
+    for text in [
+        "export COSCATTER_STORE=$HOME/disk-$COSCATTER_RANK; case_ 1 || case_ 1",
+        "COSCATTER_STORE=$HOME/old case_ 1 || COSCATTER_RESTARTS=1 COSCATTER_STORE=$HOME/new case_ 1 again",
+    ] {
+        let home = tempdir().unwrap();
+        let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), "1:1:step:die", text)).wait();
+        assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
+    }
+}
+
+/// Ranks that wait for each other in vain say so, and the test need not wait for their timeouts.
+fn assert_kept_apart(mut job: Job, cause: &str) {
+    eventually("they hear of each other", || job.stderr().contains(cause) || job.has_ended());
+    assert!(job.stderr().contains(cause), "{:?}", job.wait());
+}
+
+#[test]
+fn a_case_of_another_name_does_not_join_ranks_that_still_wait_for_the_last() {
+    let home = tempdir().unwrap();
+    let text = "for c in 1 10; do COSCATTER_JOB=case-$c COSCATTER_STORE=$HOME/$c case_ $c; done";
+    let mut command = script("-n 3", home.path(), "1:1:join:die", &format!("{AS_UNDER_SRUN}; {text}"));
+    assert_kept_apart(Job::start(&mut command), "under another COSCATTER_JOB");
+}
+
+#[test]
+fn different_programs_of_one_job_keep_their_own_names() {
+    let home = tempdir().unwrap();
+    let text = "export COSCATTER_JOB=part-$COSCATTER_RANK; ln -s \"$0\" ~/$COSCATTER_JOB; \
+                INPUT=1 ~/$COSCATTER_JOB --exact rank --ignored --nocapture";
+    let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
+    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
+}
+
+#[test]
+fn a_restarted_rank_joins_only_the_world_of_its_subfolder() {
+    let text = |skips_if: &str| {
+        format!(
+            "for c in 1 10; do [ $c = 1 ] && {skips_if} && continue; \
+             COSCATTER_STORE=$COSCATTER_STORE/$c case_ $c || exit; done"
+        )
+    };
+    let (skips, repeats) = (text("[ $COSCATTER_RESTARTS = 1 ]"), text("false"));
+    let start = |at, text: &str| {
+        let home = tempdir().unwrap();
+        let options = format!("-n 3 --hosts 3 --max-restarts 1 --store {}", home.path().display());
+        (Job::start(&mut script(&options, home.path(), at, text)), home)
+    };
+    let (mut too_far, _home) = start("1:1:step:die", &skips);
+    let (not_far_enough, _home) = start("1:1:end:die", &repeats);
+    let (right, _home) = start("10:1:step:die", &skips);
+    assert_refused(next_result(&mut too_far), 10, "another subfolder");
+    assert_kept_apart(not_far_enough, "another subfolder");
+    assert_eq!(results(&right.wait()), ["1 right", "10 right"]);
+}
+
+#[test]
+fn a_rebooted_machine_does_not_take_a_later_world_for_its_first() {
+    for (durability, port) in [("stored", 14_001), ("bare", 14_002)] {
+        let home = tempdir().unwrap();
+        let options = shared(&home, port);
+        let machine = |node| {
+            let options = format!("-n 1 --nodes 3 --node {node} {options}");
+            let mut command = script(&options, home.path(), "10:2:step:die", "case_ 1 && case_ 10");
+            Job::start(command.env("COSCATTER_DURABILITY", durability))
+        };
+        let _survivors = [machine(0), machine(1)];
+        assert_eq!(machine(2).wait().code, Some(137));
+        let rebooted = machine(2).wait();
+        assert_refused(results(&rebooted).concat(), 1, "closed more or fewer worlds");
+    }
+}
+
+#[test]
+fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_the_next_world() {
+    let home = tempdir().unwrap();
+    let options = shared(&home, 14_003);
+    let machine = |node, at, text| {
+        let options = format!("-n 1 --nodes 3 --node {node} --max-restarts 1 {options}");
+        Job::start(&mut script(&options, home.path(), at, text))
+    };
+    let _others = [0, 1].map(|node| machine(node, "", "case_ 1 && case_ 10"));
+    // It leaves its folder as it was before the close, as if it had been killed after its vote.
+    let text = "cd $COSCATTER_STORE; [ $COSCATTER_RESTARTS = 1 ] && { case_ 1; exit; }; \
+                case_ 1 & until [ -e ~/1:2:close:wait ]; do sleep 0.05; done; cp -a . ~/copy; rm ~/1:2:close:wait; \
+                wait; rm -r *; cp -a ~/copy/* .; kill -9 $$";
+    assert_kept_apart(machine(2, "1:2:close:wait", text), "closed more or fewer worlds");
+}
+
+#[test]
+fn a_process_that_is_restarted_by_hand_does_not_take_a_later_world_for_its_first() {
+    let home = tempdir().unwrap();
+    let text = "unset LAUNCH_OF_COSCATTER COSCATTER_STORE; case_ 1,10 || case_ 1,10";
+    let mut job = Job::start(&mut script("-n 3", home.path(), "10:1:step:die", text));
+    assert_eq!(next_result(&mut job), "1 right");
+    assert_refused(next_result(&mut job), 1, "closed more or fewer worlds");
+}
+
+#[test]
+fn a_second_launch_with_the_same_key_and_seeds_does_not_shut_out_the_first() {
+    let home = tempdir().unwrap();
+    let options = format!("-n 2 {}", shared(&home, 14_004));
+    let launch = |input: &str| {
+        let text = format!("{AS_UNDER_SRUN}; COSCATTER_STORE=$HOME/$STEP case_ $STEP");
+        Job::start(script(&options, home.path(), "1:0:step:wait", &text).env("STEP", input))
+    };
+    let (first, mark) = (launch("1"), home.path().join("1:0:step:wait"));
+    eventually("the first is running", || mark.exists());
+    // On one machine its ranks can find each other without the seed, unless they are turned away first.
+    let second = next_result(&mut launch("10"));
+    assert!(second == "10 right" || second.contains("launched as another job"), "{second}");
+    std::fs::remove_file(mark).unwrap();
+    assert_eq!(results(&first.wait()), ["1 right"]);
+}
+
+#[test]
+fn two_launches_with_one_key_that_draw_the_same_port_both_finish() {
+    let home = tempdir().unwrap();
+    shared(&home, 0);
+    // Each draws three of twelve ports, and steps 1 and 10 of job 7 have one in common.
+    let port = 10_000 + std::process::id() % 300 * 12;
+    let launch = |input: &str| {
+        let text = format!(
+            "{AS_UNDER_SRUN}; unset COSCATTER_SEEDS; SLURM_JOB_ID=7; COSCATTER_STORE=$HOME/$STEP case_ $STEP"
+        );
+        let options = format!("-n 2 --key-file {}/key --ports {port}-{}", home.path().display(), port + 11);
+        Job::start(script(&options, home.path(), "1:0:step:wait", &text).env("STEP", input))
+    };
+    let (first, mark) = (launch("1"), home.path().join("1:0:step:wait"));
+    eventually("the first is running", || mark.exists());
+    assert_eq!(results(&launch("10").wait()), ["10 right"]);
+    std::fs::remove_file(mark).unwrap();
+    assert_eq!(results(&first.wait()), ["1 right"]);
+}
+
+const TOOL: &str = "COSCATTER_RANK=0 COSCATTER_SIZE=1 COSCATTER_SEEDS= case_ 5";
+
+/// Runs the command that the launcher has printed.
+fn resume(home: &TempDir, crashed: &Ended) -> Ended {
+    let line = crashed.stderr.lines().find(|line| line.contains(" run --store "));
+    let line = line.unwrap_or_else(|| panic!("{crashed:?}"));
+    Job::start(Command::new("sh").args(["-c", line]).env("HOME", home.path())).wait()
+}
+
+#[test]
+fn a_serial_tool_on_one_rank_does_not_split_the_default_store() {
+    let home = tempdir().unwrap();
+    let text = format!(
+        "if [ $COSCATTER_RANK = 0 ] && mkdir ~/meshed; then \
+         until [ -e $COSCATTER_STORE/rank-1/job -a -e $COSCATTER_STORE/rank-2/job ]; do sleep 0.05; done; {TOOL}; fi; case_ 1"
+    );
+    let crashed =
+        Job::start(&mut script("-n 3 --hosts 3 --grace 0s", home.path(), "1:1:step:die", &text)).wait();
+    let resumed = resume(&home, &crashed);
+    assert!(results(&resumed) == ["1 right"] && resumed.stderr.contains("resuming"), "{resumed:?}");
+}
+
+#[test]
+fn the_close_of_a_serial_tool_leaves_the_stores_of_a_job_that_is_open() {
+    let home = tempdir().unwrap();
+    let options = shared(&home, 14_005);
+    let machine = |node, text: &str| {
+        Job::start(&mut script(
+            &format!("-n 1 --nodes 2 --node {node} {options}"),
+            home.path(),
+            "1:1:step:die",
+            text,
+        ))
+    };
+    let _other = machine(0, "case_ 1");
+    let crashed = machine(1, &format!("case_ 1; {TOOL}")).wait();
+    assert!(results(&crashed) == ["5 right"] && crashed.stderr.contains("did not close"), "{crashed:?}");
+}
+
+#[test]
+fn a_close_on_a_full_disk_still_gives_the_next_world_its_own_folder() {
+    if !Command::new("unshare").args(["--mount", "true"]).output().is_ok_and(|it| it.status.success()) {
+        return common::leave_out("it takes root");
+    }
+    let home = tempdir().unwrap();
+    let text = "[ $COSCATTER_RANK = 0 ] || { case_ 1; exit; }; cd $COSCATTER_STORE; case_ 1 & \
+                until [ -e ~/1:0:close:wait ]; do sleep 0.05; done; n=0; while touch ../filler-$n; do n=$((n + 1)); done; \
+                rm ~/1:0:close:wait; wait $! && [ -d after-close-1 ]";
+    let inner = script("-n 1", home.path(), "1:0:close:wait", text);
+    let mut command = Command::new("unshare");
+    command.args([
+        "--mount",
+        "sh",
+        "-c",
+        "mkdir $TMPDIR; mount -t tmpfs -o nr_inodes=64 none $TMPDIR && exec \"$@\"",
+        "-",
+    ]);
+    command
+        .arg(inner.get_program())
+        .args(inner.get_args())
+        .envs(inner.get_envs().filter_map(|(name, it)| Some((name, it?))));
+    let ended = Job::start(command.env("TMPDIR", home.path().join("disk"))).wait();
+    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
+}
+
+#[test]
+fn a_wrapper_that_is_called_like_a_launcher_is_none() {
+    for name in ["hydra_step.sh", "hydra_pmi_proxy", "slurmstepd.sh", "wrap supervise --launcher=slurm"] {
+        let home = tempdir().unwrap();
+        let wrapper = home.path().join(name.split(' ').next().unwrap());
+        // Written by the shell, since a file that a thread of ours has open for writing can't be run.
+        let text = format!(
+            "printf '#!/bin/sh\\nINPUT=1 $PROGRAM --exact rank --ignored --nocapture; exit\\n' >~/$COSCATTER_RANK; \
+             chmod +x ~/$COSCATTER_RANK; mv ~/$COSCATTER_RANK {0}; \
+             export OMPI_COMM_WORLD_RANK=$COSCATTER_RANK OMPI_COMM_WORLD_SIZE=3 PROGRAM=$0; unset COSCATTER_RANK COSCATTER_SIZE; ~/{name}",
+            wrapper.display()
+        );
+        let ended = Job::start(&mut script("-n 3", home.path(), "", &text)).wait();
+        assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{name}: {ended:?}");
+    }
+}

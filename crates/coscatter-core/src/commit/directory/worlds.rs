@@ -1,0 +1,83 @@
+//! Keeps apart the worlds that share a key and seeds. See [`Intent`].
+//!
+//! Each post has its sender's answers, and is dropped if they contradict the receiver's. Until it joins, a process takes
+//! over the answers that it lacks. So no claim reaches a roster by way of a rank that knows less.
+
+use super::*;
+use crate::model::{Intent, Topic};
+
+/// A job of very many programs must not make its posts long.
+const MOST_ANSWERS: usize = 16;
+/// How long a running world may stand in the way. Its ranks may be about to end without a `close`.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(in crate::commit) struct World {
+    pub is_leaving: bool,
+    pub(super) answers: BTreeMap<Topic, u64>,
+    /// When a running world first turned this process away.
+    turned_away_at: Option<Time>,
+    has_warned: bool,
+}
+
+/// Tells a process that the sender means another world.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct OtherWorld {
+    topic: Topic,
+    /// The sender, if it has not joined either. A running world answers that, as the sender may be its only seed.
+    waiting: Option<Box<Card>>,
+}
+
+impl Directory {
+    pub fn set_intent(&mut self, intent: Intent) {
+        self.world.answers = intent.answers;
+        self.own.set_origin(intent.origin);
+    }
+
+    /// Whether a post with these `answers` is of this world, for all that is known.
+    pub(super) fn admits(&mut self, post: &Post, answers: BTreeMap<Topic, u64>) -> bool {
+        let ours = &mut self.world.answers;
+        let differs = |(topic, its): &(&Topic, &u64)| ours.get(topic).is_some_and(|our| our != *its);
+        let Some((&topic, _)) = answers.iter().find(differs) else {
+            if self.epoch.is_none() {
+                ours.extend(answers);
+                while ours.len() > MOST_ANSWERS {
+                    ours.pop_last();
+                }
+            }
+            return true;
+        };
+        match post {
+            // Another job has seeds of its own, where its ranks will meet.
+            _ if topic == Topic::Draw => {}
+            Post::Hello { claim, .. } => self.turn_away(&claim.card, topic),
+            _ => {}
+        }
+        false
+    }
+
+    /// A rank that is in a `close` says nothing: the next world need only wait for it.
+    pub(super) fn turn_away(&mut self, card: &Card, topic: Topic) {
+        if !self.world.is_leaving {
+            let waiting = self.epoch.is_none().then(|| self.card().clone().into());
+            self.post(card, &Post::OtherWorld(OtherWorld { topic, waiting }));
+        }
+    }
+
+    /// A newcomer to a running world stops alone. Of two that wait, neither can know which is astray.
+    pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
+        let cause = format!("the ranks that it has met are in another world: {}", topic.explain());
+        match waiting {
+            Some(card) if self.epoch.is_some() => self.turn_away(&card, topic),
+            Some(_) if !std::mem::replace(&mut self.world.has_warned, true) => {
+                tracing::warn!("this rank is waiting to join, but {cause}");
+            }
+            None if self.epoch.is_none()
+                && now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE =>
+            {
+                self.refusal = Some((Stop::CannotJoin { rank: self.card().rank, cause }, now));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The start of a rank by a launcher. The rank may be a script, which runs one process after another.
+
+use std::ffi::{OsStr, OsString};
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+const VARIABLE: &str = "LAUNCH_OF_COSCATTER";
+
+/// What `coscatter run` puts in its ranks' environment, so that they know what their scripts have changed.
+pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
+    let mut value = OsString::from(format!("{} {size} ", &crate::Key::new_secret()[..16]));
+    value.push(store);
+    (VARIABLE, value)
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Start {
+    /// Tells this launch from others on the machine.
+    pub launch: String,
+    /// The rank and the size that `coscatter run` gave.
+    pub place: Option<(usize, usize)>,
+    /// The store that it gave.
+    pub store: Option<PathBuf>,
+    /// The name that `mpirun` or `srun` has for the job, if all ranks get the same.
+    pub name: Option<String>,
+    /// The seeds that were drawn from that.
+    pub drawn: Vec<SocketAddr>,
+}
+
+impl Start {
+    /// Gives nothing unless `coscatter run` has started this rank.
+    pub(super) fn by_ours<'a>(variable: impl Fn(&str) -> Option<&'a OsString>) -> Option<Start> {
+        let rank = variable(super::LAUNCHED_RANK)?.to_str()?.parse().ok()?;
+        let mut words = variable(VARIABLE)?.as_bytes().splitn(3, |&byte| byte == b' ').map(OsStr::from_bytes);
+        let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
+        let store = std::path::absolute(words.next()?).ok();
+        Some(Start { launch, place: Some((rank, size)), store, ..Start::default() })
+    }
+}

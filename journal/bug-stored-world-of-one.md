@@ -1,0 +1,13 @@
+# Bug: a lone rank committed as stored, and no restart found it
+
+**Found by** a tester of the clients.
+
+**How it showed.** With `COSCATTER_DURABILITY=stored` and neither store nor key, a program committed, was killed, and began again from nothing. Nothing was said.
+
+**Cause.** Its temporary store was named after a random key.
+
+**Fix.** The join is refused, as for [a communicator](bug-stored-communicator.md), and says what to set. A folder named after the program would have let its next run take that history unasked.
+
+**Cost.** Such a program needs a store or a key. `coscatter bench` relied on this when it ran alone, and now makes a key, so it leaves its temporary store if it fails.
+
+**Tests.** `a_world_of_one_is_not_stored_where_no_restart_could_find_it` in `crates/coscatter/tests/end_to_end/jobs.rs`. It failed without the fix.
