@@ -25,3 +25,7 @@ The unit test that a store of another name is not *seen* now checks that its nam
 
 **A tester of the second fix found** that copies from earlier in the *same* epoch still won. The order to promise now carries the last commit that the job goes on from, which changes the wire, and an unlocked
 store that has heard a later one stops the job. Test: `copies_that_were_made_earlier_in_the_same_run_do_not_win_over_the_stores_beside_them`, seen to fail without the fix.
+
+**The later tester of the operator's tools also found** that two machines which came back in each other's places in a *running* job made its kept rounds read as *lost*. A running log needs no store, so nothing looked.
+Now a process that is about to join with a lost block stops as *cannot join* if a store beside its own should have that block, and names it. Where the copies are enough, the job goes on as before.
+A store is still not named if it lies only beside ranks that lack nothing. Test: `machines_that_come_back_in_each_others_places_name_the_stores_that_the_running_job_lacks`, seen to fail without the fix.

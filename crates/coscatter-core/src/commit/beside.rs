@@ -7,7 +7,7 @@ use super::evidence::Epoch;
 use super::founding::Step;
 use super::{Commit, decode_state};
 use crate::channel::Mail;
-use crate::model::{OtherStore, Stop};
+use crate::model::{BlockId, OtherStore, Stop};
 use std::collections::BTreeSet;
 
 /// How many are named.
@@ -64,8 +64,30 @@ impl Commit {
                 (card.store != store.id || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
             })
         };
-        let paths = Vec::from_iter(self.beside.iter().filter(is_passed_over).map(|store| &store.path[..]));
-        let is_foreign = self.beside.iter().filter(is_passed_over).any(|store| store.saved.is_none());
+        self.name_stores(is_passed_over)
+    }
+
+    /// Why this process must not join, if a store beside its own may have one of the blocks that no rank has.
+    ///
+    /// A running log has no need of the stores, so until then nothing shows that they are missed.
+    pub fn find_lost(&self, mail: &Mail, lost: &BTreeSet<BlockId>) -> Option<Stop> {
+        let (roster, epoch) = (mail.channels.roster()?, self.memory.epoch.as_ref()?);
+        let may_have_one = |store: &&OtherStore| {
+            let Some(Ok((its, _))) = store.saved.as_deref().map(decode_state) else { return false };
+            let has_kept = |id: &BlockId| {
+                [Some(id.owner), roster.topology().partner(id.owner)].contains(&Some(store.rank))
+                    && its.heard.kept().iter().any(|record| record.block(id.owner) == *id)
+            };
+            its.epoch.as_ref().is_some_and(|its| its.history == epoch.history)
+                && roster.cards().get(store.rank.index()).is_some_and(|card| card.store != store.id)
+                && lost.iter().any(has_kept)
+        };
+        Some(Stop::CannotJoin { rank: mail.me, cause: self.name_stores(may_have_one)? })
+    }
+
+    fn name_stores(&self, is_named: impl Fn(&&OtherStore) -> bool) -> Option<String> {
+        let paths = Vec::from_iter(self.beside.iter().filter(&is_named).map(|store| &store.path[..]));
+        let is_foreign = self.beside.iter().filter(&is_named).any(|store| store.saved.is_none());
         let (named, more) = paths.split_at(paths.len().min(MOST_NAMED));
         (!named.is_empty()).then(|| {
             format!(

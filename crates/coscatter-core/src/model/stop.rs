@@ -21,7 +21,7 @@ pub enum Stop {
          bring them back, or start afresh on empty stores"
     )]
     LogLost { round: Round, voters: Vec<u32> },
-    /// The system denies a rank something that it needs in order to join, so the job cannot begin.
+    /// A rank lacks something that it needs in order to join, as from the system, so the job cannot go on.
     #[error("rank {rank} cannot join: {cause}")]
     CannotJoin { rank: Rank, cause: String },
     /// Some ranks have a commit that the others' history lacks, so that going on would drop it.

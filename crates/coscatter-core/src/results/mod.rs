@@ -37,7 +37,7 @@ use reader::Reader;
 use repair::Repair;
 use replies::Replies;
 use shortage::Shortage;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use strays::Strays;
@@ -124,6 +124,11 @@ impl Results {
             }
         }
         has_lost || self.loads.can_begin()
+    }
+
+    /// The kept blocks that this rank should hold, and that no rank has.
+    pub fn lost_blocks(&self) -> &BTreeSet<BlockId> {
+        self.repair.lost_blocks()
     }
 
     pub fn has_caught_up(&self) -> bool {

@@ -124,6 +124,10 @@ impl Repair {
         self.lost.contains(&id)
     }
 
+    pub fn lost_blocks(&self) -> &BTreeSet<BlockId> {
+        &self.lost
+    }
+
     pub fn lost(&self) -> usize {
         self.lost.len()
     }

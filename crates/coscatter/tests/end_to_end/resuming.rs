@@ -44,6 +44,33 @@ fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resum
     }
 }
 
+#[test]
+fn machines_that_come_back_in_each_others_places_name_the_stores_that_the_running_job_lacks() {
+    let mut job = Job::new(&[2; 5], &[]);
+    start_on(&mut job, &["a", "b", "c", "d", "e"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    let (round, away) = (job.commit(1), [4, 5, 6, 7]);
+    let bring_back = |job: &mut Job, machines: [&str; 2]| {
+        job.kill(&away);
+        for rank in away {
+            job.hosts[rank] = machines[rank / 2 - 2].into();
+            job.set("COSCATTER_STORE", job.folder.path().join(&job.hosts[rank]).display().to_string());
+            job.spawn(rank);
+        }
+    };
+    // The second time, the stores beside are from before the job's last epoch.
+    for _ in 0..2 {
+        bring_back(&mut job, ["d", "c"]);
+        // One that stops may leave another waiting for its answer.
+        wait_until(|| away.into_iter().any(|rank| job.has_answered(rank)));
+        let got = job.got(away.into_iter().find(|&rank| job.has_answered(rank)).unwrap());
+        assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
+    }
+    bring_back(&mut job, ["c", "d"]);
+    assert_eq!(job.agreed(&away), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
+}
+
 /// Like [`start_on`], with the settings that `of` gives for each machine's name and disk.
 fn start_with(job: &mut Job, machines: [&str; 2], of: impl Fn(&str, String) -> [(&'static str, String); 2]) {
     job.kill(&job.running());

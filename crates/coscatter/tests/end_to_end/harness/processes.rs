@@ -195,6 +195,11 @@ impl Job {
         }
     }
 
+    /// Whether [`Job::got`] would return at once.
+    pub fn has_answered(&self, rank: usize) -> bool {
+        rustix::io::ioctl_fionread(&self.running[&rank].line).is_ok_and(|bytes| bytes > 0)
+    }
+
     /// What the ranks got, which must be the same for all.
     #[track_caller]
     pub fn agreed(&self, ranks: &[usize]) -> Got {
