@@ -39,6 +39,26 @@ fn a_rank_that_sleeps_through_many_failures_still_hears_that_its_gather_committe
 }
 
 #[test]
+fn a_rank_that_sleeps_through_many_failures_still_hears_of_the_restart_among_them() {
+    let restart = Outcome::Failed(Fault::Restarted { ranks: vec![Rank(1)] });
+    let ledger =
+        after(&Ledger::default(), (0..1000).map(|at| if at == 9 { restart.clone() } else { failure(at) }));
+    assert_eq!(ledger.outcome(Round(10)), Some(restart));
+}
+
+/// A rank that goes back alone has its step summed with the others' later one.
+#[test]
+fn users_are_sent_back_to_a_checkpoint_only_for_faults_that_all_ranks_hear() {
+    let page =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/restart.md")).unwrap();
+    let rows = page.lines().filter_map(|line| line.strip_prefix("| failed: ")?.split_once(" | "));
+    let goes_back =
+        |advice: &str| advice.contains("from your checkpoint") || advice.contains("as for *restarted*");
+    let faults = Vec::from_iter(rows.filter(|(_, advice)| goes_back(advice)).map(|(fault, _)| fault));
+    assert_eq!(faults, ["*restarted*", "*history lost*"]);
+}
+
+#[test]
 fn in_any_history_an_old_outcome_is_true_or_expired_and_the_ledger_stays_small() {
     for (seed, scatter_one_in) in (0..12_u64).zip([2, 20, 10_000].into_iter().cycle()) {
         let (mut ledger, mut truth) = (Ledger::default(), Vec::<Outcome>::new());
