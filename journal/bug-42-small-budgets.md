@@ -6,14 +6,21 @@
 
 **Cause.** The library's code makes over 5 MiB resident. Only the pool paid for it, with 2 or 3 MiB, and all other holders kept their whole shares.
 
-**Fix.** **In part.** A budget of up to 24 MiB gives up 5 MiB more before it is shared out. That falls to nothing at 32 MiB, where the shares were seen to leave a tenth unused. Every budget that was legal still is.
+**Fix.** A budget of up to 24 MiB gives up 5 MiB more before it is shared out. That falls to nothing at 32 MiB, where the shares were seen to leave a tenth unused. Every budget that was legal still is.
 
-**Still open:** under 12 MiB, in a program that loads the shared library. Its code is 8.6 MB, of which the kernel maps 6.4 around the pages that are used, and the smallest
-buffers take 3.6 MiB. So at 8.1 MiB a rank is 1.5 MiB over its bound; at 12 it is 0.7 under. Linking with fat LTO in one unit left 5.6 MB resident, and 0.65 MiB over.
-What remains is to refuse such budgets, which programs now use, or to make the code much smaller.
+That left budgets under 12 MiB, in a program that loads the shared library: its code was 8.6 MB, and at 8.1 MiB a rank was 1.3 MiB over. So the release build now links with fat LTO, and compiles all but the core for size.
+The whole of its code and constants is then 4.6 MB, which fits in what is set aside even if every page is resident. Under 12 MiB up to 1 MiB more is set aside, for stacks and socket buffers.
 
-**Cost.** Such budgets have smaller pools and windows, so they take more passes: 16 MiB now works as 11 did. At the least budget, links no longer stay full beside a slow host. From 32 MiB on nothing changes. Time was not measured.
+| the shared library, at 8.1 MiB | code, MB | worst peak less the bound |
+|---|--:|--:|
+| thin LTO, for speed | 7.7 | +1.3 MiB |
+| fat LTO in one unit | 6.1 | +0.6 MiB |
+| fat LTO, the core for speed and the rest for size | 4.6 | -0.2 MiB |
 
-**Tests.** `memory_stays_within_its_bound_with_small_budgets_and_blocks_that_add_little_to_it`, in the command's `tests/at_scale.rs`, and `bindings/tests/test_memory.py`, whose least budget is expected to fail. Neither was run without the fix; the review's script for `coscatter bench` failed before it and passes now.
+A Rust program that links the crate is built with its own profile. It has the code of only those types that it uses.
+
+**Cost.** Such budgets have smaller pools and windows, so they take more passes: 16 MiB now works as 11 did. At the least budget, links no longer stay full beside a slow host. From 32 MiB on nothing changes. The smaller code cost no time that showed: in three runs each, a bare storm step took 342 to 378 ms before and 311 to 384 ms after, and a C program's 192 to 229 and 224 to 247 ms. A release build takes two to three times as long.
+
+**Tests.** `memory_stays_within_its_bound_with_small_budgets_and_blocks_that_add_little_to_it`, in the command's `tests/at_scale.rs`, and `bindings/tests/test_memory.py`, whose least budget was an expected failure until the code shrank. Both of the review's scripts pass.
 
 Some tests chose a budget for the size of its buffers. Their budgets rose by what is set aside, so they have the very same buffers: the simulator's staged scenes (`small_budget_bytes`), `an_only_pass_that_overflows_after_all_keeps_nothing_that_no_checksum_covers` and `a_turn_is_bounded_and_every_link_gets_its_turn`. The simulator's seeds, the chaos test and all tests of the bound keep their budgets.

@@ -47,7 +47,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
 | [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
-| [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | **in part** |
+| [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
 | [44](bug-44-weights-overload-a-link.md) | Under a power law, weights overloaded a link | fixed |
 | [45](bug-45-wrong-rank-named.md) | A short pause as a partition healed got a rank of the larger side named | fixed |

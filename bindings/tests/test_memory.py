@@ -5,19 +5,14 @@ import re
 import pytest
 from tools import PROGRAMS, build, launch, run
 
-CODE_IS_TOO_LARGE = pytest.mark.xfail(
-    strict=True, raises=MemoryError, reason="known issue: the code alone takes most of the least budget"
-)
 
-
-@pytest.mark.parametrize("budget", [pytest.param("8300KiB", marks=CODE_IS_TOO_LARGE), "14MiB", "24MiB"])
+@pytest.mark.parametrize("budget", ["8300KiB", "10MiB", "14MiB", "24MiB"])
 def test_a_small_budget_keeps_to_its_bound_with_the_shared_librarys_code(budget):
     program = build("cc", PROGRAMS / "peak.c")
     output = run("env", f"COSCATTER_BUDGET={budget}", "coscatter", "run", "-n", 8, "--hosts", 8, "--", program)
     excess_kib = [int(kib) for kib in re.findall(r"over by (-?\d+)", output)]
     assert len(excess_kib) == 8
-    if max(excess_kib) > 0:
-        raise MemoryError(excess_kib)
+    assert max(excess_kib) <= 0
 
 
 @pytest.mark.parametrize("spare_kib", [0, 4, 64, 256, 1 << 10, 3 << 10, 8 << 10, 1 << 20])
