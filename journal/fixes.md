@@ -141,5 +141,4 @@ Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' 
 ## Seen or suspected, with no test
 
 - A silent host whose parent pauses is named only just within the promised time, or just after ([bug 45](bug-45-wrong-rank-named.md)).
-- A full ZFS may not take the log's next save ([bug 48](bug-48-full-btrfs.md)).
 - Two tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
