@@ -92,9 +92,10 @@ One spelling differs: `bind(C)` and `class(*)` would see the span of `its(:, :)`
 A procedure of the program's has `real(8), target :: masses(:)`, calls `coscatter_begin`, and returns. If it was given `particles%mass`, gfortran passed it a dense copy and frees that at the return, though the standard says that pointers to it stay valid.
 The round then reads whatever lies there. `coscatter_begin` gets a dense array on the heap, as from any allocatable, so it can neither refuse that nor mend it alone.
 
-| weighed | |
+| weighed, and none tried | |
 |---|---|
 | Copy every input | Breaks the memory bound for every valid call. |
+| Take a checksum at the `begin`, and compare what is read | Not built. It would fail the round if the copy had changed, for one more reading of every input. A large copy is unmapped, and would still crash the rank. |
 | Copy small ones | Hides the bug until the arrays are large. |
 | Return only once the input has been read | That can take the other ranks' calls, so `begin` would block. |
 

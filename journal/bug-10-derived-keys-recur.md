@@ -25,4 +25,4 @@ A rank that crashed before its first join founded one job with the others, thoug
 
 **Fix.** The first one put the folder into the digest of the job's name, and a name that was set into a derived key. [A general rule](bug-another-world-of-the-launch.md) has replaced it, and that page has the cost and the limits.
 
-**Tests.** `a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_last` and `a_rank_that_has_missed_a_run_of_its_launch_does_not_found_it_under_the_next_ones_name` in `crates/coscatter-cli/tests/resuming.rs`.
+**Tests.** `a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_last` and `a_rank_that_has_missed_a_run_of_its_launch_does_not_found_it_under_the_next_ones_name` in `crates/coscatter-cli/tests/resuming.rs`. Both fail without the fix.

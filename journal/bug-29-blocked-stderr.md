@@ -46,4 +46,4 @@ The one that notes a bare world's close starts when the sockets are gone.
 
 **Cost.** `rand` is a direct dependency, and must stay at `raft`'s version.
 
-**Tests.** `a_caller_that_has_waited_for_a_round_can_hold_an_election_while_a_library_loads`.
+**Tests.** `a_caller_that_has_waited_for_a_round_can_hold_an_election_while_a_library_loads`, which fails without the fix.

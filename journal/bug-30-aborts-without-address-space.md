@@ -54,5 +54,5 @@ A read that finds no room begins again, in batches of 4,096 values. A holder tha
 
 **Tests.** In `tests/end_to_end/address_space.rs`: `a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause`, which aborted without the spare;
 `a_holder_without_room_serves_the_repairs_of_all_its_wards`, which aborted at one limit of 28; and `a_long_read_without_the_room_for_a_round_goes_in_small_steps`.
-In the core, `a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs`. `bindings/tests/test_memory.py` sweeps the limit over ten calls of C, each on a new thread, and failed up to 64 KiB without the fix.
+In the core, `a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs`; it and the long read fail without the fix. `bindings/tests/test_memory.py` sweeps the limit over ten calls of C, each on a new thread, and failed up to 64 KiB without the fix.
 Python has `test_a_read_without_room_for_a_thread_gives_its_values`.

@@ -26,4 +26,4 @@ Beyond that share `local` raises `NoMemory`. Giving NumPy the block itself would
 **Cost.** Under `ulimit -f`, a block that is larger than both that limit and the share has no `local`; `touched`, `merge_into` and `read` work. The array of a closed file is not recycled,
 and a second `local` of its round is a plain copy. Not measured.
 
-**Tests.** Four in `test_python_arguments.py`, from `test_locals_stay_within_the_memory_bound_without_descriptors_to_keep` on. That under a limit on files was expected to fail, and now also takes a refusal.
+**Tests.** Four in `test_python_arguments.py`, from `test_locals_stay_within_the_memory_bound_without_descriptors_to_keep` on. That under a limit on files was expected to fail, and now also takes a refusal. All fail without the fix.

@@ -45,4 +45,4 @@ the program holds then. Without `/proc` nothing is counted, as before.
 
 **Cost.** A rank among them dials again.
 
-**Tests.** `the_silent_give_up_their_descriptors_when_the_door_gets_fewer` in `net/tests/strangers.rs`.
+**Tests.** `the_silent_give_up_their_descriptors_when_the_door_gets_fewer` in `net/tests/strangers.rs`, which fails without the fix.

@@ -16,10 +16,10 @@
 
 A round that was dropped still counts until it is decided. So whether a `begin` at the limit is refused can differ between ranks, and a program must not pass over that error.
 
-**Cost.** None measured.
+**Cost.** Not measured.
 
 **Tests.** `cancelled_calls_that_are_still_held_leave_room_for_the_retry_and_make_none_when_they_are_waited_for` in `desk/tickets.rs`,
-`a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_rank` in `grid.rs`, and `test_a_scatter_is_a_round_however_many_are_open` in `test_python_arguments.py`.
+`a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_rank` in `grid.rs`, and `test_a_scatter_is_a_round_however_many_are_open` in `test_python_arguments.py`. They, and the two below, fail without their fixes.
 
 ## Two more, found by the tester of the clients
 
