@@ -58,5 +58,5 @@ have come back on the wrong stores, and those must stop. A member that is silent
 **Cost.** Those waits. A rank on an old disk may join 1 s later if the seed's holder is joining too. Not measured otherwise. A new post and a new order on the wire.
 
 **Tests.** In `newcomers.rs`: `a_newcomer_with_a_store_from_before_a_restore_leaves_the_live_process_of_its_rank_alone`, which was the expected failure; five more, for blocks alone, before the first commit,
-a seed that is joining or closing, and most voters down; and `leftovers_of_another_run_do_not_shut_out_the_job_on_its_real_stores`, in 72 cases.
+a seed that is joining or closing, and most voters down; and `leftovers_of_another_run_do_not_shut_out_the_job_on_its_real_stores`, in 72 cases. All failed without the fix, but for the one with most voters down, which the seed's refusal had covered.
 With real processes, `a_leftover_process_of_a_run_without_commits_does_not_shut_out_the_job_on_its_real_stores` has its first order of starts again, which had been changed to avoid the race.

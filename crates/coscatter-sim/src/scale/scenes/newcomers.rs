@@ -44,10 +44,13 @@ fn a_newcomer_whose_blocks_alone_are_from_before_a_restore_leaves_the_live_proce
 fn run_on_other_stores(size: usize, seed: usize, rounds: u64) -> (Trial, Vec<Image>) {
     let mut trial = job(&Vec::from_iter(0..size), seed);
     let real = trial.power_off();
+    trial.job.habits.rest_after = Some(Round(0));
     let pids = Vec::from_iter((0..size).map(|rank| trial.start_afresh(rank as u32, rank)));
     pids.iter().for_each(|&pid| trial.await_join(pid));
     (0..rounds).for_each(|_| _ = trial.commit_among(&pids));
     trial.job.habits.rest_after = Some(Round(0));
+    trial.pass(ms(100));
+    assert_eq!(trial.job.processes[pids[0]].caller.ledger.last_commit(), Round(rounds));
     trial.job.judge.may_have_forked = true;
     (trial, real)
 }
