@@ -15,7 +15,7 @@ local input alone.
    that the others have. A heavy rank behind a quiet link is helped by its own host first.
 4. Deal what was shed to the takers in proportion to their room, and to none more than a block of cells.
 
-Two hosts always get the direct plan: a cell then has one remote entry, and nothing can merge. On one host,
+Between two hosts nothing moves: a cell then has one remote entry, and nothing can merge. [Within each it does](bug-two-hosts-move-nothing.md). On one host,
 ranks play the part of hosts, and an excess must be 2x and 50,000 entries.
 
 ## Loads

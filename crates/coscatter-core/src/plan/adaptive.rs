@@ -17,6 +17,7 @@ use super::stretch::{Stretch, Stretches};
 use super::summary::Summary;
 use super::weights::Weights;
 use crate::model::{Durability, HotRange, Layout, Rank, Topology};
+use std::collections::BTreeSet;
 
 /// Takers may be this much further above their share than links. Links are slower, and better estimated.
 const RANK_SLACK: f64 = 0.04;
@@ -53,17 +54,40 @@ pub(super) fn moves(
 ) -> (Vec<HotRange>, Weights) {
     let plan = |weights: &Weights| level((summary, weights), blocks, topology, durability);
     let (unweighted, busiest) = plan(&Weights::default());
+    if Loads::stay_within(topology) {
+        return (unweighted, Weights::default());
+    }
     let most = busiest * (1.0 + 1.0 / (topology.hosts().max(2) - 1) as f64 + TOLERATED_GROWTH);
     for _ in 0..WEIGHED_TRIES {
         if weights == Weights::default() {
             break;
         }
         match plan(&weights) {
-            (moves, busiest) if busiest <= most => return (moves, weights),
+            (moves, busiest) if busiest <= most => {
+                return (relieving_alike(moves, &unweighted, blocks.0), weights);
+            }
             _ => weights = weights.halved(),
         }
     }
     (unweighted, Weights::default())
+}
+
+/// Has `moves` take at least one cell from each owner that sheds in `unweighted`.
+///
+/// On a fast link, entries are merged and packed only if their block is relieved. Under weights all have more room, so a warm
+/// owner may need to shed nothing, and its link would then take a third more bytes than was estimated.
+fn relieving_alike(mut moves: Vec<HotRange>, unweighted: &[HotRange], layout: &Layout) -> Vec<HotRange> {
+    let mut relieved = BTreeSet::from_iter(moves.iter().map(|range| layout.owner(range.start)));
+    let mut room = vec![layout.largest_block(); layout.ranks()];
+    moves.iter().for_each(|range| room[range.merger.index()] -= range.end - range.start);
+    for range in unweighted {
+        if room[range.merger.index()] > 0 && relieved.insert(layout.owner(range.start)) {
+            room[range.merger.index()] -= 1;
+            moves.push(HotRange { start: range.start, end: range.start + 1, merger: range.merger });
+        }
+    }
+    moves.sort_by_key(|range| range.start);
+    moves
 }
 
 /// The ranges to move under these weights, and about how many entries the busiest link then takes.
@@ -120,6 +144,9 @@ fn level(
             link.so_far.entries += cells.entries / phase.cut.stretches[*stretch].rate;
         }
         let Draft { within_hosts, mut across_hosts } = phase.lowest_draft();
+        if whole.stay_within_hosts {
+            across_hosts = Handover::default();
+        }
         across_hosts.takers = spread_out(across_hosts.takers, |taker| taker.0, topology, turn);
         for handover in within_hosts.into_iter().chain([across_hosts]) {
             dealer.deal(&phase.cut, handover, &mut pieces);
@@ -239,6 +266,7 @@ struct Planner<'a> {
     /// The stretches of ranks that shed nothing, if they have little to forward.
     donors: Vec<usize>,
     mean_rate: f64,
+    stays_within_hosts: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -255,6 +283,7 @@ impl<'a> Planner<'a> {
         };
         let mut links: Vec<Account> = loads.links.iter().zip(&whole.links).map(account).collect();
         let mut ranks: Vec<Account> = loads.ranks.iter().zip(&whole.ranks).map(account).collect();
+        links.iter_mut().for_each(|link| link.is_heavy &= !loads.stay_within_hosts);
         let (cut, mut link_of) = (Stretches::new(summary, phase, &loads), vec![0; ranks.len()]);
         for (link, members) in loads.members.iter().enumerate() {
             for rank in members.iter().map(|rank| rank.index()) {
@@ -270,7 +299,9 @@ impl<'a> Planner<'a> {
                 candidates[link_of[owner]].push(at);
                 links[link_of[owner]].movable += stretch.relief;
                 ranks[owner].movable += stretch.entries;
-            } else if stretch.relief > DONOR_RELIEF * stretch.entries / stretch.rate {
+            } else if !loads.stay_within_hosts
+                && stretch.relief > DONOR_RELIEF * stretch.entries / stretch.rate
+            {
                 donors.push(at);
             }
         }
@@ -286,6 +317,7 @@ impl<'a> Planner<'a> {
             candidates,
             donors,
             mean_rate: loads.mean_rate,
+            stays_within_hosts: loads.stay_within_hosts,
         }
     }
 
@@ -331,6 +363,9 @@ impl<'a> Planner<'a> {
             self.shed(link, account.room(level), &mut rank_room, &mut draft).max(0.0)
         };
         let link_rooms: Vec<f64> = self.links.iter().enumerate().map(shed).collect();
+        if self.stays_within_hosts {
+            return draft;
+        }
         // Each taker gets the same mixture, so one rate turns a link's room into a merger's entries.
         let carried = |portion: &Portion| portion.entries() / self.cut.stretches[portion.stretch].rate;
         let carried: f64 = draft.across_hosts.portions.iter().map(carried).sum();

@@ -19,6 +19,8 @@ const LINK_ALARM: Margin = Margin { ratio: 1.04, entries: 1000.0, deviations: 5.
 const RANK_ALARM: Margin = Margin { ratio: 1.2, entries: 1000.0, deviations: 5.0 };
 /// With no link to relieve, moving saves only merging, and the owner must still store each value.
 const LONE_HOST_ALARM: Margin = Margin { ratio: 2.0, entries: 50_000.0, deviations: 5.0 };
+/// Between two hosts, moving also has the other host merge and pack that block's entries, which costs its cores.
+const TWO_HOSTS_ALARM: Margin = Margin { ratio: 3.0, ..LONE_HOST_ALARM };
 /// Once there is a second stage anyway, smaller excesses are worth moving too.
 const WORTH_MOVING: Margin = Margin { ratio: 1.0, entries: 1000.0, deviations: 2.5 };
 /// A load that is this near below the usual one is taken to be usual.
@@ -75,6 +77,8 @@ pub(super) struct Loads<'a> {
     pub ranks: Vec<Load>,
     /// How many entries are merged for each that comes over a link.
     pub mean_rate: f64,
+    /// See [`Loads::stay_within`].
+    pub stay_within_hosts: bool,
     /// The share of a rank whose weight is 1.
     full_share: f64,
     /// By rank: the entries for its block, without the surplus.
@@ -116,12 +120,22 @@ impl<'a> Loads<'a> {
         };
         let ranks: Vec<Load> = topology.ranks().map(rank).collect();
         let mean_rate = ranks.iter().map(|rank| rank.entries).sum::<f64>() / (remote_total + home_total);
-        Loads { members, links, ranks, mean_rate, full_share, written }
+        let stay_within_hosts = Loads::stay_within(topology);
+        Loads { members, links, ranks, mean_rate, stay_within_hosts, full_share, written }
+    }
+
+    /// Whether a range may move only to another rank of its owner's host. Between two hosts a cell has one
+    /// remote entry, which forwarding would only replace by another.
+    pub fn stay_within(topology: &Topology) -> bool {
+        topology.hosts() == 2
     }
 
     /// Whether any load is so high that something should move.
     pub fn are_uneven(&self, summary: &Summary, topology: &Topology) -> bool {
-        // With two links a cell has one remote entry, and forwarding would only replace it by another.
+        if self.stay_within_hosts {
+            return self.ranks.iter().any(|rank| rank.exceeds(TWO_HOSTS_ALARM));
+        }
+        // Of two ranks, one would merge the other's entries only to hand it as many values.
         if self.links.len() < 3 {
             return false;
         }

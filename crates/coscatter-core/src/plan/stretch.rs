@@ -16,6 +16,8 @@ const JUMP: f64 = 4.0;
 const MOST_ADDED: f64 = 0.06;
 /// So many points are seldom close together by chance.
 const CROWD: usize = 8;
+/// An owner must still store each value, so within its host a stretch moves only if it has so many entries for each.
+const LEAST_MERGING: f64 = 1.5;
 
 /// The cells around one or more points of the summary. Their entries are taken to lie evenly on them.
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +90,12 @@ impl Stretches {
             // The less an owner should merge, the less it matters if some cells move in vain.
             let unseen_home = unseen_home * loads.ranks[owner].weight();
             let stretch = |run| stretch((Rank(owner as u32), &block), &slivers, run, &surplus, unseen_home);
-            stretches.extend(runs.into_iter().filter_map(stretch));
+            let gains = |(stretch, touched): &(Stretch, f64)| match loads.stay_within_hosts {
+                true => stretch.entries > LEAST_MERGING * touched,
+                // It stays if its owner's host writes it about as much as all others do.
+                false => stretch.relief > (stretch.relief + stretch.forwarded) / 4.0,
+            };
+            stretches.extend(runs.into_iter().filter_map(stretch).filter(gains).map(|(stretch, _)| stretch));
             first = end;
         }
         Stretches { slivers, stretches, added }
@@ -221,15 +228,15 @@ fn runs_of_like_density(all: &[Sliver], some: Range<usize>, entries_each: f64) -
     runs
 }
 
-/// The stretch of some slivers, unless its owner's host writes it about as much as all others do.
-/// The summary may have missed `unseen_home` of that host's entries there.
+/// The stretch of some slivers, and about how many of its cells are touched.
+/// The summary may have missed `unseen_home` of the entries from its owner's host.
 fn stretch(
     (owner, block): (Rank, &Range<u64>),
     all: &[Sliver],
     slivers: Range<usize>,
     surplus: &[Point],
     unseen_home: f64,
-) -> Option<Stretch> {
+) -> Option<(Stretch, f64)> {
     let own = &all[slivers.clone()];
     let (start, end) = (own.first()?.start, own.last()?.end);
     let [first, last] = [start, end].map(|cell| surplus.partition_point(|point| point.cell < cell));
@@ -246,14 +253,5 @@ fn stretch(
     let relief = remote - forwarded;
     let merged = entries + surplus.sum::<f64>();
     let (rate, density, width) = (merged / entries, remote / cells, cells / (block.end - block.start) as f64);
-    (relief > remote / 4.0).then_some(Stretch {
-        owner,
-        slivers,
-        width,
-        entries: merged,
-        rate,
-        relief,
-        forwarded,
-        density,
-    })
+    Some((Stretch { owner, slivers, width, entries: merged, rate, relief, forwarded, density }, touched))
 }

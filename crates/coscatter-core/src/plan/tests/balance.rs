@@ -217,6 +217,20 @@ fn a_lone_host_shares_out_only_a_large_hot_block() {
 }
 
 #[test]
+fn on_two_hosts_a_hot_rank_is_helped_by_its_own_host_and_the_link_takes_no_more() {
+    let job = Job { layout: Layout::blocks(2_000_000, 16), ..Job::new(2, 8, 200_000) };
+    for workload in [one_block as Workload, zipf] {
+        let written = job.write(workload, 1);
+        let (direct, planned) = (written.counts(Policy::Direct), written.counts(Policy::Adaptive));
+        let skews = [direct.rank_skew(), planned.rank_skew()];
+        // Half of the ranks take all that is hot, so 2 is the least.
+        assert!(skews[0] > 4.0 && skews[1] <= 2.5, "{skews:?}");
+        assert_eq!(planned.links, direct.links);
+    }
+    assert_eq!(job.write(calm, 1).plan(Policy::Adaptive).ranges(&job.layout).unwrap(), []);
+}
+
+#[test]
 fn dealing_evens_out_a_storm_without_a_sample() {
     let counts = Job::new(16, 4, 50_000).write(one_block, 1).counts(Policy::Dealt);
     assert!(counts.rank_skew() < 1.05, "{}", counts.rank_skew());
