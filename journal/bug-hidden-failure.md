@@ -6,8 +6,10 @@
 
 **Cause.** The failure counted as given, and was then dropped in favour of the panic or the exception.
 
-**Fix.** Such a call is left in doubt: the next collective call is cancelled with the fault, or `outcome` gives it. Bad input is still given, since a callback that broke has caused it, and all ranks go on from it alike.
+**Fix.** Such a call is left in doubt: the next collective call is cancelled with the fault, or `outcome` gives it. At first bad input was an exception, which a tester of this fix found: the caller did not retry as the others did.
+Now only a callback's failure counts as given, and only to a caller whose own callback has panicked or been interrupted. Whose it was does not matter, since the log names any one of several.
 
 **Cost.** None seen.
 
 **Tests.** `a_failure_behind_an_interruption_is_given_by_the_next_call` in `waits.py`, which fails without the fix. `a_failure_that_a_panic_would_hide_is_given_by_the_next_call` in `end_to_end/on_demand.rs` was not run without it.
+For bad input: `a_panic_does_not_hide_another_ranks_bad_input_and_panics_on_all_ranks_cancel_nothing` and `bad_input_behind_an_interruption_is_given_by_the_next_call`, in the same files.

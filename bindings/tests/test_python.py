@@ -55,6 +55,7 @@ def test_the_cost_of_local(case):
         ("every_thread_that_waits_gets_the_outcome", 1),
         ("a_rank_leaves_after_ctrl_c_in_outcome", 3),
         ("a_rank_leaves_though_another_thread_is_in_a_call", 3),
+        ("bad_input_behind_an_interruption_is_given_by_the_next_call", 2),
         ("a_failure_behind_an_interruption_is_given_by_the_next_call", 2),
     ],
 )

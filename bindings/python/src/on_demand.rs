@@ -68,13 +68,14 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
     };
     let mut raised = lock(&raised).take();
     let interrupt = lock(&signalled).take();
+    let from_callback = interrupt.is_none();
     if let Some(interrupt) = interrupt.or_else(|| raised.take_if(|it| !it.is_instance_of::<PyException>(py)))
     {
-        pending.give_up(py);
+        pending.give_up(py, from_callback);
         return Ok(Err(interrupt));
     }
     Ok(pending.wait(py, None).inspect_err(|error| {
-        pending.give_up(py);
+        pending.give_up(py, false);
         raised.into_iter().for_each(|cause| error.set_cause(py, Some(cause)));
     }))
 }

@@ -35,7 +35,7 @@ trait Open: Send {
     /// Gives the outcome, or gives the round up if there is none yet.
     fn finish(self: Box<Self>, item: Item) -> coscatter::Result<Scattered>;
     /// The same, for a caller who gets an interruption in its place.
-    fn give_up(self: Box<Self>);
+    fn give_up(self: Box<Self>, from_callback: bool);
 }
 
 impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
@@ -47,8 +47,8 @@ impl<T: Element + numpy::Element> Open for coscatter::Pending<T> {
         self.wait_for(Duration::ZERO).map(|result| Scattered::new(result, item))
     }
 
-    fn give_up(self: Box<Self>) {
-        drop(self.wait_unheard(Some(Duration::ZERO)));
+    fn give_up(self: Box<Self>, from_callback: bool) {
+        drop(self.wait_unheard(Some(Duration::ZERO), from_callback));
     }
 }
 
@@ -105,8 +105,10 @@ impl Pending {
     }
 
     /// Ends the round now, unless it has ended. A failure is kept for this rank's next call.
-    pub fn give_up(&self, py: Python<'_>) {
-        py.detach(|| self.open().ok().and_then(|mut open| open.take()).map(Open::give_up));
+    pub fn give_up(&self, py: Python<'_>, from_callback: bool) {
+        py.detach(|| {
+            self.open().ok().and_then(|mut open| open.take()).map(|open| open.give_up(from_callback))
+        });
     }
 
     fn poll(&self, py: Python<'_>, patience: Option<Duration>) -> PyResult<bool> {

@@ -113,7 +113,7 @@ impl World {
         let keywords = Keywords { tag, fill, deadline, first_index };
         let pending = self.begin_call(Call { layout, op, cells, values, keywords }, false)?;
         // After Ctrl-C the arrays are the caller's again, so the library must be done with them.
-        pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py()))
+        pending.wait(layout.py(), None).inspect_err(|_| pending.give_up(layout.py(), false))
     }
 
     /// Collective: like `scatter`, but returns at once, so that the caller can compute meanwhile.

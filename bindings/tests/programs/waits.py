@@ -83,6 +83,28 @@ def a_rank_leaves_though_another_thread_is_in_a_call(world, grid):
     leaves(world, grid, block)
 
 
+def bad_input_behind_an_interruption_is_given_by_the_next_call(world, grid):
+    """Rank 0's handler raises only once the round has failed for rank 1's index."""
+
+    def handler(*_):
+        announce("interrupted")
+        with pytest.raises(RoundFailed):
+            world.outcome(1)
+        raise KeyboardInterrupt
+
+    signal.signal(signal.SIGALRM, handler)
+    if world.rank == 0:
+        with pytest.raises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.5)
+            world.scatter(grid, "sum", [0], [1.0])
+    else:
+        wait_for("interrupted")
+    with pytest.raises(coscatter.Cancelled if world.rank == 0 else RoundFailed) as failure:
+        world.scatter(grid, "sum", [-world.rank], [1.0], deadline=10)
+    assert (failure.value.round, failure.value.fault) == (1, "bad_input")
+    world.close()
+
+
 def a_failure_behind_an_interruption_is_given_by_the_next_call(world, grid):
     """Rank 0's handler raises only once the round has failed, since rank 1's call differs."""
 

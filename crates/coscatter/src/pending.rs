@@ -5,12 +5,15 @@ use crate::error::Result;
 use crate::input::Owner;
 use crate::scattered::Scattered;
 use coscatter_core::combine::Element;
-use coscatter_core::model::{Layout, Rank};
+use coscatter_core::model::{BadInput, Fault, Layout, Rank};
 use coscatter_core::node::{Answer, Ticket};
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// How the complaint about a callback begins.
+pub(crate) const CALLBACK_FAILED: &str = "its callback failed";
 
 /// An open round, from [`World::begin`](crate::World::begin). It goes on in the background.
 ///
@@ -48,13 +51,23 @@ impl<T: Element> Pending<T> {
     }
 
     /// Like [`wait`](Self::wait), for a caller who will not see the error. A failure waits for its next call.
+    ///
+    /// If what the caller sees instead comes `from_callback`, it has been told that a callback has failed the round. It does not matter
+    /// whose: of several that fail, the log names any one.
     #[doc(hidden)] // For Python, which raises an interruption in its place.
-    pub fn wait_unheard(mut self, deadline: Option<Duration>) -> Result<Scattered<T>> {
+    pub fn wait_unheard(mut self, deadline: Option<Duration>, from_callback: bool) -> Result<Scattered<T>> {
         self.deadline = deadline.or(self.deadline);
-        self.end(withheld)
+        self.end(|answer| match &answer {
+            Answer::Failed(_, Fault::BadInput { what: BadInput::Refused { why }, .. })
+                if from_callback && why.starts_with(CALLBACK_FAILED) =>
+            {
+                answer
+            }
+            _ => withheld(answer),
+        })
     }
 
-    fn end(mut self, heard: fn(Answer) -> Answer) -> Result<Scattered<T>> {
+    fn end(mut self, heard: impl FnOnce(Answer) -> Answer) -> Result<Scattered<T>> {
         let answer = self.desk.take(self.ticket, self.deadline).map(heard);
         let result = answer.and_then(|answer| Scattered::new(&self.desk, self.rank, &self.layout, answer));
         drop(self.take_input());

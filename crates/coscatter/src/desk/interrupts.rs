@@ -2,7 +2,6 @@
 
 use super::Desk;
 use crate::error::Result;
-use coscatter_core::model::Fault;
 use coscatter_core::node::{Answer, Ticket};
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -64,11 +63,9 @@ impl Desk {
 
 /// The answer for a caller who gets a panic or an interruption in its place, and so never sees a failure.
 ///
-/// It is left in doubt: its next call, or `outcome`, gives the failure, which may be a restart. Bad input is the
-/// exception, since all ranks go on from that alike, and a callback that broke has caused it.
+/// It is left in doubt: its next call, or `outcome`, gives the failure, which may be a restart.
 pub(crate) fn withheld(answer: Answer) -> Answer {
     match answer {
-        Answer::Failed(_, Fault::BadInput { .. }) => answer,
         Answer::Failed(round, _) | Answer::Cancelled(round, _) => Answer::InDoubt(round, Vec::new()),
         _ => answer,
     }

@@ -10,7 +10,7 @@ use crate::desk::InCallback;
 use crate::error::Result;
 use crate::input::Index;
 use crate::options::Options;
-use crate::pending::Pending;
+use crate::pending::{CALLBACK_FAILED, Pending};
 use crate::scattered::Scattered;
 use crate::spare;
 use crate::world::World;
@@ -61,7 +61,7 @@ impl World {
     /// or gives other writes when it is asked again.
     ///
     /// # Panics
-    /// A panic of the callback goes on from here, once the round has failed. If that was not for bad input, the next
+    /// A panic of the callback goes on from here, once the round has failed. If no callback was the cause, the next
     /// collective call is [cancelled](crate::Error::Cancelled) with the round's fault.
     ///
     /// ```
@@ -111,7 +111,7 @@ impl World {
         };
         let pending = self.feed((layout, op, options), items, contained, || false);
         let Some(payload) = panic else { return pending?.wait() };
-        drop(pending.and_then(|pending| pending.wait_unheard(None)));
+        drop(pending.and_then(|pending| pending.wait_unheard(None, true)));
         resume_unwind(payload)
     }
 
@@ -133,7 +133,7 @@ impl World {
         let ticket = chunk.fill(items, |range, out| match callback(range.clone(), out) {
             None => Ok(()),
             Some(complaint) => {
-                let why = Fault::brief(&format!("its callback failed for the items {range:?}: {complaint}"));
+                let why = Fault::brief(&format!("{CALLBACK_FAILED} for the items {range:?}: {complaint}"));
                 Err(BadInput::Refused { why })
             }
         })?;

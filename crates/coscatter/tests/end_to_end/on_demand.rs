@@ -189,6 +189,22 @@ fn a_failure_that_a_panic_would_hide_is_given_by_the_next_call() {
 }
 
 #[test]
+fn a_panic_does_not_hide_another_ranks_bad_input_and_panics_on_all_ranks_cancel_nothing() {
+    job(&[1, 1], |world| {
+        let layout = Layout::blocks(CELLS, 2);
+        let panics = |_, _: &mut Chunk<u32, u32>| -> () { std::panic::resume_unwind(Box::new(())) };
+        let call = || catch_unwind(AssertUnwindSafe(|| world.scatter_from(&layout, Sum, 1, panics))).is_err();
+        // Round 1 fails for rank 1's index, which the call that panics is the first to be given.
+        drop(world.begin(&layout, Sum, [-(world.rank() as i32)], [1], Options::new()));
+        assert!(call());
+        let next = world.scatter(&layout, Sum, &[0], &[1]);
+        assert!(matches!(next, Err(Error::Cancelled { fault: Fault::BadInput { .. }, .. })), "{next:?}");
+        assert!(call());
+        assert_is_usable(world);
+    });
+}
+
+#[test]
 fn a_rank_whose_callback_is_blocked_answers_and_only_delays_the_round() {
     job_with(&[1, 1, 1], small, |world| {
         let layout = Layout::blocks(CELLS, 3);
