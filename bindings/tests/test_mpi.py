@@ -25,7 +25,8 @@ def test_a_world_is_bare_and_leaves_no_store_unless_one_is_asked_for(mpi, tmp_pa
     program = build(mpi.cc, PROGRAMS / "beside_mpi.c")
     settings = [f"TMPDIR={tmp_path}", f"COSCATTER_STORE={tmp_path if is_named else ''}"]
     output = mpi.run(3, "env", *settings, program, "a_world_ends_without_closing")
-    assert (len(list(tmp_path.glob("*rank-*"))), output.count("is bare")) == (stores, warnings)
+    left = [it.name for it in tmp_path.iterdir() if not it.name.startswith(("ompi.", "pmix", "prte"))]
+    assert (sorted(left), output.count("is bare")) == ([f"rank-{rank}" for rank in range(stores)], warnings)
 
 
 def test_fortran_joins_from_an_integer_sub_communicator(mpi, tmp_path):

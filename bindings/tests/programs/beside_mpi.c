@@ -24,11 +24,14 @@ static void a_stored_and_a_bare_world_share_a_process(void) {
     coscatter_config *config;
     coscatter_world *bare;
     OK(coscatter_config_new(&config));
+    /* One rank speaks for all: the others are not bare, and so are refused too while there is no store. */
+    if (rank == 1) OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "stored"));
+    EXPECT(coscatter_join_mpi(MPI_COMM_WORLD, config, &world) == COSCATTER_CONFIG);
+    SAYS("COSCATTER_STORE");
     char store[] = "store-XXXXXX";
     EXPECT(rank > 0 || mkdtemp(store));
     MPI_Bcast(store, sizeof store, MPI_CHAR, 0, MPI_COMM_WORLD);
     OK(coscatter_config_set(config, "COSCATTER_STORE", store));
-    if (rank == 1) OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "stored"));
     OK(coscatter_join_mpi(MPI_COMM_WORLD, config, &world));
     OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "bare"));
     OK(coscatter_join_mpi(MPI_COMM_WORLD, config, &bare));

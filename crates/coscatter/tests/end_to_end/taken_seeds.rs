@@ -15,8 +15,10 @@ fn count_ranks(world: &World) -> i32 {
 
 #[test]
 fn a_job_goes_on_by_another_seed() {
-    let stranger = TcpListener::bind(new_seed()).unwrap();
-    let with_both = |config: &mut Config| config.seeds.insert(0, stranger.local_addr().unwrap());
+    // Ranks whose seeds differ can't meet at rank 0's local socket, so only the seed that they share is left.
+    let strangers = [(); 3].map(|()| TcpListener::bind(new_seed()).unwrap());
+    let with_both =
+        |config: &mut Config| config.seeds.insert(0, strangers[config.rank].local_addr().unwrap());
     assert_eq!(job_with(&[2, 1], with_both, count_ranks), [3; 3]);
 }
 
