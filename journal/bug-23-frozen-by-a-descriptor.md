@@ -42,3 +42,10 @@ A thread that waits from the join on was not chosen: only an exit skips the ling
 
 **Tests.** In the same file: `another_users_bytes_do_not_have_a_rank_wait_for_a_library_that_is_being_loaded`, `another_users_bytes_take_no_address_space`
 and `local_links_are_made_again_after_another_user_came_while_no_thread_could_start`. All failed without the fix.
+
+## Open: before Linux 6.16, while no thread can start
+
+At `ulimit -u`, 64 connections of a stranger wait to be closed, and the rank then makes no new local link until a thread can start.
+These ways were weighed, and none was built. A close on an existing thread blocks that thread for as long as the stranger likes. Sending the sockets on to a socket of our own counts against the
+descriptors in flight, which the pools need. A signal would end the linger, but takes a handler in the program's process. Sockets in a private folder would lift it, at the price given above.
+`known_issue_before_linux_6_16_another_user_stops_new_local_links_while_no_thread_can_start` shows it.

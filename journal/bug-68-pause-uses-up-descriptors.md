@@ -46,3 +46,19 @@ the program holds then. Without `/proc` nothing is counted, as before.
 **Cost.** A rank among them dials again.
 
 **Tests.** `the_silent_give_up_their_descriptors_when_the_door_gets_fewer` in `net/tests/strangers.rs`, which fails without the fix.
+
+## Each world of a process counted on the whole limit
+
+**Found by** a tester of the second fix.
+
+**How it showed.** 32 ranks under `ulimit -n 128` were allowed a third world, whose first round failed as *unreachable*.
+
+**Cause.** Other worlds' sockets counted neither as the program's nor as this world's.
+
+**Fix.** A world claims what its rails and its store need, once its roster is known. A join counts the others' claims, and not their sockets, since links are made late. What nobody has claimed is shared equally.
+
+**Cost.** A later world may be refused. The soft limit is raised by 2,048 for each world. A forked child that joins a world counts its parent's claims too.
+
+**Tests.** `the_worlds_of_one_process_share_its_limit_on_descriptors` in `net/tests/confined.rs`.
+The two tests of a pause slept for 9 s of a timeout of 14 s. On a busy machine that could be too long, or end before anybody had dialled. They now resume the rank once 81 connections wait
+at its listener, and have 15 s to spare.

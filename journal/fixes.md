@@ -28,7 +28,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [20](bug-20-unseen-unmapping.md) | Blocks were unmapped unseen by MPI's registration cache | fixed |
 | [21](bug-21-relayed-handshake.md) | Another user read a job's values and changed its committed sum | fixed |
 | [22](bug-22-link-in-the-store.md) | Another user read and destroyed the owner's files through a link in the store | fixed |
-| [23](bug-23-frozen-by-a-descriptor.md) | Another user froze a rank with one byte | fixed |
+| [23](bug-23-frozen-by-a-descriptor.md) | Another user froze a rank with one byte | fixed; open before Linux 6.16 at `ulimit -u` |
 | [24](bug-24-gather-in-a-callback.md) | In Python, a gather in a callback hung every rank | fixed |
 | [25](bug-25-large-thread-locals.md) | A program with 2 MB of thread-local variables crashed in the join | fixed |
 | [26](bug-26-lone-retry-waits.md) | After a kill, a rank that retried alone waited without limit | fixed |
@@ -97,6 +97,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
 | [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |
 | [After a refused upgrade, the old version was refused too](bug-refused-upgrade-leaves-a-store.md) | fixed |
+| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | partly |
 | [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
 | [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |
 | [A restarted partner served no reads while the owner was down](bug-restarted-partner-serves-no-reads.md) | fixed |
@@ -117,6 +118,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A lone rank committed as stored, and no restart found it](bug-stored-world-of-one.md) | fixed |
 | [A serial tool, or a full disk, split the launcher's default store](bug-default-store-split.md) | fixed |
 | [`coscatter report` counted the rounds that a restore had undone](bug-report-after-a-restore.md) | fixed |
+| [On two hosts, one rank merged all of a hot block](bug-two-hosts-move-nothing.md) | fixed |
 | [Two calls in doubt: the next call was cancelled on one rank alone](bug-two-doubts.md) | fixed |
 
 ## Attempts to break the fixes

@@ -60,6 +60,7 @@ mod spare;
 mod store;
 mod temporary;
 mod threads;
+mod user;
 mod world;
 
 pub use allocator::Allocator;

@@ -1,23 +1,23 @@
 //! A way round a seed whose port another user has taken, for the ranks of rank 0's machine.
 //!
-//! A seed only passes cards on to rank 0. While rank 0 lacks a seed of its machine, it shows its own address
-//! in the name of a local socket, and ranks that have waited for a while post there too. The name has a tag
-//! of the key, the seeds and the address, so nobody can take it first or forge it, and no other job heeds it.
+//! A seed only passes cards on to rank 0. While rank 0 lacks a seed of its machine, it also listens at a local socket,
+//! and ranks that have waited for a while post there too. Its name is a tag of the key, the seeds and the time, as in a one-time
+//! password. Anybody can see it, and take it once rank 0 has died, but nobody can foresee that of the next second.
+//!
+//! Ranks work the name out, and search no table of the kernel's: another user can make those take minutes to read.
 
 use super::socket::Socket;
 use crate::key::Key;
-use coscatter_core::model::standard_streams;
-use std::fs::File;
-use std::io::{BufRead, BufReader, Split};
-use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::{Duration, SystemTime};
 
-const PREFIX: &str = "coscatter-rank-0/";
+/// Stands for that socket among the addresses of posts. Nobody can listen at it.
+pub(super) const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 /// Most joins are over by then.
-const FIRST_LOOKUP: Duration = Duration::from_secs(2);
-const LOOKUP_GAP: Duration = Duration::from_secs(5);
-/// Bounds what one post takes of the engine's time.
-const LINES_AT_ONCE: usize = 16 << 10;
+pub(super) const FIRST_POST: Duration = Duration::from_secs(2);
+/// Rank 0 takes a new name a little less often than once a second.
+const NAMES_TRIED: u64 = 3;
 
 /// What the ranks that would meet at a seed have in common.
 #[derive(Clone)]
@@ -26,105 +26,56 @@ pub(super) struct Meeting {
     seeds: String,
 }
 
+/// By the wall clock, which is the only one that all namespaces of a machine share.
+fn this_second() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
 impl Meeting {
     pub fn new(key: &Key, seeds: &[SocketAddr]) -> Meeting {
         Meeting { key: key.clone(), seeds: format!("{seeds:?}") }
     }
 
-    fn name(&self, address: SocketAddr) -> String {
-        let address = address.to_string();
-        let tag = self.key.tag(&[b"rank 0", self.seeds.as_bytes(), b"/", address.as_bytes()]).to_hex();
-        format!("{PREFIX}{address}/{}", &tag[..16])
+    fn name(&self, second: u64) -> String {
+        let tag = self.key.tag(&[b"rank 0", &second.to_le_bytes(), self.seeds.as_bytes()]).to_hex();
+        format!("coscatter-rank-0/{}", &tag[..32])
     }
 
-    /// Shows that rank 0 listens at `address`, for as long as the socket lives.
-    pub fn show(&self, address: SocketAddr) -> Option<Socket> {
-        Socket::named(&self.name(address)).ok()
+    /// Listens under this second's name.
+    pub fn listen(&self) -> io::Result<Socket> {
+        Socket::listen_at(&self.name(this_second()))
     }
 
-    /// The address in a line of the kernel's table of local sockets, if that is a name which rank 0 shows.
-    fn address_in(&self, line: &[u8]) -> Option<SocketAddr> {
-        let (_, name) = str::from_utf8(line).ok()?.rsplit_once(" @")?;
-        let address = name.strip_prefix(PREFIX)?.split_once('/')?.0.parse().ok()?;
-        (name == self.name(address)).then_some(address)
-    }
-
-    #[cfg(test)]
-    fn shown(&self) -> Vec<SocketAddr> {
-        let mut bypass = Bypass { due: Instant::now(), ..Bypass::new(self.clone()) };
-        loop {
-            let found = bypass.addresses();
-            if bypass.table.is_none() {
-                return found;
-            }
-        }
+    /// Connects to the newest name that this user listens under.
+    pub fn connect(&self) -> io::Result<Socket> {
+        let now = this_second();
+        let connect = |age| Socket::connect_to(&self.name(now.saturating_sub(age)));
+        (1..NAMES_TRIED).fold(connect(0), |newer, age| newer.or_else(|_| connect(age)))
     }
 }
 
-/// Looks for rank 0 a piece of the kernel's table at a time, since anybody can make that long.
-pub(super) struct Bypass {
-    meeting: Meeting,
-    /// There are several if a predecessor lives on, or somebody has copied its name.
-    found: Vec<SocketAddr>,
-    /// The rest of a reading that is under way, and what it has found so far.
-    table: Option<Split<BufReader<File>>>,
-    seen: Vec<SocketAddr>,
-    due: Instant,
-}
-
-impl Bypass {
-    pub fn new(meeting: Meeting) -> Bypass {
-        Bypass {
-            meeting,
-            found: Vec::new(),
-            table: None,
-            seen: Vec::new(),
-            due: Instant::now() + FIRST_LOOKUP,
-        }
-    }
-
-    /// Where rank 0 was last seen. It looks on only while it is being asked.
-    pub fn addresses(&mut self) -> Vec<SocketAddr> {
-        if self.table.is_none() && Instant::now() >= self.due {
-            let file = standard_streams::avoid(|| File::open("/proc/net/unix")).ok();
-            self.table = file.map(|file| BufReader::new(file).split(b'\n'));
-            self.due = Instant::now() + LOOKUP_GAP;
-        }
-        for _ in 0..LINES_AT_ONCE {
-            let Some(table) = &mut self.table else { break };
-            let Some(Ok(line)) = table.next() else {
-                (self.table, self.found) = (None, std::mem::take(&mut self.seen));
-                break;
-            };
-            let Some(address) = self.meeting.address_in(&line) else { continue };
-            for list in [&mut self.seen, &mut self.found].into_iter().filter(|list| !list.contains(&address))
-            {
-                list.push(address);
-            }
-        }
-        self.found.clone()
-    }
+/// A listener under the name of each second of the next minute, so that a test need not be quick.
+#[cfg(test)]
+fn listen_for_a_minute(meeting: &Meeting) -> Vec<Socket> {
+    let now = this_second();
+    (now..now + 60).map(|second| Socket::listen_at(&meeting.name(second)).unwrap()).collect()
 }
 
 #[test]
-fn rank_0_is_found_only_with_its_key_and_its_seeds_and_not_by_a_forged_name() {
-    let [seed, other_seed, address, forged] =
-        [1, 2, 3, 4].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+fn rank_0_is_found_only_with_its_key_and_its_seeds() {
+    let [seed, other_seed] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let meeting = Meeting::new(&Key::random(), &[seed]);
-    let _shown = meeting.show(address).unwrap();
-    let _forged =
-        Socket::named(&meeting.name(address).replace(":3/", &format!(":{}/", forged.port()))).unwrap();
-    assert_eq!(meeting.shown(), [address]);
-    assert_eq!(Meeting::new(&meeting.key, &[other_seed]).shown(), []);
-    assert_eq!(Meeting::new(&Key::random(), &[seed]).shown(), []);
+    let _listeners = listen_for_a_minute(&meeting);
+    assert!(meeting.connect().is_ok());
+    assert!(Meeting::new(&meeting.key, &[other_seed]).connect().is_err());
+    assert!(Meeting::new(&Key::random(), &[seed]).connect().is_err());
 }
 
 #[test]
 fn looking_for_rank_0_does_not_wait_for_a_library_that_is_being_loaded() {
     if super::tests::confined::confined("", "looking_for_rank_0_does_not_wait") {
-        let (meeting, address) = (Meeting::new(&Key::random(), &[]), SocketAddr::from(([127, 0, 0, 1], 3)));
-        let _shown = meeting.show(address).unwrap();
-        let mut bypass = Bypass { due: Instant::now(), ..Bypass::new(meeting) };
-        crate::threads::tests::while_a_library_loads(|| while bypass.addresses() != [address] {});
+        let meeting = Meeting::new(&Key::random(), &[]);
+        let _listeners = listen_for_a_minute(&meeting);
+        crate::threads::tests::while_a_library_loads(|| assert!(meeting.connect().is_ok()));
     }
 }

@@ -1,11 +1,12 @@
 //! Where a rank listens: at its own address, on a local socket beside it, and at the seeds it can get.
 
-use super::bypass::{Bypass, Meeting};
+use super::bypass::{self, Meeting};
 use super::context::{Context, Source};
 use super::machine::io_error;
 use super::other_users;
 use super::socket::{Socket, if_ready};
 use crate::error::Error;
+use crate::user;
 use mio::Interest;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
@@ -32,9 +33,11 @@ pub(super) struct Listeners {
     /// The seeds of this machine that another process holds.
     wanted_seeds: Vec<SocketAddr>,
     retry_at: Option<Instant>,
-    /// Rank 0 shows its address while it wants a seed, and the other ranks look for that.
-    shown: Option<Socket>,
-    bypass: Option<Bypass>,
+    /// Where rank 0 listens while it wants a seed, and the number of that listener.
+    meeting: Option<Meeting>,
+    meeting_at: Option<usize>,
+    /// From when on any other rank posts there.
+    bypasses_from: Option<Instant>,
     /// Local connections are left waiting for now.
     pub defers_local: bool,
 }
@@ -72,24 +75,27 @@ impl Listeners {
         if let Err(error) = listeners.listen_locally(context, address) {
             context.warn(format_args!("no local socket ({error}), so this rank is a host of its own"));
         }
-        listeners.take_seeds(context);
-        let meeting = Meeting::new(&context.key, seeds);
-        if context.rank.0 > 0 {
-            listeners.bypass = Some(Bypass::new(meeting));
-        } else if !listeners.wanted_seeds.is_empty() {
-            listeners.shown = meeting.show(address);
+        if listeners.has_local() && context.rank.0 == 0 {
+            listeners.meeting = Some(Meeting::new(&context.key, seeds));
+        } else if listeners.has_local() {
+            listeners.bypasses_from = Some(Instant::now() + bypass::FIRST_POST);
         }
+        listeners.take_seeds(context);
         Ok((listeners, address))
     }
 
     /// Where else to send a post for `to`. What goes to one seed goes to all, so the first that is wanted stands for them.
-    pub fn bypass(&mut self, to: SocketAddr) -> Vec<SocketAddr> {
+    pub fn bypass(&self, to: SocketAddr) -> Option<SocketAddr> {
         let first_wanted = self.seeds.iter().find(|seed| self.wanted_seeds.contains(seed));
-        self.bypass.as_mut().filter(|_| first_wanted == Some(&to)).map(Bypass::addresses).unwrap_or_default()
+        let is_due = self.bypasses_from.is_some_and(|from| Instant::now() >= from);
+        (is_due && first_wanted == Some(&to)).then_some(bypass::ADDRESS)
     }
 
     /// Listens for the ranks of this host, beside the rank's own `address`.
     fn listen_locally(&mut self, context: &Context, address: SocketAddr) -> io::Result<()> {
+        if user::looks_like_everybody() {
+            return Err(io::Error::other("in this namespace all other users look like this one"));
+        }
         let mut listener =
             Listener { socket: Socket::listen_locally(&context.key, address)?, local: true, ready: true };
         // A security policy may allow listening and forbid connecting.
@@ -137,16 +143,34 @@ impl Listeners {
             }
         }
         self.retry_at = (!self.wanted_seeds.is_empty()).then(|| context.now + SEED_RETRY);
-        self.shown.take_if(|_| self.wanted_seeds.is_empty());
+        if !self.wanted_seeds.is_empty() {
+            self.renew_meeting(context);
+        }
+    }
+
+    /// Moves on to this second's name, if that can be had.
+    fn renew_meeting(&mut self, context: &Context) {
+        let Some(Ok(socket)) = self.meeting.as_ref().map(Meeting::listen) else { return };
+        let listener = Listener { socket, local: true, ready: true };
+        let number = self.meeting_at.unwrap_or(self.all.len());
+        if context.watch(&listener.socket, Source::Listener(number), Interest::READABLE).is_err() {
+            return listener.close();
+        }
+        match self.meeting_at.replace(number) {
+            Some(_) => std::mem::replace(&mut self.all[number], listener).close(),
+            None => self.all.push(listener),
+        }
     }
 
     pub fn want_no_more_seeds(&mut self) {
-        (self.wanted_seeds, self.retry_at, self.shown) = (Vec::new(), None, None);
+        (self.wanted_seeds, self.retry_at) = (Vec::new(), None);
     }
 
     /// Keeps the listeners at the rank's own address, which come first.
     pub fn give_up_seeds(&mut self) {
-        self.all.truncate(1 + usize::from(self.has_local()));
+        let own = self.all.len().min(1 + usize::from(self.has_local()));
+        self.all.drain(own..).for_each(Listener::close);
+        self.meeting_at = None;
     }
 
     pub fn notify(&mut self, number: usize) {

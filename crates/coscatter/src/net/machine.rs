@@ -5,9 +5,11 @@ use crate::error::Error;
 use coscatter_core::model::{HostName, standard_streams};
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// What Debian and its kin make a machine's own name resolve to. Other machines see its real address.
 const OWN_NAME: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 1, 1));
@@ -109,16 +111,50 @@ pub(super) fn programs_descriptors() -> u64 {
     open.saturating_sub(close_on_fork::count() as u64 + USUAL_FILES)
 }
 
+/// The worlds of this process that hold a [`Claim`], and the sum of their claims.
+static WORLDS: AtomicU64 = AtomicU64::new(0);
+static CLAIMED: AtomicU64 = AtomicU64::new(0);
+
+/// The descriptors that a world has been promised at its join. Links are made late, so others can't go by what is open.
+#[derive(Default)]
+pub(super) struct Claim(Cell<u64>);
+
+impl Claim {
+    fn set(&self, descriptors: u64) {
+        let before = self.0.replace(descriptors);
+        CLAIMED.fetch_add(descriptors.wrapping_sub(before), SeqCst);
+        WORLDS.fetch_add(u64::from(descriptors > 0).wrapping_sub(u64::from(before > 0)), SeqCst);
+    }
+
+    /// The number of other worlds, and their claims.
+    fn others(&self) -> (u64, u64) {
+        let own = self.0.get();
+        (WORLDS.load(SeqCst) - u64::from(own > 0), CLAIMED.load(SeqCst) - own)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
 fn too_few(limit: u64, taken: u64, wanted: u64) -> String {
-    let taken = if taken > 0 { format!(", and has open over {taken} of its own") } else { String::new() };
+    let taken = match taken {
+        0 => String::new(),
+        _ if WORLDS.load(SeqCst) == 0 => format!(", and has open over {taken} of its own"),
+        _ => format!(", and has open or keeps for its worlds over {taken}"),
+    };
     format!("this process may open only {limit} files{taken}; raise the limit (ulimit -n) to {wanted}")
 }
 
 /// Raises the soft descriptor limit if a job of `size` ranks could reach it. Gives the number of places
 /// that there are for each kind of short-lived connection: silent visitors, vouched ones, and posts. The program has `taken` some.
 pub(super) fn reserve_descriptors(size: u32, taken: u64) -> Result<usize, Error> {
+    let (other_worlds, claimed) = Claim::default().others();
+    let taken = taken + claimed;
     // At worst every rank is a neighbour, and each has crossed its dial with ours.
-    let wanted = 2 * u64::from(size) + 8 * MOST_PLACES + taken;
+    let wanted = 2 * u64::from(size) + 8 * MOST_PLACES * (1 + other_worlds) + taken;
     let limit = getrlimit(Resource::Nofile);
     let mut soft = limit.current.unwrap_or(u64::MAX);
     let raised = wanted.min(limit.maximum.unwrap_or(u64::MAX));
@@ -131,18 +167,25 @@ pub(super) fn reserve_descriptors(size: u32, taken: u64) -> Result<usize, Error>
     })
 }
 
-/// Checks the descriptor limit again, once the hosts are known. On a host with fewer ranks than others, a rank has more `rails`.
+/// Checks the descriptor limit again, once the hosts are known, and claims what they need. On a host with fewer ranks than others, a rank has more `rails`.
 pub(super) fn check_descriptors(
     hosts: usize,
     ranks_on_host: usize,
     rails: usize,
-    taken: u64,
+    (taken, claim): (u64, &Claim),
 ) -> Result<(), Error> {
+    if hosts * ranks_on_host == 1 {
+        return Ok(());
+    }
     let (limit, needed) =
         (getrlimit(Resource::Nofile).current, rails.max(hosts + ranks_on_host) as u64 + OTHER_FILES);
-    let Some(limit) = limit.filter(|&limit| limit < needed + taken && hosts * ranks_on_host > 1) else {
-        return Ok(());
-    };
+    // The claim comes first, so that of two worlds that join at once, at least one sees the other.
+    // To other worlds, the usual files of this one count as the program's.
+    let is_granted = claim.0.get() >= needed - USUAL_FILES;
+    claim.set(needed - USUAL_FILES);
+    let taken = taken + if is_granted { 0 } else { claim.others().1 };
+    let Some(limit) = limit.filter(|&limit| limit < needed + taken) else { return Ok(()) };
+    claim.set(0);
     Err(Error::Io {
         doing: format!("reserving sockets for {hosts} hosts and {ranks_on_host} ranks on this one"),
         error: too_few(limit, taken, 2 * needed + taken),
@@ -150,10 +193,14 @@ pub(super) fn check_descriptors(
 }
 
 /// The places for each kind of short-lived connection, and the most links off the rails, beside so many on them and what the program now holds.
-pub(super) fn spare_descriptors(rails: usize) -> (usize, usize) {
-    let limit =
-        getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_sub(programs_descriptors());
-    let share = limit.saturating_sub(rails as u64 + KEPT_FILES).max(OTHER_FILES - KEPT_FILES) / 4;
+///
+/// What no world has claimed is shared equally among them.
+pub(super) fn spare_descriptors(rails: usize, claim: &Claim) -> (usize, usize) {
+    let (other_worlds, claimed) = claim.others();
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let limit = limit.saturating_sub(programs_descriptors() + claimed);
+    let unclaimed = limit.saturating_sub(rails as u64 + OTHER_FILES);
+    let share = (OTHER_FILES - KEPT_FILES + unclaimed / (1 + other_worlds)) / 4;
     (share.min(limit / 8).clamp(1, MOST_PLACES) as usize, share as usize)
 }
 

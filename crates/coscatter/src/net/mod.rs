@@ -81,6 +81,7 @@ pub(crate) struct Net {
     /// The descriptors that the program held at the join, and when they were last shared out, which is first once the rails are known.
     taken_at_join: u64,
     counted_at: Option<Instant>,
+    claim: machine::Claim,
 }
 
 impl Net {
@@ -114,10 +115,11 @@ impl Net {
             events: mio::Events::with_capacity(EVENTS_A_TURN),
             door: Door::new(listeners, places),
             links: Links::new(&config.terms),
-            posts: Posts::new(places),
+            posts: Posts::new(places, bypass::Meeting::new(&context.key, &config.seeds)),
             drowsy: false,
             taken_at_join,
             counted_at: None,
+            claim: machine::Claim::default(),
             context,
         })
     }
@@ -144,7 +146,7 @@ impl Net {
 
     /// Checks that the limit on descriptors allows the links of a roster.
     pub fn check_descriptors(&self, hosts: usize, ranks_on_host: usize, rails: usize) -> Result<(), Error> {
-        machine::check_descriptors(hosts, ranks_on_host, rails, self.taken_at_join)
+        machine::check_descriptors(hosts, ranks_on_host, rails, (self.taken_at_join, &self.claim))
     }
 
     /// Keeps a descriptor for the link to each of `rails`.
@@ -158,7 +160,7 @@ impl Net {
     /// Shares out the descriptors that the rails and the program leave, so that no burst of connections takes the store's.
     fn share_descriptors(&mut self) {
         let Some(rails) = self.links.rail_count() else { return };
-        let (places, off_rails) = machine::spare_descriptors(rails);
+        let (places, off_rails) = machine::spare_descriptors(rails, &self.claim);
         self.door.set_places(places);
         self.posts.set_places(places);
         self.links.set_most_off_rails(off_rails);
@@ -197,7 +199,7 @@ impl Net {
 
     /// Queues one message for whichever rank listens at `to`. It may be lost.
     pub fn post(&mut self, to: SocketAddr, message: Bytes) {
-        for rank_0 in self.door.bypass(to) {
+        if let Some(rank_0) = self.door.bypass(to) {
             self.posts.push(rank_0, message.clone());
         }
         self.posts.push(to, message);

@@ -147,26 +147,27 @@ impl Socket {
 
     /// Listens for the ranks of this host, under a name that goes with the TCP address `beside`.
     pub fn listen_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
+        Socket::listen_at(&local_name(key, beside))
+    }
+
+    pub fn listen_at(name: &str) -> io::Result<Socket> {
         let socket = Socket::local()?;
-        net::bind(&socket, &local_address(key, beside)?)?;
+        net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
         net::listen(&socket, BACKLOG)?;
         Ok(socket)
     }
 
-    /// A local socket that only holds a name. Nobody can connect or send to it.
-    pub fn named(name: &str) -> io::Result<Socket> {
-        let socket = Socket::local()?;
-        net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
-        Ok(socket)
+    pub fn connect_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
+        Socket::connect_to(&local_name(key, beside))
     }
 
     /// Another user may have taken a dead rank's name. That counts as nobody listening.
-    pub fn connect_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
+    pub fn connect_to(name: &str) -> io::Result<Socket> {
         if other_users::is_clogged() {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         let socket = Socket::local()?;
-        net::connect(&socket, &local_address(key, beside)?)?;
+        net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
         if socket.admit_own_user() {
             return Ok(socket);
         }
@@ -278,8 +279,4 @@ pub(super) fn local_name(key: &Key, beside: SocketAddr) -> String {
     let address = format!("{}:{}", beside.ip(), beside.port());
     let tag = key.tag(&[b"local socket", address.as_bytes()]).to_hex();
     format!("coscatter/{address}/{}", &tag[..16])
-}
-
-fn local_address(key: &Key, beside: SocketAddr) -> io::Result<SocketAddrUnix> {
-    Ok(SocketAddrUnix::new_abstract_name(local_name(key, beside).as_bytes())?)
 }

@@ -4,6 +4,7 @@
 //! we write, and the owner of a folder can swap what is in it. Each step is taken from the open folder before it,
 //! so nothing can change between its check and its use.
 
+use crate::user::{self, OVERFLOW_USER};
 use coscatter_core::model::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, mkdirat, openat, readlinkat};
 use rustix::io::Errno;
@@ -17,7 +18,6 @@ use std::path::{Path, PathBuf};
 
 /// As many as the kernel follows.
 const MAX_LINKS: usize = 40;
-const OVERFLOW_USER: u32 = 65_534;
 const STEP: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub(super) fn is_mine(entry: &Stat) -> bool {
@@ -62,16 +62,13 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         // A colleague's folder in a group's space is usual, and so is a link in a folder that only its owner can change.
         let open_to = if is_link { 0o022 } else { 0o002 };
         let may_be_roots = !is_link && !rest.is_empty() && is_unmapped(about.st_uid);
-        if is_strangers(&about)
+        // A link can't be opened, to find out whose it really is.
+        let is_doubtful = is_link && is_mine(&about) && user::looks_like_everybody();
+        if (is_strangers(&about) || (is_doubtful && fstat(&folder)?.st_mode & open_to != 0))
             && !may_be_roots
             && (rest.is_empty() || fstat(&folder)?.st_mode & open_to != 0)
         {
-            return Err(io::Error::other(format!(
-                "{} belongs to another user ({}), who could change the job's data; \
-                 give a COSCATTER_STORE of your own",
-                reached.join(name).display(),
-                about.st_uid
-            )));
+            return Err(strangers(&reached.join(name), about.st_uid));
         }
         if is_link {
             links += 1;
@@ -92,7 +89,18 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         folder = entry;
         reached.push(name);
     }
-    reopen(&folder)
+    let folder = reopen(&folder)?;
+    if is_mine(&fstat(&folder)?) && user::is_lookalikes(&folder) {
+        return Err(strangers(&reached, OVERFLOW_USER));
+    }
+    Ok(folder)
+}
+
+fn strangers(path: &Path, user: u32) -> io::Error {
+    io::Error::other(format!(
+        "{} belongs to another user ({user}), who could change the job's data; give a COSCATTER_STORE of your own",
+        path.display()
+    ))
 }
 
 /// Whether a store's path still leads to its open folder. A purge or a user may rename the folder or one above it,

@@ -71,6 +71,8 @@ pub(super) struct StateFile {
     needs_new_file: bool,
     /// See [`StateFile::leave_blank`].
     is_blank: bool,
+    /// A new file has been tried in the place of one that others could open, and has not helped.
+    stays_exposed: bool,
 }
 
 impl StateFile {
@@ -103,6 +105,7 @@ impl StateFile {
                 image,
                 needs_new_file: false,
                 is_blank: false,
+                stays_exposed: false,
             },
             saved,
         ))
@@ -148,6 +151,14 @@ impl StateFile {
             self.file = folder.replace_state(|file| self.write_both(file))?;
             folder.sync()?;
             self.needs_new_file = false;
+        } else if !self.stays_exposed && folder.is_state_exposed() {
+            // A disk may be full, or have no modes. Neither must keep a save from being made.
+            let replaced = folder.replace_state(|file| self.write_both(file));
+            self.stays_exposed = folder.is_state_exposed();
+            if let Ok(file) = replaced {
+                self.file = file;
+                folder.sync().inspect_err(|_| self.needs_new_file = true)?;
+            }
         }
         Ok(())
     }

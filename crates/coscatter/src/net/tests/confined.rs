@@ -26,7 +26,7 @@ pub(crate) fn confined(wrapper: &str, test: &str) -> bool {
 }
 
 /// Says that a test can't run here. In CI that is a failure.
-pub(super) fn leave_out(test: &str, why: &str) {
+pub(crate) fn leave_out(test: &str, why: &str) {
     assert!(std::env::var_os("CI").is_none(), "CI must run {test}: {why}");
     _ = writeln!(std::io::stderr(), "{test}: skipped: {why}");
 }
@@ -188,4 +188,36 @@ fn the_descriptors_that_the_program_holds_at_the_join_count_against_the_limit() 
     assert!(error.contains("has open") && error.contains("ulimit -n"), "{error}");
     drop(hoard);
     assert!(Net::bind(config(0, "a")).is_ok());
+}
+
+#[test]
+fn the_worlds_of_one_process_share_its_limit_on_descriptors() {
+    if !confined("", "the_worlds_of_one_process_share") {
+        return;
+    }
+    setrlimit(Resource::Nofile, Rlimit { current: Some(500), maximum: Some(500) }).unwrap();
+    let [first, second] = [(); 2].map(|()| Net::bind(config(0, "a")).unwrap());
+    let off_rails = |net: &Net| crate::net::machine::spare_descriptors(100, &net.claim).1;
+    first.check_descriptors(1, 300, 300).unwrap();
+    // None of the first one's links has been made yet.
+    let error = second.check_descriptors(1, 300, 300).unwrap_err().to_string();
+    assert!(error.contains("its worlds") && error.contains("ulimit -n"), "{error}");
+    drop(first);
+    let third = Net::bind(config(0, "a")).unwrap();
+    [&second, &third].iter().for_each(|net| net.check_descriptors(1, 100, 100).unwrap());
+    let shares = [off_rails(&second), off_rails(&third)];
+    assert!(shares[0] > 20 && 4 * (shares[0] + shares[1]) <= 500 - 2 * 100 - 32, "{shares:?}");
+}
+
+#[test]
+fn a_rank_that_cannot_tell_its_user_from_others_has_no_local_socket() {
+    const AS_NOBODY: &str = "unshare --user --map-user=65534";
+    if !Command::new("sh").args(["-c", &format!("{AS_NOBODY} true")]).status().unwrap().success() {
+        return leave_out("a_rank_that_cannot_tell_its_user", "no user namespaces");
+    }
+    if confined(AS_NOBODY, "a_rank_that_cannot_tell_its_user") {
+        let peers = linked(["a", "a"]);
+        assert!(Socket::connect_locally(&config(0, "").key, peers[0].card.address).is_err());
+        assert!(peers[0].card.host != peers[1].card.host && peers[1].pools.is_empty());
+    }
 }

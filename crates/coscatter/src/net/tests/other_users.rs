@@ -182,6 +182,59 @@ fn local_links_are_made_again_after_another_user_came_while_no_thread_could_star
 }
 
 #[test]
+#[should_panic(expected = "no local link")]
+fn known_issue_before_linux_6_16_another_user_stops_new_local_links_while_no_thread_can_start() {
+    // The outer process only repeats the verdict of the inner one.
+    let met = std::panic::catch_unwind(|| Stranger::meet("known_issue_before_linux_6_16"));
+    let Ok(stranger) = met else { return };
+    let stranger = stranger.expect("no local link");
+    forbid(libc::SYS_setsockopt, 2, 83);
+    let (mut peers, limit) = (job(&["a", "a"]), getrlimit(Resource::Nproc));
+    litter(&stranger, &peers);
+    setrlimit(Resource::Nproc, Rlimit { current: Some(0), ..limit }).unwrap();
+    peers[1].send(0, frame(7, 0), ORDINARY);
+    (0..400).for_each(|turn| peers[turn % 2].turn(Duration::from_millis(2)));
+    setrlimit(Resource::Nproc, limit).unwrap();
+    assert_eq!(peers[0].numbers(), [7], "no local link");
+}
+
+/// Rank 0 or 1 of a job whose only seed somebody else holds.
+fn without_seed(rank: u32, taken: &TcpListener) -> Peer {
+    Peer::new(NetConfig { seeds: vec![taken.local_addr().unwrap()], ..config(rank, "a") }, 10)
+}
+
+#[test]
+fn a_post_reaches_a_restarted_rank_0_with_no_file_read_though_another_user_has_its_seed_and_its_names() {
+    let Some(stranger) = Stranger::meet("a_post_reaches_a_restarted_rank_0") else { return };
+    let seed = stranger.does(&mut [], || TcpListener::bind("127.0.0.1:0").unwrap());
+    let [first, other] = [0, 1].map(|rank| without_seed(rank, &seed));
+    let table = String::from_utf8_lossy(&std::fs::read("/proc/net/unix").unwrap()).into_owned();
+    let own = Vec::from_iter(
+        std::fs::read_dir("/proc/self/fd").unwrap().flat_map(|file| std::fs::read_link(file?.path())),
+    );
+    let name = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [.., inode, name] if own.contains(&format!("socket:[{inode}]").into()) => {
+            SocketAddr::from_abstract_name(name.strip_prefix('@')?).ok()
+        }
+        _ => None,
+    };
+    let names = Vec::from_iter(table.lines().filter_map(name));
+    drop(first);
+    let traps =
+        stranger.does(&mut [], move || Vec::from_iter(names.iter().flat_map(UnixListener::bind_addr)));
+    assert_eq!(traps.len(), 2);
+    let mut peers = [without_seed(0, &seed), other];
+    // Another user can make the kernel's tables take minutes to read.
+    forbid(libc::SYS_openat, 0, libc::AT_FDCWD as u32);
+    let began = Instant::now();
+    while peers[0].posts.is_empty() {
+        peers[1].net.post(seed.local_addr().unwrap(), noise(1, 100));
+        assert!(began.elapsed() < PATIENCE, "no post came");
+        (0..20).for_each(|turn| peers[turn % 2].turn(Duration::from_millis(5)));
+    }
+}
+
+#[test]
 fn another_user_who_takes_a_dead_ranks_name_hears_nothing_and_hides_no_death() {
     let Some(stranger) = Stranger::meet("another_user_who_takes_a_dead") else { return };
     on_each_kernel(|| {

@@ -271,3 +271,61 @@ fn a_block_whose_file_is_deleted_cut_or_swapped_is_reported_and_one_that_is_put_
     fs::remove_file(names(folder.path()).iter().rev().nth(1).unwrap()).unwrap();
     assert_eq!(ask(&mut store, [Seal(id(5))]), ["error"]);
 }
+
+/// Opens the state for reading, as another user can while its mode allows that.
+fn open_exposed(folder: &Path) -> fs::File {
+    let path = folder.join(names::STATE);
+    fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
+    fs::File::open(path).unwrap()
+}
+
+#[test]
+fn whoever_opened_a_state_that_others_could_read_cannot_lock_the_store_after_its_next_save() {
+    for is_running in [false, true] {
+        let folder = with_history();
+        let running = is_running.then(|| open(folder.path()).0);
+        let strangers = open_exposed(folder.path());
+        let mut store = running.unwrap_or_else(|| open(folder.path()).0);
+        assert_eq!(ask(&mut store, vec![Save("t".into())]), ["saved"]);
+        drop(store);
+        strangers.lock().unwrap();
+        assert_eq!(open(folder.path()).1.saved, Some("t".into()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "another process holds its lock")]
+fn known_issue_whoever_locks_a_state_that_others_could_read_keeps_its_rank_from_starting() {
+    let folder = with_history();
+    let strangers = open_exposed(folder.path());
+    strangers.lock().unwrap();
+    open(folder.path());
+}
+
+#[test]
+fn a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_for_its_own() {
+    use crate::net::tests::confined::{confined, leave_out};
+    use std::os::unix::fs::{PermissionsExt, lchown};
+    const TEST: &str = "a_user_who_looks_like_all_others";
+    if let Some(root) = std::env::var_os("SHARED_FOLDER").map(PathBuf::from) {
+        for name in ["folder", "link", "file"] {
+            assert!(refusal(&root.join(name)).contains("belongs to another user"), "{name}");
+        }
+        return drop(open(&root.join("own")));
+    }
+    let may_unshare = std::process::Command::new("unshare").args(["--user", "true"]).status();
+    if !rustix::process::geteuid().is_root() || !may_unshare.is_ok_and(|it| it.success()) {
+        return leave_out(TEST, "it takes root and user namespaces");
+    }
+    let root = tempdir().unwrap();
+    let [folder, link, file, own] =
+        ["folder", "link", "file/state", "own"].map(|name| root.path().join(name));
+    [&folder, file.parent().unwrap(), &own].iter().for_each(|path| fs::create_dir(path).unwrap());
+    fs::write(&file, "").unwrap();
+    symlink(&own, &link).unwrap();
+    for path in [root.path(), &folder, &file] {
+        fs::set_permissions(path, PermissionsExt::from_mode(0o777)).unwrap();
+    }
+    [&folder, &link, &file].iter().for_each(|path| lchown(path, Some(61_002), None).unwrap());
+    confined(&format!("SHARED_FOLDER={} unshare --user --map-user=65534", root.path().display()), TEST);
+}

@@ -1,0 +1,21 @@
+# Another user could pass for a rank's own, or keep the lock of its store
+
+**Found by** a tester of the fixes of bugs 21 to 23, by reading.
+
+**How it showed.** Only in the tests below.
+
+**Cause.** A user namespace shows all users that it does not map as 65534, so a rank that ran under that number took their sockets and files for its own.
+And `flock` needs only an open file, so whoever had opened a readable `state` could lock it at any later restart.
+
+**Fix.** Such a rank has no local socket, and is a host of its own. Of its store's folder and files it asks the kernel whether it may set `O_NOATIME`, which only
+the true owner may. A link can't be asked, so it follows none where others may write. A `state` whose mode lets others in is replaced by a new file at the next save or patrol.
+If that fails or does not help, as on a full disk or one without modes, the process goes on with the old file.
+
+**Still open.** A stranger who takes the lock before any rank has replaced the file keeps that rank from starting. Breaking the lock was weighed, and not built: it fences a rank's
+older process, and `/proc/locks` shows neither a holder on another machine nor one whose locking process has exited.
+
+**Cost.** Those ranks talk by TCP. One more `fstat` for each save, and one more write of `state` after a copy without modes. Not measured.
+
+**Tests.** `a_rank_that_cannot_tell_its_user_from_others_has_no_local_socket` in `net/tests/confined.rs`. In `store/tests/outsiders.rs`:
+`a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_for_its_own`, `whoever_opened_a_state_that_others_could_read_cannot_lock_the_store_after_its_next_save`,
+and for what is open `known_issue_whoever_locks_a_state_that_others_could_read_keeps_its_rank_from_starting`.
