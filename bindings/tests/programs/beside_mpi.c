@@ -26,7 +26,7 @@ static void a_stored_and_a_bare_world_share_a_process(void) {
     OK(coscatter_config_new(&config));
     /* One rank speaks for all: the others are not bare, and so are refused too while there is no store. */
     if (rank == 1) OK(coscatter_config_set(config, "COSCATTER_DURABILITY", "stored"));
-    EXPECT(coscatter_join_mpi(MPI_COMM_WORLD, config, &world) == COSCATTER_CONFIG);
+    EXPECT(coscatter_join_mpi(MPI_COMM_WORLD, config, &world) == COSCATTER_BAD_SETTING);
     SAYS("COSCATTER_STORE");
     char store[] = "store-XXXXXX";
     EXPECT(rank > 0 || mkdtemp(store));
