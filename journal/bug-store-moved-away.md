@@ -14,3 +14,6 @@ may cross a disk. It asks the kernel for the folder's name, and leaves the write
 
 **Tests.** `no_round_commits_into_a_store_that_has_been_moved_away_and_the_job_goes_on_once_it_is_back` and `no_round_commits_after_a_folder_above_the_store_is_renamed_or_swapped`, in `end_to_end/outsiders.rs`.
 Both were seen to fail without the fix. They replace the expected failure.
+
+**A tester of this fix found** that with `--store ../results`, removing the working directory counted as a move. The path is now resolved up to its last `..` at the start.
+Test: `a_store_does_not_count_as_moved_when_a_folder_that_its_path_only_leaves_is_removed`, seen to fail without that.

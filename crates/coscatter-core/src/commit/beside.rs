@@ -7,23 +7,25 @@ use super::evidence::Epoch;
 use super::founding::Step;
 use super::{Commit, decode_state};
 use crate::channel::Mail;
-use crate::model::{BlockId, OtherStore, Stop};
+use crate::model::{BlockId, Ledger, OtherStore, Stop};
 use std::collections::BTreeSet;
 
 /// How many are named.
 const MOST_NAMED: usize = 4;
 
 impl Commit {
-    /// Whether this process is saving its promise of an epoch that no running log hands over to, or is about to stop.
+    /// Whether this process has joined no epoch, and is saving its promise of one, or is about to stop.
     pub fn must_look_beside(&self) -> bool {
-        let attempt = self.attempt.as_ref().filter(|_| self.council.is_none());
-        attempt.is_some_and(|it| matches!(it.step, Step::Look | Step::Promise) && it.handover.is_none())
+        self.council.is_none()
+            && self.attempt.as_ref().is_some_and(|it| matches!(it.step, Step::Look | Step::Promise))
     }
 
     /// The store has looked beside itself. That comes before the promise is saved, so no rank has stored the epoch yet.
     pub fn found_beside(&mut self, mail: &mut Mail, stores: Vec<OtherStore>) {
         self.beside = stores;
-        let Some(attempt) = self.attempt.as_ref().filter(|_| self.must_look_beside()) else { return };
+        // A running log has no need of the stores. See `find_lost`.
+        let attempt = self.attempt.as_ref().filter(|it| self.must_look_beside() && it.handover.is_none());
+        let Some(attempt) = attempt else { return };
         let is_current = |its: &Epoch| {
             attempt.last.as_ref().is_none_or(|last| its.history == last.history && its.number >= last.number)
         };
@@ -61,28 +63,25 @@ impl Commit {
             memory.epoch.zip(cards.get(store.rank.index())).is_some_and(|(its, card)| {
                 let is_newer =
                     !store.is_locked && (has_more || last.is_some_and(|last| its.number > last.number));
-                (card.store != store.id || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
+                let is_other = card.store != store.id && !self.was_only_tried(&its, &memory.heard);
+                (is_other || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
             })
         };
         self.name_stores(is_passed_over)
     }
 
-    /// Why this process must not join, if a store beside its own may have one of the blocks that no rank has.
-    ///
-    /// A running log has no need of the stores, so until then nothing shows that they are missed.
-    pub fn find_lost(&self, mail: &Mail, lost: &BTreeSet<BlockId>) -> Option<Stop> {
-        let (roster, epoch) = (mail.channels.roster()?, self.memory.epoch.as_ref()?);
-        let may_have_one = |store: &&OtherStore| {
-            let Some(Ok((its, _))) = store.saved.as_deref().map(decode_state) else { return false };
-            let has_kept = |id: &BlockId| {
-                [Some(id.owner), roster.topology().partner(id.owner)].contains(&Some(store.rank))
-                    && its.heard.kept().iter().any(|record| record.block(id.owner) == *id)
-            };
-            its.epoch.as_ref().is_some_and(|its| its.history == epoch.history)
-                && roster.cards().get(store.rank.index()).is_some_and(|card| card.store != store.id)
-                && lost.iter().any(has_kept)
-        };
-        Some(Stop::CannotJoin { rank: mail.me, cause: self.name_stores(may_have_one)? })
+    /// Whether this machine has committed nothing in the place that it had with a store of `epoch`, which has `heard` so
+    /// much. So it is after a start that [`Commit::find_lost`] has stopped. The round that was open may have committed.
+    fn was_only_tried(&self, epoch: &Epoch, heard: &Ledger) -> bool {
+        let is_earlier = |own: &Epoch| own.history == epoch.history && own.number < epoch.number;
+        self.memory.epoch.as_ref().is_some_and(is_earlier)
+            && heard.last_commit() <= self.memory.heard.decided().next()
+    }
+
+    /// Why this process must not join, if a store beside its own has one of the blocks that no rank has.
+    pub fn find_lost(&self, lost: &BTreeSet<BlockId>) -> Option<Stop> {
+        let cause = self.name_stores(|store| store.blocks.iter().any(|id| lost.contains(id)))?;
+        Some(Stop::CannotJoin { rank: self.settings.rank, cause })
     }
 
     fn name_stores(&self, is_named: impl Fn(&&OtherStore) -> bool) -> Option<String> {
@@ -92,8 +91,8 @@ impl Commit {
         (!named.is_empty()).then(|| {
             format!(
                 "host {} has results of this job in {}{}, whose ranks were started elsewhere. Give the machines \
-                 their old places in the job, or move each such folder to where its rank runs, in place of the one that is there, or remove them all \
-                 to go on without them{}",
+                 their old places in the job, or move each such folder to where its rank runs, and set aside \
+                 the one that is there. Or move them all away, to go on without them{}",
                 self.card().host.name,
                 named.join(", "),
                 if more.is_empty() { "" } else { " and more" },

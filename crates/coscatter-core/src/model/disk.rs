@@ -63,6 +63,8 @@ pub struct OtherStore {
     pub is_locked: bool,
     /// Its saved state. A store of another format has none that can be read, nor an id.
     pub saved: Option<Bytes>,
+    /// The blocks that its files are titled for, if no process has it. The look that comes unasked leaves them out.
+    pub blocks: Vec<BlockId>,
     /// Where it is, for the user.
     pub path: String,
 }

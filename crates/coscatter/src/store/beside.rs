@@ -1,5 +1,6 @@
 //! Other ranks' stores in the same folder. If machines have changed places in a job, its results are in those.
 
+use super::block;
 use super::folder::{Folder, open_in};
 use super::format::is_foreign;
 use super::job::{End, JobRecord, name_digest};
@@ -7,7 +8,7 @@ use super::names::{self, JOB, STATE};
 use super::path;
 use super::state::StateFile;
 use coscatter_core::model::{OtherStore, Rank};
-use rustix::fs::{Dir, OFlags};
+use rustix::fs::{Dir, DirEntry, OFlags};
 use std::fs::TryLockError;
 use std::path::Path;
 
@@ -46,12 +47,23 @@ fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
     }
     let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());
     if [STATE, block.file_name().to_str().ok()?].into_iter().any(|name| open(name).is_ok_and(is_foreign)) {
-        return Some(OtherStore { rank, id: 0, job, is_locked: false, saved: None, path });
+        return Some(OtherStore { rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path });
     }
     let state = open(STATE).ok()?;
     // A rank that is starting on it tries again.
     let is_locked =
         state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err();
     let (id, saved) = StateFile::peek(state)?;
-    Some(OtherStore { rank, id, job, is_locked, saved: Some(saved), path })
+    Some(OtherStore { rank, id, job, is_locked, saved: Some(saved), blocks: vec![], path })
+}
+
+/// Lists the blocks of a store that no process has.
+pub(super) fn list_blocks(store: &mut OtherStore) -> Option<()> {
+    let directory = path::open(Path::new(&store.path), false).ok().filter(|_| !store.is_locked)?;
+    let peek = |entry: DirEntry| {
+        let name = entry.file_name().to_str().ok().filter(|name| names::is_block(name))?;
+        block::peek(open_in(&directory, name, OFlags::RDONLY).ok()?)
+    };
+    store.blocks.extend(Dir::read_from(&directory).ok()?.flatten().filter_map(peek));
+    Some(())
 }

@@ -161,6 +161,11 @@ pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::R
     Ok((title.id(), index))
 }
 
+/// Which block a file is for. It may not be whole.
+pub(super) fn peek(mut input: impl Read) -> Option<BlockId> {
+    Some(read_title(&mut input).ok()?.id())
+}
+
 /// The sync mark that a decoded block's file lacks, if it does.
 pub(super) fn missing_mark(mut input: impl Read + Seek, index: &Index) -> io::Result<Option<SyncMark>> {
     input.rewind()?;

@@ -192,7 +192,11 @@ impl Store {
             let prepared = if only_reads { Ok(()) } else { self.prepare() };
             match request {
                 DiskRequest::CheckBlocks => self.patrol(reply),
-                DiskRequest::LookBeside => reply(DiskReply::Beside(self.look_beside())),
+                DiskRequest::LookBeside => {
+                    let mut stores = self.look_beside();
+                    stores.iter_mut().for_each(|store| _ = beside::list_blocks(store));
+                    reply(DiskReply::Beside(stores));
+                }
                 DiskRequest::Append(id, record) => self.files.append(&self.folder, id, record),
                 DiskRequest::Seal(id) => {
                     self.files.finish(&self.folder, id);

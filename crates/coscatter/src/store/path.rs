@@ -106,7 +106,7 @@ fn strangers(path: &Path, user: u32) -> io::Error {
 /// Whether a store's path still leads to its open folder. A purge or a user may rename the folder or one above it,
 /// point a link elsewhere, or unmount the disk.
 pub(super) struct Route {
-    /// The program may change its working directory.
+    /// The program may change its working directory, or remove the one that it began in.
     absolute: PathBuf,
     kernels_name: Option<PathBuf>,
     is_intact: bool,
@@ -114,11 +114,11 @@ pub(super) struct Route {
 
 impl Route {
     pub fn new(path: &Path, folder: &File) -> io::Result<Route> {
-        Ok(Route {
-            absolute: std::path::absolute(path)?,
-            kernels_name: kernels_name(folder),
-            is_intact: true,
-        })
+        let mut absolute = std::path::absolute(path)?;
+        if let Some(start) = absolute.ancestors().find(|it| it.ends_with("..")) {
+            absolute = start.canonicalize()?.join(absolute.strip_prefix(start).map_err(io::Error::other)?);
+        }
+        Ok(Route { absolute, kernels_name: kernels_name(folder), is_intact: true })
     }
 
     pub fn follow(&mut self, folder: &File) {

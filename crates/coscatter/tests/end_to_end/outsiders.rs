@@ -124,6 +124,16 @@ fn no_round_commits_after_a_folder_above_the_store_is_renamed_or_swapped() {
 }
 
 #[test]
+fn a_store_does_not_count_as_moved_when_a_folder_that_its_path_only_leaves_is_removed() {
+    let root = tempdir().unwrap();
+    let (build, layout) = (root.path().join("build"), Layout::blocks(1, 1));
+    fs::create_dir(&build).unwrap();
+    let world = World::join(configs(&[1], |it| it.store = Some(build.join("../results"))).remove(0)).unwrap();
+    fs::remove_dir(&build).unwrap();
+    assert_eq!(world.scatter(&layout, Sum, &[0], &[1]).unwrap().local(), [1]);
+}
+
+#[test]
 fn a_world_of_one_with_a_key_that_is_dropped_keeps_its_commits_for_the_next_start() {
     let config = configs(&[1], |_| {}).remove(0);
     let world = World::join(config.clone()).unwrap();

@@ -44,31 +44,63 @@ fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resum
     }
 }
 
+const FIVE: [&str; 5] = ["a", "b", "c", "d", "e"];
+/// The ranks of the third and the fourth.
+const AWAY: [usize; 4] = [4, 5, 6, 7];
+
+fn running_on_five() -> Job {
+    let mut job = Job::new(&[2; 5], &[]);
+    start_on(&mut job, &FIVE);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    job
+}
+
+fn bring_back(job: &mut Job, machines: [&str; 2]) {
+    job.kill(&AWAY);
+    for rank in AWAY {
+        job.hosts[rank] = machines[rank / 2 - 2].into();
+        job.set("COSCATTER_STORE", job.folder.path().join(&job.hosts[rank]).display().to_string());
+        job.spawn(rank);
+    }
+}
+
+#[track_caller]
+fn swap_in_vain(job: &mut Job) {
+    bring_back(job, ["d", "c"]);
+    // One that stops may leave another waiting for its answer.
+    wait_until(|| AWAY.into_iter().any(|rank| job.has_answered(rank)));
+    let got = job.got(AWAY.into_iter().find(|&rank| job.has_answered(rank)).unwrap());
+    assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
+}
+
 #[test]
 fn machines_that_come_back_in_each_others_places_name_the_stores_that_the_running_job_lacks() {
-    let mut job = Job::new(&[2; 5], &[]);
-    start_on(&mut job, &["a", "b", "c", "d", "e"]);
-    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
-    let (round, away) = (job.commit(1), [4, 5, 6, 7]);
-    let bring_back = |job: &mut Job, machines: [&str; 2]| {
-        job.kill(&away);
-        for rank in away {
-            job.hosts[rank] = machines[rank / 2 - 2].into();
-            job.set("COSCATTER_STORE", job.folder.path().join(&job.hosts[rank]).display().to_string());
-            job.spawn(rank);
-        }
-    };
+    let mut job = running_on_five();
+    let round = job.commit(1);
     // The second time, the stores beside are from before the job's last epoch.
-    for _ in 0..2 {
-        bring_back(&mut job, ["d", "c"]);
-        // One that stops may leave another waiting for its answer.
-        wait_until(|| away.into_iter().any(|rank| job.has_answered(rank)));
-        let got = job.got(away.into_iter().find(|&rank| job.has_answered(rank)).unwrap());
-        assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
-    }
+    (0..2).for_each(|_| swap_in_vain(&mut job));
     bring_back(&mut job, ["c", "d"]);
-    assert_eq!(job.agreed(&away), Got::Joined { restarted: true });
+    assert_eq!(job.agreed(&AWAY), Got::Joined { restarted: true });
     job.check_kept(round, 1);
+}
+
+#[test]
+fn what_a_refused_swap_leaves_does_not_stop_a_start_of_all_in_the_old_order() {
+    let mut job = running_on_five();
+    let round = job.commit(1);
+    swap_in_vain(&mut job);
+    start_on(&mut job, &FIVE);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
+}
+
+#[test]
+fn machines_that_come_back_on_old_copies_of_each_others_stores_name_the_newer_ones() {
+    let mut job = running_on_five();
+    job.commit(1);
+    mirror(&job, 4, ["c", "d"]);
+    job.commit(2);
+    swap_in_vain(&mut job);
 }
 
 /// Like [`start_on`], with the settings that `of` gives for each machine's name and disk.
@@ -113,8 +145,8 @@ fn the_stores_of_another_job_beside_its_own_do_not_stop_a_job() {
 }
 
 /// Gives each of two machines copies of the other's stores.
-fn mirror(job: &Job) {
-    for (rank, from, to) in [(0, "a", "b"), (1, "a", "b"), (2, "b", "a"), (3, "b", "a")] {
+fn mirror(job: &Job, first_rank: usize, [a, b]: [&str; 2]) {
+    for (rank, (from, to)) in (first_rank..).zip([(a, b), (a, b), (b, a), (b, a)]) {
         let [from, to] = [from, to].map(|it| job.folder.path().join(format!("{it}/rank-{rank}")));
         fs::create_dir(&to).unwrap();
         for file in fs::read_dir(from).unwrap().flatten() {
@@ -129,7 +161,7 @@ fn copies_that_were_made_earlier_in_the_same_run_do_not_win_over_the_stores_besi
     start_on(&mut job, &["a", "b"]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
     job.commit(1);
-    mirror(&job);
+    mirror(&job, 0, ["a", "b"]);
     let round = job.commit(2);
     start_on(&mut job, &["b", "a"]);
     assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
@@ -145,7 +177,7 @@ fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
     job.commit(1);
     job.kill(&job.all());
-    mirror(&job);
+    mirror(&job, 0, ["a", "b"]);
     start_on(&mut job, &["b", "a"]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     job.commit(2);
