@@ -329,3 +329,10 @@ fn a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_f
     [&folder, &link, &file].iter().for_each(|path| lchown(path, Some(61_002), None).unwrap());
     confined(&format!("SHARED_FOLDER={} unshare --user --map-user=65534", root.path().display()), TEST);
 }
+
+#[test]
+fn a_state_that_cannot_be_opened_is_named() {
+    let folder = tempdir().unwrap();
+    fs::create_dir(folder.path().join(names::STATE)).unwrap();
+    assert!(refusal(folder.path()).contains("`state`"));
+}
