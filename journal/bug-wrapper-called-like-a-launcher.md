@@ -6,8 +6,9 @@
 
 **Cause.** The fix for [inherited variables](bug-inherited-launcher-variables.md) took any ancestor called `hydra_*` for MPICH's proxy, and dropped Open MPI's variables as only passed on.
 
-**Fix.** An ancestor is known by the file that it runs, which for a script is the interpreter, and MPICH's proxy by its whole name (`config/ancestry.rs`). That covers scripts like `slurmstepd.sh` and `mpirun.sh`,
+**Fix.** An ancestor's name counts only if it is no script, and MPICH's proxy is known by its whole name (`config/ancestry.rs`). That covers scripts like `slurmstepd.sh` and `mpirun.sh`,
 and the search for the proxy that names an MPICH job. Our own supervisor is known by its first two arguments, and no longer by such words anywhere in a command line.
+A first try went by the file that a process runs. Debian's `slurmstepd` is a link to a file of another name, and `test_a_job_that_a_rank_submits_does_not_take_that_ranks_place_for_its_own` caught that.
 
 **Cost.** One `readlink` for each ancestor. A proxy of MPICH's kin with yet another name is not seen.
 

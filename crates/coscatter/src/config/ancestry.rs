@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
+use std::path::PathBuf;
 
 /// Set by `coscatter run`, to tell its `COSCATTER_RANK` from one that a script of the user's has set.
 pub const LAUNCHED_RANK: &str = "LAUNCHED_COSCATTER_RANK";
@@ -76,22 +77,25 @@ pub(crate) fn ancestors_below_launcher() -> impl Iterator<Item = String> {
     ancestors().take_while(|pid| launcher(pid).is_none())
 }
 
-/// The file that a process runs. For a script that is the interpreter, so no script can pass for a launcher.
+/// A process's name, cut to 15 bytes. It is empty for a script, whose first word and file are its interpreter's.
 ///
-/// Another user's process shows only its name, which is cut to 15 bytes.
-fn executable(pid: &str) -> Option<String> {
-    let Ok(path) = fs::read_link(format!("/proc/{pid}/exe")) else { return field(pid, "Name:") };
-    Some(path.file_name()?.to_string_lossy().trim_end_matches(" (deleted)").to_owned())
+/// The file alone would not do: a launcher's may be a link to one of another name, or hidden from this user.
+fn program_name(pid: &str, command_line: &[u8]) -> Option<String> {
+    let name = field(pid, "Name:")?;
+    let first_word = String::from_utf8_lossy(command_line.split(|&byte| byte == 0).next()?).into_owned();
+    let paths = [Some(first_word.into()), fs::read_link(format!("/proc/{pid}/exe")).ok()];
+    let has_it = |path: &PathBuf| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&name));
+    Some(if paths.iter().flatten().any(has_it) { name } else { String::new() })
 }
 
 pub(super) fn launcher(pid: &str) -> Option<Launcher> {
     let command_line = || fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     let has = |words: &str| String::from_utf8_lossy(&command_line()).contains(words);
-    let name = executable(pid)?;
+    let name = program_name(pid, &command_line())?;
     match name.split('.').next()? {
         "slurmstepd" if has(".batch]") || has(".interactive]") => Some(Launcher::SlurmBatch),
         "slurmstepd" => Some(Launcher::SlurmStep),
-        "hydra_pmi_proxy" | "hydra_bstrap_proxy" | "hydra_bstrap_pr" => Some(Launcher::Mpich),
+        "hydra_pmi_proxy" | "hydra_bstrap_pr" => Some(Launcher::Mpich),
         // Other MPIs use the last two names too, and their marks are then no foreign ones.
         "orted" | "prted" | "orterun" | "prterun" | "prte" | "mpirun" | "mpiexec" => {
             std::env::var_os("OMPI_COMM_WORLD_RANK").map(|_| Launcher::OpenMpi)
