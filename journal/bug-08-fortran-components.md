@@ -66,6 +66,19 @@ To keep that down, a gather's block has rank 1 to 4, and values only the ranks t
 **Tests.** In `test_fortran_arguments.py`: four more kinds of argument, `test_the_rows_of_a_layout_are_read_rightly_or_refused`, and
 `test_an_associate_name_of_a_pointer_dummy_or_a_transposed_component_is_read_rightly_or_refused`, whose two cases were expected to fail before. Both fail without the fix.
 
+## An allocatable that `pack` had made was refused
+
+**Found by** a tester of that fix.
+
+**Cause.** After `a = pack(...)`, `reshape` and the like, gfortran never sets the span, so it holds what the stack did. A large one was refused. A small one gave wrong strides, and for indices had done so since they have an assumed shape.
+
+**Fix.** Strides come from gfortran's own descriptor, in items. A span that no structure could have is ignored. So is any other, if the items are dense and glibc's header before them shows a block of just their size.
+
+**Cost.** Under another `malloc`, such an array is still refused if the stack held a likely span; allocate it first. A pointer with an initial target may be refused too.
+A pointer to a component would be misread if it were aligned to 16 bytes, and the 8 bytes before it imitated that header. Nothing else tells the two apart.
+
+**Tests.** `test_an_allocatable_whose_span_was_never_set_is_read_rightly`, which fails without the fix.
+
 ## What no library can mend
 
 In these cases the caller's own code has lost the span before the call. Let `p` point to the middle component of structures of three numbers, in memory that holds 0, 1, 2 and so on.

@@ -20,7 +20,7 @@ another thread. It hung without the fix. `signals_are_blocked_for_just_as_long_a
 
 **Cause.** The handler keeps the lock of the caller's malloc arena, which the engine needs to free what the caller allocated, or for everything if they share an arena.
 
-**Fix.** The libraries for C, Fortran and Python have a heap of their own (`allocator.rs`): the crate `dlmalloc`, behind a lock that is taken only with signals blocked, and that `fork` takes too.
+**Fix.** The libraries for C, Fortran and Python have a heap of their own (`allocator.rs`): the crate `dlmalloc`, behind a lock that is taken only with signals blocked.
 Allocations of 2 MiB or more are mappings. Siblings: signals are blocked while a caller holds the lock of the spare blocks, and while `fork` holds that of the descriptors.
 
 | option | |
@@ -28,6 +28,9 @@ Allocations of 2 MiB or more are mappings. Siblings: signals are blocked while a
 | Block signals round the library's allocations | Tried. The program's own remain. |
 | Never free on the engine what a caller allocated | Threads share arenas when there are many, or under `MALLOC_ARENA_MAX`. |
 | **A heap of our own** | Built. |
+
+A tester of this fix hung a rank with the program's own `pthread_atfork` handlers, since `fork` at first took the heap's lock. Now it takes none: a child that finds the lock held begins a new heap,
+and never frees what it has of the old. `test_the_programs_own_fork_handlers_may_call_the_library` holds that.
 
 **A limit.** A Rust program has one global allocator, and a library that named one would clash with every program that does. So a Rust program with slow handlers must choose `coscatter::Allocator` itself.
 The C library still uses `malloc` where one of our threads starts, looks up a name or lists a folder. That takes the lock of the thread's own arena, which is a caller's only if they share one.

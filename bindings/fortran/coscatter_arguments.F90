@@ -14,16 +14,17 @@ module coscatter_arguments
 
   ! These are in descriptors.c.
   interface
-    subroutine c_describe_array(items, item_bytes, span, type, it) bind(C, name='coscatter_fortran_describe')
+    subroutine c_describe_array(items, native, item_bytes, type, it) bind(C, name='coscatter_fortran_describe')
       import
       type(*), intent(in), target :: items(..)
-      integer(c_size_t), value :: item_bytes, span
+      type(c_ptr), value :: native
+      integer(c_size_t), value :: item_bytes
       integer(c_int32_t), value :: type
       type(argument), intent(out) :: it
     end subroutine
 
     ! Without bind(C) it gets gfortran's own descriptor.
-    integer(c_size_t) function coscatter_fortran_span(items)
+    type(c_ptr) function coscatter_fortran_native(items)
       import
       type(*), intent(in), target :: items(..)
     end function
@@ -52,9 +53,9 @@ contains
     integer(c_int32_t), value :: type
     type(argument), intent(out) :: it
 #ifdef __GFORTRAN__
-    call c_describe_array(items, item_bytes, coscatter_fortran_span(items), type, it)
+    call c_describe_array(items, coscatter_fortran_native(items), item_bytes, type, it)
 #else
-    call c_describe_array(items, item_bytes, item_bytes, type, it)
+    call c_describe_array(items, c_null_ptr, item_bytes, type, it)
 #endif
   end subroutine
 

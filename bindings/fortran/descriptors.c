@@ -1,11 +1,14 @@
 /* Judges a Fortran array by its C descriptor, which has its strides in bytes. Fortran's own means can't be trusted:
  * gfortran's `is_contiguous` ignores the other components of a structure, and `contiguous` copies no `associate` name. */
+#define _GNU_SOURCE
 #include <ISO_Fortran_binding.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #define MOST_AXES 15
 
@@ -25,31 +28,54 @@ typedef struct {
     int version;
     signed char rank, type;
     short attribute;
-    ptrdiff_t span;
+    size_t span;
+    struct {
+        ptrdiff_t stride, lower, upper;
+    } axes[];
 } gfortran_descriptor;
 
-size_t coscatter_fortran_span_(const gfortran_descriptor *items) { return (size_t)items->span; }
+const void *coscatter_fortran_native_(const gfortran_descriptor *items) { return items; }
 
-void coscatter_fortran_describe(const CFI_cdesc_t *items, size_t item_bytes, size_t span, int32_t type, argument *it) {
+/* Whether glibc's malloc has a block here for just so many bytes. Its size and three flags lie before it. */
+static bool is_allocation(char *first, size_t bytes) {
+    size_t header[2], page = (size_t)sysconf(_SC_PAGESIZE), in_page = (uintptr_t)first % page;
+    struct iovec to = {header, sizeof header}, from = {first - sizeof header, sizeof header};
+    if (in_page % 16) return false;
+    /* The page before may not be readable. */
+    if (in_page) memcpy(header, from.iov_base, sizeof header);
+    else if (process_vm_readv(getpid(), &to, 1, &from, 1, 0) != sizeof header) return false;
+    size_t size = header[1] & ~(size_t)7, due = bytes < 24 ? 32 : (bytes + 23) & ~(size_t)15;
+    if (header[1] & 2) return in_page == 16 && header[0] == 0 && size == (due + 8 + page - 1) / page * page;
+    return size == due || size == due + 16;
+}
+
+/* Whether the items are components of structures. After `a = pack(...)` and the like, gfortran has never set the span
+ * of an allocatable, so one that could be a structure's size counts only if the items are no allocation of their own. */
+static bool has_structures(const gfortran_descriptor *native, const argument *it) {
+    bool could_be = it->rank > 0 && native->span > it->item_bytes && native->span < (size_t)1 << 40;
+    return could_be && !(it->is_dense && is_allocation(it->first, it->count * it->item_bytes));
+}
+
+/* `native` is NULL for other compilers. */
+void coscatter_fortran_describe(const CFI_cdesc_t *items, const gfortran_descriptor *native, size_t item_bytes, int32_t type,
+                                argument *it) {
     it->first = items->base_addr;
     it->count = it->first != NULL;
     it->item_bytes = item_bytes;
     it->type = type;
     it->rank = it->first ? items->rank : 1;
     it->extents[0] = 0;
-    /* The stride of an axis of one item counts too. Only it shows a component that is passed as a pointer,
-     * to which gfortran gives the address of the whole structure. */
     it->is_dense = true;
     for (int axis = 0; it->first && axis < it->rank; axis++) {
         it->extents[axis] = items->dim[axis].extent > 0 ? items->dim[axis].extent : 0;
-        it->strides[axis] = items->dim[axis].sm;
+        it->strides[axis] = native ? native->axes[axis].stride * (int64_t)item_bytes : items->dim[axis].sm;
         it->is_dense &= it->strides[axis] == (int64_t)(it->count * item_bytes);
         it->count *= (size_t)it->extents[axis];
     }
     it->is_dense |= it->count == 0;
     /* For transpose(structures%component), gfortran describes the structures, and nothing says which part was meant.
      * For a section of a pointer to a component it gives a wrong address, and nothing tells that from a whole pointer. */
-    it->is_lost = it->count > 0 && (items->elem_len > item_bytes || span > item_bytes);
+    it->is_lost = it->count > 0 && (items->elem_len > item_bytes || (native && has_structures(native, it)));
     it->is_dense &= !it->is_lost;
     it->row = it->is_dense ? it->first : NULL;
 }

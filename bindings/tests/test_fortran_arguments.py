@@ -423,3 +423,60 @@ def test_known_issue_a_round_that_a_helper_begins_with_a_component_gives_its_sum
     """)
     if "WRONG" in (said := launch(2, "env", "-C", tmp_path, build("gfortran", source, options=("-w",)))):
         raise ArithmeticError(said)
+
+
+def test_an_allocatable_whose_span_was_never_set_is_read_rightly(tmp_path):
+    source = tmp_path / "packed.f90"
+    source.write_text("""
+        use coscatter
+        implicit none
+        integer(8), parameter :: litter(7) = [0_8, 1_8, 4_8, 8_8, 24_8, -1_8, 2_8**46]
+        integer, parameter :: sizes(7) = [1, 2, 3, 7, 1000, 5000000, 50001]
+        type(coscatter_world) :: world
+        type(coscatter_layout) :: grid
+        integer :: nth, each, i
+        call coscatter_join(world)
+        call coscatter_layout_blocks(world, 4, grid)
+        do each = 1, size(sizes)
+          do nth = 1, size(litter)
+            call deposit([(mod(i, 4) + 1, i=1, sizes(each))], litter(nth))
+          end do
+        end do
+        print '(a)', 'passed'
+        contains
+          subroutine deposit(every, span)
+            integer, intent(in) :: every(:)
+            integer(8), intent(in) :: span
+            integer, allocatable :: cells(:)
+            real(8), allocatable :: masses(:)
+            type(coscatter_result) :: result
+            real(8) :: sums(4)
+            interface
+              subroutine litter_cells(a, span)
+                integer, allocatable :: a(:)
+                integer(8), value :: span
+              end subroutine
+              subroutine litter_masses(a, span)
+                real(8), allocatable :: a(:)
+                integer(8), value :: span
+              end subroutine
+            end interface
+            cells = pack(every, every > 0)
+            masses = pack(real(every, 8), every > 0)
+            call litter_cells(cells, span)
+            call litter_masses(masses, span)
+            call coscatter_scatter(world, grid, COSCATTER_SUM, cells, masses, result)
+            call coscatter_read(result, [1, 2, 3, 4], sums)
+            if (any(sums /= [(i*count(every == i), i=1, 4)])) error stop 'wrong'
+            call coscatter_free(result)
+          end subroutine
+        end
+    """)
+    # What the stack held, put there on purpose.
+    (tmp_path / "litter.c").write_text("""
+        void litter_cells_(long *descriptor, long span) { descriptor[4] = span; }
+        void litter_masses_(long *descriptor, long span) { descriptor[4] = span; }
+    """)
+    need("gfortran")
+    run("gfortran", "-c", tmp_path / "litter.c", "-o", tmp_path / "litter.o")
+    assert "passed" in run(build("gfortran", source, options=("-w", tmp_path / "litter.o")))

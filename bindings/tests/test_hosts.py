@@ -51,3 +51,7 @@ def test_a_round_goes_on_while_a_handler_interrupts_the_allocator(tmp_path):
 def test_the_librarys_threads_need_no_malloc_once_they_have_started():
     program = build("cc", PROGRAMS / "allocator.c")
     assert launch(3, program, "the_librarys_threads_need_no_malloc").count("passed") == 3
+
+
+def test_the_programs_own_fork_handlers_may_call_the_library():
+    assert "passed" in run(build("cc", PROGRAMS / "allocator.c"), "the_programs_fork_handlers_may_allocate")

@@ -5,6 +5,7 @@
 #include <malloc.h>
 #include <pthread.h>
 #include <signal.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #define WRITES 1000000
@@ -71,6 +72,35 @@ static void the_librarys_threads_need_no_malloc(void) {
     OK(coscatter_close(world));
 }
 
+static pthread_mutex_t programs_lock = PTHREAD_MUTEX_INITIALIZER;
+static _Atomic int has_forked_enough;
+static void take(void) { pthread_mutex_lock(&programs_lock); }
+static void give(void) { pthread_mutex_unlock(&programs_lock); }
+static void allocate(void) {
+    coscatter_layout *layout;
+    OK(coscatter_layout_ranges((uint64_t[]){0, 4, 9}, 2, 1, &layout));
+    coscatter_layout_free(layout);
+}
+static void *keep_allocating(void *is_locking) {
+    while (!has_forked_enough) is_locking ? (take(), allocate(), give(), (void)usleep(50)) : allocate();
+    return NULL;
+}
+
+/* The program's handlers are older than the library's. Some children find the heap's lock held. */
+static void the_programs_fork_handlers_may_allocate(void) {
+    pthread_t threads[2];
+    pthread_atfork(take, give, allocate);
+    allocate();
+    for (size_t nth = 0; nth < 2; nth++) pthread_create(&threads[nth], NULL, keep_allocating, (void *)nth);
+    for (int nth = 0, status; nth < 500; nth++) {
+        pid_t child = fork();
+        if (!child) allocate(), _exit(0);
+        EXPECT(waitpid(child, &status, 0) == child && status == 0);
+    }
+    has_forked_enough = 1;
+    for (int nth = 0; nth < 2; nth++) pthread_join(threads[nth], NULL);
+}
+
 static void tell(const char *name) { close(creat(name, 0600)); }
 static void await(const char *name) {
     for (int tries = 0; tries < 6000 && access(name, F_OK); tries++) usleep(10000);
@@ -120,5 +150,6 @@ int main(int argc, char **argv) {
     EXPECT(argc == 2);
     CASE(no_handler_runs_while_a_chunk_allocates)
     CASE(the_librarys_threads_need_no_malloc)
+    CASE(the_programs_fork_handlers_may_allocate)
     CASE(a_round_goes_on_while_a_handler_interrupts_the_allocator)
 }

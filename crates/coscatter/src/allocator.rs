@@ -6,11 +6,10 @@
 use crate::signals::Blocked;
 use dlmalloc::Dlmalloc;
 use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
-use std::mem::ManuallyDrop;
+use std::cell::{Cell, UnsafeCell};
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 
 /// From this size on an allocation is a mapping of its own. Smaller ones serve round after round without page faults.
 const MAPPED_BYTES: usize = 2 << 20;
@@ -29,10 +28,41 @@ struct Heaps {
     reserve: Dlmalloc<Pages>,
 }
 
-static HEAPS: Mutex<Heaps> = Mutex::new(Heaps {
-    main: Dlmalloc::new_with_allocator(Pages::Mapped),
-    reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(false) }),
-});
+/// A forked child may find the lock held by a thread that it lacks, and the heaps half changed. It then begins new ones.
+///
+/// `fork` must not wait for the lock instead: the program's own handlers run while it would be held, and may call us.
+struct Renewable(UnsafeCell<Mutex<Heaps>>);
+
+// SAFETY: it is replaced only in a new child, which has one thread.
+unsafe impl Sync for Renewable {}
+
+static HEAPS: Renewable = Renewable(UnsafeCell::new(new_heaps(false)));
+/// The process whose threads hold the lock.
+static PROCESS: AtomicU32 = AtomicU32::new(0);
+/// Counts new beginnings. It is kept in a byte after each allocation, since memory of earlier heaps can't be freed.
+static GENERATION: AtomicU8 = AtomicU8::new(0);
+
+const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
+    Mutex::new(Heaps {
+        main: Dlmalloc::new_with_allocator(Pages::Mapped),
+        reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
+    })
+}
+
+fn heaps() -> &'static Mutex<Heaps> {
+    // SAFETY: no thread that holds a reference is left when it is replaced.
+    unsafe { &*HEAPS.0.get() }
+}
+
+extern "C" fn in_child() {
+    let _blocked = Blocked::new();
+    PROCESS.store(std::process::id(), Relaxed);
+    if matches!(heaps().try_lock(), Err(TryLockError::WouldBlock)) {
+        GENERATION.fetch_add(1, Relaxed);
+        // SAFETY: this is the child's only thread, and it is in no allocation.
+        unsafe { HEAPS.0.get().write(new_heaps(true)) };
+    }
+}
 
 fn is_reserved(start: *mut u8) -> bool {
     start.addr().wrapping_sub((&raw const RESERVE).addr()) < RESERVE_BYTES
@@ -41,26 +71,42 @@ fn is_reserved(start: *mut u8) -> bool {
 /// The fields are dropped in this order: the lock is free before a handler runs.
 struct Locked(MutexGuard<'static, Heaps>, Blocked);
 
-thread_local! {
-    /// The lock, while this thread forks. It has no destructor, so that a thread can fork as it exits.
-    static FORKING: Cell<Option<ManuallyDrop<Locked>>> = const { Cell::new(None) };
+fn lock() -> Locked {
+    let blocked = Blocked::new();
+    if PROCESS.load(Relaxed) == 0 && PROCESS.swap(std::process::id(), Relaxed) == 0 {
+        // SAFETY: the handler neither unwinds nor allocates. This fails only for lack of memory.
+        _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+    }
+    if let Ok(heaps) = heaps().try_lock() {
+        return Locked(heaps, blocked);
+    }
+    // A handler of the program's may run in the child before ours.
+    if PROCESS.load(Relaxed) != std::process::id() {
+        in_child();
+    }
+    Locked(heaps().lock().unwrap_or_else(PoisonError::into_inner), blocked)
 }
 
-fn lock() -> Locked {
-    extern "C" fn before_fork() {
-        FORKING.set(Some(ManuallyDrop::new(lock())));
+/// # Safety
+/// `start` must be null, or have room for a byte beyond `bytes`.
+unsafe fn marked(start: *mut u8, bytes: usize) -> *mut u8 {
+    if !start.is_null() {
+        // SAFETY: the caller's.
+        unsafe { start.add(bytes).write(GENERATION.load(Relaxed)) };
     }
-    extern "C" fn after_fork() {
-        drop(FORKING.take().map(ManuallyDrop::into_inner));
+    start
+}
+
+impl Locked {
+    /// The heap of an allocation, unless that has been given up.
+    ///
+    /// # Safety
+    /// It must have been [`marked`].
+    unsafe fn heap_of(&mut self, start: *mut u8, bytes: usize) -> Option<&mut Dlmalloc<Pages>> {
+        let heap = if is_reserved(start) { &mut self.0.reserve } else { &mut self.0.main };
+        // SAFETY: the caller's.
+        (unsafe { start.add(bytes).read() } == GENERATION.load(Relaxed)).then_some(heap)
     }
-    // These come before the library's other handlers, so `fork` takes this lock last: holders of the others allocate.
-    static HAS_HANDLERS: AtomicBool = AtomicBool::new(false);
-    if !HAS_HANDLERS.load(Relaxed) && !HAS_HANDLERS.swap(true, Relaxed) {
-        // SAFETY: the handlers neither unwind nor allocate. This fails only for lack of memory.
-        _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(after_fork), Some(after_fork)) };
-    }
-    let blocked = Blocked::new();
-    Locked(HEAPS.lock().unwrap_or_else(PoisonError::into_inner), blocked)
 }
 
 /// An allocator that no signal handler can hold up. The libraries for C, Fortran and Python always use it.
@@ -90,9 +136,16 @@ unsafe impl GlobalAlloc for Allocator {
         let Locked(heaps, blocked) = &mut lock();
         // SAFETY: the caller's promises are those that a heap needs.
         unsafe {
-            let start = heaps.main.malloc(bytes, align);
+            let start = heaps.main.malloc(bytes + 1, align);
             let may_use_reserve = bytes <= CALLERS_BYTES || blocked.was_blocked();
-            if start.is_null() && may_use_reserve { heaps.reserve.malloc(bytes, align) } else { start }
+            marked(
+                if start.is_null() && may_use_reserve {
+                    heaps.reserve.malloc(bytes + 1, align)
+                } else {
+                    start
+                },
+                bytes,
+            )
         }
     }
 
@@ -112,10 +165,8 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             if is_mapped(layout.size(), layout.align()) {
                 libc::munmap(start.cast(), layout.size());
-            } else {
-                let mut locked = lock();
-                let heap = if is_reserved(start) { &mut locked.0.reserve } else { &mut locked.0.main };
-                heap.free(start, layout.size(), layout.align());
+            } else if let Some(heap) = lock().heap_of(start, layout.size()) {
+                heap.free(start, layout.size() + 1, layout.align());
             }
         }
     }
@@ -129,7 +180,9 @@ unsafe impl GlobalAlloc for Allocator {
                     return or_null(libc::mremap(start.cast(), old_bytes, bytes, libc::MREMAP_MAYMOVE));
                 }
                 (false, false) if !is_reserved(start) => {
-                    lock().0.main.realloc(start, old_bytes, align, bytes)
+                    lock().heap_of(start, old_bytes).map_or(null_mut(), |heap| {
+                        marked(heap.realloc(start, old_bytes + 1, align, bytes + 1), bytes)
+                    })
                 }
                 _ => null_mut(),
             };
