@@ -28,9 +28,12 @@ store that has heard a later one stops the job. Test: `copies_that_were_made_ear
 
 **The later tester of the operator's tools also found** that two machines which came back in each other's places in a *running* job made its kept rounds read as *lost*. A running log needs no store, so nothing looked.
 Now a process that is about to join with a lost block stops as *cannot join* if a store beside its own should have that block, and names it. Where the copies are enough, the job goes on as before.
-A store is still not named if it lies only beside ranks that lack nothing. Test: `machines_that_come_back_in_each_others_places_name_the_stores_that_the_running_job_lacks`, seen to fail without the fix.
+Test: `machines_that_come_back_in_each_others_places_name_the_stores_that_the_running_job_lacks`, seen to fail without the fix.
 
 **A tester of that fix broke it twice.** The refused processes left stores of the last epoch, so that a start of all ranks in the *right* order was refused, and the error's advice replaced the real stores.
 A store now stops no such start if the machine has an earlier one of its own, and has committed nothing in the other place. The advice no longer says to remove or replace anything.
 And a newer store beside an old copy of it was not named, since both have one id. A rank now reads which blocks each unlocked store beside it has, and goes by those alone.
 Tests: `what_a_refused_swap_leaves_does_not_stop_a_start_of_all_in_the_old_order` and `machines_that_come_back_on_old_copies_of_each_others_stores_name_the_newer_ones`, both seen to fail without this.
+
+That left a store which lies only beside ranks that lack nothing. Such a rank now joins only when all have caught up, and stops if any block is lost. The ranks that lack it have joined by then, and read it as *lost*, but no round
+commits and nothing expires. It costs a refusal if the lost block is not in that store. Test: `a_store_with_lost_blocks_is_named_also_by_ranks_that_lack_nothing`, seen to fail without this.

@@ -78,10 +78,25 @@ impl Commit {
             && heard.last_commit() <= self.memory.heard.decided().next()
     }
 
-    /// Why this process must not join, if a store beside its own has one of the blocks that no rank has.
-    pub fn find_lost(&self, lost: &BTreeSet<BlockId>) -> Option<Stop> {
-        let cause = self.name_stores(|store| store.blocks.iter().any(|id| lost.contains(id)))?;
-        Some(Stop::CannotJoin { rank: self.settings.rank, cause })
+    /// Whether this process may join, once it has caught up. It may not if a store beside its own has a block that no rank has.
+    ///
+    /// Of other ranks' blocks it learns only whether the job `has_loss`. So it waits for that, if such a store has any kept block.
+    pub fn find_lost(
+        &self,
+        ledger: &Ledger,
+        lost: &BTreeSet<BlockId>,
+        has_loss: Option<bool>,
+    ) -> Option<Result<(), Stop>> {
+        let naming = |is_missed: &dyn Fn(&BlockId) -> bool| {
+            self.name_stores(|store| store.blocks.iter().any(is_missed))
+        };
+        let is_kept = |id: &BlockId| ledger.kept().iter().any(|record| record.block(id.owner) == *id);
+        let cause = match (naming(&|id| lost.contains(id)), naming(&is_kept)) {
+            (Some(cause), _) => cause,
+            (None, Some(cause)) if has_loss? => cause,
+            _ => return Some(Ok(())),
+        };
+        Some(Err(Stop::CannotJoin { rank: self.settings.rank, cause }))
     }
 
     fn name_stores(&self, is_named: impl Fn(&&OtherStore) -> bool) -> Option<String> {

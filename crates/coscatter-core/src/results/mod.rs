@@ -131,6 +131,11 @@ impl Results {
         self.repair.lost_blocks()
     }
 
+    /// Whether any rank has such a block, once all have caught up.
+    pub fn has_loss(&self) -> Option<bool> {
+        self.census.has_loss(self.holders.as_ref()?)
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.holders.is_some() && self.repair.is_done()
     }

@@ -103,6 +103,26 @@ fn machines_that_come_back_on_old_copies_of_each_others_stores_name_the_newer_on
     swap_in_vain(&mut job);
 }
 
+#[test]
+fn a_store_with_lost_blocks_is_named_also_by_ranks_that_lack_nothing() {
+    let mut job = Job::new(&[2; 7], &[]);
+    start_on(&mut job, &["a", "b", "c", "d", "e", "f", "g"]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    job.commit(1);
+    // The blocks of `d` are on it and on `f`. Only `d` comes back, in a place whose blocks other machines have.
+    job.kill(&[6, 7, 10, 11, 12, 13]);
+    for (place, machine) in [(3, "spare"), (5, "other"), (6, "d")] {
+        job.set("COSCATTER_STORE", job.folder.path().join(machine).display().to_string());
+        for rank in [2 * place, 2 * place + 1] {
+            job.hosts[rank] = machine.into();
+            job.spawn(rank);
+        }
+    }
+    wait_until(|| job.has_answered(12) || job.has_answered(13));
+    let got = job.got(if job.has_answered(12) { 12 } else { 13 });
+    assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
+}
+
 /// Like [`start_on`], with the settings that `of` gives for each machine's name and disk.
 fn start_with(job: &mut Job, machines: [&str; 2], of: impl Fn(&str, String) -> [(&'static str, String); 2]) {
     job.kill(&job.running());

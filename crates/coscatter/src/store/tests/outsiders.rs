@@ -123,7 +123,8 @@ fn the_ranks_of_a_machine_together_see_all_stores_beside_theirs_and_each_only_a_
     let all = std::collections::BTreeSet::from_iter(seen.iter().flatten().map(|other| other.rank.0));
     assert!(seen.iter().all(|some| some.len() <= 16) && all.into_iter().eq(100..140));
     let (other_job, _) = Store::open(Place::Given(root.path().join("rank-4")), "other").unwrap();
-    assert!(other_job.look_beside().iter().all(|it| it.job == Some(name_digest("job"))));
+    let seen = other_job.look_beside();
+    assert!(!seen.is_empty() && seen.iter().all(|it| it.job == Some(name_digest("job"))));
 }
 
 #[test]
