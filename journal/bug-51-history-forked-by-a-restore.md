@@ -64,3 +64,6 @@ It holds them until all ranks have caught up, and leaves them as `orphaned-*` if
 
 **Tests.** In `scale/scenes/backups.rs`: `a_restore_with_an_empty_store_and_a_missed_one_stops_the_start`, `a_promise_for_another_epoch_of_the_same_number_does_not_make_a_restored_voter_current`,
 `a_store_from_before_a_restore_stops_only_its_own_rank_also_after_64_epochs` and `expired_blocks_of_old_disks_are_left_to_the_user_if_later_ones_are_lost_and_else_deleted`. All failed without these fixes.
+
+**A tester of that fix** found that one rank's held blocks could fill a disk that it shares, so that its neighbour never caught up. A rank whose disk refuses a block now tells the others of its host, and they give theirs up too.
+So do all when a round fails as *disk*. That is one more message on the wire. `a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_catch_up` tests it.

@@ -47,6 +47,9 @@ A state that was saved before this fix names no writer, and is taken as it was t
 With real processes: `a_job_starts_on_copies_of_its_stores_only_once_the_old_processes_are_dead_or_vouched_for`. `the_writer_of_a_copy_is_gone_only_if_this_machine_can_know_it` has the table.
 The first test of this page now vouches at its last restart, as the error says to.
 
+**A tester of that fix** found a live process taken for dead, once its first thread had ended. Each thread is now asked (`a_writer_whose_first_thread_has_ended_is_alive`).
+A copy from before the job's last restart also names a dead writer. That stays: it is a restore, and on any other machine nothing could tell of the successors. The documents now say so.
+
 ## Survivors wait, found by the outside check
 
 One store that was moved to another machine, beside two empty ones of five, stopped every rank, though the log tolerates two lost disks. The job cannot go on there unasked: the three old processes could be

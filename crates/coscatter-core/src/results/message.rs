@@ -33,6 +33,8 @@ pub(super) enum Message {
     /// The census: up the tree for a subtree, and down it for all ranks.
     CaughtUp(Count),
     AllCaughtUp(Count),
+    /// To the ranks of its host: the sender's disk has refused a block that it needs in order to catch up.
+    NoRoom,
 }
 
 /// Numbers of 32 bits each if they all fit, or else of 64. Unlike varints, they are copied at the speed of memory.

@@ -25,7 +25,8 @@ use crate::channel::{Lane, Mail, Topic};
 use crate::combine::{Block, Recycler};
 use crate::model::codec::{decode, encode};
 use crate::model::{
-    BlockId, Bug, Durability, Incarnation, Layout, Ledger, Malformed, Rank, Record, Settings, Time,
+    BlockId, Bug, Durability, Fault, Incarnation, Layout, Ledger, Malformed, Outcome, Rank, Record, Settings,
+    Time,
 };
 use assembly::Quantum;
 use bytes::Bytes;
@@ -99,6 +100,12 @@ impl Results {
     pub fn decided(&mut self, ledger: Arc<Ledger>) {
         if self.holders.is_none() {
             self.shelf.withhold_expired(&ledger);
+        }
+        // The disk that is full may be one that this rank shares.
+        if self.holders.is_some()
+            && matches!(ledger.outcome(ledger.decided()), Some(Outcome::Failed(Fault::Disk { .. })))
+        {
+            self.shelf.release_withheld(self.repair.lost() > 0);
         }
         self.shelf.prune(&ledger, false);
         self.note_surplus(&ledger);
@@ -215,6 +222,7 @@ impl Results {
             (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
             (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
             (Message::FirstIndex(id, first), _) => self.shelf.index(BlockId { owner: from, ..id }, first),
+            (Message::NoRoom, _) => self.shelf.release_withheld(self.repair.lost() > 0),
             (Message::CaughtUp(count), _) => self.census.hear_subtree(from, count),
             (Message::AllCaughtUp(total), Some(holders)) => self.census.hear_total(mail, holders, total),
             (Message::Values(..) | Message::AllCaughtUp(_), None) | (Message::Nudge, _) => {}
@@ -301,6 +309,9 @@ impl Results {
         if result.is_err() && self.shelf.written.contains(&id) {
             // Without their room this rank may never catch up, and so never hear whether a block is lost.
             self.shelf.release_withheld(self.repair.lost() > 0);
+            if was_fetched {
+                self.ask_for_room(mail);
+            }
             self.ask_about_strays(mail);
         }
         match result {

@@ -26,6 +26,15 @@ impl Results {
         (!holders.contains(&me)).then_some(holders)
     }
 
+    /// The disk has refused a block, and the others of its host may have withheld ones on it.
+    pub(super) fn ask_for_room(&self, mail: &mut Mail) {
+        let Some(holders) = self.holders.as_ref() else { return };
+        let (me, topology) = (mail.me, holders.roster.topology());
+        for &rank in topology.members(topology.host(me)).iter().filter(|&&rank| rank != me) {
+            mail.offer(rank, Topic::Results, &Message::NoRoom);
+        }
+    }
+
     /// The disk has refused a block. A fetch from beyond the end brings no records, and says whether there are any.
     pub(super) fn ask_about_strays(&mut self, mail: &mut Mail) {
         for id in Vec::from_iter(self.shelf.stored()) {

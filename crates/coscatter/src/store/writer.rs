@@ -79,11 +79,23 @@ impl Writer {
         }
     }
 
+    /// Each thread is asked, since the first may have ended before the rest.
+    fn has_folder_open(&self) -> io::Result<bool> {
+        for thread in fs::read_dir(format!("/proc/{}/task", self.pid))? {
+            match fs::metadata(thread?.path().join(format!("fd/{}", self.descriptor))) {
+                Ok(open) => return Ok(FolderId::of(&open) == self.folder),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+
     fn ask_proc(&self) -> Predecessor {
         // `/proc` may hide the processes of other users, but a signal finds them.
         match i32::try_from(self.pid).ok().and_then(Pid::from_raw).map(test_kill_process) {
-            Some(Ok(())) => match fs::metadata(format!("/proc/{}/fd/{}", self.pid, self.descriptor)) {
-                Ok(open) if FolderId::of(&open) == self.folder => Predecessor::Alive,
+            Some(Ok(())) => match self.has_folder_open() {
+                Ok(true) => Predecessor::Alive,
                 Err(error) if error.kind() != io::ErrorKind::NotFound => Predecessor::Unknown,
                 _ => Predecessor::Gone,
             },
@@ -106,6 +118,28 @@ impl Store {
 mod tests {
     use super::*;
     use tempfile::tempdir;
+
+    #[test]
+    fn a_writer_whose_first_thread_has_ended_is_alive() {
+        let folders = [tempdir().unwrap(), tempdir().unwrap()];
+        let [original, copy] = folders.each_ref().map(|it| File::open(it).unwrap());
+        let [last, own] = [&original, &copy].map(|it| Writer::own(it).unwrap());
+        let script = "import ctypes, os, sys, threading; os.dup2(os.open(sys.argv[1], os.O_RDONLY), 99); \
+                      threading.Thread(target=sys.stdin.read).start(); ctypes.CDLL(None).pthread_exit(None)";
+        let mut python = std::process::Command::new("python3");
+        let mut child = python
+            .args(["-c", script])
+            .arg(folders[0].path())
+            .stdin(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        while !fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap().contains(") Z ") {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        let found = own.look_for(&Writer { pid: child.id(), descriptor: 99, ..last });
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!(found, Predecessor::Alive);
+    }
 
     #[test]
     fn the_writer_of_a_copy_is_gone_only_if_this_machine_can_know_it() {

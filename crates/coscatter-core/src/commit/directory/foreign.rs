@@ -5,7 +5,7 @@
 //! of a fork from a later one, but the store records which epochs it descends from.
 
 use super::*;
-use crate::commit::evidence::Memory;
+use crate::commit::evidence::{Memory, Origin};
 use crate::commit::succession::{GRACE, GRACE_STEP};
 
 /// A rank that has just woken, or just lost its job, takes that for running. So it must say so twice, this far apart.
@@ -40,9 +40,11 @@ pub(in crate::commit) struct Vetting {
 }
 
 impl Vetting {
-    pub fn of<'a>(memories: impl Iterator<Item = &'a Memory>) -> Vetting {
+    pub fn of<'a>(memories: impl Iterator<Item = &'a Memory>, origin: &Origin) -> Vetting {
         Vetting {
-            stores: memories.filter_map(|it| it.epoch.clone().zip(it.given)).collect(),
+            stores: memories
+                .filter_map(|it| Some((origin.since_copy(it.epoch.clone()?), it.given?)))
+                .collect(),
             ..Vetting::default()
         }
     }

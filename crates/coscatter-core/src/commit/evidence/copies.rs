@@ -30,6 +30,13 @@ impl Origin {
         self.copied.insert(0, (epoch.id, reached));
         self.copied.truncate(MOST_COPIES);
     }
+
+    /// `epoch` with only the ancestors that this store has had to itself. The original may still serve an earlier one.
+    pub fn since_copy(&self, mut epoch: Epoch) -> Epoch {
+        let shared = epoch.ancestors.iter().position(|it| self.copied.iter().any(|&(id, _)| id == it.id));
+        epoch.ancestors.truncate(shared.unwrap_or(usize::MAX));
+        epoch
+    }
 }
 
 impl Evidence {
@@ -39,28 +46,43 @@ impl Evidence {
 
     /// Whether `epoch` was founded without the stores that the job has, and copies can explain that.
     ///
-    /// The only other explanation is that most voters' disks are old, which is beyond the tolerance.
+    /// The only other explanations are that most voters' disks were old, or that half of the voters are replaced processes.
     pub(super) fn was_founded_on_copies(&self, epoch: &Epoch, branch: &Branch) -> bool {
         let is_copy =
             |it: &Account| it.origin.copied.iter().any(|&(id, _)| id != epoch.id && epoch.descends_from(id));
-        let was_absent = |it: &Account| {
-            it.epoch.is_some_and(|(history, ..)| history == epoch.history) && !it.may_have_founded(epoch)
+        let is_half = |voters: Vec<Rank>| 2 * voters.len() >= epoch.voters.len();
+        let has_other = |it: &Account| {
+            it.epoch.is_some_and(|(history, _, id)| history == epoch.history && id != epoch.id)
         };
-        // Had they been there, a commit that half of the voters have in their logs would have been taken over.
-        let has_missed_commit =
-            || self.missed_commit(epoch).is_some_and(|(_, holders)| 2 * holders.len() >= epoch.voters.len());
+        // A running process may have promised a greater number since. But it has stored each epoch that has begun, or awaits it.
+        let runs_apart =
+            |it: &Account| has_other(it) && it.running.is_some() && !self.promised_logs.contains(&epoch.id);
+        let was_absent = |it: &Account| runs_apart(it) || (has_other(it) && !it.may_have_founded(epoch));
+        // Had half of the voters been there, it would have taken over what they have logged, and all that most had saved.
+        let has_missed_outcomes = self.epochs().any(|(other, Branch { memory, .. })| {
+            let holders =
+                self.voters_of(epoch, |it| has_other(it) && it.epoch.is_some_and(|(.., id)| id == other.id));
+            memory.heard.saved() > branch.memory.tail.ledger.decided() && is_half(holders)
+        });
         branch.witness.is_none()
             && !self.ranks(is_copy).is_empty()
-            && (self.voters_of(epoch, was_absent).len() > epoch.voters.len() / 2 || has_missed_commit())
+            && (self.voters_of(epoch, was_absent).len() > epoch.voters.len() / 2
+                || is_half(self.voters_of(epoch, runs_apart))
+                || has_missed_outcomes
+                || self.missed_commit(epoch).is_some_and(|(_, holders)| is_half(holders)))
     }
 
-    /// Whether another epoch has all commits that `epoch` has, or may have.
+    /// Whether no commit of `epoch` is dropped in silence if the job goes on from another: that has it too, or a store
+    /// has given it, and so stops as forked.
     pub(super) fn is_dispensable(&self, epoch: &Epoch, Branch { memory, .. }: &Branch) -> bool {
-        let commits =
-            [&memory.heard, &memory.tail.ledger].map(|ledger| CommitId::last_in(ledger, epoch.history));
-        self.epochs().any(|(other, branch)| {
-            other.id != epoch.id && commits.iter().flatten().all(|&it| branch.memory.has(it))
-        })
+        let is_safe = |commit: CommitId| {
+            self.epochs().any(|(other, branch)| other.id != epoch.id && branch.memory.has(commit))
+                || !self.ranks(|it| it.given.contains(&commit)).is_empty()
+        };
+        [&memory.heard, &memory.tail.ledger]
+            .into_iter()
+            .filter_map(|it| CommitId::last_in(it, epoch.history))
+            .all(is_safe)
     }
 
     /// A scatter that `epoch` lacks, and the voters that have it in the log of another, if a voter of `epoch` is a copy
@@ -80,12 +102,12 @@ impl Evidence {
         })
     }
 
-    /// Such a scatter, if the job would go on from `epoch` with no commit of its own, and the voters whose stores hide
+    /// Such a scatter, if the job would go on from `epoch` with no scatter of its own, and the voters whose stores hide
     /// its outcome. Too few logs have it to show that it was decided, and the stores that voted may have been the rest.
     pub(super) fn commit_in_doubt(&self, epoch: &Epoch) -> Option<(Round, Vec<Rank>)> {
         let (round, _) = self.missed_commit(epoch)?;
         let (_, branch) = self.epochs().find(|(it, _)| it.id == epoch.id)?;
-        (branch.witness.is_none() && self.is_dispensable(epoch, branch))
+        (branch.witness.is_none() && branch.memory.tail.ledger.kept().iter().all(|it| it.round < round))
             .then(|| (round, self.voters_of(epoch, |it| it.epoch.is_some_and(|(.., id)| id == epoch.id))))
     }
 }

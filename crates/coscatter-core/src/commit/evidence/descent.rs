@@ -125,9 +125,9 @@ impl Evidence {
             let has_begun = self.count(|it| it.running.is_some_and(|(_, id)| id == epoch.id)) > 0;
             (
                 running,
+                !(is_aside && self.is_dispensable(epoch, branch)),
                 insiders,
                 history,
-                !(is_aside && self.is_dispensable(epoch, branch)),
                 epoch.number,
                 has_begun,
                 epoch.id,

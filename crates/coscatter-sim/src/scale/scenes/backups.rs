@@ -1,8 +1,10 @@
 //! Restores that miss some stores, and backups that have been started.
 
-use super::forks::come_back_on;
+use super::forks::{come_back_on, forked};
 use super::*;
 use crate::disk::Image;
+use coscatter_core::commit::evidence::Memory;
+use coscatter_core::model::codec::decode_prefix;
 use coscatter_core::model::{BlockId, Predecessor};
 
 fn images(trial: &Trial) -> Vec<Image> {
@@ -98,6 +100,10 @@ fn a_store_from_before_a_restore_stops_only_its_own_rank_also_after_64_epochs() 
 
 /// What a job that is started on a copy of these stores leaves there. It runs apart from `trial`'s.
 fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
+    run_on_the_backup(trial, backup, 0)
+}
+
+fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
     let mut test = job(&trial.job.scenario.places, 0);
     test.power_off();
     test.roll_back();
@@ -107,6 +113,7 @@ fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
         test.job.start(Rank(rank as u32), test.job.scenario.places[rank], copy);
     }
     join_all(&mut test);
+    (0..commits).for_each(|_| _ = test.commit_among(&test.newest()));
     test.power_off()
 }
 
@@ -170,4 +177,83 @@ fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commi
         rescued += usize::from(is_unheard && trial.stop_of(pid).is_none());
     }
     assert!(rescued > 0);
+}
+
+#[test]
+fn a_running_job_goes_on_from_its_own_log_if_a_host_on_a_tested_backup_is_killed_as_it_joins() {
+    for (places, delay) in [&[0, 0, 1, 1, 2, 2][..], &[0, 0, 1, 1]]
+        .into_iter()
+        .flat_map(|it| (0..30).map(move |nth| (it, ms(nth))))
+    {
+        let mut trial = job(places, 0);
+        trial.pass(ms(100));
+        let (tested, host) = (test_the_backup(&trial, &images(&trial)), places.len() - 2..places.len());
+        for _ in 0..2 {
+            trial.newest()[host.clone()].iter().for_each(|&pid| trial.job.kill(pid));
+            host.clone().for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+            trial.pass_time(delay).unwrap();
+        }
+        join_all(&mut trial);
+        let saved = trial.job.processes[0].disk.image.saved.clone().unwrap();
+        let [ours, theirs] = [&saved, tested[0].saved.as_ref().unwrap()]
+            .map(|it| decode_prefix::<Memory>(it).unwrap().0.epoch.unwrap());
+        assert!(trial.stop_of(0).is_none() && !ours.descends_from(theirs.id), "{places:?} after {delay:?}");
+    }
+}
+
+#[test]
+fn a_tested_backup_on_one_of_two_hosts_does_not_undo_the_failures_that_the_other_has_saved() {
+    let mut trial = job(&[0, 0, 1, 1], 0);
+    trial.pass(ms(100));
+    let tested = test_the_backup(&trial, &images(&trial));
+    trial.job.kill(3);
+    for _ in 0..6 {
+        trial.call();
+        trial.pass(ms(1500));
+    }
+    let failed = trial.job.processes[0].caller.ledger.decided();
+    assert!(failed > Round(5));
+    trial.job.habits.rest_after = Some(Round(0));
+    let stores = images(&trial);
+    (0..3).for_each(|pid| trial.job.kill(pid));
+    trial.start_all_on(&stores[..2]);
+    (2..4).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+    join_all(&mut trial);
+    assert!(trial.job.processes[trial.job.newest(Rank(0))].caller.ledger.decided() > failed);
+}
+
+#[test]
+fn a_backup_that_has_commits_of_its_own_is_the_one_that_is_named_and_ousts_nobody() {
+    let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
+    trial.pass(ms(2000));
+    let tested = run_on_the_backup(&trial, &images(&trial), 1);
+    let alive = trial.newest();
+    let mut stores = images(&trial);
+    start_restored(&mut trial, 5, &tested[5]);
+    trial.pass(ms(5000));
+    assert_eq!(forked(trial.stop_of(trial.job.newest(Rank(5)))), [5]);
+    assert!(alive.iter().all(|&pid| trial.stop_of(pid).is_none()));
+
+    alive.into_iter().for_each(|pid| trial.job.kill(pid));
+    stores[4..].clone_from_slice(&tested[4..]);
+    trial.start_all_on(&stores[..4]);
+    (4..6).for_each(|rank| start_restored(&mut trial, rank, &stores[rank]));
+    trial.pass(ms(5000));
+    assert_eq!(forked(trial.stop_of(trial.job.newest(Rank(0)))), [4, 5]);
+}
+
+#[test]
+fn a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_catch_up() {
+    let mut trial = job(&[0, 0, 1, 1], 0);
+    trial.pass(ms(100));
+    let backup = images(&trial);
+    (0..10).for_each(|_| _ = trial.commit_among(&trial.newest()));
+    trial.job.habits.rest_after = Some(Round(0));
+    (2..4).for_each(|pid| trial.job.kill(pid));
+    start_restored(&mut trial, 2, &backup[2]);
+    let full = trial.start_afresh(3, 1);
+    trial.job.processes[full].disk.health = Health::Full;
+    trial.pass(ms(5000));
+    let image = &trial.job.processes[trial.job.newest(Rank(2))].disk.image;
+    assert!(image.orphans.is_empty() && backup[2].sealed.keys().all(|id| !image.sealed.contains_key(id)));
 }
