@@ -62,3 +62,11 @@ the program holds then. Without `/proc` nothing is counted, as before.
 **Tests.** `the_worlds_of_one_process_share_its_limit_on_descriptors` in `net/tests/confined.rs`.
 The two tests of a pause slept for 9 s of a timeout of 14 s. On a busy machine that could be too long, or end before anybody had dialled. They now resume the rank once 81 connections wait
 at its listener, and have 15 s to spare.
+
+## A limit that was lowered for a while ended a running rank
+
+**Found by** the outside check. The join's check was repeated at each epoch, and its failure was final.
+
+**Fix.** It is repeated only if a roster needs more descriptors than the world has been granted.
+
+**Tests.** `a_limit_that_is_lowered_after_the_join_does_not_end_a_rank_at_the_next_epoch` in `net/tests/confined.rs`.

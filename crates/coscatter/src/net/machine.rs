@@ -179,11 +179,14 @@ pub(super) fn check_descriptors(
     }
     let (limit, needed) =
         (getrlimit(Resource::Nofile).current, rails.max(hosts + ranks_on_host) as u64 + OTHER_FILES);
+    // A limit that has been lowered since can be raised again, so it must not end a running rank.
+    if claim.0.get() >= needed - USUAL_FILES {
+        return Ok(());
+    }
     // The claim comes first, so that of two worlds that join at once, at least one sees the other.
     // To other worlds, the usual files of this one count as the program's.
-    let is_granted = claim.0.get() >= needed - USUAL_FILES;
     claim.set(needed - USUAL_FILES);
-    let taken = taken + if is_granted { 0 } else { claim.others().1 };
+    let taken = taken + claim.others().1;
     let Some(limit) = limit.filter(|&limit| limit < needed + taken) else { return Ok(()) };
     claim.set(0);
     Err(Error::Io {

@@ -19,7 +19,7 @@ pub(super) fn sealed_file(name: &str, bytes: usize) -> io::Result<CloseOnFork> {
     }
     let file = CloseOnFork::open(|| fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING))?;
     fs::ftruncate(&file, bytes as u64)?;
-    fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
     Ok(file)
 }
 
@@ -43,6 +43,8 @@ pub(super) fn map_own(file: Option<&OwnedFd>, terms: &Terms) -> Result<Arc<Regio
         }
         Some(file) => Region::shared(file.as_fd(), bytes, Access::Write),
     };
+    // From Linux 5.1 on, no later mapping can then be made writable.
+    file.into_iter().for_each(|file| _ = fs::fcntl_add_seals(file, SealFlags::FUTURE_WRITE));
     region.map(Arc::new).ok_or_else(|| no_room(1, terms))
 }
 

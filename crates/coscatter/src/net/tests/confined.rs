@@ -210,6 +210,16 @@ fn the_worlds_of_one_process_share_its_limit_on_descriptors() {
 }
 
 #[test]
+fn a_limit_that_is_lowered_after_the_join_does_not_end_a_rank_at_the_next_epoch() {
+    if confined("", "a_limit_that_is_lowered_after") {
+        let net = Net::bind(config(0, "a")).unwrap();
+        net.check_descriptors(2, 2, 2).unwrap();
+        setrlimit(Resource::Nofile, Rlimit { current: Some(30), ..getrlimit(Resource::Nofile) }).unwrap();
+        net.check_descriptors(2, 2, 2).unwrap();
+    }
+}
+
+#[test]
 fn a_rank_that_cannot_tell_its_user_from_others_has_no_local_socket() {
     const AS_NOBODY: &str = "unshare --user --map-user=65534";
     if !Command::new("sh").args(["-c", &format!("{AS_NOBODY} true")]).status().unwrap().success() {

@@ -38,6 +38,16 @@ fn a_local_link_brings_each_side_the_others_pool_before_any_frame_and_a_far_one_
 }
 
 #[test]
+fn a_neighbour_cannot_make_its_view_of_a_pool_writable() {
+    let peers = linked(["a", "a"]);
+    let view = &peers[1].pools[0].0;
+    // SAFETY: this could only allow more than before.
+    let allowed =
+        unsafe { libc::mprotect(view.as_ptr().cast(), view.bytes(), libc::PROT_READ | libc::PROT_WRITE) };
+    assert_eq!(allowed, -1);
+}
+
+#[test]
 fn a_new_link_reuses_the_mapping_and_a_new_process_brings_another() {
     let mut peers = linked(["a", "a"]);
     peers[0].net.disconnect(Rank(1));
