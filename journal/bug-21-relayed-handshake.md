@@ -39,5 +39,5 @@ A stranger who takes a dead rank 0's name gains a second. Reading on a thread wa
 
 **Cost.** While rank 0 lacks a seed, it renews one listener a second. Ranks of another user, or without local sockets, now need a seed. Not measured.
 
-**Tests.** `a_post_reaches_a_restarted_rank_0_with_no_file_read_though_another_user_has_its_seed_and_its_names` in `net/tests/other_users.rs`.
+**Tests.** `a_post_reaches_a_restarted_rank_0_with_no_file_read_though_another_user_has_its_seed_and_its_names` in `net/tests/other_users.rs`, which fails if the table is opened.
 `a_job_goes_on_by_another_seed` would have passed by the way round alone, so each rank now has a taken seed of its own, which rules that out.

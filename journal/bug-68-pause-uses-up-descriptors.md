@@ -59,7 +59,7 @@ the program holds then. Without `/proc` nothing is counted, as before.
 
 **Cost.** A later world may be refused. The soft limit is raised by 2,048 for each world. A forked child that joins a world counts its parent's claims too.
 
-**Tests.** `the_worlds_of_one_process_share_its_limit_on_descriptors` in `net/tests/confined.rs`.
+**Tests.** `the_worlds_of_one_process_share_its_limit_on_descriptors` in `net/tests/confined.rs`, which fails without the fix.
 The two tests of a pause slept for 9 s of a timeout of 14 s. On a busy machine that could be too long, or end before anybody had dialled. They now resume the rank once 81 connections wait
 at its listener, and have 15 s to spare.
 
@@ -69,4 +69,4 @@ at its listener, and have 15 s to spare.
 
 **Fix.** It is repeated only if a roster needs more descriptors than the world has been granted.
 
-**Tests.** `a_limit_that_is_lowered_after_the_join_does_not_end_a_rank_at_the_next_epoch` in `net/tests/confined.rs`.
+**Tests.** `a_limit_that_is_lowered_after_the_join_does_not_end_a_rank_at_the_next_epoch` in `net/tests/confined.rs`, which fails without the fix.

@@ -18,4 +18,4 @@ older process, and `/proc/locks` shows neither a holder on another machine nor o
 
 **Tests.** `a_rank_that_cannot_tell_its_user_from_others_has_no_local_socket` in `net/tests/confined.rs`. In `store/tests/outsiders.rs`:
 `a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_for_its_own`, `whoever_opened_a_state_that_others_could_read_cannot_lock_the_store_after_its_next_save`,
-and for what is open `known_issue_whoever_locks_a_state_that_others_could_read_keeps_its_rank_from_starting`.
+and for what is open `known_issue_whoever_locks_a_state_that_others_could_read_keeps_its_rank_from_starting`. The first three fail without the fix.

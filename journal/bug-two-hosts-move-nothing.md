@@ -26,4 +26,4 @@ So moving would even out the count of entries, but take at most a tenth from the
 **Cost.** On two hosts, a relieved block's entries are packed, and rounds with moves take more fresh pages. Weights never moved anything there, and are now reported as 1.
 `one-block` with 2e6 writes took 0.58 s a step, and 0.68 s before: the medians of 12 steps, at a load of over 100 on 32 cores, so the difference may be noise.
 
-**Tests.** `on_two_hosts_a_hot_rank_is_helped_by_its_own_host_and_the_link_takes_no_more` in `plan/tests/balance.rs`.
+**Tests.** `on_two_hosts_a_hot_rank_is_helped_by_its_own_host_and_the_link_takes_no_more` in `plan/tests/balance.rs`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** One system call at the join.
 
-**Tests.** `a_neighbour_cannot_make_its_view_of_a_pool_writable` in `net/tests/pools.rs`.
+**Tests.** `a_neighbour_cannot_make_its_view_of_a_pool_writable` in `net/tests/pools.rs`, which fails without the fix.

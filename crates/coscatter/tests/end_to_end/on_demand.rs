@@ -190,15 +190,36 @@ fn a_failure_that_a_panic_would_hide_is_given_by_the_next_call() {
 
 #[test]
 fn a_panic_does_not_hide_another_ranks_bad_input_and_panics_on_all_ranks_cancel_nothing() {
+    let (step, names_index) = (std::sync::Barrier::new(2), AtomicUsize::new(0));
     job(&[1, 1], |world| {
         let layout = Layout::blocks(CELLS, 2);
         let panics = |_, _: &mut Chunk<u32, u32>| -> () { std::panic::resume_unwind(Box::new(())) };
         let call = || catch_unwind(AssertUnwindSafe(|| world.scatter_from(&layout, Sum, 1, panics))).is_err();
-        // Round 1 fails for rank 1's index, which the call that panics is the first to be given.
-        drop(world.begin(&layout, Sum, [-(world.rank() as i32)], [1], Options::new()));
-        assert!(call());
-        let next = world.scatter(&layout, Sum, &[0], &[1]);
-        assert!(matches!(next, Err(Error::Cancelled { fault: Fault::BadInput { .. }, .. })), "{next:?}");
+        // Both inputs are bad, and the round names one of them.
+        for panicker in [0, 1] {
+            if world.rank() == panicker {
+                assert!(call());
+            } else {
+                let error = world.scatter(&layout, Sum, &[-1], &[1_u32]).unwrap_err();
+                let is_own = error.fault().unwrap().ranks() == [Rank(world.rank() as u32)];
+                names_index.store(is_own.into(), Relaxed);
+            }
+            step.wait();
+            if world.rank() == panicker && names_index.load(Relaxed) == 1 {
+                let next = world.scatter_with(
+                    &layout,
+                    Sum,
+                    &[0],
+                    &[1],
+                    Options::new().deadline(Duration::from_secs(10)),
+                );
+                assert!(
+                    matches!(next, Err(Error::Cancelled { fault: Fault::BadInput { .. }, .. })),
+                    "{next:?}"
+                );
+            }
+            assert_is_usable(world);
+        }
         assert!(call());
         assert_is_usable(world);
     });

@@ -221,7 +221,7 @@ fn a_limit_that_is_lowered_after_the_join_does_not_end_a_rank_at_the_next_epoch(
 
 #[test]
 fn a_rank_that_cannot_tell_its_user_from_others_has_no_local_socket() {
-    const AS_NOBODY: &str = "unshare --user --map-user=65534";
+    const AS_NOBODY: &str = "unshare --user --map-user=65534 --map-group=65534";
     if !Command::new("sh").args(["-c", &format!("{AS_NOBODY} true")]).status().unwrap().success() {
         return leave_out("a_rank_that_cannot_tell_its_user", "no user namespaces");
     }
