@@ -19,11 +19,12 @@ Sibling: each `open` of a sparse round had pages of its own for its `local`, wit
 
 **Cause.** Linux has copy-on-write within a process only for files, and each file kept a descriptor.
 
-**Fix.** Blocks are mapped from one page on. A file beyond those that may stay open is closed once its copy is mapped, up to 8,192 of them, which leaves the kernel's mappings to others.
+**Fix.** Blocks are mapped from one page on. The oldest descriptor is closed for a new one, and there are up to 8,192 files each for small and for large blocks, which leaves the kernel's mappings to others.
 What is still a plain copy is charged to a 64th of the budget, out of the slack, until it is dropped or its round expires. So is a sparse block's fifth copy, and each after it.
 Beyond that share `local` raises `NoMemory`. Giving NumPy the block itself would break promise 3, and a mapping that can't be written would crash the rank.
 
 **Cost.** Under `ulimit -f`, a block that is larger than both that limit and the share has no `local`; `touched`, `merge_into` and `read` work. The array of a closed file is not recycled,
-and a second `local` of its round is a plain copy. Not measured.
+and a second `local` of its round is a plain copy, as is any beyond those 8,192; so those can be refused too. Not measured.
+A tester of this fix met refusals with no limit set, since the newest files were closed and both sizes had one count. `test_a_kept_round_has_a_second_local_however_many_older_ones_are_held` holds the first, and fails without the fix.
 
 **Tests.** Four in `test_python_arguments.py`, from `test_locals_stay_within_the_memory_bound_without_descriptors_to_keep` on. That under a limit on files was expected to fail, and now also takes a refusal. All fail without the fix.

@@ -32,6 +32,9 @@ Allocations of 2 MiB or more are mappings. Siblings: signals are blocked while a
 A tester of this fix hung a rank with the program's own `pthread_atfork` handlers, since `fork` at first took the heap's lock. Now it takes none: a child that finds the lock held begins a new heap,
 and never frees what it has of the old. `test_the_programs_own_fork_handlers_may_call_the_library` holds that.
 
+The same tester found freed memory resident beyond the bound. The pages of a freed allocation of 128 KiB or more now go back to the kernel, at the price of page faults, which the times below leave out.
+`test_results_that_have_been_dropped_do_not_stay_resident` holds that, and fails without it.
+
 **A limit.** A Rust program has one global allocator, and a library that named one would clash with every program that does. So a Rust program with slow handlers must choose `coscatter::Allocator` itself.
 The C library still uses `malloc` where one of our threads starts, looks up a name or lists a folder. That takes the lock of the thread's own arena, which is a caller's only if they share one.
 

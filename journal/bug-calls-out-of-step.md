@@ -14,7 +14,9 @@
 **Fix.** 1: no call from before the failure that the caller has heard counts, unless it has committed. Sibling: hearing of an old failure again no longer takes the retries out of the count.
 2: the claims are kept until the caller's next collective call. 3: it does not count as open, as in the other languages.
 
-A round that was dropped still counts until it is decided. So whether a `begin` at the limit is refused can differ between ranks, and a program must not pass over that error.
+**Still open.** A round that was dropped still counts until it is decided. So whether a `begin` at the limit is refused can differ between ranks, and a program must not pass over that error.
+Not tried: to let `begin` wait for the oldest, which makes it block, or not to count them, which leaves their queue without a bound.
+`test_known_issue_dropped_rounds_are_not_refused_because_another_rank_is_slow` is expected to fail.
 
 **Cost.** Not measured.
 
@@ -27,3 +29,5 @@ A round that was dropped still counts until it is decided. So whether a `begin` 
   `test_a_forked_child_is_not_told_that_nothing_has_committed` holds it.
 - **Python took a signal handler's exception for bad input**, if it came while an argument was converted. One whose traceback has a handler in it is now raised, as Ctrl-C is, and makes no round.
   An argument's own is the `__cause__` of the blocking call's failure. `test_a_handlers_exception_in_a_conversion_is_raised_and_an_arguments_own_is_the_cause_of_bad_input` holds it.
+  **Still open**, as a tester of this fix found: a handler that has uninstalled itself, a `partial` or a callable object is not known for one. Its exception is only the `__cause__`, and after `begin` it is lost.
+  `test_known_issue_the_exception_of_a_handler_that_has_uninstalled_itself_is_raised` is expected to fail.

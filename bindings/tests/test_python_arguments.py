@@ -332,3 +332,62 @@ def test_the_first_call_with_an_array_raises_no_floating_point_flag(call):
             assert libm.fetestexcept(every_flag) == 0
     """
     run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)
+
+
+def test_a_kept_round_has_a_second_local_however_many_older_ones_are_held():
+    script = """if True:
+        import coscatter
+        with coscatter.join(budget="16MiB", durability="bare") as world:
+            grid = coscatter.Layout.blocks(300_000, 1)
+            held = [world.scatter(grid, "sum", [0], [0], fill=value).local for value in range(1, 76)]
+            assert world.open(world.last_committed(), grid).local[1] == 75
+    """
+    run(sys.executable, "-c", script)
+
+
+def test_results_that_have_been_dropped_do_not_stay_resident():
+    script = """if True:
+        import coscatter, numpy as np
+        resident = lambda: int(open("/proc/self/statm").read().split()[1]) * 4096
+        with coscatter.join(budget="16MiB", durability="bare") as world:
+            cells = np.arange(100_000)
+            result, before = world.scatter(coscatter.Layout.blocks(len(cells), 1), "sum", cells, cells), resident()
+            answers = [result.touched() for _ in range(100)]
+            del answers[1:-1]
+            assert resident() - before < 32 << 20
+    """
+    run(sys.executable, "-c", script)
+
+
+@pytest.mark.xfail(strict=True, raises=RoundFailed, reason="only a handler that is still installed is known for one")
+def test_known_issue_the_exception_of_a_handler_that_has_uninstalled_itself_is_raised(world):
+    class Slow:
+        def __array__(self, *args, **keywords):
+            signal.raise_signal(signal.SIGUSR1)
+
+    def handler(*_):
+        signal.signal(signal.SIGUSR1, before)
+        raise OSError("time is up")
+
+    before = signal.signal(signal.SIGUSR1, handler)
+    with pytest.raises(OSError, match="time is up"):
+        world.scatter(ONE, "sum", [0], Slow())
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a dropped round counts as open until it is decided")
+def test_known_issue_dropped_rounds_are_not_refused_because_another_rank_is_slow(tmp_path):
+    script = f"""if True:
+        import coscatter, os, time
+        world, mark, began = coscatter.join(durability="bare"), "{tmp_path}/called", time.monotonic()
+        while world.rank == 1 and not os.path.exists(mark) and time.monotonic() < began + 60:
+            time.sleep(0.01)
+        try:
+            for _ in range(4 if world.rank == 0 else 0):
+                world.begin(coscatter.Layout.blocks(2, 2), "sum", [0], [1.0])
+        except coscatter.UsageError:
+            print("refused", flush=True)
+        open(mark, "w").close()
+        os._exit(0)
+    """
+    if "refused" in (said := run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)):
+        raise TimeoutError(said)

@@ -11,8 +11,10 @@ use std::ptr::null_mut;
 use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 
-/// From this size on an allocation is a mapping of its own. Smaller ones serve round after round without page faults.
+/// From this size on an allocation is a mapping of its own.
 const MAPPED_BYTES: usize = 2 << 20;
+/// From this size on, the pages of a freed allocation go back to the kernel. One live neighbour would keep them resident.
+const RETURNED_BYTES: usize = 128 << 10;
 /// No page is smaller.
 const PAGE_BYTES: usize = 4096;
 /// For when the heap cannot grow. The engine may take 100 ms to notice a new limit, and can't fail its small allocations.
@@ -165,7 +167,15 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             if is_mapped(layout.size(), layout.align()) {
                 libc::munmap(start.cast(), layout.size());
-            } else if let Some(heap) = lock().heap_of(start, layout.size()) {
+                return;
+            }
+            if layout.size() >= RETURNED_BYTES && !is_reserved(start) {
+                let page = rustix::param::page_size();
+                let skipped = start.align_offset(page);
+                let bytes = layout.size().saturating_sub(skipped) / page * page;
+                libc::madvise(start.add(skipped).cast(), bytes, libc::MADV_DONTNEED);
+            }
+            if let Some(heap) = lock().heap_of(start, layout.size()) {
                 heap.free(start, layout.size() + 1, layout.align());
             }
         }
@@ -179,7 +189,7 @@ unsafe impl GlobalAlloc for Allocator {
                 (true, true) => {
                     return or_null(libc::mremap(start.cast(), old_bytes, bytes, libc::MREMAP_MAYMOVE));
                 }
-                (false, false) if !is_reserved(start) => {
+                (false, false) if old_bytes < RETURNED_BYTES && !is_reserved(start) => {
                     lock().heap_of(start, old_bytes).map_or(null_mut(), |heap| {
                         marked(heap.realloc(start, old_bytes + 1, align, bytes + 1), bytes)
                     })

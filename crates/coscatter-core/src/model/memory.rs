@@ -85,18 +85,18 @@ impl<T: Pod> Mapping<T> {
     /// [`is_reusable`](Buffer::is_reusable).
     pub unsafe fn copy_on_write(&self) -> Option<Mapping<T>> {
         let bytes = Self::page_bytes(self.len);
-        let mut lent = None;
-        if self.file.get().is_none() {
+        let descriptor = if let Some(file) = self.file.get() {
+            file.descriptor()?
+        } else {
             let pages = std::ptr::slice_from_raw_parts_mut(self.start.as_ptr().cast(), bytes);
-            let file;
-            (file, lent) = MemoryFile::new(pages)?;
+            let (file, descriptor) = MemoryFile::new(pages)?;
             // Set first, so that a child that is forked halfway knows that some pages are shared.
             let file = self.file.set(file);
             // SAFETY: the pages are ours by the invariant, and the caller excludes writes.
-            unsafe { file.take_over(file.descriptor().or(lent.as_ref())?, pages) }?;
-        }
-        let file = self.file.get()?;
-        let start = NonNull::new(file.map_copy(file.descriptor().or(lent.as_ref())?, bytes)?.cast())?;
+            unsafe { file.take_over(&descriptor, pages) }?;
+            descriptor
+        };
+        let start = NonNull::new(self.file.get()?.map_copy(&descriptor, bytes)?.cast())?;
         Some(Mapping { start, len: self.len, file: SetOnce::default() })
     }
 

@@ -14,13 +14,15 @@ use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::pwrite;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
+use std::collections::VecDeque;
 use std::ffi::c_void;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, Weak};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 /// Enough for the blocks of the memory bound at the greatest `keep`. A program that holds on to thousands of
-/// results must not use up the descriptors that its sockets need, so further files are closed after their first copy.
+/// results must not use up the descriptors that its sockets need, so the oldest is closed for a new one.
 const MOST_OPEN_FILES: usize = 64 + 6;
 /// Each takes two mappings, of the 65,530 that Linux usually allows a process.
 const MOST_FILES: usize = 8192;
@@ -29,13 +31,14 @@ const MOST_FILES: usize = 8192;
 const AMPLE_DESCRIPTORS: u64 = 1024;
 
 /// Those of large arrays and of small ones, which must not take the files that save the most.
-static OPEN_FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
-static FILES: AtomicUsize = AtomicUsize::new(0);
+static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+/// Likewise, the oldest first. Nobody waits for these locks: in a forked child the holder may be gone.
+static OPEN_FILES: [Mutex<VecDeque<Arc<OwnedFd>>>; 2] = [const { Mutex::new(VecDeque::new()) }; 2];
 
 #[derive(Debug)]
 pub(super) struct MemoryFile {
     /// Without it the array can have no further copy.
-    kept: Option<OwnedFd>,
+    kept: Weak<OwnedFd>,
     /// Where the array begins in the file. A huge page can be mapped only where address and offset are both aligned.
     offset: usize,
     made: Mark,
@@ -44,31 +47,37 @@ pub(super) struct MemoryFile {
 }
 
 impl MemoryFile {
-    /// An empty file for the array in `pages`, if the limits allow one. With it comes its descriptor, unless it keeps that.
-    pub fn new(pages: *mut [u8]) -> Option<(MemoryFile, Option<OwnedFd>)> {
+    /// An empty file for the array in `pages`, if the limits allow one. With it comes its descriptor, which may not stay open.
+    pub fn new(pages: *mut [u8]) -> Option<(MemoryFile, Arc<OwnedFd>)> {
         let is_small = pages.len() < HUGE_PAGE_BYTES;
-        let offset = if is_small { 0 } else { pages.addr() % HUGE_PAGE_BYTES };
-        // Writing beyond `ulimit -f` raises a signal.
-        let is_too_large =
-            getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < (offset + pages.len()) as u64);
+        // Writing beyond `ulimit -f` raises a signal. Huge pages give way to that.
+        let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        let aligned = if is_small { 0 } else { pages.addr() % HUGE_PAGE_BYTES };
+        let offset = [aligned, 0].into_iter().find(|offset| (offset + pages.len()) as u64 <= limit)?;
         let is_short =
             is_small && getrlimit(Resource::Nofile).current.is_some_and(|it| it < AMPLE_DESCRIPTORS);
-        if is_too_large || FILES.load(SeqCst) >= MOST_FILES {
+        if FILES[usize::from(is_small)].load(SeqCst) >= MOST_FILES {
             return None;
         }
         let made = Mark::now();
         let file =
             standard_streams::avoid(|| memfd_create("block of coscatter", MemfdFlags::CLOEXEC)).ok()?;
-        let open = &OPEN_FILES[usize::from(is_small)];
-        let stays_open = !is_short && open.load(SeqCst) < MOST_OPEN_FILES;
-        open.fetch_add(stays_open.into(), SeqCst);
-        FILES.fetch_add(1, SeqCst);
-        let (kept, lent) = if stays_open { (Some(file), None) } else { (None, Some(file)) };
-        Some((MemoryFile { kept, offset, made, is_small, is_whole: false.into() }, lent))
+        let file = Arc::new(file);
+        FILES[usize::from(is_small)].fetch_add(1, SeqCst);
+        if let Some(mut open) = OPEN_FILES[usize::from(is_small)].try_lock().ok().filter(|_| !is_short) {
+            if open.len() == MOST_OPEN_FILES {
+                open.pop_front();
+            }
+            open.push_back(file.clone());
+        }
+        Some((
+            MemoryFile { kept: Arc::downgrade(&file), offset, made, is_small, is_whole: false.into() },
+            file,
+        ))
     }
 
-    pub fn descriptor(&self) -> Option<&OwnedFd> {
-        self.kept.as_ref()
+    pub fn descriptor(&self) -> Option<Arc<OwnedFd>> {
+        self.kept.upgrade()
     }
 
     /// Writes the array to the file, and maps the file in its place. Other threads may read it meanwhile.
@@ -106,12 +115,12 @@ impl MemoryFile {
 
     /// Whether the array may take other values, once this process has no more use for these.
     pub fn is_reusable(&self) -> bool {
-        self.kept.is_some() && self.is_whole.load(SeqCst) && !self.made.has_forked_since()
+        self.kept.strong_count() > 0 && self.is_whole.load(SeqCst) && !self.made.has_forked_since()
     }
 
     /// Frees the pages beyond `bytes`, unless another process may need them.
     pub fn truncate(&self, bytes: usize) {
-        if let Some(file) = self.kept.as_ref().filter(|_| self.is_reusable()) {
+        if let Some(file) = self.descriptor().filter(|_| self.is_reusable()) {
             _ = ftruncate(file, (self.offset + bytes) as u64);
         }
     }
@@ -119,7 +128,9 @@ impl MemoryFile {
 
 impl Drop for MemoryFile {
     fn drop(&mut self) {
-        OPEN_FILES[usize::from(self.is_small)].fetch_sub(self.kept.is_some().into(), SeqCst);
-        FILES.fetch_sub(1, SeqCst);
+        FILES[usize::from(self.is_small)].fetch_sub(1, SeqCst);
+        if let Ok(mut open) = OPEN_FILES[usize::from(self.is_small)].try_lock() {
+            open.retain(|file| Arc::as_ptr(file) != self.kept.as_ptr());
+        }
     }
 }
