@@ -254,6 +254,21 @@ fn two_launches_with_one_key_that_draw_the_same_port_both_finish() {
     assert_eq!(results(&first.wait()), ["1 right"]);
 }
 
+#[test]
+fn two_launches_with_one_key_and_one_seed_in_common_both_finish() {
+    let home = tempdir().unwrap();
+    let options = shared(&home, 14_006);
+    let launch = |input: &str, port| {
+        let text = format!("COSCATTER_SEEDS=$COSCATTER_SEEDS,${{COSCATTER_SEEDS%:*}}:{port} case_ {input}");
+        Job::start(&mut script(&format!("-n 2 {options}"), home.path(), "1:0:step:wait", &text))
+    };
+    let (first, mark) = (launch("1", 14_007), home.path().join("1:0:step:wait"));
+    eventually("the first is running", || mark.exists());
+    assert_eq!(results(&launch("10", 14_008).wait()), ["10 right"]);
+    std::fs::remove_file(mark).unwrap();
+    assert_eq!(results(&first.wait()), ["1 right"]);
+}
+
 const TOOL: &str = "COSCATTER_RANK=0 COSCATTER_SIZE=1 COSCATTER_SEEDS= case_ 5";
 
 /// Runs the command that the launcher has printed.

@@ -56,6 +56,7 @@ pub(crate) fn of(config: &Config, key: &Key, closes: Option<u64>) -> Intent {
     let answers = [
         (launch, start.name.as_ref().map(|name| digest(key, name))),
         (Topic::Folder, folder.map(|it| digest(key, Vec::from_iter(it.components())))),
+        (Topic::Draw, config.written_seeds().filter(|_| start.place.is_some()).map(|it| digest(key, it))),
         (Topic::Closes, closes),
         (
             Topic::Name(digest(key, program)),

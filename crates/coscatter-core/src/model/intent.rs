@@ -17,9 +17,9 @@ pub struct Intent {
 /// Something in which two worlds with one key can differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
-    /// The launcher's name for the job, if the seeds were drawn from it. Another job can draw the same port.
+    /// The list of seeds, or the launcher's name for the job if they were drawn from it. Another job can have one of them too.
     Draw,
-    /// That name, if the seeds were given.
+    /// The launcher's name for the job, if the seeds were given.
     Launch,
     /// The subfolder of the launcher's store.
     Folder,

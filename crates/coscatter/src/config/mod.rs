@@ -26,7 +26,7 @@ use coscatter_core::model::cpu::Simd;
 use coscatter_core::model::{Bug, Durability, Policy, Rank, Settings, Terms};
 use launch::Launch;
 use start::Start;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fmt;
 use std::net::SocketAddr;
@@ -278,6 +278,12 @@ impl Config {
     /// Whether the user has chosen a store or a durability.
     pub(crate) fn has_chosen_storage(&self) -> bool {
         self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
+    }
+
+    /// The seeds as they were written, which is the same on all machines, wherever the names lead.
+    pub(crate) fn written_seeds(&self) -> Option<BTreeSet<&str>> {
+        let (text, _) = self.seed_names.as_ref().filter(|(_, seeds)| *seeds == self.seeds)?;
+        Some(text.split(',').map(str::trim).collect())
     }
 
     /// No other world can have the key of one that joins from a communicator.
