@@ -29,26 +29,27 @@ That rule now counts copies too, and the survivor stops as *may have closed*. It
 
 **Cause.** No choice of outcome is safe there. The old processes may commit that round or fail it, and if all ranks hang they may commit any number more. So the job must not begin until they are known to be dead.
 
-**Fix.** Each process saves where it can be found: its machine's name and boot, its pid namespace, its pid, and its descriptor of the folder (`store/writer.rs`). The next one on that state finds:
+**Fix.** Each process saves where it can be found: its machine's boot, its pid namespace, its pid, and its folder with the path and its descriptor of it (`store/writer.rs`). The next one on that state finds:
 
 | the last writer | its fence |
 |---|---|
-| had this very folder under this kernel; or is not in `/proc`, or has closed that descriptor; or its machine has booted since | holds |
+| had this very folder under this kernel; or is not in `/proc`, or has closed that descriptor | holds |
 | had a folder of this inode and birth time on another machine | is trusted at a start of all ranks, as before |
-| still has the original open, or had another folder on another machine or in another container | is open |
+| still has the original open, or any process has its lock; or had another folder on another machine, before a reboot, or in another container | is open |
 
 If lost voters and those with open fences are a majority, all stop as *unfenced* with no store changed, unless a survivor has not voted, or most voters' logs end with a close.
 `COSCATTER_FENCED=yes` is the user's word for what the job can't see. Survivors on the same machine now go on where the old processes are seen to be dead, and had to stop before. The outside check had met that with one moved store beside two empty ones.
 A state that was saved before this fix names no writer, and is taken as it was then.
 
-**Cost.** A copy of a job that crashed or still runs needs the setting, if it is started on another machine or in another container, or beside the running original. Under 70 bytes in each save, and a few reads of `/proc` in a join. Speed was not measured.
+**Cost.** A copy of a job that crashed or still runs needs the setting, if it is started on another machine, after a reboot, in another container, or beside the running original. Under 70 bytes and the path in each save, and a few reads of `/proc` in a join. Speed was not measured.
 
 **Tests.** In `copies.rs`: `a_whole_job_that_restarts_on_copies_of_live_stores_fails_no_round_that_the_old_voters_commit`, which was the expected failure, and two that guard against refusing too much.
 With real processes: `a_job_starts_on_copies_of_its_stores_only_once_the_old_processes_are_dead_or_vouched_for`. `the_writer_of_a_copy_is_gone_only_if_this_machine_can_know_it` has the table.
 The first test of this page now vouches at its last restart, as the error says to.
 
 **A tester of that fix** found a live process taken for dead, once its first thread had ended. Each thread is now asked (`a_writer_whose_first_thread_has_ended_is_alive`).
-A copy from before the job's last restart also names a dead writer. That stays: it is a restore, and on any other machine nothing could tell of the successors. The documents now say so.
+A copy from before the job's last restart named a dead writer, so the original's lock is now tried too (`a_copy_is_not_fenced_while_a_successor_of_its_writer_has_the_original`).
+And another machine of the same name passed for a reboot, so a reboot no longer counts as proof for a copy.
 
 ## Survivors wait, found by the outside check
 
@@ -67,4 +68,4 @@ Take a job whose open round has every vote, and three runs from there.
 In run 1 the job must resume unasked (promise 13, and restart.md), and must fail the round, since no log has its commit. In run 2 the round must be able to commit, or the job to commit a later one (a pause).
 In run 3 the new processes read the very bytes and get the very messages of run 1, and the old ones those of run 2. So each side does what it does there, and both use the same round numbers.
 A lease would not help: to the old side it is a pause that outlasts the lease, after which the job must still go on.
-The same holds if files are copied to machines that have the old ones' names, which is a reboot and a restore; and on a shared file system that locks for each machine apart, until the old side's next write.
+The same holds on a shared file system that locks for each machine apart, until the old side's next write.

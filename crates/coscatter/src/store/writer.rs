@@ -3,18 +3,24 @@
 //! A lock fences that process only if this folder is the one that it had. A copy has a lock of its own. So each process
 //! saves where it can be found, and one that starts on a copy looks there.
 
-use super::Store;
+use super::folder::open_in;
+use super::names::STATE;
+use super::{Store, path};
 use bytes::Bytes;
 use coscatter_core::commit::last_writer;
 use coscatter_core::model::Predecessor;
-use coscatter_core::model::codec::{checksum, decode, encode};
+use coscatter_core::model::codec::{decode, encode};
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File, Metadata};
+use std::ffi::OsStr;
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -39,15 +45,15 @@ impl FolderId {
 }
 
 /// A process that has a store open. What `/proc` does not tell is left out.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Writer {
-    machine_name: u32,
     boot: Option<u128>,
     pid_namespace: Option<u64>,
     pid: u32,
     /// Its descriptor of the folder.
     descriptor: i32,
     folder: FolderId,
+    path: Vec<u8>,
 }
 
 impl Writer {
@@ -56,12 +62,15 @@ impl Writer {
         // A `/proc` that was mounted for another namespace has other numbers.
         let is_own_proc = fs::read_link("/proc/self").is_ok_and(|link| link.as_os_str() == &*pid.to_string());
         Ok(Writer {
-            machine_name: checksum(rustix::system::uname().nodename().to_bytes()),
             boot: boot.ok().and_then(|id| u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()),
             pid_namespace: fs::metadata("/proc/self/ns/pid").ok().filter(|_| is_own_proc).map(|it| it.ino()),
             pid,
             descriptor: folder.as_raw_fd(),
             folder: FolderId::of(&folder.metadata()?),
+            path: fs::read_link(format!("/proc/self/fd/{}", folder.as_raw_fd()))
+                .unwrap_or_default()
+                .into_os_string()
+                .into_vec(),
         })
     }
 
@@ -69,14 +78,25 @@ impl Writer {
         match self.boot.zip(last.boot).map(|(ours, theirs)| ours == theirs) {
             // One kernel gives a folder's lock to one process.
             Some(true) if self.folder == last.folder => Predecessor::Gone,
+            // The copy may be from before the job's last restart.
+            _ if self.folder != last.folder && last.is_locked() == Some(true) => Predecessor::Alive,
             Some(true) if self.pid_namespace.is_some() && self.pid_namespace == last.pid_namespace => {
                 last.ask_proc()
             }
-            // The machine has booted since.
-            Some(false) if self.machine_name == last.machine_name => Predecessor::Gone,
+            // A machine that has booted since can't be told from another of its name.
             _ if self.folder.looks_like(last.folder) => Predecessor::Elsewhere,
             _ => Predecessor::Unknown,
         }
+    }
+
+    /// Whether any process holds the lock of its folder, if that is still to be found here.
+    fn is_locked(&self) -> Option<bool> {
+        let folder = path::open(Path::new(OsStr::from_bytes(&self.path)), false).ok()?;
+        let is_same = FolderId::of(&folder.metadata().ok()?) == self.folder;
+        let state = is_same.then(|| open_in(&folder, STATE, OFlags::RDONLY))?.ok()?;
+        // A rank that is starting on it tries again.
+        let tried = state.try_lock_shared().map(|()| state.unlock());
+        Some(matches!(tried, Err(TryLockError::WouldBlock)))
     }
 
     /// Each thread is asked, since the first may have ended before the rest.
@@ -117,6 +137,7 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::Place;
     use tempfile::tempdir;
 
     #[test]
@@ -150,16 +171,26 @@ mod tests {
         drop(original);
         assert_eq!(own.look_for(&last), Predecessor::Gone);
 
-        let in_a_container = Writer { pid_namespace: Some(0), machine_name: 0, ..last };
-        let before_a_boot = Writer { boot: Some(0), ..last };
-        let on_another_machine = Writer { machine_name: 0, ..before_a_boot };
-        for (last, of_a_copy, of_the_same_folder) in [
-            (in_a_container, Predecessor::Unknown, Predecessor::Gone),
-            (before_a_boot, Predecessor::Gone, Predecessor::Gone),
-            (on_another_machine, Predecessor::Unknown, Predecessor::Elsewhere),
-        ] {
-            assert_eq!(own.look_for(&last), of_a_copy);
+        let in_a_container = Writer { pid_namespace: Some(0), ..last.clone() };
+        let under_another_kernel = Writer { boot: Some(0), ..last };
+        for (last, of_the_same_folder) in
+            [(in_a_container, Predecessor::Gone), (under_another_kernel, Predecessor::Elsewhere)]
+        {
+            assert_eq!(own.look_for(&last), Predecessor::Unknown);
             assert_eq!(own.look_for(&Writer { folder: own.folder, ..last }), of_the_same_folder);
         }
+    }
+
+    #[test]
+    fn a_copy_is_not_fenced_while_a_successor_of_its_writer_has_the_original() {
+        let root = tempdir().unwrap();
+        let open = |name| Store::open(Place::Given(root.path().join(name)), "tide").unwrap().0;
+        let writer = |store: &Store| Writer::own(store.folder.directory()).unwrap();
+        // No process has that descriptor.
+        let last = Writer { descriptor: i32::MAX, ..writer(&open("original")) };
+        let (copy, successor) = (open("copy"), open("original"));
+        assert_eq!(writer(&copy).look_for(&last), Predecessor::Alive);
+        drop(successor);
+        assert_eq!(writer(&copy).look_for(&last), Predecessor::Gone);
     }
 }
