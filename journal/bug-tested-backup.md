@@ -33,3 +33,5 @@ That run is within the tolerance too, and the job goes on from the backup's epoc
 
 **Tests.** In `backups.rs`: `a_running_job_goes_on_from_its_own_log_if_a_host_on_a_tested_backup_is_killed_as_it_joins`, `a_tested_backup_on_one_of_two_hosts_does_not_undo_the_failures_that_the_other_has_saved`
 and `a_backup_that_has_commits_of_its_own_is_the_one_that_is_named_and_ousts_nobody`.
+
+The tester's two scripts for grids want the job to go on, and so still fail. That would drop gathers which callers were given. It stops with no store changed, and names the restored host, which can then start on empty stores.
