@@ -16,4 +16,6 @@ Reports of refused dials keep their short wait, since a kill must be heard withi
 
 **A tester of this fix** found that a pause of the silent host's parent was added to the time in which it was named: up to 20 s, where 12 are promised. A voter that finds a doubted rank late
 now pings its children too. `a_silent_host_is_named_in_time_though_its_parent_pauses_meanwhile` (`scale/absences.rs`) failed before that.
-With real processes on a busy machine it then took 11.9 to 12.0 s, which is on the bound: the tester's script fails two runs in three.
+That left it on the bound, or past it if the parent paused later. So a host's first rank is now also watched by the ranks with which it shares copies. They ping it after 0.5 s without a frame, and tell the voters directly.
+That costs up to four pings a second for each idle host, and in a bare job two more links. A ring of hosts would have done too, but needs links that no round does.
+`a_silent_host_is_named_within_12_s_whenever_an_ancestor_pauses` (`scale/absences.rs`) stages it; it was not run without the fix.

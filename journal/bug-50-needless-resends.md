@@ -8,8 +8,11 @@
 
 **Fix.** **In part.** That of [bug 43](bug-43-news-behind-bulk.md), which keeps the queue short. A stall of about half the timeout still looks like a cut, and is gone round.
 
-**Still open.** About one seed in a hundred has resends, where six had. That the test's hundred have none is partly luck: two trial changes to other fixes, neither kept, each made one of them fail.
-`known_issue_a_step_whose_connections_back_off_now_and_then_has_resends` looks at later seeds, and is expected to fail.
+One seed in a hundred still had resends. A traced one showed why: the echo of a search in one stall came just after the next had begun, and started the wait for leaving the way 1.5 s early. Such an echo no longer counts (`channel/peer.rs`).
+`the_late_echo_of_a_search_in_one_stall_does_not_shorten_the_wait_in_the_next` (`channel/tests/stalls.rs`) holds that; it was not run without the fix.
+
+**Still open.** Of 892 later seeds none had resends in one build, and at least one in another. That one was not traced. Two stalls of 3 s on the two hops of a way would do it: until it ends,
+so long a stall looks like a cut, which must be gone round well within the timeout. `known_issue_a_stall_of_over_half_the_timeout_has_resends` stages that.
 
 **Cost.** As for bug 43.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** The unit test at the end of `channel/throttle.rs`.
+**Tests.** A unit test, which went when [the throttle was rewritten](bug-43-news-behind-bulk.md). That sum is no longer made.

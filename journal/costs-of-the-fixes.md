@@ -19,8 +19,8 @@ The first three differ by less than their runs do. The fixes were not timed one 
 [the stronger checksum](bug-15-weak-checksum.md), a stored round for [one more sync](bug-02-old-voter-disks.md), and every call for
 [blocking signals](bug-47-slow-signal-handler.md) while it holds a lock.
 
-**Not measured:** a step of the scale model, a restart, and any throttled link. [The fix for slow links](bug-43-news-behind-bulk.md) is known to cost throughput there,
-and the figures for slow links in the README and in docs/performance.md are from before it.
+**Not measured:** a step of the scale model, and a restart. Small jobs on throttled links are [with the fix for slow links](bug-43-news-behind-bulk.md#costs).
+The figures for slow links in the README and in docs/performance.md are from before it.
 
 ```sh
 coscatter run -n 32 --hosts 8 --store FOLDER -- coscatter bench storm --writes 5e6 --steps 9 --json

@@ -75,7 +75,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [67](bug-67-report-adds-up-two-jobs.md) | `coscatter report` added up two jobs that share a key | fixed |
 | [68](bug-68-pause-uses-up-descriptors.md) | One short pause used up a rank's descriptors, and the job committed no more | fixed |
 | [69](bug-69-restarted-ranks-hide-the-dead-one.md) | With 16 restarted ranks, failures named a healthy rank | fixed |
-| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | **in part** |
+| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | fixed |
 
 | without a number | state |
 |---|---|
@@ -144,5 +144,5 @@ Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' 
 
 ## Seen or suspected, with no test
 
-- A silent host whose parent pauses is named only just within the promised time, or just after ([bug 45](bug-45-wrong-rank-named.md)).
-- Two tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
+- The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
+- Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).

@@ -1,12 +1,16 @@
 //! The unit that travels over a link: a fixed header and a payload, each with its own checksum.
 
+use super::window::Speed;
 use crate::model::codec::checksum;
 use crate::model::{Incarnation, Malformed, Rank};
 use bytes::{Buf, BufMut, Bytes};
+use std::time::Duration;
 
 /// The size of every frame's header.
-pub const HEADER_BYTES: usize = 56;
+pub const HEADER_BYTES: usize = 60;
 pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+/// With this, one byte holds an absence of up to a second.
+const ABSENCE_UNIT_MS: u64 = 4;
 
 /// A frame as a link sees it: bytes to be written one after the other.
 #[derive(Clone, Debug)]
@@ -100,6 +104,13 @@ pub(super) struct Header {
     pub eager: bool,
     /// The message goes on in the next frame of its lane.
     pub has_more: bool,
+    /// How much the sender's link has lately brought it, and whether it has ever looked fast for a moment.
+    pub speed: Speed,
+    pub is_brisk: bool,
+    /// How long the frames that it acknowledges may have waited for the sender, and for relays, to run.
+    pub absence: Duration,
+    /// The sender's clock, which tells a queue on the way to it from one on the way back.
+    pub clock_ms: u32,
     pub from: (Rank, Incarnation),
     pub to: (Rank, Incarnation),
     pub way: Way,
@@ -114,12 +125,17 @@ impl Header {
         let mut header = [0; HEADER_BYTES];
         let mut out = &mut header[..];
         out.put_u32_le(payload.len() as u32);
-        out.put_slice(&[self.kind as u8, self.hops, self.eager.into(), self.has_more.into()]);
+        let bits = [self.is_brisk, self.eager, self.has_more].into_iter();
+        let flags = bits.fold(self.speed as u8, |flags, bit| flags << 1 | u8::from(bit));
+        let absence = u8::try_from(self.absence.as_millis() / u128::from(ABSENCE_UNIT_MS)).unwrap_or(u8::MAX);
+        out.put_slice(&[self.kind as u8, self.hops, absence, flags]);
         for (rank, incarnation) in [self.from, self.to] {
             out.put_u32_le(rank.0);
             out.put_u64_le(incarnation.0);
         }
-        for field in [self.way.code(), self.number, self.acks[0], self.acks[1], self.payload_sum] {
+        for field in
+            [self.way.code(), self.number, self.acks[0], self.acks[1], self.clock_ms, self.payload_sum]
+        {
             out.put_u32_le(field);
         }
         let sum = checksum(&header[..HEADER_BYTES - 4]);
@@ -135,13 +151,17 @@ impl Header {
         let header = Header {
             kind: *kinds.get(usize::from(frame.header[4])).ok_or(Malformed("unknown kind of frame"))?,
             hops: frame.header[5],
-            eager: frame.header[6] != 0,
-            has_more: frame.header[7] != 0,
+            absence: Duration::from_millis(u64::from(frame.header[6]) * ABSENCE_UNIT_MS),
+            has_more: frame.header[7] & 1 != 0,
+            eager: frame.header[7] & 2 != 0,
+            speed: *Speed::ALL.get(usize::from(frame.header[7] >> 3)).ok_or(Malformed("unknown speed"))?,
+            is_brisk: frame.header[7] & 4 != 0,
             from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
             way: Way::of(rest.get_u32_le()),
             number: rest.get_u32_le(),
             acks: [rest.get_u32_le(), rest.get_u32_le()],
+            clock_ms: rest.get_u32_le(),
             payload_sum: rest.get_u32_le(),
         };
         let intact = length == frame.payload.len() && checksum(&frame.payload) == header.payload_sum;
@@ -160,6 +180,10 @@ fn frames_match_the_wires_digest() {
                 hops: 1,
                 eager: true,
                 has_more: true,
+                speed: Speed::Middling,
+                is_brisk: true,
+                clock_ms: 12,
+                absence: Duration::from_millis(44),
                 from,
                 to,
                 way,

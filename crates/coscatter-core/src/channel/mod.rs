@@ -9,6 +9,7 @@ mod buffers;
 mod frame;
 mod hedge;
 mod mail;
+mod outlet;
 mod pacer;
 mod patience;
 mod peer;
@@ -19,6 +20,7 @@ mod tests;
 mod throttle;
 mod trickle;
 mod ways;
+mod window;
 
 pub use buffers::{Buffers, Payload};
 pub use frame::{Frame, HEADER_BYTES, Urgency};
@@ -69,6 +71,8 @@ pub(crate) struct Traffic {
 pub(crate) struct Channels {
     me: (Rank, Incarnation),
     size: u32,
+    /// When this rank last ran.
+    now: Time,
     patience: Patience,
     roster: Option<Arc<Roster>>,
     peers: BTreeMap<Rank, Peer>,
@@ -99,6 +103,7 @@ impl Channels {
         Channels {
             me: (settings.rank, incarnation),
             size: settings.terms.size,
+            now: Time::ZERO,
             patience: Patience::new(settings.timeout),
             roster: None,
             peers: BTreeMap::new(),
@@ -143,7 +148,7 @@ impl Channels {
         let topology = roster.topology();
         let ranks_on_host = topology.members(topology.host(self.me.0)).len();
         self.pacer.share_link(ranks_on_host);
-        self.throttle.share_link(ranks_on_host, self.pacer.window_bytes());
+        self.throttle.share_link(ranks_on_host, topology.size(), self.pacer.window_bytes());
         self.patience.fit(topology.hosts());
         // Ranks may have moved to other hosts, so detours must be found again.
         for peer in self.peers.values_mut() {
@@ -188,7 +193,7 @@ impl Channels {
         if lane == Lane::Bulk && self.is_far(to) {
             self.hold(now, to, payload, false);
         } else if let Some(peer) = self.open(to) {
-            let (sum, timing) = (checksum(&payload), Timing { at: now, ..Timing::default() });
+            let (sum, timing) = (checksum(&payload), Timing::at(now));
             let frame = Unacked { payload: payload.clone(), sum, paced: 0, has_more: false, timing };
             let (number, way) = (peer.push(now, lane, frame), peer.way);
             self.emit(to, way, (lane.kind(), number, false), payload, sum);
@@ -247,7 +252,8 @@ impl Channels {
         }
         if header.to.0 != self.me.0 {
             if header.hops < MAX_HOPS {
-                let header = Header { hops: header.hops + 1, ..header };
+                let absence = header.absence + self.throttle.absence.before(now);
+                let header = Header { hops: header.hops + 1, absence, ..header };
                 self.route(&header, frame.payload, true);
             }
             return None;
@@ -284,7 +290,10 @@ impl Channels {
             (peer.lead, self.lead) = (Some(pivot), Some(pivot));
         }
         let silent_at = peer.silent_at(&self.patience);
-        self.throttle.acknowledged(now, from, is_far, peer, header.acks);
+        // Before there is a roster, bulk for a rank of this host is held too.
+        if is_far || peer.backlog.in_flight > 0 {
+            self.throttle.acknowledged(now, peer, header);
+        }
         let freed = peer.acknowledge(now, header.way, header.acks, &mut self.patience);
         if freed > 0 {
             self.pacer.delivered(now, freed);
@@ -300,6 +309,7 @@ impl Channels {
                 let (way, quiet) = (peer.way, peer.quiet_for(now));
                 let rewind = peer.echoed(now, header.way, &marks?, &self.patience);
                 if peer.way != way {
+                    peer.backlog.path = Default::default();
                     tracing::info!(to = %from, way = ?peer.way, ?quiet, "a channel changes its way");
                 }
                 Lane::BOTH
@@ -352,8 +362,24 @@ impl Channels {
         let bulk = &peer.streams[Lane::Bulk as usize];
         let kept = bulk.unacked.get(number.wrapping_sub(bulk.acked) as usize);
         let has_more = kind == Kind::Bulk && kept.is_some_and(|frame| frame.has_more);
-        let header =
-            Header { kind, hops: 0, eager, has_more, from: self.me, to, way, number, acks, payload_sum };
+        let (absence, speed) = (self.throttle.absence.before(self.now), self.throttle.inflow.speed(self.now));
+        let (from, hops, clock_ms) = (self.me, 0, self.now.as_millis() as u32);
+        let header = Header {
+            kind,
+            hops,
+            eager,
+            has_more,
+            speed,
+            is_brisk: self.throttle.inflow.is_brisk,
+            clock_ms,
+            absence,
+            from,
+            to,
+            way,
+            number,
+            acks,
+            payload_sum,
+        };
         let numbered = matches!(kind, Kind::Control | Kind::Bulk);
         self.traffic.detours += u64::from(numbered && way.is_detour());
         self.route(&header, payload, !numbered || is_copy);
@@ -361,6 +387,12 @@ impl Channels {
 
     fn look_by(&mut self, at: Time) {
         self.look_at = Some(self.look_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// This rank runs again, having neither run nor waited for frames during `absence`.
+    pub fn resume(&mut self, now: Time, absence: Duration) {
+        self.now = now;
+        self.throttle.absence.note(now, absence);
     }
 
     /// Sends the replies, acknowledgements and probes that are due.
@@ -385,7 +417,6 @@ impl Channels {
             if self.peers[&rank].probe_at(&self.patience).is_some_and(|at| at <= now) {
                 self.probe(now, rank);
             }
-            self.peers.entry(rank).and_modify(|peer| self.throttle.review(now, peer));
             let peer = &self.peers[&rank];
             let verdicts = [peer.gone_at(&self.patience), peer.silent_at(&self.patience)];
             let verdict_at = verdicts.into_iter().flatten().filter(|&at| at > now).min();
@@ -433,8 +464,8 @@ impl Channels {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let owed = (!self.owed.is_empty() || self.throttle.can_release()).then_some(Time::ZERO);
-        [owed, self.look_at, self.trickle.wake_at()].into_iter().flatten().min()
+        let owed = (!self.owed.is_empty()).then_some(Time::ZERO);
+        [owed, self.look_at, self.throttle.wake_at(), self.trickle.wake_at()].into_iter().flatten().min()
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -96,6 +96,7 @@ pub(super) struct Peer {
     pub came_by: Way,
     /// The neighbour that last handed us a frame of this peer's.
     pub came_from: Option<Rank>,
+    pub heard_at: Time,
     pub ack_at: Option<Time>,
     /// Since when we have been waiting for a sign that our frames arrive.
     quiet_since: Option<Time>,
@@ -128,6 +129,7 @@ impl Peer {
             way: Way::Usual,
             came_by: Way::Usual,
             came_from: None,
+            heard_at: Time::ZERO,
             ack_at: None,
             quiet_since: None,
             refused_since: None,
@@ -164,7 +166,7 @@ impl Peer {
     /// Takes in the acknowledgements of a frame that came by `way`, and gives the paced bytes that they free.
     pub fn acknowledge(&mut self, now: Time, way: Way, acks: [u32; 2], patience: &mut Patience) -> usize {
         let (mut freed, mut moved) = (0, false);
-        self.refused_since = None;
+        (self.refused_since, self.heard_at) = (None, now);
         for (stream, ack) in self.streams.iter_mut().zip(acks) {
             let count = ack.wrapping_sub(stream.acked) as usize;
             if (1..=stream.unacked.len()).contains(&count) {
@@ -270,6 +272,10 @@ impl Peer {
     ///
     /// The first such echo shows only that the peer is running: it may have just woken, with our frames still unread.
     fn should_leave(&mut self, now: Time, marks: &Marks, patience: &Patience) -> bool {
+        // The echo of a search in an earlier stall must not start the clock for this one.
+        if Some(marks.sent_at) < self.quiet_since {
+            return self.is_barred();
+        }
         let grace = patience.grace(now, self.way, now.saturating_sub(marks.sent_at));
         self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
         self.is_barred()

@@ -31,6 +31,12 @@ impl Channels {
         self.peers.get(&rank)?.unanswered_since()
     }
 
+    /// When `rank` was last heard from, if it owes no answer.
+    pub fn idle_since(&self, rank: Rank) -> Option<Time> {
+        let Some(peer) = self.peers.get(&rank) else { return Some(Time::ZERO) };
+        peer.unanswered_since().is_none().then_some(peer.heard_at)
+    }
+
     /// This process of our own host has ended. If the news will wait in queues, it sets off sooner.
     pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
         if let Some(peer) = self.peers.get_mut(&rank)

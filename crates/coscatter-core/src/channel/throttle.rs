@@ -1,54 +1,54 @@
 //! Keeps a slow link's queue short, so that votes, outcomes and signs of life do not wait behind bulk data.
 //!
-//! A control frame overtakes bulk in this process, but not in a socket or a switch. So bulk waits here, and only what the
-//! link delivers in [`QUEUE_TIME`] is on the wire: a delay-based window, as in FAST TCP (Wei, Jin, Low and Hegde, 2006).
-//! Messages are cut into fragments to fit it, since a single one can take a slow link half a second.
+//! A control frame overtakes bulk in this process, but not in a socket or a switch. So bulk waits here, until the [`Outlet`]
+//! has room on this host's link, and the peer's [`Window`] on that peer's. Peers share the outlet by fair queueing.
+//! Messages are cut into fragments, since a single one can take a slow link half a second.
 //!
-//! Once the limit reaches the pacer's fixed amount, the link is fast enough for the pacer alone, and nothing waits here.
+//! On fast links both grow beyond the pacer's window, and nothing waits here.
 //!
 //! Invariant: the fragments of a message follow each other in their lane.
 
 use super::Channels;
-use super::frame::{HEADER_BYTES, Kind, MAX_PAYLOAD_BYTES};
+use super::frame::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
+use super::outlet::{Outlet, Place};
 use super::peer::{Lane, Peer, Unacked};
+use super::window::{AMPLE_QUEUE_TIME, Absence, Meter, Path, QUEUE_TIME, Speed, Trip, Window};
 use crate::model::codec::checksum;
 use crate::model::{Rank, Time};
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// What queues may add to a round trip. News of a death has under a second for about eight hops.
-const QUEUE_TIME: Duration = Duration::from_millis(25);
-/// A host's link that carries this much is ample, and stays so for a while. Its queues seldom reach their longer time,
-/// and shorter ones would leave it idle whenever hosts happen to send to the same one.
-const AMPLE_BYTES_PER_S: f64 = 2.5e6;
-const AMPLE_FOR: Duration = Duration::from_millis(500);
-const AMPLE_QUEUE_TIME: Duration = Duration::from_millis(250);
-/// In a shorter time, a burst that a shaper lets through could make a link look ample.
-const LEAST_RATE_TIME: Duration = Duration::from_millis(40);
-/// The limit of all the ranks of a host together before anything has been measured, and the most that inflow raises it to.
-const FIRST_HOST_BYTES: [usize; 2] = [16 << 10, 256 << 10];
-/// Added to every limit, which makes the shares of the ranks on one link equal.
-const LEAST_BYTES: usize = 2 << 10;
-/// So many fragments make up the limit, but none is shorter than a packet.
-const FRAGMENTS: usize = 4;
-const LEAST_FRAGMENT_BYTES: usize = 1280;
-/// What a peer has on the wire stops counting after this long without progress, so a dead one holds up the others only briefly.
-const WRITTEN_OFF: Duration = Duration::from_millis(300);
-
-/// Fewer round trips to a peer may all have met a queue.
-const DISTANT_TRIPS: u32 = 16;
-/// The most frames of one round trip that are judged.
-const MOST_SAMPLES: usize = 64;
+/// What all ranks together may send to one host before anything has been measured, but each a packet.
+const FIRST_BYTES: usize = 96 << 10;
+/// No fragment is cut shorter, unless the peer's window is.
+const PACKET_BYTES: usize = 1280;
+/// Such a message stays whole until a queue has shown, so a job's first rounds cost no more frames than later ones.
+const SHORT_BYTES: usize = 8 << 10;
+/// A frame is to be acknowledged at once if this part of a window is in use.
+const FILLING: usize = 4;
+/// A peer lags if its acknowledgements take longer than this with no queue. Its window is then looked at so often.
+const LAG: Duration = Duration::from_millis(20);
+/// A peer that turns out to be this far away has had the windows narrowed for nothing.
+const DISTANT: Duration = Duration::from_millis(100);
+/// With such queues, the news of a death sets off early.
+const QUEUED: Duration = Duration::from_millis(10);
 
 /// How a frame was sent.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Timing {
     pub at: Time,
-    /// How much bulk was on the wire with it, if it was to be acknowledged at once.
-    pub on_wire: Option<usize>,
-    /// The running total of the bulk that had come from other hosts.
-    pub received: usize,
+    place: Place,
+    /// How much of the peer's window was in use with it, if it was to be acknowledged at once.
+    in_flight: Option<usize>,
+    /// It may have waited for a new link's handshake, so only a quick trip says anything about queues.
+    is_first: bool,
+}
+
+impl Timing {
+    pub fn at(at: Time) -> Timing {
+        Timing { at, ..Timing::default() }
+    }
 }
 
 /// One peer's part.
@@ -58,12 +58,16 @@ pub(super) struct Backlog {
     held: VecDeque<(Bytes, bool)>,
     /// A part of the first has been sent.
     is_cut: bool,
-    on_wire: usize,
-    is_written_off: bool,
+    pub in_flight: usize,
+    window: Window,
+    pub path: Path,
+    /// What its last frame said: how late it was running, and how fast its link looks.
+    absence: Duration,
+    speed: Speed,
+    is_brisk: bool,
+    /// Its virtual time in fair queueing, and whether it is among the turns.
+    served: u64,
     has_turn: bool,
-    /// Its shortest round trip, and how many have been seen.
-    best_trip: Duration,
-    trips: u32,
     /// How many messages there have been, and how many of them have arrived whole.
     given: u32,
     pub arrived: u32,
@@ -74,6 +78,16 @@ pub(super) struct Backlog {
 impl Backlog {
     pub fn held_bytes(&self) -> usize {
         self.held.iter().map(|(rest, _)| HEADER_BYTES + rest.len()).sum()
+    }
+
+    /// How long its acknowledgements take with no queue at all.
+    fn lag(&self) -> Duration {
+        self.path.base().unwrap_or_default() + self.absence
+    }
+
+    fn judge(&mut self, now: Time, trip: Trip, in_flight: usize) {
+        self.window.judge(now, trip, in_flight, self.speed, self.is_brisk);
+        self.path.review(now, trip, self.speed.queue_time());
     }
 
     /// Takes in the next frame of the bulk lane, and gives the message that it completes.
@@ -90,176 +104,187 @@ impl Backlog {
     }
 }
 
+impl Peer {
+    /// How long its oldest bulk has been on its way, as far as its lag explains that.
+    fn excused(&self, now: Time) -> Duration {
+        let oldest = self.streams[Lane::Bulk as usize].unacked.front();
+        oldest.map_or(Duration::ZERO, |frame| now.saturating_sub(frame.timing.at).min(self.backlog.lag()))
+    }
+
+    /// How much of its window is in use. A peer that lags is sent another window in each queue time of its lag.
+    fn used_bytes(&self, now: Time) -> usize {
+        let windows = 1.0 + self.excused(now).div_duration_f64(QUEUE_TIME);
+        (self.backlog.in_flight as f64 / windows) as usize
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Throttle {
-    limit: usize,
-    /// The limit that stands for none.
+    outlet: Outlet,
+    /// The window that stands for none.
     open_bytes: usize,
+    first_peer_bytes: usize,
     ranks_on_host: usize,
-    on_wire: usize,
-    /// The peers with held messages, which take turns.
-    turns: VecDeque<Rank>,
-    /// The shortest round trip to any other host, and the latest.
+    /// The peers with held messages and room for them, the least served first, and the virtual time.
+    turns: BTreeSet<(u64, Rank)>,
+    served: u64,
+    /// How many peers have held messages.
+    waiting: usize,
+    /// Lagging peers whose windows are full, and when they may have room.
+    resting: BTreeSet<(Time, Rank)>,
+    /// When a peer that was running has last acknowledged bulk, and how long the last frame waited in queues.
+    prompt_at: Time,
+    last_queued: Duration,
+    /// The shortest round trip to any other host.
     best_trip: Duration,
-    last_trip: Duration,
-    /// Since when frames are being judged, and the limit that each calls for.
-    period: Time,
-    samples: Vec<usize>,
-    ample_until: Time,
-    /// When bulk was last acknowledged, and how many frames since the last release.
-    heard_at: Time,
-    lump: usize,
-    received: usize,
-    /// Until the limit first falls: since when inflow is being added up, and its sum.
-    intake: Option<(Time, usize)>,
+    pub absence: Absence,
+    pub inflow: Meter,
+    outflow: Meter,
 }
 
 impl Throttle {
     pub fn new() -> Throttle {
         Throttle {
+            outlet: Outlet::new(),
             ranks_on_host: 1,
+            first_peer_bytes: PACKET_BYTES,
             best_trip: Duration::MAX,
-            intake: Some((Time::ZERO, 0)),
             ..Throttle::default()
         }
     }
 
     /// What has been measured outlasts a roster.
-    pub fn share_link(&mut self, ranks_on_host: usize, open_bytes: usize) {
+    pub fn share_link(&mut self, ranks_on_host: usize, ranks: usize, open_bytes: usize) {
         (self.ranks_on_host, self.open_bytes) = (ranks_on_host, open_bytes);
-        self.set_limit(self.limit.max(FIRST_HOST_BYTES[0] / ranks_on_host).max(LEAST_BYTES));
-    }
-
-    fn set_limit(&mut self, bytes: usize) {
-        self.limit = bytes.min(self.open_bytes);
+        self.first_peer_bytes = (FIRST_BYTES / ranks).max(PACKET_BYTES);
+        self.outlet.share_link(ranks_on_host);
     }
 
     fn is_open(&self) -> bool {
-        self.limit >= self.open_bytes
+        self.outlet.window_bytes >= self.open_bytes
     }
 
     fn fragment_bytes(&self) -> usize {
-        (self.limit / FRAGMENTS).max(LEAST_FRAGMENT_BYTES)
+        if self.is_open() { usize::MAX } else { (self.outlet.window_bytes / 2).max(PACKET_BYTES) }
     }
 
-    /// Bulk has come from another host. At first the link is taken to carry as much outwards, which spares a fast one a slow start.
+    /// Bulk has come from another host.
     pub fn received(&mut self, now: Time, bytes: usize) {
-        self.received = self.received.wrapping_add(bytes);
-        let Some((since, sum)) = self.intake else { return };
-        let (since, sum) = if now < since + QUEUE_TIME { (since, sum + bytes) } else { (now, bytes) };
-        self.intake = Some((since, sum));
-        self.set_limit(self.limit.max(sum.min(FIRST_HOST_BYTES[1] / self.ranks_on_host)));
+        self.inflow.add(now, bytes, self.ranks_on_host, self.absence.before(now));
+        if self.inflow.is_brisk {
+            self.outlet.skip_slow_start();
+        }
     }
 
     /// Whether news would now wait behind bulk for longer than it should.
     pub fn is_queued(&self) -> bool {
-        self.on_wire > 0 && self.last_trip > self.best_trip.saturating_add(QUEUE_TIME / 2)
+        self.last_queued > QUEUED
     }
 
     fn has_room(&self) -> bool {
-        self.is_open() || self.on_wire < self.limit
+        self.is_open() || self.outlet.has_room()
     }
 
-    pub fn can_release(&self) -> bool {
-        self.has_room() && !self.turns.is_empty()
+    /// When more can be released, if no frame comes before.
+    pub fn wake_at(&self) -> Option<Time> {
+        let room_at = Some(if self.is_open() { Time::ZERO } else { self.outlet.room_at() });
+        let rested_at = self.resting.first().map(|&(at, _)| at);
+        room_at.filter(|_| !self.turns.is_empty()).into_iter().chain(rested_at).min()
     }
 
     fn enlist(&mut self, rank: Rank, backlog: &mut Backlog) {
         if !backlog.held.is_empty() && !std::mem::replace(&mut backlog.has_turn, true) {
-            self.turns.push_back(rank);
+            self.turns.insert((backlog.served, rank));
         }
     }
 
-    /// Takes in the acknowledgements of a frame from `rank`, before `peer` drops what they cover.
-    pub fn acknowledged(&mut self, now: Time, rank: Rank, is_far: bool, peer: &mut Peer, acks: [u32; 2]) {
-        let [control, bulk] = [0, 1].map(|lane| peer.streams[lane].covered_by(acks[lane]));
-        for frame in control.chain(bulk.clone()).filter(|_| is_far) {
-            let (trip, Backlog { best_trip, trips, .. }) =
-                (now.saturating_sub(frame.timing.at), &mut peer.backlog);
-            self.best_trip = self.best_trip.min(trip);
-            (*best_trip, *trips) =
-                (if *trips == 0 { trip } else { trip.min(*best_trip) }, trips.saturating_add(1));
-        }
+    /// Takes in the header of a frame, before `peer` drops what it acknowledges.
+    pub fn acknowledged(&mut self, now: Time, peer: &mut Peer, header: &Header) {
+        let [control, bulk] = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]));
         let backlog = &mut peer.backlog;
-        for frame in bulk.filter(|frame| frame.paced > 0) {
-            if std::mem::take(&mut backlog.is_written_off) {
-                self.on_wire += backlog.on_wire;
-                self.enlist(rank, backlog);
+        let (lag, before) = (backlog.lag(), backlog.in_flight);
+        (backlog.absence, backlog.speed, backlog.is_brisk) = (header.absence, header.speed, header.is_brisk);
+        backlog.path.time(1, (now.as_millis() as u32).wrapping_sub(header.clock_ms));
+        let was_distant = backlog.path.base() >= Some(DISTANT);
+        let absence = header.absence + self.absence.before(now);
+        for frame in control.chain(bulk) {
+            let Timing { at: sent_at, place, in_flight, is_first } = frame.timing;
+            let took = now.saturating_sub(sent_at);
+            backlog.path.note(now, sent_at, in_flight.is_some() && place.is_alone());
+            let out_ms = header.clock_ms.wrapping_sub(sent_at.as_millis() as u32);
+            backlog.path.time(0, out_ms);
+            self.best_trip = self.best_trip.min(backlog.path.least_trip().unwrap_or(took));
+            let base = backlog.path.base().unwrap_or(self.best_trip);
+            let excess = took.saturating_sub(base);
+            let delay = backlog.path.delay(out_ms, base).min(excess);
+            if frame.paced > 0 {
+                self.outlet.arrived(now, place);
+                self.outflow.add(now, frame.paced, self.ranks_on_host, absence);
+                backlog.in_flight -= frame.paced;
+                backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
             }
-            (self.on_wire, backlog.on_wire) = (self.on_wire - frame.paced, backlog.on_wire - frame.paced);
-            backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
-            (self.heard_at, self.lump) = (now, self.lump + 1);
-            // A peer that has never been much quicker than the longest queue allowed is far away, and less on the wire would not help.
-            let distance = backlog.best_trip.saturating_sub(self.best_trip);
-            let is_far_away = backlog.trips >= DISTANT_TRIPS && distance > AMPLE_QUEUE_TIME / 2;
-            self.judge(now, frame.timing, if is_far_away { distance } else { Duration::ZERO });
+            if let Some(to_peer) = in_flight.filter(|_| !is_first || took <= QUEUE_TIME / 8) {
+                let trip = Trip { sent_at, took, excess, delay, absence };
+                backlog.judge(now, trip, to_peer);
+                self.judge(now, header, trip, place);
+            }
+        }
+        if !was_distant && backlog.path.base() >= Some(DISTANT) {
+            backlog.window = Window::new(now, self.first_peer_bytes);
+            self.outlet.start_again();
+        }
+        let is_widened = header.is_brisk && backlog.window.skip_slow_start();
+        if is_widened || backlog.in_flight < before || backlog.lag() > lag {
+            self.enlist(header.from.0, backlog);
         }
     }
 
-    /// Sets the limit once in a round trip. On a slow link most frames must be in time, since the queue may be a receiver's.
-    /// On any other the best frame decides: a queue on the link delays them all, and a busy peer only its own.
-    fn judge(&mut self, now: Time, Timing { at, on_wire, received }: Timing, distance: Duration) {
-        let Some(on_wire) = on_wire else { return };
-        self.last_trip = now.saturating_sub(at);
+    fn judge(&mut self, now: Time, header: &Header, trip: Trip, place: Place) {
+        // An absence is only an upper bound, so one absent peer must not excuse a queue that the others show.
+        if header.absence <= LAG {
+            self.prompt_at = now;
+        } else if self.prompt_at > trip.sent_at {
+            return;
+        }
+        self.last_queued = trip.queued();
         // Inflow counts too, or a host whose acknowledgements wait behind it would take its link for slow, and fall behind.
-        let flow = self.received.wrapping_sub(received).max(on_wire) as f64 * self.ranks_on_host as f64;
-        if flow >= AMPLE_BYTES_PER_S * self.last_trip.max(LEAST_RATE_TIME).as_secs_f64() {
-            self.ample_until = now + AMPLE_FOR;
-        }
-        let is_ample = now < self.ample_until;
-        // No trip to another host may have been measured, if this peer no longer counts as far.
-        let queue_time = if is_ample { AMPLE_QUEUE_TIME } else { QUEUE_TIME };
-        let allowed = self.best_trip.saturating_add(distance + queue_time);
-        let factor = allowed.div_duration_f64(self.last_trip);
-        let fitting = LEAST_BYTES + (on_wire as f64 * factor.min(2.0)) as usize;
-        if factor >= if is_ample { 1.0 } else { 8.0 } {
-            self.set_limit(self.limit.max(fitting));
-        }
-        if self.samples.len() < MOST_SAMPLES {
-            self.samples.push(if factor >= 1.0 { self.limit.max(fitting) } else { fitting });
-        }
-        if at >= self.period {
-            self.samples.sort_unstable();
-            let (before, count) = (self.limit, self.samples.len());
-            self.set_limit(self.samples[if is_ample || self.is_open() { count - 1 } else { count * 3 / 10 }]);
-            self.intake.take_if(|_| self.limit < before);
-            self.begin_period(now);
-        }
-    }
-
-    fn begin_period(&mut self, now: Time) {
-        self.samples.clear();
-        self.period = now;
-    }
-
-    /// Stops counting what `peer` has on the wire, if it has stalled. It is sent no more until that moves.
-    pub fn review(&mut self, now: Time, peer: &mut Peer) {
-        let (backlog, since) = (&mut peer.backlog, peer.streams[Lane::Bulk as usize].moved_at);
-        let patience = WRITTEN_OFF + 2 * self.last_trip.min(WRITTEN_OFF);
-        if backlog.on_wire > 0 && !backlog.is_written_off && now >= since + patience {
-            self.on_wire -= backlog.on_wire;
-            backlog.is_written_off = true;
-            // A full link still delivers something. This peer is away, and many more may be.
-            if self.heard_at < since && !self.turns.is_empty() {
-                self.set_limit(self.limit + backlog.on_wire);
-            }
-        }
+        let is_ample = [&self.outflow, &self.inflow].iter().any(|it| it.speed(now) == Speed::Ample);
+        let queued = trip.queued().saturating_sub(if is_ample { AMPLE_QUEUE_TIME } else { Duration::ZERO });
+        self.outlet.judge(now, header.from.0, place, trip.sent_at, queued);
     }
 
     pub fn forget(&mut self, rank: Rank, backlog: &Backlog) {
-        self.on_wire -= if backlog.is_written_off { 0 } else { backlog.on_wire };
-        self.turns.retain(|&other| other != rank);
+        self.turns.remove(&(backlog.served, rank));
+        self.waiting -= usize::from(!backlog.held.is_empty());
     }
 }
 
 impl Channels {
-    /// Sends bulk to another host when the limit allows, and gives its number among such messages.
+    /// Whether a long message that is sent now is likely to wait here.
+    pub fn is_throttled(&self) -> bool {
+        self.throttle.waiting > 0 || self.throttle.outlet.window_bytes < self.throttle.open_bytes / 8
+    }
+
+    /// Whether bulk that has been sent still waits for this host's own link.
+    pub fn is_sending(&self) -> bool {
+        !self.throttle.turns.is_empty()
+    }
+
+    /// Sends bulk to another host when the windows allow, and gives its number among such messages.
     pub(super) fn hold(&mut self, now: Time, to: Rank, payload: Bytes, eager: bool) -> Option<u32> {
         let peer = self.open(to)?;
         let (number, is_stranger) = (peer.backlog.given, peer.came_from.is_none());
         let is_filling = self.pacer.sent(now, HEADER_BYTES + payload.len());
         let greets = is_stranger && self.strangers.insert(to);
         let backlog = &mut self.peers.get_mut(&to)?.backlog;
+        if backlog.window.bytes == 0 {
+            backlog.window = Window::new(now, self.throttle.first_peer_bytes);
+        }
+        // A peer that had to wait for its window catches up, but not one that had nothing to be sent.
+        if backlog.held.is_empty() {
+            backlog.served = backlog.served.max(self.throttle.served);
+            self.throttle.waiting += 1;
+        }
         backlog.given = number.wrapping_add(1);
         backlog.held.push_back((payload, eager || is_filling || greets));
         self.throttle.enlist(to, backlog);
@@ -267,86 +292,63 @@ impl Channels {
         Some(number)
     }
 
-    /// Sends as much of what is held as the limit allows.
+    /// Sends as much of what is held as the windows allow.
     pub(super) fn release(&mut self, now: Time) {
         let throttle = &mut self.throttle;
-        // A slow link delivers frame by frame. If all came at once, it was a process that waited, and the link is idle.
-        if std::mem::take(&mut throttle.lump) >= FRAGMENTS && throttle.on_wire == 0 && throttle.can_release()
+        throttle.outlet.drain(now);
+        while let Some(&(_, rank)) = throttle.resting.first().filter(|(at, _)| *at <= now) {
+            throttle.resting.pop_first();
+            self.peers.entry(rank).and_modify(|peer| throttle.enlist(rank, &mut peer.backlog));
+        }
+        while self.throttle.has_room()
+            && let Some((_, to)) = self.throttle.turns.pop_first()
         {
-            throttle.set_limit(2 * throttle.limit);
-            throttle.begin_period(now);
-        }
-        while let Some(to) = self.next_turn() {
-            self.send_fragment(now, to);
-        }
-        if !self.throttle.turns.is_empty() {
-            self.look_by(now + WRITTEN_OFF / 4);
+            self.take_turn(now, to);
         }
     }
 
-    /// A peer that owes nothing may pass the limit by a fragment. Otherwise one that is slow to answer could hold up all.
-    fn next_turn(&mut self) -> Option<Rank> {
-        let (throttle, peers) = (&mut self.throttle, &self.peers);
-        let owes_nothing = |rank| peers.get(rank).is_none_or(|peer| peer.backlog.on_wire == 0);
-        let at = match throttle.on_wire {
-            _ if throttle.has_room() => 0,
-            bytes if bytes < throttle.limit + throttle.fragment_bytes() => {
-                throttle.turns.iter().position(owes_nothing)?
-            }
-            _ => return None,
-        };
-        throttle.turns.remove(at)
+    fn take_turn(&mut self, now: Time, to: Rank) {
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        peer.backlog.has_turn = false;
+        if peer.used_bytes(now) < peer.backlog.window.bytes {
+            self.send_fragment(now, to);
+        } else if peer.excused(now) + LAG < peer.backlog.lag()
+            && !self.throttle.resting.iter().any(|&(_, rank)| rank == to)
+        {
+            self.throttle.resting.insert((now + LAG, to));
+        }
     }
 
     fn send_fragment(&mut self, now: Time, to: Rank) {
         let (Some(peer), throttle) = (self.peers.get_mut(&to), &mut self.throttle) else { return };
         let backlog = &mut peer.backlog;
-        backlog.has_turn = false;
-        let may_send = !backlog.is_written_off || throttle.is_open();
-        let Some((mut payload, eager)) = backlog.held.pop_front_if(|_| may_send) else { return };
-        // Short messages stay whole unless the link has shown a queue, so a job's first rounds cost no more frames than later ones.
-        let has_no_queue = throttle.intake.is_some() && throttle.last_trip < QUEUE_TIME / 4;
-        let is_short = has_no_queue && !backlog.is_cut && payload.len() <= FIRST_HOST_BYTES[0] / 2;
-        let most = if is_short { payload.len() } else { throttle.fragment_bytes() };
-        let has_more = !throttle.is_open() && payload.len() > most;
+        let Some((mut payload, eager)) = backlog.held.pop_front() else { return };
+        let has_queued = throttle.outlet.has_queued || backlog.window.has_narrowed;
+        let is_short = !has_queued && !backlog.is_cut && payload.len() <= SHORT_BYTES;
+        let window = backlog.window.bytes;
+        let most = throttle.fragment_bytes().min((window / 2).max(window.min(PACKET_BYTES)));
+        let has_more = !is_short && payload.len() > most;
         backlog.is_cut = has_more;
+        throttle.waiting -= usize::from(!has_more && backlog.held.is_empty());
         if has_more {
             backlog.held.push_front((payload.split_off(most), eager));
             self.pacer.sent(now, HEADER_BYTES);
         }
         let (paced, sum) = (HEADER_BYTES + payload.len(), checksum(&payload));
-        backlog.on_wire += paced;
-        throttle.on_wire += if backlog.is_written_off { 0 } else { paced };
+        throttle.served = throttle.served.max(backlog.served);
+        backlog.served += paced as u64;
+        backlog.in_flight += paced;
+        let place = throttle.outlet.send(now, paced);
         throttle.enlist(to, backlog);
-        // A new link's first frames wait for its handshake too, which says nothing about queues.
-        let is_filling = throttle.on_wire > throttle.limit / FRAGMENTS;
-        let timing = Timing {
-            at: now,
-            received: throttle.received,
-            on_wire: (is_filling && peer.came_from.is_some()).then_some(throttle.on_wire),
-        };
+        let in_flight = peer.used_bytes(now);
+        let is_filling = place.queued_bytes > throttle.outlet.window_bytes.min(throttle.open_bytes) / FILLING
+            || in_flight > window / FILLING;
+        let (in_flight, is_first) = (is_filling.then_some(in_flight), peer.came_from.is_none());
+        let timing = Timing { at: now, place, in_flight, is_first };
         let frame = Unacked { payload: payload.clone(), sum, paced, has_more, timing };
         let (number, way) = (peer.push(now, Lane::Bulk, frame), peer.way);
         self.emit(to, way, (Kind::Bulk, number, eager || is_filling), payload, sum);
         self.look_by(now + self.patience.probe);
         self.avoid_suspects(now, to);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_frame_that_is_judged_before_any_far_trip_is_known_lowers_no_limit() {
-        let mut throttle = Throttle::new();
-        throttle.share_link(1, 1 << 20);
-        let before = throttle.limit;
-        throttle.judge(
-            Duration::from_millis(1),
-            Timing { on_wire: Some(4096), ..Timing::default() },
-            Duration::ZERO,
-        );
-        assert!(throttle.limit >= before);
     }
 }

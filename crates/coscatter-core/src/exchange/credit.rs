@@ -60,11 +60,11 @@ impl Credit {
         self.owed.entry(merger).and_modify(|owed| *owed = owed.saturating_sub(bytes as usize));
     }
 
-    /// Records of that cost have been merged. True if the aggregator must be told now.
-    pub fn earn(&mut self, aggregator: Rank, cost: usize) -> bool {
+    /// Records of that cost have been merged. True if the aggregator must be told now, as it must of `most_kept`.
+    pub fn earn(&mut self, aggregator: Rank, cost: usize, most_kept: usize) -> bool {
         let earned = self.earned.entry(aggregator).or_default();
         *earned += cost;
-        *earned >= self.withheld
+        *earned >= self.withheld.min(most_kept)
     }
 
     /// What the aggregator has earned, which it is about to be told.

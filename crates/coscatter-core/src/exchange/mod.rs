@@ -123,6 +123,8 @@ pub(crate) struct Conditions {
     pub link_is_fast: bool,
     /// Whether that has been measured, and is no guess.
     pub is_known_fast: bool,
+    /// See `Channels::is_throttled`.
+    pub is_throttled: bool,
     /// What this rank may have in flight on its link.
     pub window_bytes: usize,
     /// Whether the parent in the tree is ready to hear of this round.
@@ -303,7 +305,7 @@ impl Exchange {
         workspace.accumulators.shed(&self.context);
         workspace.accumulators.stock(&self.context)?;
         let (accumulators, Routed { tally, outbox, .. }) = (&mut workspace.accumulators, &mut self.routed);
-        outbox.link.is_fast = conditions.link_is_fast;
+        (outbox.link.is_fast, outbox.link.is_throttled) = (conditions.link_is_fast, conditions.is_throttled);
         outbox.near_unacked_bytes = conditions.near_unacked_bytes;
         let mut has_fed_link =
             self.source.work(&self.context, (outbox, tally, accumulators), conditions.is_known_fast)?;

@@ -232,7 +232,7 @@ impl Outbox {
 
     /// Records of that cost, from an aggregator, have been merged.
     pub fn give_credit(&mut self, to: Rank, cost: usize) {
-        if self.credit.earn(to, cost) {
+        if self.credit.earn(to, cost, if self.link.is_throttled { LEAST_MESSAGE_BYTES } else { usize::MAX }) {
             let message = Message::Credit(self.credit.grant(to));
             self.tell(to, &message);
         }
@@ -298,7 +298,12 @@ impl Outbox {
         let start = self.start_bytes(kind);
         if kind.needs_credit() {
             self.credit.spend(to, cost);
-            message[start - size_of::<u32>()..start].copy_from_slice(&self.credit.grant(to).to_le_bytes());
+            // Credit that waited with the message would stop the other rank's link too.
+            let mut grant = self.credit.grant(to);
+            if self.link.is_throttled && grant as usize >= LEAST_MESSAGE_BYTES / 4 {
+                self.tell(to, &Message::Credit(std::mem::take(&mut grant)));
+            }
+            message[start - size_of::<u32>()..start].copy_from_slice(&grant.to_le_bytes());
         }
         self.held_bytes[kind.queue()] -= message.len() - start;
         self.offer_if_long(key);

@@ -22,6 +22,7 @@ pub(super) enum Pace {
 #[derive(Default)]
 pub(super) struct Link {
     pub is_fast: bool,
+    pub is_throttled: bool,
     /// As of the last poll.
     pub is_full: bool,
 }

@@ -38,7 +38,7 @@ impl Traffic {
         if from == to {
             return Ok(());
         }
-        let (ends, has_more) = (&frame.header[8..32], frame.header[7] != 0);
+        let (ends, has_more) = (&frame.header[8..32], frame.header[7] & 1 != 0);
         let is_bulk = frame.header[4] == 1;
         let (mut message, mut frames) = (Cow::Borrowed(&frame.payload[..]), 1);
         if is_bulk && let Some((begun, before)) = self.partial.remove(ends) {

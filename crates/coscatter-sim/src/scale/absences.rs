@@ -153,10 +153,9 @@ fn orphans_post_nothing_that_the_seed_has_already() {
     assert!(each_second < 1500, "{each_second} bytes a second for each orphan");
 }
 
-/// The simulator charges nothing for a link, but among 2,048 real ranks these take rank 0 seconds.
+/// The simulator charges nothing for a link, but among 2,048 real ranks these took rank 0 seconds.
 #[test]
-#[should_panic(expected = "every orphan turns to rank 0")]
-fn known_issue_the_links_of_rank_0_grow_with_the_number_of_orphans() {
+fn the_links_of_rank_0_do_not_grow_with_the_number_of_orphans() {
     let (trial, dead) = orphaned();
     // One for each other host, and for each rank of its own.
     let (links, on_rails) = (trial.job.net.neighbours(0).len(), 31 + 3);
@@ -238,4 +237,45 @@ fn a_silent_host_is_named_in_time_though_its_parent_pauses_meanwhile() {
     trial.until("a failure", |job| job.judge.witnesses[1].decided >= round).unwrap();
     assert_eq!(trial.job.processes[1].caller.ledger.outcome(round), unreachable(14));
     assert!(trial.now() - start < ms(4000), "heard late: {:?}", trial.now() - start);
+}
+
+#[test]
+fn a_silent_host_is_named_within_12_s_whenever_an_ancestor_pauses() {
+    // Neither host 7 nor host 13 has a voter. Host 7 hangs below rank 0, and host 13 below rank 2, which hangs below rank 0.
+    let scenario = Scenario::clone(&job(&Vec::from_iter((0..28).map(|rank| rank / 2)), 0).job.scenario);
+    for (silent, paused) in [(14, 0), (26, 2), (26, 0)] {
+        for (phase, after) in
+            [0, 250, 500].into_iter().flat_map(|it| [100, 700, 1000, 1300].map(|after| (it, after)))
+        {
+            let mut trial = Trial::start(Scenario { timeout: ms(10_000), ..scenario.clone() }).unwrap();
+            trial.pass(ms(1000 + phase));
+            let (start, round) = (trial.now(), trial.call());
+            [silent, silent + 1].into_iter().for_each(|pid| trial.job.set_paused(pid, true));
+            trial.pass(ms(after));
+            trial.job.set_paused(paused, true);
+            trial.pass(ms(8000));
+            trial.job.set_paused(paused, false);
+            trial.until("a failure", |job| job.judge.witnesses[5].decided >= round).unwrap();
+            assert_eq!(trial.job.processes[5].caller.ledger.outcome(round), unreachable(silent));
+            let took = trial.now() - start;
+            assert!(took < ms(11_900), "{took:?}, with rank {paused} paused after {after} ms");
+        }
+    }
+}
+
+#[test]
+fn an_orphan_hears_of_its_parents_death_within_1_s_whichever_of_its_siblings_are_dead_or_paused() {
+    for is_killed in [true, false] {
+        for others in [&[13][..], &[13, 14], &[14]] {
+            // Host 3 has no voter.
+            let mut trial = job(&Vec::from_iter((0..28).map(|rank| rank / 4)), 0);
+            for &pid in others {
+                if is_killed { trial.job.kill(pid) } else { trial.job.set_paused(pid, true) }
+            }
+            trial.job.kill(12);
+            let round = trial.call();
+            let took = trial.until("a failure", |job| job.judge.witnesses[15].decided >= round).unwrap();
+            assert!(took < ms(1000), "{took:?} without {others:?}");
+        }
+    }
 }

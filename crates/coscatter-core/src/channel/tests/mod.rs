@@ -1,6 +1,7 @@
 //! Channels over links that a test can break. The simulator tries the same with a whole node on top.
 
 mod hedges;
+mod stalls;
 
 use super::*;
 use crate::model::{Card, Durability, HostName, Policy, Terms};
@@ -325,6 +326,10 @@ fn any_frame() -> impl Strategy<Value = Frame> {
             hops,
             eager: hops % 2 == 0,
             has_more: hops % 3 == 0,
+            speed: window::Speed::ALL[usize::from(hops) / 5 % 3],
+            is_brisk: hops % 7 == 0,
+            clock_ms: !number,
+            absence: Duration::from_millis(4 * u64::from(hops)),
             from,
             to,
             way,

@@ -4,6 +4,7 @@
 //! directly, so a hole in the tree delays nobody's outcome while a majority of them can be reached.
 
 mod alarm;
+mod orphans;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -25,14 +26,13 @@ use std::time::Duration;
 
 /// How long a restart may take to found its epoch, before the old one refuses the round by itself.
 const RESTART_GRACE: Duration = Duration::from_millis(400);
-const PLEA_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
     /// A whole subtree votes yes, with the sum of its terms of the conservation check.
     Yes(Round, u64),
     No(Round, Fault),
-    /// To a voter: "tell me what is decided after this [`Ledger::progress`]", and perhaps why the next round should fail.
+    /// To a voter or a sibling: "tell me what is decided after this [`Ledger::progress`]", and perhaps why the next round should fail.
     Plea((Round, Round), Option<Fault>),
     /// Up the tree.
     Suspect(Round, Report),
@@ -89,6 +89,7 @@ struct Tally {
     yes_sent: bool,
     no_sent: bool,
     plead_at: Time,
+    guardian: Option<Rank>,
     has_subscribed: bool,
     reported: Reported,
 }
@@ -138,6 +139,7 @@ impl Council {
             log: Log::new(mail.me, &voters, settings.terms, charter.ledger.clone(), mail.now),
             watch: Watch::new(neighbours(), settings.timeout, mail.now),
             told: neighbours().map(|rank| (rank, charter.ledger.progress())).collect(),
+            doubts: suspects::Doubts::new(mail, roster.topology(), &voters),
             roster,
             parent,
             children,
@@ -146,7 +148,6 @@ impl Council {
             tally: Tally::default(),
             replaced: BTreeMap::new(),
             inquiry: Inquiry::default(),
-            doubts: Default::default(),
             alarmed_until: Time::ZERO,
             byes: BTreeSet::new(),
             bye_sent: false,
@@ -253,9 +254,8 @@ impl Council {
                 self.tally.balance = self.tally.balance.wrapping_add(balance);
             }
             (Message::No(round, fault), _) if round == self.ledger.decided().next() => self.vote_no(fault),
-            (Message::Plea(heard, fault), Some(log)) => {
-                fault.into_iter().for_each(|fault| log.propose(heard.0.next(), Outcome::Failed(fault)));
-                self.told.entry(from).and_modify(|told| *told = heard.max(*told)).or_insert(heard);
+            (Message::Plea(heard, fault), log) if log.is_some() || !mail.channels.is_far(from) => {
+                self.hear_plea(from, heard, fault)
             }
             (Message::Suspect(round, report), _) if round == self.ledger.decided().next() => {
                 self.report(mail, report)
@@ -372,6 +372,7 @@ impl Council {
         }
         self.spread(mail);
         if !self.ledger.is_closed() {
+            self.ping_watched(mail);
             self.raise_doubts(mail);
             self.suspect(mail, &away);
             self.confirm(mail);
@@ -397,22 +398,10 @@ impl Council {
         }
     }
 
-    fn plead(&self, mail: &mut Mail, fault: Option<Fault>, except: Option<Rank>) {
-        let plea = Message::Plea(self.ledger.progress(), fault);
-        for &(voter, _) in self.charter.epoch.voters.iter().filter(|(voter, _)| Some(*voter) != except) {
-            self.offer(mail, voter, &plea);
-        }
-    }
-
     fn vote(&mut self, mail: &mut Mail) {
         let (round, topic) = (self.round(), self.topic());
         if self.is_orphan(mail) {
-            let is_new = self.tally.fault.is_some() && !std::mem::replace(&mut self.tally.no_sent, true);
-            if is_new || mail.now >= self.tally.plead_at {
-                self.tally.plead_at = mail.now + PLEA_GAP;
-                self.plead(mail, self.tally.fault.clone(), None);
-            }
-            return;
+            return self.plead_as_orphan(mail);
         }
         if !self.can_report(mail) {
             return;

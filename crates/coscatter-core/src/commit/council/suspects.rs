@@ -4,20 +4,36 @@ use super::{Council, Message, presence};
 use crate::channel::{Health, Mail, PING_WAIT};
 use crate::commit::suspicion::{REPORT_GAP, Report, Reported, Symptom};
 use crate::commit::watch::{Presence, Pulse};
-use crate::model::{Fault, Outcome, Rank, Round, Time};
+use crate::model::{Fault, Outcome, Rank, Round, Time, Topology};
 use std::time::Duration;
 
 /// How long a retry stays open while a rank is known to be away, so that callers don't spin.
 const RETRY_GRACE: Duration = Duration::from_millis(250);
+const PING_GAP: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
 pub(super) struct Doubts {
     /// When an answer may next be late.
     look_at: Option<Time>,
     sent: Reported,
+    /// The ranks that this one watches beside their parents, and when they may next need a ping.
+    watched: Vec<Rank>,
+    ping_at: Option<Time>,
 }
 
 impl Doubts {
+    /// A host's parent may be paused just as the host falls silent. By the time that the parent is missed, a whole timeout
+    /// would no longer fit the promised time. So a host's first rank is also watched by those with which it shares copies.
+    pub fn new(mail: &Mail, topology: &Topology, voters: &[Rank]) -> Doubts {
+        let mut watched = topology.wards(mail.me);
+        watched.extend(topology.partner(mail.me).filter(|it| !watched.contains(it)));
+        // Voters watch each other.
+        watched.retain(|&it| {
+            topology.seat(it) == 0 && topology.host(it) != topology.host(mail.me) && !voters.contains(&it)
+        });
+        let ping_at = (!watched.is_empty()).then_some(mail.now + PING_GAP);
+        Doubts { look_at: None, sent: Reported::default(), watched, ping_at }
+    }
+
     /// Pulses have just been sent.
     pub fn expect_answers(&mut self, now: Time) {
         self.look_at = Some(self.look_at.unwrap_or(Time::MAX).min(now + PING_WAIT));
@@ -25,6 +41,23 @@ impl Doubts {
 }
 
 impl Council {
+    /// Pings the ranks that this one watches, if they have not been heard from of late.
+    pub(super) fn ping_watched(&mut self, mail: &mut Mail) {
+        if self.doubts.ping_at.take_if(|at| *at <= mail.now).is_some() {
+            let mut next = mail.now + PING_GAP;
+            for rank in self.doubts.watched.clone() {
+                match mail.channels.idle_since(rank).map(|since| since + PING_GAP) {
+                    Some(due) if due <= mail.now => _ = mail.offer(rank, self.topic(), &Message::Ping),
+                    due => next = next.min(due.unwrap_or(next)),
+                }
+            }
+            self.doubts.ping_at = Some(next);
+            // Whatever a watched rank owes an answer to, that is looked at in time.
+            self.doubts.look_at = Some(mail.now);
+        }
+        self.wake_at = self.wake_at.min(self.doubts.ping_at.unwrap_or(Time::MAX));
+    }
+
     /// Doubts the neighbours that are late to answer. A voter also doubts its fellows, in case the top of the tree is gone.
     pub(super) fn raise_doubts(&mut self, mail: &mut Mail) {
         if self.doubts.look_at.take_if(|at| *at <= mail.now).is_some() {
@@ -32,7 +65,9 @@ impl Council {
                 self.charter.epoch.voters.iter().map(|&(voter, _)| voter).filter(|_| self.keeps_log());
             // Any other parent is doubted by its own.
             let root = self.parent.filter(|&parent| parent == Rank(0));
-            for rank in Vec::from_iter(self.children.iter().copied().chain(root).chain(voters)) {
+            for rank in Vec::from_iter(
+                self.children.iter().copied().chain(root).chain(voters).chain(self.doubts.watched.clone()),
+            ) {
                 let Some(since) = mail.channels.unanswered_since(rank).filter(|_| !self.is_away(mail, rank))
                 else {
                     continue;
@@ -52,7 +87,9 @@ impl Council {
     pub(super) fn doubt(&mut self, mail: &mut Mail, rank: Rank) {
         let answers =
             |&it: &Rank| !self.is_away(mail, it) && !mail.channels.fails_to_answer(mail.now, it, PING_WAIT);
-        let parent = self.parent.filter(|_| !self.keeps_log()).filter(answers);
+        // A second watcher must not depend on the same ancestors as the first.
+        let is_direct = self.keeps_log() || self.doubts.watched.contains(&rank);
+        let parent = self.parent.filter(|_| !is_direct).filter(answers);
         if self.doubts.sent.admit(mail.now, Report { rank, symptom: Symptom::Silent }, parent.is_none()) {
             match parent {
                 Some(parent) => _ = self.offer(mail, parent, &Message::Doubt(rank)),
@@ -153,6 +190,7 @@ impl Council {
     /// Sends a report on its way to the voters, be it this rank's own or a child's.
     pub(super) fn report(&mut self, mail: &mut Mail, report: Report) {
         let (round, parent) = (self.round(), self.parent.filter(|_| self.can_report(mail)));
+        let parent = parent.or_else(|| self.guardian(mail));
         if !self.tally.reported.admit(mail.now, report, parent.is_none()) {
             return;
         }

@@ -253,6 +253,7 @@ impl Running {
             Conditions {
                 link_is_fast,
                 is_known_fast: link_is_fast,
+                is_throttled: false,
                 window_bytes: 32 << 10,
                 can_report: true,
                 near_unacked_bytes: 0,

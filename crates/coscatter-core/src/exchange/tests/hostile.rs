@@ -125,6 +125,7 @@ fn garbage_in_a_ranks_own_pool_stops_its_scatter_without_a_panic() {
             let conditions = Conditions {
                 link_is_fast: false,
                 is_known_fast: false,
+                is_throttled: false,
                 window_bytes: 32 << 10,
                 can_report: true,
                 near_unacked_bytes: 0,

@@ -248,6 +248,7 @@ fn merged_ahead(link_is_fast: bool) -> [u64; 2] {
                 Conditions {
                     link_is_fast,
                     is_known_fast: false,
+                    is_throttled: false,
                     window_bytes: 32 << 10,
                     can_report: true,
                     near_unacked_bytes: 0,
@@ -320,6 +321,7 @@ fn a_record_that_waits_for_its_sweep_does_not_keep_the_rest_of_its_message() {
     let conditions = Conditions {
         link_is_fast: true,
         is_known_fast: true,
+        is_throttled: false,
         window_bytes: 1,
         can_report: true,
         near_unacked_bytes: 0,

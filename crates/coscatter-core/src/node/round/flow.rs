@@ -18,6 +18,7 @@ struct Reading {
 pub(super) struct Flow {
     latest: Reading,
     link_is_full: bool,
+    is_sending: bool,
     /// At the first and the last entries, sent or received.
     span: Option<[Reading; 2]>,
     first_sent: Option<Time>,
@@ -38,7 +39,16 @@ impl Flow {
         self.latest.link_full += if was_full { now.saturating_sub(since) } else { Duration::ZERO };
     }
 
+    /// On a slow link entries wait in the rank, and count as being sent until nothing does.
+    pub fn note_backlog(&mut self, now: Time, is_waiting: bool) {
+        if self.is_sending && is_waiting {
+            self.sent_entries(now);
+        }
+        self.is_sending &= is_waiting;
+    }
+
     pub fn sent_entries(&mut self, now: Time) {
+        self.is_sending = true;
         (self.first_sent, self.last_sent) = (self.first_sent.or(Some(now)), Some(now));
         self.extend_span(now);
     }

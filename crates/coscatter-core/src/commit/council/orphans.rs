@@ -1,0 +1,57 @@
+//! A rank whose parent is away *pleads* with the voters for each outcome, and reports to them directly.
+//!
+//! One death orphans up to eight ranks of its host, and a hundred hosts can have one at once. So those turn to the first of
+//! their siblings that answers, and the voters and seeds hear from one rank of each host.
+
+use super::{Council, Message};
+use crate::channel::Mail;
+use crate::model::{Fault, Outcome, Rank, Round};
+use std::time::Duration;
+
+const PLEA_GAP: Duration = Duration::from_millis(500);
+/// A sibling that takes longer to answer is passed over. A kill must be heard in time, though that one is paused.
+const SIBLING_WAIT: Duration = Duration::from_millis(200);
+
+impl Council {
+    /// The sibling on this host that speaks for this rank, if it is an orphan.
+    pub fn guardian(&self, mail: &Mail) -> Option<Rank> {
+        let is_near = |rank: &Rank| !mail.channels.is_far(*rank);
+        let parent = self.parent.filter(|it| !self.keeps_log() && is_near(it) && self.is_away(mail, *it))?;
+        let elders = self.roster.topology().children(parent).into_iter().filter(is_near);
+        elders.take_while(|&it| it != mail.me).find(|it| {
+            !self.replaced.contains_key(it) && !mail.channels.fails_to_answer(mail.now, *it, SIBLING_WAIT)
+        })
+    }
+
+    /// An orphan's part in a vote. A plea may reach nobody, so it is repeated.
+    pub(super) fn plead_as_orphan(&mut self, mail: &mut Mail) {
+        let guardian = self.guardian(mail);
+        let is_new = self.tally.fault.is_some() && !std::mem::replace(&mut self.tally.no_sent, true);
+        let has_turned = std::mem::replace(&mut self.tally.guardian, guardian) != guardian;
+        if is_new || has_turned || mail.now >= self.tally.plead_at {
+            self.tally.plead_at = mail.now + PLEA_GAP;
+            let fault = self.tally.fault.clone();
+            match guardian {
+                Some(it) => _ = self.offer(mail, it, &Message::Plea(self.ledger.progress(), fault)),
+                None => self.plead(mail, fault, None),
+            }
+        }
+    }
+
+    /// Takes in the plea of a rank that has `heard` so much. It is answered once there is more to tell.
+    pub(super) fn hear_plea(&mut self, from: Rank, heard: (Round, Round), fault: Option<Fault>) {
+        match (fault, &mut self.log) {
+            (Some(fault), Some(log)) => log.propose(heard.0.next(), Outcome::Failed(fault)),
+            (Some(fault), None) if heard.0 == self.ledger.decided() => self.vote_no(fault),
+            _ => {}
+        }
+        self.told.entry(from).and_modify(|told| *told = heard.max(*told)).or_insert(heard);
+    }
+
+    pub(super) fn plead(&self, mail: &mut Mail, fault: Option<Fault>, except: Option<Rank>) {
+        let plea = Message::Plea(self.ledger.progress(), fault);
+        for &(voter, _) in self.charter.epoch.voters.iter().filter(|(voter, _)| Some(*voter) != except) {
+            self.offer(mail, voter, &plea);
+        }
+    }
+}
