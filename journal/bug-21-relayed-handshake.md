@@ -36,6 +36,7 @@ and `another_user_at_a_seeds_port_cannot_change_the_answer_to_a_question`. Both 
 **Fix.** No table is read. Rank 0 listens under a name that follows from the key, the seeds and the current second, and the others post to that of this second or of the two before.
 A stranger who takes a dead rank 0's name gains a second. Reading on a thread was not chosen: the stranger could then still hold up a join.
 `coscatter status` still lists the table, and SECURITY.md says so.
+The tester's run now heard of the kill in 0.97 s and committed 0.18 s after the restart, with under 0.05 s of any engine's time in the kernel.
 
 **Cost.** While rank 0 lacks a seed, it renews one listener a second. Ranks of another user, or without local sockets, now need a seed. Not measured.
 
