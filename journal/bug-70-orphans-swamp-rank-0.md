@@ -6,11 +6,16 @@
 
 **Cause.** Each orphan posted the claims of all ranks to every seed and to rank 0, every second or two.
 
-**Fix.** In a job of over 16 ranks an orphan posts a digest of its roster, the claims in dispute, and up to 16 that are not on the roster. A receiver with another roster, or none, asks for all claims, at most once in 0.2 ms for each rank (`commit/directory/announce.rs`).
+**Fix.** **In part.** In a job of over 16 ranks an orphan posts a digest of its roster, the claims in dispute, and up to 16 that are not on the roster. A receiver with another roster, or none, asks for all claims, at most once in 0.2 ms for each rank (`commit/directory/announce.rs`).
 In one run on a crowded machine, rank 0 then used 37% of a core and grew to 16 MiB. Each orphan still dialled the seeds and the voters, and the first failure was heard after 2.2 to 7.4 s, against 0.9 to 1.4 s for as many leaves.
 
 So the orphans of a host now turn to the first of their siblings that answers within 0.2 s, and only that one to the voters and the seeds (`commit/council/orphans.rs`).
 `the_links_of_rank_0_do_not_grow_with_the_number_of_orphans` was an expected failure before. `an_orphan_hears_of_its_parents_death_within_1_s_whichever_of_its_siblings_are_dead_or_paused` guards the new hop.
+
+Rank 0 then used 19% of a core and 14 MiB, in one run at a load near 60.
+
+**Still open:** in that run the first failure was heard after 0.8 to 2.2 s, against 0.9 to 1.0 s for as many leaves. One rank of each such host still makes new links to the voters, which is the likely cause:
+`known_issue_each_host_that_has_lost_its_first_rank_makes_a_new_link_to_rank_0`.
 
 **Cost.** A new post and a new field. A restarted rank 0 or seed needs one more round trip.
 

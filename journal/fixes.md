@@ -75,7 +75,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [67](bug-67-report-adds-up-two-jobs.md) | `coscatter report` added up two jobs that share a key | fixed |
 | [68](bug-68-pause-uses-up-descriptors.md) | One short pause used up a rank's descriptors, and the job committed no more | fixed |
 | [69](bug-69-restarted-ranks-hide-the-dead-one.md) | With 16 restarted ranks, failures named a healthy rank | fixed |
-| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | fixed |
+| [70](bug-70-orphans-swamp-rank-0.md) | Ranks whose parent was dead filled a core of rank 0, and passed its memory bound | **in part** |
 
 | without a number | state |
 |---|---|

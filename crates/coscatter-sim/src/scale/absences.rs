@@ -162,6 +162,16 @@ fn the_links_of_rank_0_do_not_grow_with_the_number_of_orphans() {
     assert!(links <= on_rails + dead.len(), "every orphan turns to rank 0, which has {links} links");
 }
 
+/// Among 2,048 real ranks, the news of 128 such deaths then takes up to 2 s.
+#[test]
+#[should_panic(expected = "links off the rails")]
+fn known_issue_each_host_that_has_lost_its_first_rank_makes_a_new_link_to_rank_0() {
+    let (trial, dead) = orphaned();
+    let is_off_rails = |rank: &Rank| rank.index() >= 4 && !rank.index().is_multiple_of(4);
+    let links = trial.job.net.neighbours(0).into_iter().filter(is_off_rails).count();
+    assert!(links < dead.len() / 2, "{links} links off the rails");
+}
+
 #[test]
 fn a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them() {
     let (mut trial, dead) = orphaned();
