@@ -36,6 +36,7 @@ The same tester found freed memory resident beyond the bound. The pages of a fre
 `test_results_that_have_been_dropped_do_not_stay_resident` holds that, and fails without it.
 
 **A limit.** A Rust program has one global allocator, and a library that named one would clash with every program that does. So a Rust program with slow handlers must choose `coscatter::Allocator` itself.
+`known_issue_a_round_goes_on_while_a_handler_interrupts_rusts_usual_allocator` is expected to fail.
 The C library still uses `malloc` where one of our threads starts, looks up a name or lists a folder. That takes the lock of the thread's own arena, which is a caller's only if they share one.
 
 **Cost.** Two system calls for each small allocation on a caller's thread, and one lock for all threads.

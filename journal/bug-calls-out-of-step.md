@@ -14,9 +14,8 @@
 **Fix.** 1: no call from before the failure that the caller has heard counts, unless it has committed. Sibling: hearing of an old failure again no longer takes the retries out of the count.
 2: the claims are kept until the caller's next collective call. 3: it does not count as open, as in the other languages.
 
-**Still open.** A round that was dropped still counts until it is decided. So whether a `begin` at the limit is refused can differ between ranks, and a program must not pass over that error.
-Not tried: to let `begin` wait for the oldest, which makes it block, or not to count them, which leaves their queue without a bound.
-`test_known_issue_dropped_rounds_are_not_refused_because_another_rank_is_slow` is expected to fail.
+Sibling, from a tester of this fix: a dropped round counts until it is decided, so a `begin` was refused on one rank alone when another was slow. It now waits for the oldest dropped round, and is refused only at its deadline.
+So such a `begin` can block. `test_dropped_rounds_are_not_refused_because_another_rank_is_slow` holds that; the same calls were refused before.
 
 **Cost.** Not measured.
 

@@ -83,7 +83,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
 | [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed |
 | [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed |
-| [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | fixed; **two siblings are open** |
+| [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | fixed; **one sibling is open** |
 | [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
 | [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |
 | [A panic or Ctrl-C hid the failure of its round](bug-hidden-failure.md) | fixed |

@@ -181,6 +181,7 @@ def holding_every_kept_local(limit, may_refuse=False):
             for result in held:
                 with contextlib.suppress(coscatter.NoMemory if {may_refuse} else ()):
                     assert (result.local == 1).all()
+                assert result.read([0, len(cells) - 1]).tolist() == [1, 1]
             print("within" if resident() - before <= world.memory_bound_bytes(grid) else "beyond")
     """
 
@@ -193,6 +194,7 @@ def test_the_locals_of_small_blocks_stay_within_the_memory_bound():
     "before",
     [
         "resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))",
+        "resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))",  # A block only just fits, so none may be refused.
         # These hold on to every file that stays open. Once they have expired they are the program's own.
         "small = coscatter.Layout.blocks(5000, 1);"
         "old = [world.scatter(small, 'sum', cells[:5000], values[:5000]).local for _ in range(80)]",
@@ -374,20 +376,14 @@ def test_known_issue_the_exception_of_a_handler_that_has_uninstalled_itself_is_r
         world.scatter(ONE, "sum", [0], Slow())
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a dropped round counts as open until it is decided")
-def test_known_issue_dropped_rounds_are_not_refused_because_another_rank_is_slow(tmp_path):
-    script = f"""if True:
-        import coscatter, os, time
-        world, mark, began = coscatter.join(durability="bare"), "{tmp_path}/called", time.monotonic()
-        while world.rank == 1 and not os.path.exists(mark) and time.monotonic() < began + 60:
-            time.sleep(0.01)
-        try:
-            for _ in range(4 if world.rank == 0 else 0):
-                world.begin(coscatter.Layout.blocks(2, 2), "sum", [0], [1.0])
-        except coscatter.UsageError:
-            print("refused", flush=True)
-        open(mark, "w").close()
-        os._exit(0)
+def test_dropped_rounds_are_not_refused_because_another_rank_is_slow():
+    script = """if True:
+        import coscatter, time
+        with coscatter.join(durability="bare") as world:
+            grid = coscatter.Layout.blocks(2, 2)
+            time.sleep(world.rank)
+            for _ in range(9):
+                world.begin(grid, "sum", [0], [1.0])
+            assert world.scatter(grid, "sum", [0], [1.0]).round == 10
     """
-    if "refused" in (said := run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)):
-        raise TimeoutError(said)
+    run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)

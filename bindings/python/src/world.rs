@@ -51,6 +51,15 @@ impl World {
     /// Bad arguments fail the round everywhere, so that no rank is left waiting for this one.
     fn begin_call(&self, call: Call, stays_open: bool) -> PyResult<Pending> {
         let (py, world) = (call.layout.py(), self.joined()?);
+        let patience = || call.keywords.deadline_if_sound().or(self.deadline);
+        if stays_open
+            && !world.await_dropped(Duration::ZERO)
+            && !waiting::poll(py, patience(), |it| world.await_dropped(it))?
+        {
+            return Err(usage(
+                "the most rounds are open, and the dropped ones among them were not decided by the deadline",
+            ));
+        }
         let begun = match call.begin(&world, self.deadline, stays_open) {
             Err(complaint) if stays_open && is_complaint(py, &complaint) => {
                 let deadline = call.keywords.deadline_if_sound().or(self.deadline);

@@ -4,9 +4,10 @@ use crate::desk::{Desk, InCallback, withheld};
 use crate::error::Result;
 use crate::input::Owner;
 use crate::scattered::Scattered;
+use crate::world::World;
 use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Fault, Layout, Rank};
-use coscatter_core::node::{Answer, Ticket};
+use coscatter_core::node::{Answer, Call, Request, Ticket};
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -103,5 +104,28 @@ impl<T> Drop for Pending<T> {
 impl<T> fmt::Debug for Pending<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Pending").finish_non_exhaustive()
+    }
+}
+
+impl World {
+    pub(crate) fn begin_call<T>(
+        &self,
+        (call, stays_open): (Call, bool),
+        layout: Layout,
+        deadline: Option<Duration>,
+        input: Option<Owner>,
+    ) -> Result<Pending<T>> {
+        let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
+        if stays_open {
+            self.await_dropped(deadline.or(desk.default_deadline).unwrap_or(Duration::MAX));
+        }
+        let ticket = desk.begin(stays_open.then_some(most_open), |ticket| Request::Begin(ticket, call))?;
+        Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, input, element: PhantomData })
+    }
+
+    /// Waits at most `patience` for what a `begin` would wait for, and says whether that is over.
+    #[doc(hidden)] // For Python, which waits in slices.
+    pub fn await_dropped(&self, patience: Duration) -> bool {
+        self.engine.desk.await_dropped(self.terms.keep as usize - 1, patience)
     }
 }

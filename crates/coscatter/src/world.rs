@@ -17,7 +17,6 @@ use coscatter_core::combine::Element;
 use coscatter_core::model::{BadInput, Durability, Fault, Layout, Op, Rank, Roster, Round, Terms};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use std::fmt;
-use std::marker::PhantomData;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -239,7 +238,8 @@ impl World {
     /// is cancelled.
     ///
     /// # Errors
-    /// [`Error::Usage`] if [`Config::keep`] - 1 rounds are open already. All else comes from
+    /// [`Error::Usage`] if [`Config::keep`] - 1 rounds are open already. If dropped ones are among them, it waits
+    /// for the oldest instead, until the deadline. All else comes from
     /// [`Pending::wait`].
     ///
     /// ```
@@ -288,18 +288,6 @@ impl World {
         spare::make_room();
         let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
         self.begin_call((call, true), Layout::blocks(1, 1), deadline, None)
-    }
-
-    fn begin_call<T>(
-        &self,
-        (call, stays_open): (Call, bool),
-        layout: Layout,
-        deadline: Option<Duration>,
-        input: Option<Owner>,
-    ) -> Result<Pending<T>> {
-        let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
-        let ticket = desk.begin(stays_open.then_some(most_open), |ticket| Request::Begin(ticket, call))?;
-        Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, input, element: PhantomData })
     }
 
     /// Prepares indices that stay the same for many rounds. They are not needed afterwards. Not collective.
