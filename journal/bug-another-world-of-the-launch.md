@@ -32,3 +32,19 @@ Under `coscatter run` a bare world lists the folder at its join, and syncs it at
 `a_restarted_rank_joins_only_the_world_of_its_subfolder`, `a_rebooted_machine_does_not_take_a_later_world_for_its_first`, `a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_the_next_world`,
 `a_process_that_is_restarted_by_hand_does_not_take_a_later_world_for_its_first`, `a_second_launch_with_the_same_key_and_seeds_does_not_shut_out_the_first` and `two_launches_with_one_key_that_draw_the_same_port_both_finish`.
 `a_script_restarts_its_rank_by_the_same_command_or_by_saying_so` and `different_programs_of_one_job_keep_their_own_names` guard against refusing too much.
+
+## What a tester of this fix found
+
+| find | now |
+|---|---|
+| A script's next case was refused after 3 s, so the script went on, and its third case met the others' second. | It waits for them until its join times out, which costs 5 minutes where they never come. |
+| A script that raised `COSCATTER_RESTARTS`, as it is told to, could not join its next world. | Closes are counted by the launcher's own count, in `RESTARTS_BY_COSCATTER`. |
+| A script without an extension counted as another program for each first argument, so names were not compared. | Its arguments are left out. |
+| Cases that are different programs mix though each has a name, if a rank dies before its join. | **Open.** That is just how a job of several programs looks. |
+| A restarted script with stores of its own, bare or emptied, takes the second world for its first. | **Open.** That is just how a restart on a new disk looks. To hold a successor to its predecessor's path would refuse those. |
+
+A count of each rank's joins since its start would catch the rank whose join has timed out. It was not tried: `mpirun` gives no folder to keep it in.
+
+The first two have `the_next_case_of_a_crashed_rank_waits_until_the_others_come_to_it` and `a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world`. Without the fix neither ended in the time that it was given: 200 s and 40 s.
+The third has `a_script_is_one_program_whatever_its_arguments`. The open ones are the two `known_issue_` tests in `worlds.rs`.
+Two tests that expected the refusal after 3 s now give that join a timeout of 10 s, and read the cause from its warning.

@@ -359,7 +359,7 @@ fn a_run_with_another_folder_for_its_store_does_not_join_the_survivors_of_the_la
         let temporary = tempdir().unwrap();
         let script = format!(
             "{launcher}; root={root}; COSCATTER_STORE=$root/first END=kill-rank-1 rank; \
-             COSCATTER_STORE=$root/second END=close rank; echo over"
+             COSCATTER_JOIN_TIMEOUT=10s COSCATTER_STORE=$root/second END=close rank; echo over"
         );
         let mut job = start_script("", temporary.path(), &script);
         eventually("the second run is refused", || job.stderr().contains("folder for its store"));

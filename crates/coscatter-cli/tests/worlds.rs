@@ -111,11 +111,59 @@ fn the_next_case_of_a_crashed_rank_does_not_join_the_survivors_of_the_last() {
         [(&*under_srun, "1:1:step"), (stores, "1:0:step"), (arguments, "1:2:step"), (folders, "1:1:step")];
     let jobs = cases.map(|(text, point)| {
         let home = tempdir().unwrap();
-        (Job::start(&mut script("-n 3", home.path(), &format!("{point}:die"), text)), home)
+        // Only the second case has to give up soon.
+        let text = text.replace("do ", "do [ $c = 10 ] && export COSCATTER_JOIN_TIMEOUT=10s; ");
+        (Job::start(&mut script("-n 3", home.path(), &format!("{point}:die"), &text)), home)
     });
     for (mut job, _home) in jobs {
-        assert_refused(next_result(&mut job), 10, "had another command");
+        assert_refused(next_result(&mut job), 10, "");
+        assert!(job.stderr().contains("had another command"));
     }
+}
+
+#[test]
+fn the_next_case_of_a_crashed_rank_waits_until_the_others_come_to_it() {
+    let home = tempdir().unwrap();
+    // The others' first case is ended from outside, well after a rank that was refused would have begun its third.
+    let text = "for c in 1 10 100; do \
+                if [ $c = 1 -a $COSCATTER_RANK != 1 ]; then \
+                INPUT=1 COSCATTER_STORE=$HOME/1 \"$0\" --exact rank --ignored --nocapture & \
+                until [ -e ~/1:1:step:die ]; do sleep 0.05; done; sleep 6; kill -9 $!; wait; \
+                else COSCATTER_STORE=$HOME/$c case_ $c; fi; done";
+    let ended = Job::start(&mut script("-n 3", home.path(), "1:1:step:die", text)).wait();
+    assert_eq!(results(&ended), ["10 right", "100 right"], "{ended:?}");
+}
+
+#[test]
+fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world() {
+    let text = "for c in 1 10; do case_ $c || COSCATTER_RESTARTS=1 case_ $c again || exit; done";
+    for at in ["1:1:step:die", "10:1:step:die"] {
+        let home = tempdir().unwrap();
+        let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), at, text)).wait();
+        assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right", "10 right"]), "{ended:?}");
+    }
+}
+
+/// To the library these are ranks of one job with other arguments and disks.
+#[test]
+#[should_panic(expected = "two cases were summed")]
+fn known_issue_a_rank_that_dies_before_it_joins_takes_its_next_case_into_the_others_first() {
+    let (home, text) = (tempdir().unwrap(), "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done");
+    let mut job = Job::start(&mut script("-n 3", home.path(), "1:1:join:die", text));
+    assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
+}
+
+/// To the library this is a restart on a new disk.
+#[test]
+#[should_panic(expected = "two cases were summed")]
+fn known_issue_a_restarted_script_that_has_lost_its_stores_takes_its_first_case_into_the_others_second() {
+    let home = tempdir().unwrap();
+    let text =
+        "rm -rf ~/*/rank-$COSCATTER_RANK; for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c || exit; done";
+    let mut job =
+        Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), "10:1:step:die", text));
+    assert_eq!(next_result(&mut job), "1 right");
+    assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
 }
 
 #[test]

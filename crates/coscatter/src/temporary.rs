@@ -150,8 +150,13 @@ pub(crate) fn folder_name(config: &Config, key: &Key) -> FolderName {
 /// A restarted program begins with its first world, and would take its part in that for its part in a later one.
 fn witnesses(config: &Config, key: &Key, root: &Path, closes: u64) -> Vec<PathBuf> {
     let launch = format!("close-{closes}-by-{}", &key.tag(&[b"close"]).to_hex()[..16]);
-    let start = (config.restarts > 0).then(|| format!("{launch}-{}-{}", config.rank, config.restarts));
+    let start = (restarts(config) > 0).then(|| format!("{launch}-{}-{}", config.rank, restarts(config)));
     [Some(launch), start].into_iter().flatten().map(|name| root.join(name)).collect()
+}
+
+/// Only a restart by the launcher takes a rank's script back to its first world.
+fn restarts(config: &Config) -> u32 {
+    config.start.as_ref().and_then(|it| it.restarts).unwrap_or(config.restarts)
 }
 
 /// Whether the world has several ranks, and they are those that `coscatter run` has started.
@@ -169,7 +174,7 @@ fn tally(config: &Config, key: &Key, root: &Path) -> io::Result<Option<(PathBuf,
     let Some(start) = config.start.as_ref().filter(|_| is_whole_launch(config)) else { return Ok(None) };
     let whose = format!("{} {:?}", start.launch, crate::intent::seed_ports(config));
     let whose = key.tag(&[b"closes", whose.as_bytes()]).to_hex();
-    let file = root.join(format!("closes-of-{}-{}-{}", &whose[..16], config.rank, config.restarts));
+    let file = root.join(format!("closes-of-{}-{}-{}", &whose[..16], config.rank, restarts(config)));
     match fs::metadata(&file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some((file, 0))),
         about => Ok(Some((file, about?.len()))),

@@ -6,7 +6,7 @@ use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use coscatter::observe::{LAUNCHED_RANK, Superseded};
+use coscatter::observe::{LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded};
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
     test_kill_process_group,
@@ -299,7 +299,7 @@ impl<'a> Job<'a> {
         let mut command = Command::new(&self.args.program[0]);
         command.args(&self.args.program[1..]).process_group(0);
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
-        command.env(LAUNCHED_RANK, rank.to_string());
+        command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
         command.envs(self.superseded.as_ref().map(Superseded::variable));
         if let Some(hosts) = self.args.hosts {
             let local = rank - self.place.first_rank;

@@ -14,7 +14,7 @@ pub use ancestry::LAUNCHED_RANK;
 pub(crate) use ancestry::ancestors_below_launcher;
 pub(crate) use program::program;
 pub(crate) use seeds::MovedSeeds;
-pub use start::launch_variable;
+pub use start::{LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};

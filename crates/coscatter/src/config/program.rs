@@ -21,8 +21,14 @@ pub(super) fn name() -> String {
 
 /// What the ranks that run one program share, whatever its input, and whether that surely tells it from any other.
 pub(crate) fn program() -> (String, bool) {
-    let words = std::env::args_os().take(3).map(|word| file_name(word.as_ref()));
-    Some(name()).filter(|it| !it.is_empty()).map_or_else(|| (words.collect(), false), |it| (it, true))
+    let unnamed = || (before_arguments(std::env::args_os().map(PathBuf::from).collect()), false);
+    Some(name()).filter(|it| !it.is_empty()).map_or_else(unnamed, |it| (it, true))
+}
+
+/// An interpreter with its script, or with one option and that option's word.
+fn before_arguments(words: Vec<PathBuf>) -> String {
+    let has_option = words.get(1).is_some_and(|it| it.as_os_str().as_encoded_bytes().starts_with(b"-"));
+    words.iter().take(2 + usize::from(has_option)).map(|word| file_name(word)).collect()
 }
 
 fn file_name(path: &Path) -> String {
@@ -74,6 +80,14 @@ mod tests {
         };
         all("/usr/bin/python3.12 python3.13t R julia perl5.36.0 octave-cli-8.4.0 MATLAB root.exe", true);
         all("root_finder r2d2 r3d mono3d pythonic tidewater node-solver é ", false);
+    }
+
+    #[test]
+    fn a_script_is_one_program_whatever_its_arguments() {
+        let program = |line: &str| before_arguments(line.split(' ').map(PathBuf::from).collect());
+        assert_eq!(program("python ./solve 1"), program("python ./solve 1000"));
+        assert_eq!(program("python -m solve 1"), program("python -m solve 1000"));
+        assert_ne!(program("python -m solve"), program("python -m mesh"));
     }
 
     #[test]

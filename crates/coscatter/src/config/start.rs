@@ -7,6 +7,9 @@ use std::path::{Path, PathBuf};
 
 const VARIABLE: &str = "LAUNCH_OF_COSCATTER";
 
+/// How often `coscatter run` has restarted the rank. A rank's script may raise `COSCATTER_RESTARTS` beyond that.
+pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
+
 /// What `coscatter run` puts in its ranks' environment, so that they know what their scripts have changed.
 pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
     let mut value = OsString::from(format!("{} {size} ", &crate::Key::new_secret()[..16]));
@@ -20,6 +23,8 @@ pub(crate) struct Start {
     pub launch: String,
     /// The rank and the size that `coscatter run` gave.
     pub place: Option<(usize, usize)>,
+    /// See [`LAUNCHERS_RESTARTS`].
+    pub restarts: Option<u32>,
     /// The store that it gave.
     pub store: Option<PathBuf>,
     /// The name that `mpirun` or `srun` has for the job, if all ranks get the same.
@@ -35,6 +40,7 @@ impl Start {
         let mut words = variable(VARIABLE)?.as_bytes().splitn(3, |&byte| byte == b' ').map(OsStr::from_bytes);
         let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
         let store = std::path::absolute(words.next()?).ok();
-        Some(Start { launch, place: Some((rank, size)), store, ..Start::default() })
+        let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
+        Some(Start { launch, place: Some((rank, size)), restarts, store, ..Start::default() })
     }
 }

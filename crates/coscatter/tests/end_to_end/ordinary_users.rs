@@ -49,7 +49,7 @@ fn waiting_connections(job: &Job, rank: usize) -> usize {
     // The table is long, so it is not read often.
     std::thread::sleep(Duration::from_millis(200));
     let files = std::fs::read_dir(format!("/proc/{}/fd", job.pid(rank).as_raw_nonzero())).unwrap();
-    let own = Vec::from_iter(files.map(|file| std::fs::read_link(file.unwrap().path()).unwrap()));
+    let own = Vec::from_iter(files.flatten().flat_map(|file| std::fs::read_link(file.path())));
     let queue = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
         [_, _, _, "0A", queues, _, _, _, _, inode, ..]
             if own.contains(&format!("socket:[{inode}]").into()) =>

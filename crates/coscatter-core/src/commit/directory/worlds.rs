@@ -65,16 +65,20 @@ impl Directory {
     }
 
     /// A newcomer to a running world stops alone. Of two that wait, neither can know which is astray.
+    ///
+    /// A script's next case waits too: the others will come to it, and if it stopped, its script would be a case ahead of theirs.
     pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
         let cause = format!("the ranks that it has met are in another world: {}", topic.explain());
         match waiting {
             Some(card) if self.epoch.is_some() => self.turn_away(&card, topic),
-            Some(_) if !std::mem::replace(&mut self.world.has_warned, true) => {
-                tracing::warn!("this rank is waiting to join, but {cause}");
+            None if self.epoch.is_some() => {}
+            _ if waiting.is_some() || topic == Topic::Command => {
+                if !self.world.has_warned {
+                    tracing::warn!("this rank is waiting to join, but {cause}");
+                }
+                self.world.has_warned = true;
             }
-            None if self.epoch.is_none()
-                && now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE =>
-            {
+            None if now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE => {
                 self.refusal = Some((Stop::CannotJoin { rank: self.card().rank, cause }, now));
             }
             _ => {}
