@@ -42,3 +42,6 @@ A scene from seed 18000000 takes that job's place: it holds a rank back, stalls 
 All callers used to retry together, which hid [bug 26](bug-26-lone-retry-waits.md). With `cargo xtask sim --out-of-step`, and in chaos jobs from seed 17000000, one caller retries alone while a fault lasts.
 The others make no call, come back one by one, or sit in reads. Where the promised times hold, every call is held to them. The other seeds and jobs are as they were.
 With bug 26 put back, 2 of 30 seeds of the weather *single* failed, and so did the chaos job that CI runs. With the fix, over 2,000 such seeds and five such jobs passed.
+
+**The judge forgot who had called a `close` that failed.** It had excused *may have closed* in any job that closed at some time. Once that was narrowed to the very round, seed 3743 failed: a rank called `close`, was cut off,
+and met only new processes on empty disks. It can't know that its round failed, and is right to stop. The judge had dropped that round's calls on seeing the failure. It now keeps them, and is still stricter than it was.

@@ -60,11 +60,16 @@ impl Judge {
         self.outcomes.get(&round) == Some(&Outcome::Closed)
     }
 
+    pub(super) fn closers_of(&self, round: Round) -> Vec<Rank> {
+        let calls = self.calls.get(&round).into_iter().flatten();
+        let open = calls.filter(|(_, (_, call))| matches!(call, Submission::Close)).map(|(rank, _)| *rank);
+        let settled = self.closers.get(&round).into_iter().flatten().copied();
+        Vec::from_iter(std::collections::BTreeSet::from_iter(open.chain(settled)))
+    }
+
     /// Whether every rank has called `close` in `round`, or `rank` has and the log that could say otherwise is lost.
     pub fn may_have_closed(&self, round: Round, rank: Rank) -> bool {
-        let calls = self.calls.get(&round).into_iter().flatten();
-        let closers = calls.filter(|(_, (_, call))| matches!(call, Submission::Close)).map(|(rank, _)| *rank);
-        let closers = Vec::from_iter(closers);
+        let closers = self.closers_of(round);
         closers.len() == self.scenario.size() || (closers.contains(&rank) && self.losses.exceed_the_log())
     }
 

@@ -108,6 +108,8 @@ pub struct Judge {
     /// The values that all ranks have submitted to those commits.
     pub committed_values: u64,
     pub is_closed: bool,
+    /// Who had called `close` in each round that has been settled. One of them may not have heard how.
+    closers: BTreeMap<Round, Vec<Rank>>,
     /// Which of [`RARE_PATHS`] a committed round has taken.
     pub took: [bool; RARE_PATHS.len()],
     /// The messages of surveys and plans that ranks have sent and received.
@@ -147,6 +149,7 @@ impl Judge {
             recoveries: 0,
             committed_values: 0,
             is_closed: false,
+            closers: BTreeMap::new(),
             took: Default::default(),
             plan_messages: 0,
         }
@@ -339,6 +342,7 @@ impl Judge {
 
     /// Checks that there was cause for an outcome.
     fn justify(&mut self, round: Round, outcome: &Outcome, topology: &Topology) -> Result<()> {
+        self.closers.extend(Some((round, self.closers_of(round))).filter(|(_, ranks)| !ranks.is_empty()));
         let calls = self.calls.remove(&round).unwrap_or_default();
         let all = |wanted: &dyn Fn(&Submission) -> bool| {
             let lacking = topology.ranks().find(|rank| calls.get(rank).is_none_or(|(_, call)| !wanted(call)));
