@@ -28,7 +28,10 @@ impl Evidence {
         let last = scatters.into_iter().flatten().filter(|it| it.epoch == old.id).map(|it| it.round).max();
         let stale = self.ranks(|it| it.decided.max(it.stored) < last.unwrap_or(Round(0)));
         // A copy of a store has its id, so that alone shows nothing.
-        let founders = self.ranks(|it| it.may_have_founded(old));
+        // A running process's epoch is chosen before a later one that never began, which a sound disk may have stored.
+        let is_running = self.is_running();
+        let founders =
+            self.ranks(|it| if is_running { it.promised >= old.number } else { it.may_have_founded(old) });
         let lost_with = |stale: &[Rank]| {
             let is_here = |&(rank, store): &(Rank, u64)| {
                 cards.get(rank.index()).is_some_and(|card| card.store == store)
@@ -39,7 +42,7 @@ impl Evidence {
         };
         // So may one look that lags and whose block is gone. Only a whole job's start on mostly bad disks is a restore.
         let restored =
-            Some(lost_with(&stale)).filter(|lost| !self.is_running() && lost.len() > old.voters.len() / 2);
+            Some(lost_with(&stale)).filter(|lost| !is_running && lost.len() > old.voters.len() / 2);
         restored.unwrap_or_else(|| lost_with(&[]))
     }
 
