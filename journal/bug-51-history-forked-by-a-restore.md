@@ -54,7 +54,7 @@ The model keeps no blocks, so there each rank may have stored the next round, an
 | how it showed | cause | fix |
 |---|---|---|
 | A restore with one empty store and one missed went on from lost blocks, and deleted the restored ones. | Stale voters counted only if they alone were most. | With no rank running, stale and lost ones count together. |
-| So did one whose missed store had been through a restart with no commit. | The restored job had used the same number for its own epoch, so its voters seemed to have promised the other. | With no rank running, a voter whose own epoch is another of that number, or of a greater one, counts as lost. (The model showed a needless stop if that held in a running job too.) |
+| So did one whose missed store had been through a restart with no commit. | The restored job had used the same number for its own epoch, so its voters seemed to have promised the other. | With no rank running, a voter whose own epoch is another of that number, or of a greater one, counts as lost. |
 | After 64 epochs, a store from before a restore stopped the running ranks again. | Every epoch with 64 ancestors had the benefit of the doubt. | Only one whose number is more than 64 above the running epoch's has. |
 
 **If half of the voters are missed, the job must go on**: the restored stores are then old disks within the tolerance. For that, and as a backstop for any wrong choice, a process no longer deletes the blocks that have expired when it joins.

@@ -203,7 +203,7 @@ A case fails if it no longer takes the paths that it is there for. These are the
 | a restarted voter counts as its former self (the planted bug) | 2 | two empty disks lose a commit, where the job should stop |
 | a witness vouches whatever it voted for | 1+1 | one does |
 | no promise step | 2 | a stillborn epoch wins the tie, and a commit is lost inside the tolerance |
-| a handover before all have promised | 1+1 | the same, with an heir that one rank began; it takes four restarts |
+| a handover before all have promised | 1+1 | an heir that one rank began has the number of a later epoch, and the job stops inside the tolerance. It lost a commit, until [such a voter counted as lost](bug-51-history-forked-by-a-restore.md) |
 | a voter gives evidence and goes on serving | 2 | the old epoch commits what the new one fails |
 | a sealed rank still begins an heir | 2+1 | the heir does |
 | the undecided tail is dropped | 2 | a commit that nobody had heard of yet is lost |

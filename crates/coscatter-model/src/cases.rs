@@ -256,7 +256,8 @@ fn flawed() -> Vec<Case> {
     ];
     let mut cases =
         Vec::from(flaws.map(|(flaw, bounds, found)| counterexample("flawed", bounds.with_flaw(flaw), found)));
-    let hasty = RUN(1, 4, 1, 0).with_non_voter().with_sleeper().with_flaw(Flaw::HastyHandover);
-    cases.push(Case { size: Size::Large, ..counterexample("flawed", hasty, LostCommit) });
+    // Two epochs then get one number. The job stops for that, where the same bounds with no flaw find nothing.
+    let hasty = RUN(1, 3, 1, 0).with_non_voter().with_flaw(Flaw::HastyHandover);
+    cases.push(Case { size: Size::Large, ..counterexample("flawed", hasty, Stop) });
     cases
 }
