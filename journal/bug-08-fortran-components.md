@@ -77,6 +77,10 @@ To keep that down, a gather's block has rank 1 to 4, and values only the ranks t
 **Cost.** Under another `malloc`, such an array is still refused if the stack held a likely span; allocate it first. A pointer with an initial target may be refused too.
 A pointer to a component would be misread if it were aligned to 16 bytes, and the 8 bytes before it imitated that header. Nothing else tells the two apart.
 
+**A tester of this fix got wrong answers** with the real header: a block is rounded up, so that of two to seven structures passed for one of as many items. A span now counts whenever the block has room for it.
+So an array of a few items from `pack` is refused if its unset span happens to be a small structure's size. `test_an_allocatable_whose_span_was_never_set_is_read_rightly` allows a refusal in just those cases, since they
+are the bytes of a pointer that needs another answer. Test: `test_a_pointer_to_a_component_of_a_few_structures_is_not_taken_for_an_allocation_of_its_own`, seen to fail without this.
+
 **Tests.** `test_an_allocatable_whose_span_was_never_set_is_read_rightly`, which fails without the fix.
 
 ## What no library can mend

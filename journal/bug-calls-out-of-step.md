@@ -16,6 +16,8 @@
 
 Sibling, from a tester of this fix: a dropped round counts until it is decided, so a `begin` was refused on one rank alone when another was slow. It now waits for the oldest dropped round, and is refused only at its deadline.
 So such a `begin` can block. `test_dropped_rounds_are_not_refused_because_another_rank_is_slow` holds that; the same calls were refused before.
+**Still open,** as a tester of that fix showed: the refusal at the deadline is on one rank alone too. To make the call a round in doubt is left to try.
+`test_known_issue_dropped_rounds_are_not_refused_at_a_deadline_because_another_rank_is_slow` is expected to fail.
 
 **Cost.** Not measured.
 

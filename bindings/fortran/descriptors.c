@@ -36,8 +36,9 @@ typedef struct {
 
 const void *coscatter_fortran_native_(const gfortran_descriptor *items) { return items; }
 
-/* Whether glibc's malloc has a block here for just so many bytes. Its size and three flags lie before it. */
-static bool is_allocation(char *first, size_t bytes) {
+/* Whether glibc's malloc has a block here for just so many bytes, and too small for `other_bytes`. Its size and three
+ * flags lie before it. */
+static bool is_allocation(char *first, size_t bytes, double other_bytes) {
     size_t header[2], page = (size_t)sysconf(_SC_PAGESIZE), in_page = (uintptr_t)first % page;
     struct iovec to = {header, sizeof header}, from = {first - sizeof header, sizeof header};
     if (in_page % 16) return false;
@@ -45,15 +46,18 @@ static bool is_allocation(char *first, size_t bytes) {
     if (in_page) memcpy(header, from.iov_base, sizeof header);
     else if (process_vm_readv(getpid(), &to, 1, &from, 1, 0) != sizeof header) return false;
     size_t size = header[1] & ~(size_t)7, due = bytes < 24 ? 32 : (bytes + 23) & ~(size_t)15;
+    if (other_bytes > (double)bytes && other_bytes + 8 <= (double)size) return false;
     if (header[1] & 2) return in_page == 16 && header[0] == 0 && size == (due + 8 + page - 1) / page * page;
     return size == due || size == due + 16;
 }
 
 /* Whether the items are components of structures. After `a = pack(...)` and the like, gfortran has never set the span
- * of an allocatable, so one that could be a structure's size counts only if the items are no allocation of their own. */
+ * of an allocatable, so one that could be a structure's size counts only if the items are no allocation of their own.
+ * A block is rounded up, so that of a few items may hold as many structures. Then nothing tells which it is. */
 static bool has_structures(const gfortran_descriptor *native, const argument *it) {
     bool could_be = it->rank > 0 && native->span > it->item_bytes && native->span < (size_t)1 << 40;
-    return could_be && !(it->is_dense && is_allocation(it->first, it->count * it->item_bytes));
+    double as_structures = (double)(it->count - 1) * (double)native->span + (double)it->item_bytes;
+    return could_be && !(it->is_dense && is_allocation(it->first, it->count * it->item_bytes, as_structures));
 }
 
 /* `native` is NULL for other compilers. */
