@@ -1,9 +1,24 @@
 # What the fixes cost
 
-**Large steps on fast links cost about the same as before. Tiny rounds take 15% to 30% longer, and inputs of several passes 15%.**
+**Large steps on fast links cost up to 4% more, and 18% more from C. Tiny rounds take up to 30% longer, and inputs of several passes 15%.**
 Each bug's page has its costs in availability, formats and the wire; [the changelog](../CHANGELOG.md) lists those.
 
-c5f75ab and c003560 were run in turn, three times each, on one quiet machine of 32 cores (AMD EPYC). Each figure is a run's median step.
+Two commits were run in turn, three times each, on one quiet machine of 32 cores (AMD EPYC). Each figure is a run's median step, or for C its mean.
+
+| 32 ranks on 8 pretend hosts, stores in memory | c5f75ab | edfeb7b | ratio of medians |
+|---|---|---|--:|
+| storm, 5e6 writes, stored | 611, 539, 545 ms | 568, 580, 563 ms | 1.04 |
+| the same, bare | 353, 315, 318 ms | 312, 352, 309 ms | 0.98 |
+| calm, 1,000 writes, stored | 1.20, 0.93, 1.01 ms | 1.28, 1.24, 1.26 ms | **1.25** |
+| the same, bare | 0.92, 0.66, 0.80 ms | 0.85, 0.84, 0.85 ms | 1.06 |
+| storm of 2e4 writes on 512 ranks and 64 hosts, as in the scale model | 189, 187, 198 ms | 209, 198, 201 ms | 1.06 |
+| a C program, 5e6 random writes, bare | 194, 200, 181 ms | 228, 223, 244 ms | **1.18** |
+| the same, 1,000 writes | 1.17, 1.10, 1.07 ms | 1.02, 1.22, 0.96 ms | 0.93 |
+| a restart: from a kill to the next commit, with four kept rounds | 102, 109, 101 ms | 108, 121, 120 ms | **1.18** |
+
+By reading, C pays for [smaller code](bug-42-small-budgets.md) and [a heap of its own](bug-47-slow-signal-handler.md). A release build took 52 s before, and takes 120 s.
+
+An earlier comparison has the disk and a small budget:
 
 | 32 ranks on 8 pretend hosts | c5f75ab | c003560 | ratio of medians |
 |---|---|---|--:|
@@ -19,8 +34,8 @@ The first three differ by less than their runs do. The fixes were not timed one 
 [the stronger checksum](bug-15-weak-checksum.md), a stored round for [one more sync](bug-02-old-voter-disks.md), and every call for
 [blocking signals](bug-47-slow-signal-handler.md) while it holds a lock.
 
-**Not measured:** a step of the scale model, and a restart. Small jobs on throttled links are [with the fix for slow links](bug-43-news-behind-bulk.md#costs).
-The figures for slow links in the README and in docs/performance.md are from before it.
+**Slow links** have [their own table](bug-43-news-behind-bulk.md): rounds take up to 10% longer at 4 to 20 Mbit/s, and 25% to 85% longer at 10 Mbit/s with 80 ms of distance.
+The figures from real machines in the README and in docs/performance.md are from before all these fixes, and could not be measured again.
 
 ```sh
 coscatter run -n 32 --hosts 8 --store FOLDER -- coscatter bench storm --writes 5e6 --steps 9 --json

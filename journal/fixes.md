@@ -13,7 +13,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [05](bug-05-launcher-deletes-stores.md) | The launcher deleted unclosed stores in a subfolder of its own | fixed |
 | [06](bug-06-launcher-loses-output.md) | `coscatter run` lost output, and exited with 0 | fixed |
 | [07](bug-07-no-grace-at-scancel.md) | One `scancel` killed the ranks at once, with no time to save | fixed |
-| [08](bug-08-fortran-components.md) | Fortran read `particles%mass` as contiguous, and a gather overwrote the other components | fixed, but for what **no library can tell** |
+| [08](bug-08-fortran-components.md) | Fortran read `particles%mass` as contiguous, and a gather overwrote the other components | **in part** |
 | [09](bug-09-fortran-assumed-size.md) | Fortran dropped the writes of `cells(*)`, and an empty temporary failed every round | fixed |
 | [10](bug-10-derived-keys-recur.md) | A requeued Slurm job, or a second MPICH run, took another run's results | fixed |
 | [11](bug-11-stale-store.md) | The store of an earlier run stopped a running job, or replaced its history | fixed |
@@ -28,7 +28,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [20](bug-20-unseen-unmapping.md) | Blocks were unmapped unseen by MPI's registration cache | fixed |
 | [21](bug-21-relayed-handshake.md) | Another user read a job's values and changed its committed sum | fixed |
 | [22](bug-22-link-in-the-store.md) | Another user read and destroyed the owner's files through a link in the store | fixed |
-| [23](bug-23-frozen-by-a-descriptor.md) | Another user froze a rank with one byte | fixed; open before Linux 6.16 at `ulimit -u` |
+| [23](bug-23-frozen-by-a-descriptor.md) | Another user froze a rank with one byte | **in part**: open before Linux 6.16 at `ulimit -u` |
 | [24](bug-24-gather-in-a-callback.md) | In Python, a gather in a callback hung every rank | fixed |
 | [25](bug-25-large-thread-locals.md) | A program with 2 MB of thread-local variables crashed in the join | fixed |
 | [26](bug-26-lone-retry-waits.md) | After a kill, a rank that retried alone waited without limit | fixed |
@@ -52,7 +52,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [44](bug-44-weights-overload-a-link.md) | Under a power law, weights overloaded a link | fixed |
 | [45](bug-45-wrong-rank-named.md) | A short pause as a partition healed got a rank of the larger side named | fixed |
 | [46](bug-46-only-detour.md) | Among 32 hosts or more, the only detour was not found in time | fixed |
-| [47](bug-47-slow-signal-handler.md) | A slow signal handler silenced its rank | fixed; in Rust, with `coscatter::Allocator` |
+| [47](bug-47-slow-signal-handler.md) | A slow signal handler silenced its rank | **in part**: Rust needs `coscatter::Allocator` |
 | [48](bug-48-full-btrfs.md) | A full btrfs stopped the log, and refused the restart | fixed |
 | [49](bug-49-refused-job-writes.md) | A job that was refused for its size changed the stores | fixed |
 | [50](bug-50-needless-resends.md) | Steps without a fault had resends and detours | **in part** |
@@ -81,9 +81,9 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 |---|---|
 | [The advice for *forgotten* sent one slow rank back alone](bug-advice-for-forgotten.md) | fixed |
 | [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
-| [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed |
-| [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed |
-| [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | fixed; **one sibling is open** |
+| [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed, up to a limit |
+| [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed, up to a limit |
+| [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | **in part** |
 | [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
 | [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |
 | [A panic or Ctrl-C hid the failure of its round](bug-hidden-failure.md) | fixed |
@@ -97,7 +97,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
 | [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |
 | [After a refused upgrade, the old version was refused too](bug-refused-upgrade-leaves-a-store.md) | fixed |
-| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | partly |
+| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | **in part** |
 | [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
 | [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |
 | [A restarted partner served no reads while the owner was down](bug-restarted-partner-serves-no-reads.md) | fixed |
@@ -125,24 +125,33 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 
 ## Attempts to break the fixes
 
-Five testers who had not written them attacked the fixes on the real system, and made 28 finds. The repeated outside check made one more, and so did the model check. The bugs' pages say what became of each.
+Testers who had not written them attacked the fixes on the real system. The bugs' pages say what became of each find.
 
-| what they did | fixes |
-|---|---|
-| broke, at first | 04, 08, 11, 12, 22, 23, 29, 30, 34, 39, 43, 45, 47, 51, 53, 55, 57, 58, 59, 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world |
-| attacked in vain | 00, 01, 02, 03, 06, 07, 09, 10, 13 to 16, 18, 19, 25, 26, 31, 33, 36, 41, 48, 49, 56, 65, 66, 69; for answers but not for memory, 38, 40 and 42; 70 among 24 ranks |
-| only read, or ran the first reproduction | 05, 17, 20, 21, 24, 27, 28, 32, 35, 37, 44, 46, 52, 54, 61, 63, 67 |
-| did not try | 50, 64, T5, T6; and the second fixes, but for those to the launcher and the stores |
+| what they did | fixes up to d8c8d50 | later fixes |
+|---|---|---|
+| broke, at first | 04, 05, 08, 11, 12, 21 to 23, 29, 30, 34, 39, 43 to 45, 47, 51, 53, 55, 57 to 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world, a refused `begin` | 08 (twice), 40, 47, 53; a store moved away, copied voters, a tested backup, two jobs with one key, another world of the launch, calls out of step (twice) |
+| attacked in vain | 00 to 03, 06, 07, 09, 10, 13 to 16, 18, 19, 24 to 27, 31, 33, 35, 36, 41, 46, 48, 49, 52, 54, 56, 61, 63 to 67, 69, T5, T6; 38 for answers only; 28 and 70 weakly | 11, 21, 30, 42, 44, 51; the resume command, *forgotten*, hot ranges on two hosts, hidden bad input |
+| only read, or ran the first reproduction | 17, 20, 32, 37 | the door's silent room, wrappers named like launchers, a lone stored world |
+| did not try | 50 | a sealed pool, a lowered `ulimit -n`, an unreadable `state`, the second fixes to another world of the launch and to a store moved away |
 
 ## Tests that were changed
 
 The same testers checked these. They accepted the replacements for [the fault tests that were wrong](bug-fault-tests-that-were-wrong.md), the judge's allowance for [a late veto](bug-late-veto.md),
-and the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md). They found two of the umpire's new allowances too lax, and those were narrowed.
-They found the test of idle links [weaker than before](bug-43-news-behind-bulk.md); its old form is expected to fail.
+the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), and those of a refused `begin`, of descriptors and of the stores' records.
 
-Nobody has yet checked the narrowed allowances (`job/causes.rs`), the bindings' tests that now take a refused `begin`'s failure from `wait`, or the two MPI tests that now name a store.
+| they found laxer than before | now |
+|---|---|
+| four of the umpire's allowances | narrowed |
+| the start order in the test of a leftover process, two MPI tests, and the test of another seed | as strict again |
+| Python's `local` under `ulimit -f` may be refused | a case beside it allows no refusal |
+| Fortran's pointers to components are refused, where they were read rightly | so it stays: [a refusal, not a guess](bug-08-fortran-components.md) |
+| idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
+- With 1+1 voters, four restarts and a woken process, which is beyond its listed cases, the model check finds a stop. So it does at d8c8d50. Nobody has traced it.
+- Each `dlclose` of the library leaks 64 KiB if no world was joined. A slow `pthread_atfork` handler of the program's can get its rank named as *unreachable*.
+- With `--store link/../results`, a link that is pointed elsewhere under a running job is not noticed.
+- A layout of 2^64 - 1 cells on one rank fails the round as *out of memory* of the last rank, and not as a *mismatch*.

@@ -1,6 +1,6 @@
-# Two outside checks, before the fixes and after most of them
+# The outside checks
 
-**Neither saw a wrong value or a split outcome. The first lost committed rounds in two ways; the second in none.**
+**None saw a wrong value or a split outcome. The first lost committed rounds in two ways; the later ones in none.** Other testers, who aimed at particular code, did find wrong values and lost rounds: see [the fixes](fixes.md).
 
 Testers who had not written the code ran every rank as its own process on one machine, recorded what each caller sent and was told, and checked that
 with a harness and a reference of their own. Callers were in all four languages, most ran as an ordinary user, and jobs were started in six ways, from `coscatter run` to `sbatch`.
@@ -28,10 +28,20 @@ and 80 others, such as mixtures of all these, lone retries and strangers. It als
 | Memory (15), conduct (16, 18, 20, 22), bare mode, damaged stores, strangers, the launcher's restarts | held, checked in part | the same |
 | Hot spots, changing inputs (19), `madvise` (21), the edges of 23 to 26, address space, foreign formats, most of SECURITY.md, the launcher's exit codes, the bindings' own promises | not checked | not checked |
 
-Five small changes to recovery, suspicion, the throttle and the store came after 519daf3, so the check is still to be repeated on the last code.
+## A third tester, with a check for every promise
+
+It added 29 staged scenes for the promises that had not been checked, and unreadable and frozen disks. Each run had a job of 512 ranks, all six ways to start, and all four languages.
+
+| commit | jobs under load | processes | faults | rounds compared | broken |
+|---|--:|--:|--:|--:|---|
+| d8c8d50 | 72 | 9,585 | 1,396 | 59,201 | no hot range moves on two hosts; [one moved store stops every rank](bug-copied-voter-stores.md); [one slow host](bug-43-news-behind-bulk.md) hears of a kill late |
+| ab63c61 | 48 | 7,517 | 931 | 28,849 | the same |
+| 764fa67 | 28 | 4,037 | 504 | 12,503 | the same |
+
+All other promises held in those records. Checked only in part: memory (no socket buffers), hot spots (mergers, not links), the 24 runs of failures, the corners of promise 11, `madvise`, and a communicator's key.
+Nine jobs are left out: four for faults of the harness, three that lowered a running rank's `ulimit -n`, which was a bug, and two that lacked `COSCATTER_FENCED`.
 
 ## Other checks of the fixed code
 
-- **The review's 102 reproductions:** 100 passed just before those changes. One of [42](bug-42-small-budgets.md) and that of [70](bug-70-orphans-swamp-rank-0.md) did not.
-- **The model check** failed in two cases after the second fix of [51](bug-51-history-forked-by-a-restore.md), which was then narrowed. Since then 46 of its cases have passed, those two among them, and none has failed. The rest have not been run to their end.
-- **New seeds of the simulator:** 8,000 with gathers, patterns and grids crossed in, after the first fixes to recovery, and none failed. That is short of 10,000 for each weather.
+- **The model check** passed all 97 cases at 8415458. After the later fixes to recovery it passed 96, and the other was changed, since a planted flaw now stops the job where it had lost a commit.
+  On the last code only its 40 small cases and that one were run. The model has no `close` and no copies.
