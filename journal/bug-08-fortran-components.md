@@ -117,3 +117,5 @@ The round then reads whatever lies there. `coscatter_begin` gets a dense array o
 | Return only once the input has been read | That can take the other ranks' calls, so `begin` would block. |
 
 `test_known_issue_a_round_that_a_helper_begins_with_a_component_gives_its_sum` is expected to fail.
+
+A tester showed that plain use meets that refusal, with two or three integers after a scatter of reals, and that any size does under another malloc. The test's strict form is expected to fail.

@@ -28,3 +28,6 @@ and a second `local` of its round is a plain copy, as is any beyond those 8,192;
 A tester of this fix met refusals with no limit set, since the newest files were closed and both sizes had one count. `test_a_kept_round_has_a_second_local_however_many_older_ones_are_held` holds the first, and fails without the fix.
 
 **Tests.** Four in `test_python_arguments.py`, from `test_locals_stay_within_the_memory_bound_without_descriptors_to_keep` on. That under a limit on files was expected to fail, and now also takes a refusal. All fail without the fix.
+
+**Still open,** from a tester of that: the oldest *file* is closed first, which is a kept round's if expired rounds get theirs later. No fix was tried.
+`test_known_issue_the_last_commit_has_its_local_after_those_of_many_older_results` is expected to fail.

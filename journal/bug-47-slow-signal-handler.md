@@ -44,3 +44,6 @@ In a world of one in C, three runs each on a busy machine: a round of 10 writes 
 
 **Tests.** In `bindings/tests/test_hosts.py`: `test_a_round_goes_on_while_a_handler_interrupts_the_allocator`, which was expected to fail before, `test_the_librarys_threads_need_no_malloc_once_they_have_started`,
 and `test_no_handler_runs_while_a_chunk_allocates`, which now allows no call of `malloc` at all. All three fail without it. The two siblings have no test.
+
+**Still open,** from a tester of the heap: it gives pages back only for allocations of 128 KiB or more, so 1,000 freed results of 120 kB left 61 to 87 MiB against a bound of 17. The C library's malloc had kept 119.
+No fix was tried. `test_known_issue_many_small_results_that_are_freed_leave_a_rank_within_its_bound` is expected to fail.

@@ -45,7 +45,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part** |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
@@ -129,7 +129,7 @@ Testers who had not written them attacked the fixes on the real system. The bugs
 
 | what they did | fixes up to d8c8d50 | later fixes |
 |---|---|---|
-| broke, at first | 04, 05, 08, 11, 12, 21 to 23, 29, 30, 34, 39, 43 to 45, 47, 51, 53, 55, 57 to 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world, a refused `begin` | 08 (twice), 40, 47, 53; a store moved away, copied voters, a tested backup, two jobs with one key, another world of the launch, calls out of step (twice) |
+| broke, at first | 04, 05, 08, 11, 12, 21 to 23, 29, 30, 34, 39, 43 to 45, 47, 51, 53, 55, 57 to 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world, a refused `begin` | 08 (three times), 40 and 47 (twice each), 53; a store moved away, copied voters, a tested backup, two jobs with one key, another world of the launch, calls out of step (twice) |
 | attacked in vain | 00 to 03, 06, 07, 09, 10, 13 to 16, 18, 19, 24 to 27, 31, 33, 35, 36, 41, 46, 48, 49, 52, 54, 56, 61, 63 to 67, 69, T5, T6; 38 for answers only; 28 and 70 weakly | 11, 21, 30, 42, 44, 51; the resume command, *forgotten*, hot ranges on two hosts, hidden bad input |
 | only read, or ran the first reproduction | 17, 20, 32, 37 | the door's silent room, wrappers named like launchers, a lone stored world |
 | did not try | 50 | a sealed pool, a lowered `ulimit -n`, an unreadable `state`, the second fixes to another world of the launch and to a store moved away |
@@ -152,6 +152,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
 - With 1+1 voters, four restarts and a woken process, which is beyond its listed cases, the model check finds a stop. So it does at d8c8d50. Nobody has traced it.
+- Two more Fortran arguments are misread, at d8c8d50 too: `associate(q => s%m)` after `s = pack(...)`, which gfortran misreads itself, and a packed array that comes through the program's own `bind(C)` dummy.
 - Each `dlclose` of the library leaks 64 KiB if no world was joined. A slow `pthread_atfork` handler of the program's can get its rank named as *unreachable*.
 - With `--store link/../results`, a link that is pointed elsewhere under a running job is not noticed.
 - A layout of 2^64 - 1 cells on one rank fails the round as *out of memory* of the last rank, and not as a *mismatch*.

@@ -465,7 +465,11 @@ def test_a_pointer_to_a_component_of_a_few_structures_is_not_taken_for_an_alloca
     assert "passed" in run(build("gfortran", source, options=("-w",)))
 
 
-def test_an_allocatable_whose_span_was_never_set_is_read_rightly(tmp_path):
+IS_AMBIGUOUS = pytest.mark.xfail(strict=True, raises=LookupError, reason="known issue: a few packed items are refused")
+
+
+@pytest.mark.parametrize("may_refuse_a_few", [True, pytest.param(False, marks=IS_AMBIGUOUS)])
+def test_an_allocatable_whose_span_was_never_set_is_read_rightly(tmp_path, may_refuse_a_few):
     source = tmp_path / "packed.f90"
     source.write_text("""
         use coscatter
@@ -508,7 +512,10 @@ def test_an_allocatable_whose_span_was_never_set_is_read_rightly(tmp_path):
             call litter_masses(masses, span)
             call coscatter_scatter(world, grid, COSCATTER_SUM, cells, masses, result, stat=stat)
             ! These are the very bytes of a pointer to a component of so few structures.
-            if (stat /= 0 .and. size(every) > 1 .and. span > 4 .and. span <= 24 .and. (size(every) - 1)*span < 56) return
+            if (stat /= 0 .and. size(every) > 1 .and. span > 4 .and. span <= 24 .and. (size(every) - 1)*span < 56) then
+              print '(a)', 'refused a few'
+              return
+            end if
             if (stat /= 0) error stop 'refused'
             call coscatter_read(result, [1, 2, 3, 4], sums)
             if (any(sums /= [(i*count(every == i), i=1, 4)])) error stop 'wrong'
@@ -523,4 +530,7 @@ def test_an_allocatable_whose_span_was_never_set_is_read_rightly(tmp_path):
     """)
     need("gfortran")
     run("gfortran", "-c", tmp_path / "litter.c", "-o", tmp_path / "litter.o")
-    assert "passed" in run(build("gfortran", source, options=("-w", tmp_path / "litter.o")))
+    said = run(build("gfortran", source, options=("-w", tmp_path / "litter.o")))
+    assert "passed" in said
+    if "refused a few" in said and not may_refuse_a_few:
+        raise LookupError(said)

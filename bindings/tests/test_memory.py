@@ -18,3 +18,10 @@ def test_a_small_budget_keeps_to_its_bound_with_the_shared_librarys_code(budget)
 @pytest.mark.parametrize("spare_kib", [0, 4, 64, 256, 1 << 10, 3 << 10, 8 << 10, 1 << 20])
 def test_each_call_of_a_new_thread_succeeds_or_names_the_cause_with_any_address_space_left(spare_kib):
     assert launch(2, build("cc", PROGRAMS / "squeezed.c"), spare_kib).count("passed") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the heap keeps the pages of small allocations")
+def test_known_issue_many_small_results_that_are_freed_leave_a_rank_within_its_bound():
+    output = run("env", "COSCATTER_BUDGET=16MiB", build("cc", PROGRAMS / "freed.c"))
+    if int(re.findall(r"over by (-?\d+)", output)[0]) > 0:
+        raise MemoryError(output)

@@ -395,6 +395,24 @@ def test_known_issue_dropped_rounds_are_not_refused_at_a_deadline_because_anothe
         raise TimeoutError(said)
 
 
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the files of expired rounds push out that of a kept one")
+def test_known_issue_the_last_commit_has_its_local_after_those_of_many_older_results():
+    script = """if True:
+        import coscatter
+        with coscatter.join(durability="bare") as world:
+            grid = coscatter.Layout.blocks(700_000, 1)
+            held = [world.scatter(grid, "sum", [0], [0], fill=1) for _ in range(75)]
+            assert sum(result.local[1] for result in reversed(held)) == 75
+            del held
+            try:
+                assert world.open(world.last_committed(), grid).local[1] == 1
+            except coscatter.NoMemory:
+                print("refused")
+    """
+    if "refused" in (said := run(sys.executable, "-c", script)):
+        raise MemoryError(said)
+
+
 def test_dropped_rounds_are_not_refused_because_another_rank_is_slow():
     script = """if True:
         import coscatter, time
