@@ -150,8 +150,9 @@ impl Path {
 
     /// Takes in what the two clocks say that a frame took on one `way`: 0 is out, and 1 is back.
     pub fn time(&mut self, way: usize, took_ms: u32) {
-        let least = self.least_ms[way].filter(|&least| took_ms.wrapping_sub(least) as i32 > 0);
-        self.least_ms[way] = least.or(Some(took_ms));
+        // With `Option::filter`, the compiled code compares the payload of a `None` too, and valgrind reports that.
+        let least = self.least_ms[way].get_or_insert(took_ms);
+        *least = least.wrapping_add_signed((took_ms.wrapping_sub(*least) as i32).min(0));
     }
 
     /// The round trip if neither way were slower than it has ever been.
