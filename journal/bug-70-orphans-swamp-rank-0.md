@@ -21,6 +21,13 @@ Rank 0 then used 19% of a core and 14 MiB, in one run at a load near 60.
 
 **Tests.** `orphans_post_nothing_that_the_seed_has_already` and `a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them` (`scale/absences.rs`). Neither was run without the fix.
 
+## A regression of the new hop
+
+The simulator found it (seed 2000819 of `aftershock`, with gathers, patterns and grids, at edfeb7b). A host's first rank died just before it passed on a handover.
+Its orphans pleaded with their sibling in the old epoch. That one heard of the handover from the voters, and dropped their pleas with the epoch.
+They repeated them after 0.5 s, and so heard of the death after just over 1 s. A rank now tells a handover also to the siblings whose pleas it holds (`commit/orders.rs`), at the cost of one message for each.
+`all_orphans_hear_within_1_s_of_a_parent_that_dies_before_it_passes_on_the_start_of_an_epoch` (`scale/absences.rs`) took 1.002 s without that.
+
 ## Two suspicions that the simulator did not bear out
 
 - *125 kills among 1,000 hosts were heard after 5.9 s.* Killing a random eighth of 1,000 hosts (twice) and of 256 (five times) was heard after 503 ms. The simulator does not charge for dials, though, and the times above point to those. Kept as `a_kill_of_every_eighth_host_of_256_is_heard_within_1_s`.

@@ -289,3 +289,27 @@ fn an_orphan_hears_of_its_parents_death_within_1_s_whichever_of_its_siblings_are
         }
     }
 }
+
+#[test]
+fn all_orphans_hear_within_1_s_of_a_parent_that_dies_before_it_passes_on_the_start_of_an_epoch() {
+    // Host 3 has no voter, so only rank 13 asks the voters.
+    let mut trial = job(&Vec::from_iter((0..28).map(|rank| rank / 4)), 0);
+    let old = trial.job.processes[0].roster.clone().unwrap();
+    let has_begun = |job: &Job, pid: usize| {
+        job.processes[pid].roster.as_ref().is_some_and(|it| it.cards() != old.cards())
+    };
+    trial.job.kill(5);
+    restart(&mut trial.job, 5, Fate::Intact, false);
+    while !(0..28).any(|pid| has_begun(&trial.job, pid)) {
+        trial.advance().unwrap();
+    }
+    assert!(!has_begun(&trial.job, 12));
+    trial.job.kill(12);
+    let round = trial.call();
+    trial.job.habits.rest_after = Some(round.next());
+    let have_heard = |job: &Job| {
+        (13..16).all(|pid| job.judge.witnesses[pid].blame.is_some_and(|(_, named)| named == Rank(12)))
+    };
+    let took = trial.until("a failure", have_heard).unwrap();
+    assert!(took < ms(1000), "{took:?}");
+}

@@ -23,6 +23,12 @@ impl Council {
         })
     }
 
+    /// The siblings that have pleaded with this rank as their guardian, and have had no answer.
+    pub fn waiting_siblings(&self) -> impl Iterator<Item = Rank> {
+        let is_sibling = move |it: &Rank| self.roster.topology().parent(*it) == self.parent;
+        self.told.keys().copied().filter(is_sibling)
+    }
+
     /// An orphan's part in a vote. A plea may reach nobody, so it is repeated.
     pub(super) fn plead_as_orphan(&mut self, mail: &mut Mail) {
         let guardian = self.guardian(mail);
