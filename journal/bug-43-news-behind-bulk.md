@@ -47,6 +47,17 @@ Seconds until all had heard of a kill, with real TCP behind `tbf` with a queue o
 - `known_issue_links_of_2_mbit_stop_for_a_host_at_half_speed` is the test of idle links as it first was, and allows 2%. Links idled for longer than they were busy, and now for 0 to 17%: while rates are first measured, and when only full receivers are left.
   No queue times up to 40 and 100 ms passed it. It counts from the first burst of 4 KB to the last, so on a paced link it sees only part of the round.
 
+## Distance that is taken for a queue
+
+A tester of the windows found two more cases with real TCP. **Both are open**, and are staged in `scale/stalls.rs`. The times are the simulator's, and the causes were read from the code.
+
+- Every way grows 16 ms longer at 20 Mbit/s, and a round of 0.5 s takes over 5 s from then on. The outlet slows down for any wait over 10 ms, but a path gets a new base only for one over 25 ms.
+  `known_issue_steps_stay_slow_once_every_way_has_grown_16_ms_longer`.
+- With two hosts 30 ms farther away, the first round at 100 Mbit/s takes 1.4 s and later ones 0.5 s. If delays also vary by 15 ms, it takes 8 s against 0.8 s.
+  Until a path has shown the same trip three times, its base is the nearest host's. `known_issue_the_first_step_is_slow_among_distant_hosts_whose_delays_vary`.
+
+No fix was tried. A base that followed waits of 10 ms would also follow the queue that the outlet keeps on purpose, and news would wait behind ever more bulk.
+
 ## Costs
 
 Four more bytes in each header, and more headers and acknowledgements on slow links. Seconds for three rounds in a row, on four hosts of two ranks with real TCP, one job each, at a load of 160 to 240. The noise is large from 200 Mbit/s on.
