@@ -49,14 +49,16 @@ Seconds until all had heard of a kill, with real TCP behind `tbf` with a queue o
 
 ## Distance that is taken for a queue
 
-A tester of the windows found two more cases with real TCP. **Both are open**, and are staged in `scale/stalls.rs`. The times are the simulator's, and the causes were read from the code.
+A tester of the windows found two regressions of 97d1f1f with real TCP: rounds of 5.8 s in the first case below and 4.2 to 7.6 s in the second, where d8c8d50 took 0.6 s and 0.8 to 1.3 s.
+**Both are open**, and are staged in `scale/stalls.rs`. The times below are the simulator's, and the causes were read from the code.
 
 - Every way grows 16 ms longer at 20 Mbit/s, and a round of 0.5 s takes over 5 s from then on. The outlet slows down for any wait over 10 ms, but a path gets a new base only for one over 25 ms.
   `known_issue_steps_stay_slow_once_every_way_has_grown_16_ms_longer`.
 - With two hosts 30 ms farther away, the first round at 100 Mbit/s takes 1.4 s and later ones 0.5 s. If delays also vary by 15 ms, it takes 8 s against 0.8 s.
   Until a path has shown the same trip three times, its base is the nearest host's. `known_issue_the_first_step_is_slow_among_distant_hosts_whose_delays_vary`.
 
-No fix was tried. A base that followed waits of 10 ms would also follow the queue that the outlet keeps on purpose, and news would wait behind ever more bulk.
+No fix was tried. A base that followed any wait of 10 ms would also follow the queue that the outlet keeps on purpose.
+The tester suggests renewing it only from frames that were alone, and starting again whenever a new base is over 10 ms beyond the nearest host's.
 
 ## Costs
 
