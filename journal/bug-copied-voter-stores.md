@@ -57,6 +57,11 @@ One store that was moved to another machine, beside two empty ones of five, stop
 hung, with every vote, and the new ones would see nothing else. But only the ranks on copies need stop. Survivors now wait, and go on once those are started with the setting. The check's script wants a commit with no setting, and so still fails.
 `survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_are_vouched_for` tests it. The first test of this page now expects the stop of the newcomer, and none of the survivor.
 
+## A copy by `cp -al`, found by a tester of the check of the lock
+
+A crashed job's copy was refused as *unfenced*: each rank found its own lock through the hard link. That lock no longer counts. Test: `a_copy_by_hard_links_does_not_take_its_own_lock_for_that_of_its_writer`.
+A moved job is still refused, until the setting vouches for it, while another job runs in its old folders.
+
 ## What no fix can lift
 
 Take a job whose open round has every vote, and three runs from there.

@@ -45,3 +45,4 @@ With bug 26 put back, 2 of 30 seeds of the weather *single* failed, and so did t
 
 **The judge forgot who had called a `close` that failed.** It had excused *may have closed* in any job that closed at some time. Once that was narrowed to the very round, seed 3743 failed: a rank called `close`, was cut off,
 and met only new processes on empty disks. It can't know that its round failed, and is right to stop. The judge had dropped that round's calls on seeing the failure. It now keeps them, and is still stricter than it was.
+The seed failed at 1348523, and later changes have dealt it afresh. A tester found that the judge still catches two planted needless stops. The history has no scene of its own yet.

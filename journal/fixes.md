@@ -129,10 +129,10 @@ Testers who had not written them attacked the fixes on the real system. The bugs
 
 | what they did | fixes up to d8c8d50 | later fixes |
 |---|---|---|
-| broke, at first | 04, 05, 08, 11, 12, 21 to 23, 29, 30, 34, 39, 43 to 45, 47, 51, 53, 55, 57 to 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world, a refused `begin` | 08 (three times), 40 and 47 (twice each), 53; a store moved away, copied voters, a tested backup, two jobs with one key, another world of the launch, calls out of step (twice) |
-| attacked in vain | 00 to 03, 06, 07, 09, 10, 13 to 16, 18, 19, 24 to 27, 31, 33, 35, 36, 41, 46, 48, 49, 52, 54, 56, 61, 63 to 67, 69, T5, T6; 38 for answers only; 28 and 70 weakly | 11, 21, 30, 42, 44, 51; the resume command, *forgotten*, hot ranges on two hosts, hidden bad input |
-| only read, or ran the first reproduction | 17, 20, 32, 37 | the door's silent room, wrappers named like launchers, a lone stored world |
-| did not try | 50 | a sealed pool, a lowered `ulimit -n`, an unreadable `state`, the second fixes to another world of the launch and to a store moved away |
+| broke, at first | 04, 05, 08, 11, 12, 21 to 23, 29, 30, 34, 39, 43 to 45, 47, 51, 53, 55, 57 to 60, 62, 68; copied voters, one machine as several hosts, a restart in a later world, a refused `begin` | 08 (three times), 40 and 47 (twice each), 51, 53; a store moved away, copied voters, a tested backup (twice), the throttle's rewrite, two jobs with one key, another world of the launch, calls out of step (twice) |
+| attacked in vain | 00 to 03, 06, 07, 09, 10, 13 to 16, 18, 19, 24 to 27, 31, 33, 35, 36, 41, 46, 48, 49, 52, 54, 56, 61, 63 to 67, 69, T5, T6; 38 for answers only; 28 and 70 weakly | 11, 21, 30, 42, 44, 45, 70; the resume command, *forgotten*, hot ranges on two hosts, hidden bad input |
+| only read, or ran the first reproduction | 17, 20, 32, 37 | 50, the door's silent room, wrappers named like launchers, a lone stored world |
+| did not try | 50 | a sealed pool, a lowered `ulimit -n`, an unreadable `state`, the last fixes to 51, 70, copied voters and another world of the launch |
 
 ## Tests that were changed
 
@@ -145,6 +145,8 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | the start order in the test of a leftover process, two MPI tests, and the test of another seed | as strict again |
 | Python's `local` under `ulimit -f` may be refused | a case beside it allows no refusal |
 | Fortran's pointers to components are refused, where they were read rightly | so it stays: [a refusal, not a guess](bug-08-fortran-components.md) |
+| a few items from `pack` may be refused | its strict form is expected to fail |
+| the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test

@@ -79,7 +79,7 @@ impl Writer {
             // One kernel gives a folder's lock to one process.
             Some(true) if self.folder == last.folder => Predecessor::Gone,
             // The copy may be from before the job's last restart.
-            _ if self.folder != last.folder && last.is_locked() == Some(true) => Predecessor::Alive,
+            _ if self.folder != last.folder && last.is_locked(self) == Some(true) => Predecessor::Alive,
             Some(true) if self.pid_namespace.is_some() && self.pid_namespace == last.pid_namespace => {
                 last.ask_proc()
             }
@@ -89,11 +89,17 @@ impl Writer {
         }
     }
 
-    /// Whether any process holds the lock of its folder, if that is still to be found here.
-    fn is_locked(&self) -> Option<bool> {
+    /// Whether any process but `asker` holds the lock of its folder, if that is still to be found here.
+    fn is_locked(&self, asker: &Writer) -> Option<bool> {
         let folder = path::open(Path::new(OsStr::from_bytes(&self.path)), false).ok()?;
         let is_same = FolderId::of(&folder.metadata().ok()?) == self.folder;
         let state = is_same.then(|| open_in(&folder, STATE, OFlags::RDONLY))?.ok()?;
+        // A copy by `cp -al` has the very same file, and so the same lock.
+        let identity = |about: Metadata| (about.dev(), about.ino());
+        let own = Path::new(OsStr::from_bytes(&asker.path)).join(STATE).metadata().ok().map(identity);
+        if own == Some(identity(state.metadata().ok()?)) {
+            return Some(false);
+        }
         // A rank that is starting on it tries again.
         let tried = state.try_lock_shared().map(|()| state.unlock());
         Some(matches!(tried, Err(TryLockError::WouldBlock)))
@@ -179,6 +185,21 @@ mod tests {
             assert_eq!(own.look_for(&last), Predecessor::Unknown);
             assert_eq!(own.look_for(&Writer { folder: own.folder, ..last }), of_the_same_folder);
         }
+    }
+
+    #[test]
+    fn a_copy_by_hard_links_does_not_take_its_own_lock_for_that_of_its_writer() {
+        let root = tempdir().unwrap();
+        let open = |name| Store::open(Place::Given(root.path().join(name)), "tide").unwrap().0;
+        let writer = |store: &Store| Writer::own(store.folder.directory()).unwrap();
+        let last = Writer { descriptor: i32::MAX, ..writer(&open("original")) };
+        fs::create_dir(root.path().join("copy")).unwrap();
+        let [original, copy] = ["original", "copy"].map(|it| root.path().join(it).join(STATE));
+        fs::hard_link(&original, &copy).unwrap();
+        let lock = File::open(&copy).unwrap();
+        lock.lock().unwrap();
+        let own = Writer::own(&File::open(root.path().join("copy")).unwrap()).unwrap();
+        assert_eq!(own.look_for(&last), Predecessor::Gone);
     }
 
     #[test]

@@ -30,8 +30,10 @@ impl Evidence {
         // A copy of a store has its id, so that alone shows nothing.
         // A running process's epoch is chosen before a later one that never began, which a sound disk may have stored.
         let is_running = self.is_running();
-        let founders =
-            self.ranks(|it| if is_running { it.promised >= old.number } else { it.may_have_founded(old) });
+        let is_heir = |id| self.epochs().any(|(epoch, _)| epoch.id == id && epoch.descends_from(old.id));
+        let founders = self.ranks(|it| {
+            it.may_have_founded(old) || (is_running && it.epoch.is_some_and(|(.., id)| is_heir(id)))
+        });
         let lost_with = |stale: &[Rank]| {
             let is_here = |&(rank, store): &(Rank, u64)| {
                 cards.get(rank.index()).is_some_and(|card| card.store == store)

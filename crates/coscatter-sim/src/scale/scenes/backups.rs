@@ -149,6 +149,28 @@ fn a_host_is_restored_from_a_backup_that_has_been_started_and_the_job_goes_on() 
     }
 }
 
+/// A survivor that has voted for the open round may have missed its commit, which only the others' lost disks had.
+#[test]
+fn most_voters_on_a_tested_backup_from_before_the_last_restart_stop_a_running_job() {
+    let stops = |&delay: &Duration| {
+        let mut trial = job(&[0, 0, 1], 0);
+        trial.pass(ms(100));
+        let tested = test_the_backup(&trial, &images(&trial));
+        // Or both jobs would draw the same id for their next epochs.
+        trial.commit_among(&trial.newest());
+        let stores = trial.power_off();
+        let pids = trial.start_all_on(&stores);
+        trial.commit_among(&pids);
+        trial.call();
+        trial.pass_time(delay).unwrap();
+        pids[..2].iter().for_each(|&pid| trial.job.kill(pid));
+        (0..2).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        trial.pass(ms(5000));
+        matches!(trial.stop_of(pids[2]), Some(Stop::LogLost { .. }))
+    };
+    assert!((0..80).map(|nth| us(250 * nth)).filter(stops).count() > 0, "it always went on");
+}
+
 #[test]
 fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commit_is_dropped() {
     let mut rescued = 0;
