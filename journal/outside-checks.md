@@ -37,6 +37,10 @@ It added 29 staged scenes for the promises that had not been checked, and unread
 | d8c8d50 | 72 | 9,585 | 1,396 | 59,201 | no hot range moves on two hosts; [one moved store stops every rank](bug-copied-voter-stores.md); [one slow host](bug-43-news-behind-bulk.md) hears of a kill late |
 | ab63c61 | 48 | 7,517 | 931 | 28,849 | the same |
 | 764fa67 | 28 | 4,037 | 504 | 12,503 | the same |
+| e4c4987 | 26 | 3,760 | 470 | 12,056 | hot ranges on one or two hosts; and the scene of the moved store did not end |
+
+In the last run, one host's only writer gave a rank 7.8 times the mean to merge, and on two hosts one had 2.7 times. [settings.md](../docs/settings.md) gives that limit and its reason: the owner must store each value anyway.
+The moved store's scene gives no `COSCATTER_FENCED`, so its survivors wait. Four small changes to code came after e4c4987, so the check is to be repeated on the last.
 
 All other promises held in those records. Checked only in part: memory (no socket buffers), hot spots (mergers, not links), the 24 runs of failures, the corners of promise 11, `madvise`, and a communicator's key.
 Nine jobs are left out: four for faults of the harness, three that lowered a running rank's `ulimit -n`, which was a bug, and two that lacked `COSCATTER_FENCED`.
@@ -45,3 +49,6 @@ Nine jobs are left out: four for faults of the harness, three that lowered a run
 
 - **The model check** passed all 97 cases at 8415458. After the later fixes to recovery it passed 96, and the other was changed, since a planted flaw now stops the job where it had lost a commit.
   On the last code only its 40 small cases and that one were run. The model has no `close` and no copies.
+- **The review's 102 reproductions** all passed at 364a7c0.
+- **New seeds of the simulator,** with gathers, patterns and grids crossed in: at 8dabf5b, 10,000 each of *hostile*, *disaster*, *blight*, *storm* and *feud* passed. *Mild*, *single*, *partition* and *aftershock* had only 1,000 each, at edfeb7b.
+  One *aftershock* seed failed there, which was [a bug](bug-70-orphans-swamp-rank-0.md), and is fixed. Recovery has had two small changes since.
