@@ -147,6 +147,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | Fortran's pointers to components are refused, where they were read rightly | so it stays: [a refusal, not a guess](bug-08-fortran-components.md) |
 | a few items from `pack` may be refused | its strict form is expected to fail |
 | the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
+| [a holder without address space](bug-30-aborts-without-address-space.md) may serve repairs only once it has room | so it stays: the old form passed by chance |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
