@@ -35,7 +35,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [27](bug-27-epochs-for-ever.md) | On slow disks, one restart founded epochs for ever | fixed |
 | [28](bug-28-straddled-roll-call.md) | A roll call that straddled a handover stopped the log | fixed |
 | [29](bug-29-blocked-stderr.md) | A blocked stderr hung a round, or made a healthy rank unreachable | fixed |
-| [30](bug-30-aborts-without-address-space.md) | Calls aborted the process when address space ran out | fixed |
+| [30](bug-30-aborts-without-address-space.md) | Calls aborted the process when address space ran out | **in part** |
 | [31](bug-31-sparse-arrays-grow.md) | A sparse array took a megabyte for each hot cell | fixed |
 | [32](bug-32-many-ranks-without-root.md) | Without root, many ranks on a host called each other unreachable | fixed |
 | [33](bug-33-valgrind.md) | Every program crashed in the join under valgrind | fixed |
@@ -147,7 +147,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | Fortran's pointers to components are refused, where they were read rightly | so it stays: [a refusal, not a guess](bug-08-fortran-components.md) |
 | a few items from `pack` may be refused | its strict form is expected to fail |
 | the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
-| [a holder without address space](bug-30-aborts-without-address-space.md) may serve repairs only once it has room | so it stays: the old form passed by chance |
+| [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | **still laxer**; its old form fails now and then, and is left out of CI |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
