@@ -14,10 +14,11 @@
 **Fix.** 1: no call from before the failure that the caller has heard counts, unless it has committed. Sibling: hearing of an old failure again no longer takes the retries out of the count.
 2: the claims are kept until the caller's next collective call. 3: it does not count as open, as in the other languages.
 
-Sibling, from a tester of this fix: a dropped round counts until it is decided, so a `begin` was refused on one rank alone when another was slow. It now waits for the oldest dropped round, and is refused only at its deadline.
+Sibling, from a tester of this fix: a dropped round counts until it is decided, so a `begin` was refused on one rank alone when another was slow. It now waits for the oldest dropped round.
 So such a `begin` can block. `test_dropped_rounds_are_not_refused_because_another_rank_is_slow` holds that; the same calls were refused before.
-**Still open,** as a tester of that fix showed: the refusal at the deadline is on one rank alone too. To make the call a round in doubt is left to try.
-`test_known_issue_dropped_rounds_are_not_refused_at_a_deadline_because_another_rank_is_slow` is expected to fail.
+At its deadline it was still refused on one rank alone, as a tester of that fix showed. Now it takes its round and gives it up, as a scatter does: it is *in doubt*, and the round fails everywhere.
+Only rounds that the program holds get a `begin` refused, and every rank has as many of those. `a_begin_that_waits_for_a_dropped_round_until_its_deadline_is_a_round_in_doubt` in `rounds.rs` and
+`test_dropped_rounds_are_not_refused_at_a_deadline_because_another_rank_is_slow` hold that, and both failed before.
 
 **Cost.** Not measured.
 

@@ -376,8 +376,7 @@ def test_known_issue_the_exception_of_a_handler_that_has_uninstalled_itself_is_r
         world.scatter(ONE, "sum", [0], Slow())
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a begin that waits for dropped rounds is refused at its deadline")
-def test_known_issue_dropped_rounds_are_not_refused_at_a_deadline_because_another_rank_is_slow(tmp_path):
+def test_dropped_rounds_are_not_refused_at_a_deadline_because_another_rank_is_slow(tmp_path):
     script = f"""if True:
         import coscatter, os, time
         world, mark, began = coscatter.join(durability="bare"), "{tmp_path}/called", time.monotonic()
@@ -388,11 +387,13 @@ def test_known_issue_dropped_rounds_are_not_refused_at_a_deadline_because_anothe
                 world.begin(coscatter.Layout.blocks(2, 2), "sum", [0], [1.0], deadline=deadline)
         except coscatter.UsageError:
             print("refused", flush=True)
+        except coscatter.InDoubt as doubt:
+            print("round", doubt.round, "is in doubt", flush=True)
         open(mark, "w").close()
         os._exit(0)
     """
-    if "refused" in (said := run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)):
-        raise TimeoutError(said)
+    said = run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)
+    assert "refused" not in said and "round 4 is in doubt" in said, said
 
 
 @pytest.mark.xfail(strict=True, raises=MemoryError, reason="the files of expired rounds push out that of a kept one")

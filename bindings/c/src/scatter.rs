@@ -212,7 +212,7 @@ pub unsafe extern "C" fn coscatter_begin_refusal(
 }
 
 fn begin_refusal(world: &World, why: &str, options: Option<&Options>) -> coscatter::Result<PendingHandle> {
-    let open = world.begin_refusal(why, Options::deadline_of(options))?;
+    let open = world.begin_refusal(coscatter::Stay::Open, why, Options::deadline_of(options))?;
     Ok(PendingHandle(Box::new(open), Item::Plain(u32::TYPE)))
 }
 

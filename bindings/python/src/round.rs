@@ -5,7 +5,7 @@ use crate::convert;
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::pending::Pending;
-use coscatter::{Element, Index, Item, Options, Type, World, with_default_floats, with_element};
+use coscatter::{Element, Index, Item, Options, Stay, Type, World, with_default_floats, with_element};
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -62,14 +62,14 @@ pub(crate) trait Value: Element + numpy::Element + for<'py> FromPyObjectOwned<'p
 impl<T: Element + numpy::Element + for<'py> FromPyObjectOwned<'py>> Value for T {}
 
 impl Call<'_, '_> {
-    pub fn begin(&self, world: &World, default_deadline: Option<Duration>, stays_open: bool) -> Begun {
+    pub fn begin(&self, world: &World, default_deadline: Option<Duration>, stay: Stay) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
         let (cells, values) = (Array::of_cells(self.cells, layout)?, Array::new(self.values, "values")?);
         let (cells, values) =
-            if stays_open { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
+            if stay != Stay::Brief { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
         values.check_rows(cells.shape()[0], layout)?;
         let deadline = self.keywords.deadline()?.or(default_deadline);
-        let checked = Checked { call: self, world, layout, cells, values, deadline, stays_open };
+        let checked = Checked { call: self, world, layout, cells, values, deadline, stay };
         with_element!(checked.values.ty, begin_with_values(&checked))
     }
 }
@@ -81,7 +81,7 @@ struct Checked<'a, 'py> {
     cells: Array<'py>,
     values: Array<'py>,
     deadline: Option<Duration>,
-    stays_open: bool,
+    stay: Stay,
 }
 
 fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
@@ -89,12 +89,12 @@ fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
 }
 
 fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun {
-    let Checked { call, world, layout, cells, values, deadline, stays_open } = checked;
+    let Checked { call, world, layout, cells, values, deadline, stay } = checked;
     let options = call.keywords.untimed_options(values.item)?;
     let op = convert::op(&call.op.str()?.to_string())?;
     values.item.check(op).map_err(usage)?;
     let begun = world.begin_scatter(
-        *stays_open,
+        *stay,
         (&values.item.flat_layout(layout), op),
         cells.lend::<I>()?,
         values.lend::<T>()?,

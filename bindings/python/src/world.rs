@@ -12,7 +12,7 @@ use crate::pending::Pending;
 use crate::results::{Commit, Scattered};
 use crate::round::{Argument, Call, Keywords};
 use crate::waiting;
-use coscatter::{Element, Item, Op, Round, with_element};
+use coscatter::{Element, Item, Op, Round, Stay, with_element};
 use pyo3::prelude::*;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -52,18 +52,19 @@ impl World {
     fn begin_call(&self, call: Call, stays_open: bool) -> PyResult<Pending> {
         let (py, world) = (call.layout.py(), self.joined()?);
         let patience = || call.keywords.deadline_if_sound().or(self.deadline);
-        if stays_open
-            && !world.await_dropped(Duration::ZERO)
-            && !waiting::poll(py, patience(), |it| world.await_dropped(it))?
+        let stay = if !stays_open {
+            Stay::Brief
+        } else if world.await_dropped(Duration::ZERO)
+            || waiting::poll(py, patience(), |it| world.await_dropped(it))?
         {
-            return Err(usage(
-                "the most rounds are open, and the dropped ones among them were not decided by the deadline",
-            ));
-        }
-        let begun = match call.begin(&world, self.deadline, stays_open) {
+            Stay::Open
+        } else {
+            Stay::Overdue
+        };
+        let begun = match call.begin(&world, self.deadline, stay) {
             Err(complaint) if stays_open && is_complaint(py, &complaint) => {
                 let deadline = call.keywords.deadline_if_sound().or(self.deadline);
-                let open = world.begin_refusal(&complaint.value(py).to_string(), None);
+                let open = world.begin_refusal(stay, &complaint.value(py).to_string(), None);
                 open.map(|open| Pending::new(open, Item::Plain(u32::TYPE), deadline))
             }
             checked => self.unless_refused(py, call.keywords, checked)?,

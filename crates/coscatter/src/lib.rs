@@ -90,6 +90,8 @@ pub use on_demand::{CallbackResult, Chunk};
 pub use options::Options;
 pub use pattern::Pattern;
 pub use pending::Pending;
+#[doc(hidden)]
+pub use pending::Stay;
 pub use scattered::{Commit, Scattered};
 #[doc(hidden)] // For the bindings, which start a thread too.
 pub use threads::thread_local_bytes;

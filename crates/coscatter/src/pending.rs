@@ -107,20 +107,37 @@ impl<T> fmt::Debug for Pending<T> {
     }
 }
 
+/// How a round that is begun counts against the most that may be open.
+#[doc(hidden)] // For Python, which waits in slices.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stay {
+    /// It is waited for at once, and so is no more refused than a scatter is.
+    Brief,
+    Open,
+    /// Open, but its deadline has passed in [`World::await_dropped`].
+    Overdue,
+}
+
 impl World {
-    pub(crate) fn begin_call<T>(
+    pub(crate) fn begin_call<T: Element>(
         &self,
-        (call, stays_open): (Call, bool),
+        (call, stay): (Call, Stay),
         layout: Layout,
         deadline: Option<Duration>,
         input: Option<Owner>,
     ) -> Result<Pending<T>> {
         let (desk, most_open) = (self.engine.desk.clone(), self.terms.keep as usize - 1);
-        if stays_open {
-            self.await_dropped(deadline.or(desk.default_deadline).unwrap_or(Duration::MAX));
+        let patience = deadline.or(desk.default_deadline).unwrap_or(Duration::MAX);
+        let is_overdue = stay == Stay::Overdue || (stay == Stay::Open && !self.await_dropped(patience));
+        // The other ranks' calls are rounds, so an overdue one must be too. Giving it up frees its input, so none pile up.
+        let most_open = (stay != Stay::Brief).then_some(if is_overdue { usize::MAX } else { most_open });
+        let ticket = desk.begin(most_open, |ticket| Request::Begin(ticket, call))?;
+        let pending =
+            Pending { desk, ticket, rank: self.rank, layout, deadline, input, element: PhantomData };
+        if is_overdue && pending.desk.leaves_in_doubt(ticket) {
+            return Err(pending.wait().expect_err("a round in doubt has no result"));
         }
-        let ticket = desk.begin(stays_open.then_some(most_open), |ticket| Request::Begin(ticket, call))?;
-        Ok(Pending { desk, ticket, rank: self.rank, layout, deadline, input, element: PhantomData })
+        Ok(pending)
     }
 
     /// Waits at most `patience` for what a `begin` would wait for, and says whether that is over.

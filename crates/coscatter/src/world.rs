@@ -10,7 +10,7 @@ use crate::item::Item;
 use crate::logs::Logs;
 use crate::options::{Options, complex_digest};
 use crate::pattern::Pattern;
-use crate::pending::Pending;
+use crate::pending::{Pending, Stay};
 use crate::scattered::{Commit, Scattered};
 use crate::spare;
 use coscatter_core::combine::Element;
@@ -239,7 +239,7 @@ impl World {
     ///
     /// # Errors
     /// [`Error::Usage`] if [`Config::keep`] - 1 rounds are open already. If dropped ones are among them, it waits
-    /// for the oldest instead, until the deadline. All else comes from
+    /// for the oldest instead, and gives [`Error::InDoubt`] at the deadline, as a scatter does. All else comes from
     /// [`Pending::wait`].
     ///
     /// ```
@@ -262,14 +262,14 @@ impl World {
         values: impl AsRef<[T]> + Send + 'static,
         options: Options<T>,
     ) -> Result<Pending<T>> {
-        self.begin_scatter(true, (layout, op), cells, values, options)
+        self.begin_scatter(Stay::Open, (layout, op), cells, values, options)
     }
 
-    /// [`begin`](Self::begin), if it `stays_open`. Otherwise it is waited for at once, and so is no more refused than a scatter is.
+    /// [`begin`](Self::begin), with a choice of how the round counts.
     #[doc(hidden)] // For Python, whose scatter waits in steps.
     pub fn begin_scatter<I: Index, T: Element>(
         &self,
-        stays_open: bool,
+        stay: Stay,
         (layout, op): (&Layout, Op),
         cells: impl AsRef<[I]> + Send + 'static,
         values: impl AsRef<[T]> + Send + 'static,
@@ -279,15 +279,15 @@ impl World {
         let (owner, input) = Owner::new(cells, values, options.first_index);
         self.expect_scatter(layout, input.writes().values.shape().1);
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
-        self.begin_call((call, stays_open), layout.clone(), options.deadline, Some(owner))
+        self.begin_call((call, stay), layout.clone(), options.deadline, Some(owner))
     }
 
     /// Like [`refuse`](Self::refuse), in the place of a [`begin`](Self::begin): the failure comes from the wait.
     #[doc(hidden)] // For the bindings.
-    pub fn begin_refusal(&self, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
+    pub fn begin_refusal(&self, stay: Stay, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
         spare::make_room();
         let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
-        self.begin_call((call, true), Layout::blocks(1, 1), deadline, None)
+        self.begin_call((call, stay), Layout::blocks(1, 1), deadline, None)
     }
 
     /// Prepares indices that stay the same for many rounds. They are not needed afterwards. Not collective.

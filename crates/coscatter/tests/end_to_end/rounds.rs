@@ -151,6 +151,30 @@ fn a_dropped_round_goes_on_and_its_failure_is_not_missed() {
 }
 
 #[test]
+fn a_begin_that_waits_for_a_dropped_round_until_its_deadline_is_a_round_in_doubt() {
+    let barrier = Barrier::new(2);
+    job_with(
+        &[1, 1],
+        |config| config.keep = 2,
+        |world| {
+            if world.rank() == 0 {
+                drop(begin(world, 1).unwrap());
+                let options = Options::new().tag(2).deadline(Duration::from_millis(10));
+                let late = world.begin(&grid(world), Sum, [0], [1_u64], options);
+                barrier.wait();
+                assert!(matches!(late, Err(Error::InDoubt { round: Round(2), .. })), "{late:?}");
+                assert!(matches!(step(world, 3), Err(Error::Cancelled { behind: Round(2), .. })));
+            } else {
+                barrier.wait();
+                check(world, &step(world, 1).unwrap(), 1, 1);
+                assert_eq!(step(world, 2).unwrap_err().fault(), Some(&Fault::GaveUp { rank: Rank(0) }));
+            }
+            check(world, &step(world, 2).unwrap(), 3, 2);
+        },
+    );
+}
+
+#[test]
 fn the_last_commits_stay_readable_and_older_ones_expire() {
     job_with(
         &[2, 2],
