@@ -60,7 +60,7 @@ hung, with every vote, and the new ones would see nothing else. But only the ran
 ## A copy by `cp -al`, found by a tester of the check of the lock
 
 A crashed job's copy was refused as *unfenced*: each rank found its own lock through the hard link. That lock no longer counts. Test: `a_copy_by_hard_links_does_not_take_its_own_lock_for_that_of_its_writer`.
-A moved job is still refused, until the setting vouches for it, while another job runs in its old folders.
+A moved job is still refused, until the setting vouches for it, while another job runs in its old folders. The store's id would not tell: a rank of the same job on an emptied store has a new one too.
 
 ## What no fix can lift
 
@@ -73,4 +73,3 @@ Take a job whose open round has every vote, and three runs from there.
 In run 1 the job must resume unasked (promise 13, and restart.md), and must fail the round, since no log has its commit. In run 2 the round must be able to commit, or the job to commit a later one (a pause).
 In run 3 the new processes read the very bytes and get the very messages of run 1, and the old ones those of run 2. So each side does what it does there, and both use the same round numbers.
 A lease would not help: to the old side it is a pause that outlasts the lease, after which the job must still go on.
-The same holds on a shared file system that locks for each machine apart, until the old side's next write.

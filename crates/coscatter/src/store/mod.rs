@@ -57,8 +57,8 @@ pub(crate) struct Store {
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
-    /// Another file has the state's name. Another process may hold its lock, so this one must write nothing more.
-    is_ousted: bool,
+    /// What shows that another process has the store, so that this one must write nothing more.
+    ousted_by: Option<&'static str>,
     files: Files,
     state: StateFile,
     quarantine: Quarantine,
@@ -92,7 +92,7 @@ impl Store {
                 folder_name: Box::new(|rank| format!("rank-{rank}")),
                 claim,
                 is_prepared: false,
-                is_ousted: false,
+                ousted_by: None,
                 files,
                 state,
                 quarantine,
@@ -118,6 +118,10 @@ impl Store {
         let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
             return self.state.fill(&mut self.folder);
         };
+        if !state.take_over(folder)? {
+            let why = "an older start of this rank still writes to it, from another machine; end that, and restart this rank";
+            return Err(io::Error::other(*self.ousted_by.insert(why)));
+        }
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
         state.mend(folder, quarantine)?;
@@ -153,14 +157,13 @@ impl Store {
         }
     }
 
-    /// Fails for good once the state file has been replaced.
+    /// Fails for good once another process has the store.
     fn check_standing(&mut self) -> Result<()> {
-        self.is_ousted |= self.folder.standing().is_ok_and(|it| it == Standing::Replaced);
-        if !self.is_ousted {
-            return Ok(());
+        if self.folder.standing().is_ok_and(|it| it == Standing::Replaced) {
+            self.ousted_by.get_or_insert("its `state` has been replaced by another file; restart this rank");
         }
-        let doing = format!("using the store {}", self.folder.path().display());
-        Err(Error::from_io(doing, "its `state` has been replaced by another file; restart this rank"))
+        let Some(why) = self.ousted_by else { return Ok(()) };
+        Err(Error::from_io(format!("using the store {}", self.folder.path().display()), why))
     }
 
     fn stop(&mut self) {
@@ -190,6 +193,9 @@ impl Store {
             let only_reads =
                 matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks | DiskRequest::LookBeside);
             let prepared = if only_reads { Ok(()) } else { self.prepare() };
+            if self.ousted_by.is_some() {
+                return;
+            }
             match request {
                 DiskRequest::CheckBlocks => self.patrol(reply),
                 DiskRequest::LookBeside => {

@@ -14,7 +14,7 @@ use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
 use rustix::fs::OFlags;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 
 const HEADER_BYTES: usize = 24;
@@ -73,6 +73,8 @@ pub(super) struct StateFile {
     is_blank: bool,
     /// A new file has been tried in the place of one that others could open, and has not helped.
     stays_exposed: bool,
+    /// The last writer may still run on another machine. See [`StateFile::take_over`].
+    pub is_contested: bool,
 }
 
 impl StateFile {
@@ -106,6 +108,7 @@ impl StateFile {
                 needs_new_file: false,
                 is_blank: false,
                 stays_exposed: false,
+                is_contested: false,
             },
             saved,
         ))
@@ -133,6 +136,41 @@ impl StateFile {
             self.file.write_all_at(&self.image, ((1 - self.spare) * SLOT_BYTES) as u64)?;
         }
         self.file.sync_data()
+    }
+
+    /// Fences the last writer where the lock can't: a shared file system may lock for each machine apart.
+    ///
+    /// The state gets a new file. That writer looks for its own before each write, and after each save, and so stops.
+    /// Gives false if it has saved since this process read the state, which is then out of date.
+    pub fn take_over(&mut self, folder: &mut Folder) -> io::Result<bool> {
+        if !self.is_contested || folder.standing()? != Standing::Sole {
+            return Ok(true);
+        }
+        // Only opening it anew makes NFS ask its server.
+        let old = folder.state_file()?;
+        if self.newer_in(&old)?.is_some() {
+            return Ok(false);
+        }
+        self.is_contested = false;
+        // A full disk must not keep a job from resuming.
+        let Ok(new) = folder.replace_state(|file| self.write_both(file)) else { return Ok(true) };
+        self.file = new;
+        // It may have been told that one more save is durable.
+        if let Ok(Some(image)) = self.newer_in(&old) {
+            self.image = image;
+            let _ = self.write_both(&self.file).and_then(|()| folder.sync());
+            return Ok(false);
+        }
+        folder.sync().inspect_err(|_| self.needs_new_file = true).map(|()| true)
+    }
+
+    /// The newest slot of `file`, if it has more saves than this process knows of.
+    fn newer_in(&self, mut file: &File) -> io::Result<Option<Vec<u8>>> {
+        let mut bytes = Vec::new();
+        file.rewind()?;
+        file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes)?;
+        let newest = bytes.chunks(SLOT_BYTES).filter_map(Slot::decode).max_by_key(|slot| slot.saves);
+        Ok(newest.filter(|slot| slot.saves > self.saves).map(|slot| slot.encode()))
     }
 
     /// Sees to it that a save goes to the store's state file, and to no file of another store.

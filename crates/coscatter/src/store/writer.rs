@@ -133,10 +133,15 @@ impl Writer {
 
 impl Store {
     /// How a successor can find this process, and what has become of the one that `saved` the state.
-    pub fn writers(&self, saved: Option<&[u8]>) -> (Bytes, Predecessor) {
+    pub fn writers(&mut self, saved: Option<&[u8]>) -> (Bytes, Predecessor) {
         let Ok(own) = Writer::own(self.folder.directory()) else { return Default::default() };
         let last = saved.and_then(last_writer).and_then(|bytes| decode(&bytes).ok());
-        (encode(&own).into(), last.map_or(Predecessor::Unknown, |last| own.look_for(&last)))
+        (encode(&own).into(), last.map_or(Predecessor::Unknown, |last| self.follow(&own, &last)))
+    }
+
+    fn follow(&mut self, own: &Writer, last: &Writer) -> Predecessor {
+        self.state.is_contested = own.boot.is_none() || own.boot != last.boot;
+        own.look_for(last)
     }
 }
 
@@ -144,6 +149,8 @@ impl Store {
 mod tests {
     use super::*;
     use crate::store::Place;
+    use crate::store::tests::{ask, block, id, open};
+    use coscatter_core::model::DiskRequest::{Load, Remove, Save};
     use tempfile::tempdir;
 
     #[test]
@@ -185,6 +192,43 @@ mod tests {
             assert_eq!(own.look_for(&last), Predecessor::Unknown);
             assert_eq!(own.look_for(&Writer { folder: own.folder, ..last }), of_the_same_folder);
         }
+    }
+
+    /// Two processes on one folder, as on a file system that locks for each machine apart.
+    fn on_two_machines(folder: &Path) -> [Store; 2] {
+        let mut old = open(folder).0;
+        assert_eq!(
+            ask(&mut old, [block(1, &["a"]), vec![Save("old".into())]].concat()),
+            ["sealed 1", "saved"]
+        );
+        old.folder.unlock();
+        let mut new = Store::open(Place::Given(folder.into()), "job").unwrap().0;
+        let own = Writer::own(new.folder.directory()).unwrap();
+        assert_eq!(new.follow(&own, &Writer { boot: Some(0), ..own.clone() }), Predecessor::Elsewhere);
+        [old, new]
+    }
+
+    #[test]
+    fn a_writer_on_another_machine_saves_nothing_once_its_successor_has() {
+        let folder = tempdir().unwrap();
+        let [mut old, mut new] = on_two_machines(folder.path());
+        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+        for _ in 0..2 {
+            assert_ne!(ask(&mut old, [Save("woken".into())]), ["saved"]);
+        }
+        assert!(old.check_standing().is_err());
+        drop((old, new));
+        assert_eq!(open(folder.path()).1.saved, Some("new".into()));
+    }
+
+    #[test]
+    fn a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile() {
+        let folder = tempdir().unwrap();
+        let [mut old, mut new] = on_two_machines(folder.path());
+        assert_eq!(ask(&mut old, [Save("woken".into())]), ["saved"]);
+        assert!(ask(&mut new, [Remove(id(1)), Save("new".into())]).is_empty());
+        assert!(new.check_standing().unwrap_err().to_string().contains("still writes"));
+        assert_eq!(ask(&mut old, [Save("later".into()), Load(id(1), 0)]), ["saved", "a"]);
     }
 
     #[test]

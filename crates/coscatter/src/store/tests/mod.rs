@@ -18,19 +18,19 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::tempdir;
 
-fn id(round: u64) -> BlockId {
+pub(super) fn id(round: u64) -> BlockId {
     BlockId { round: Round(round), epoch: EpochId(0xe90c), owner: Rank(3) }
 }
 
 /// As for a job that is accepted.
-fn open(folder: &Path) -> (Store, Found) {
+pub(super) fn open(folder: &Path) -> (Store, Found) {
     let (mut store, found) = Store::open(Place::Given(folder.to_owned()), "job").unwrap();
     store.prepare().unwrap();
     (store, found)
 }
 
 /// Each reply in a few words.
-fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Vec<String> {
+pub(super) fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Vec<String> {
     let mut replies = Vec::new();
     store.carry_out(requests.into_iter().collect(), &mut |reply| {
         replies.push(match reply {
@@ -45,7 +45,7 @@ fn ask(store: &mut Store, requests: impl IntoIterator<Item = DiskRequest>) -> Ve
     replies
 }
 
-fn block(round: u64, records: &[&'static str]) -> Vec<DiskRequest> {
+pub(super) fn block(round: u64, records: &[&'static str]) -> Vec<DiskRequest> {
     records.iter().map(|&record| Append(id(round), record.into())).chain([Seal(id(round))]).collect()
 }
 

@@ -1,0 +1,17 @@
+# On a shared file system that locks for each machine apart, old ranks woke and overwrote the job
+
+**Found by** a tester of the operator's tools. The guarantees had called it a limit that no fix could lift.
+
+**How it showed.** A job hung, and was started on other machines with the same folders, as on NFS with `nolock` or Lustre with `localflock`. It failed round 4, and committed two more.
+The old ranks woke, and committed rounds 4 to 9 into the same files. The next start stopped as *forked*.
+
+**Cause.** Only the lock fenced a process that had the very same folder, and both processes wrote `state` in place.
+
+**Fix.** Both sides share the files, and no old rank can log anything without a save. So a process whose predecessor ran under another kernel gives `state` a new file before its first write.
+The old one already looks for its own file before each batch of writes and after each save, and so stops. It now goes by the inode that it locked, since FUSE can answer `fstat` by the path.
+The new one reads the old file again before and after the rename. If that has a later save, it keeps that save and stops, as it would have at a lock.
+
+**Cost.** One more file of 128 KiB and three syncs at a start after a reboot or on another machine. A disk with no room for it resumes as before, without this fence. Not timed.
+
+**Tests.** `a_writer_on_another_machine_saves_nothing_once_its_successor_has` and `a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile`, in `store/writer.rs`. Both fail without the fix.
+The tester's script, with two FUSE mounts of one folder, passes. It was not tried on NFS or Lustre.
