@@ -83,6 +83,8 @@ are the bytes of a pointer that needs another answer. Test: `test_a_pointer_to_a
 
 **Tests.** `test_an_allocatable_whose_span_was_never_set_is_read_rightly`, which fails without the fix.
 
+A tester showed that plain use meets that refusal, with two or three integers after a scatter of reals, and that any size does under another malloc. The test's strict form is expected to fail.
+
 ## What no library can mend
 
 In these cases the caller's own code has lost the span before the call. Let `p` point to the middle component of structures of three numbers, in memory that holds 0, 1, 2 and so on.
@@ -104,18 +106,28 @@ One spelling differs: `bind(C)` and `class(*)` would see the span of `its(:, :)`
 
 ## A copy that is freed under an open round
 
-**Found by** a tester of the clients. **Still open.**
+**Found by** a tester of the clients.
 
-A procedure of the program's has `real(8), target :: masses(:)`, calls `coscatter_begin`, and returns. If it was given `particles%mass`, gfortran passed it a dense copy and frees that at the return, though the standard says that pointers to it stay valid.
-The round then reads whatever lies there. `coscatter_begin` gets a dense array on the heap, as from any allocatable, so it can neither refuse that nor mend it alone.
+**How it showed.** A procedure of the program's has `real(8), target :: masses(:)`, calls `coscatter_begin`, and returns. If it was given `particles%mass`, the round committed whatever was allocated next, or its rank crashed.
 
-| weighed, and none tried | |
+**Cause.** gfortran passes that procedure a dense copy and frees it at the return, though the standard says that pointers to it stay valid.
+`coscatter_begin` gets a dense array on the heap, as from any allocatable, so it can't refuse that.
+
+**Fix.** `checked_input.rs`. An input that fits its round's part of a 64th of the budget, 1.3 MiB by default, is copied at the `begin`. A larger one gets a CRC-64 there.
+The engine reads it as it does writes on demand, in chunks that `process_vm_readv` copies, and a reading whose chunks have another CRC, or are no longer mapped, fails the round as *bad input*.
+Where a sandbox forbids that system call, the chunks are plain copies: an unmapped input then crashes its rank, and still commits nothing. Gathers and all other calls block, so their copies outlive them.
+
+| option | |
 |---|---|
-| Copy every input | Breaks the memory bound for every valid call. |
-| Take a checksum at the `begin`, and compare what is read | Not built. It would fail the round if the copy had changed, for one more reading of every input. A large copy is unmapped, and would still crash the rank. |
-| Copy small ones | Hides the bug until the arrays are large. |
-| Return only once the input has been read | That can take the other ranks' calls, so `begin` would block. |
+| Copy every input | Breaks the memory bound for every large valid call. |
+| Return only once the input has been read | That can take the other ranks' calls, so `begin` would block, and a program that talks to them before its wait would hang. |
+| `pointer` and `asynchronous` dummies | They are that already. The procedure's own dummy is a valid target. |
+| Compare the checksum at the wait | The next step may have put the same numbers at the same address, and unmapped memory crashes. |
+| **Copy small inputs, and check what is read of large ones** | Built. |
 
-`test_known_issue_a_round_that_a_helper_begins_with_a_component_gives_its_sum` is expected to fail.
+**Still open:** a large round is refused, where the standard gives it a sum. Its numbers are gone at the return, so only the first two options could give that.
+`test_known_issue_a_large_round_that_a_helper_begins_with_a_component_gives_its_sum` is expected to fail.
 
-A tester showed that plain use meets that refusal, with two or three integers after a scatter of reals, and that any size does under another malloc. The test's strict form is expected to fail.
+**Cost.** COST
+
+**Tests.** `bindings/tests/test_fortran_begin.py`. Its first two tests fail without the fix.

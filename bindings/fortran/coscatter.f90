@@ -27,8 +27,8 @@
 !> coscatter_scatter(world, layout, op, cells, values, result [, tag, fill, deadline, first_index, stat])
 !> coscatter_begin(world, layout, op, cells, values, pending [, tag, fill, deadline, first_index, stat])
 !>     Collective. Contiguous arrays are not copied. For coscatter_begin they must be contiguous targets,
-!>     and stay as they are until coscatter_wait. They are read in place, and nothing can guard them:
-!>     after a change each write still counts once, as it was read, or the round fails as bad input.
+!>     and stay as they are until coscatter_wait. It copies small ones, and takes a checksum of others, since gfortran
+!>     may have passed a copy that it frees. So the round has the writes as they were at the call, or fails as bad input.
 !>     Arrays that coscatter_begin can't take fail its round, which every rank hears from coscatter_wait.
 !> coscatter_scatter_from(world, layout, op, type, items, callback, result [, tag, fill, deadline, first_index, stat])
 !>     Collective. callback(first, last, out, stat) makes the writes of the items first to last, which count from 1 and

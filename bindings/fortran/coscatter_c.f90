@@ -72,7 +72,7 @@ module coscatter_c
   procedure(release), bind(C, name='coscatter_layout_free') :: c_layout_free
   procedure(release), bind(C, name='coscatter_result_free') :: c_result_free
   procedure(round_call), bind(C, name='coscatter_scatter') :: c_scatter
-  procedure(round_call), bind(C, name='coscatter_begin') :: c_begin
+  procedure(round_call), bind(C, name='coscatter_begin_checked') :: c_begin
   procedure(json_call), bind(C, name='coscatter_status_json') :: c_status_json
   procedure(json_call), bind(C, name='coscatter_stats_json') :: c_stats_json
 

@@ -624,6 +624,16 @@ coscatter_status coscatter_begin(const struct coscatter_world *world,
                                  const struct coscatter_options *options,
                                  struct coscatter_pending **pending);
 
+// Collective: coscatter_begin for Fortran, whose compiler may free the arrays before the wait. The round has the writes
+// as they are at this call, or fails as bad input. For that it reads them all before it returns, and copies a small input.
+coscatter_status coscatter_begin_checked(const struct coscatter_world *world,
+                                         const struct coscatter_layout *layout,
+                                         coscatter_op op,
+                                         struct coscatter_array cells,
+                                         struct coscatter_array values,
+                                         const struct coscatter_options *options,
+                                         struct coscatter_pending **pending);
+
 // Waits at most `patience_s` seconds, and says whether coscatter_wait would now return at once.
 coscatter_status coscatter_ready(const struct coscatter_pending *pending, double patience_s, bool *ready);
 

@@ -127,13 +127,43 @@ pub unsafe extern "C" fn coscatter_begin(
     options: Option<&Options>,
     pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
 ) -> Code {
+    // SAFETY: the caller keeps the arrays until it has waited.
+    unsafe { open(world, layout, op, (cells, values), options, pending, Until::Begun) }
+}
+
+/// Collective: coscatter_begin for Fortran, whose compiler may free the arrays before the wait. The round has the writes
+/// as they are at this call, or fails as bad input. For that it reads them all before it returns, and copies a small input.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coscatter_begin_checked(
+    world: Option<&WorldHandle>,
+    layout: Option<&LayoutHandle>,
+    op: OpCode,
+    cells: Array,
+    values: Array,
+    options: Option<&Options>,
+    pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
+) -> Code {
+    // SAFETY: the arrays are valid during this call, which is all that a checked round needs.
+    unsafe { open(world, layout, op, (cells, values), options, pending, Until::Checked) }
+}
+
+/// # Safety
+/// As for [`begin`].
+unsafe fn open(
+    world: Option<&WorldHandle>,
+    layout: Option<&LayoutHandle>,
+    op: OpCode,
+    arrays: (Array, Array),
+    options: Option<&Options>,
+    pending: Option<&mut MaybeUninit<Option<Box<PendingHandle>>>>,
+    until: Until,
+) -> Code {
     guard(|| {
         let pending = cleared(pending, "pending");
         let world = &given(world, "world")?.0;
         let pending = pending.inspect_err(|why| drop(begin_refusal(world, why, options)))?;
-        // SAFETY: the caller keeps the arrays until it has waited.
-        *pending =
-            Some(Box::new(unsafe { begin(world, layout, op, (cells, values), options, Until::Begun) }?));
+        // SAFETY: the caller's.
+        *pending = Some(Box::new(unsafe { begin(world, layout, op, arrays, options, until) }?));
         Ok(())
     })
 }
@@ -249,6 +279,8 @@ impl<T: Element> AnyPending for Scattered<T> {
 #[derive(Clone, Copy)]
 enum Until {
     Begun,
+    /// Begun, with a copy or a checksum of the input.
+    Checked,
     Decided,
 }
 
@@ -275,7 +307,7 @@ unsafe fn begin(
         Ok(with_element!(item.ty(), begin_with_values(&call))?.map(|open| PendingHandle(open, item)))
     };
     checked().unwrap_or_else(|why: String| match until {
-        Until::Begun => begin_refusal(world, &why, options),
+        Until::Begun | Until::Checked => begin_refusal(world, &why, options),
         Until::Decided => Err(world.refuse_within(&why, Options::deadline_of(options))),
     })
 }
@@ -305,6 +337,9 @@ fn begin_typed<I: Index, T: Element>(call: &Call) -> Begun {
     let Call { world, layout, op, .. } = *call;
     Ok(match call.until {
         Until::Begun => world.begin(layout, op, cells, values, options).map(|it| Box::new(it) as _),
+        Until::Checked => {
+            world.begin_checked((layout, op), cells, values, options).map(|it| Box::new(it) as _)
+        }
         Until::Decided => world
             .scatter_with(layout, op, cells.as_ref(), values.as_ref(), options)
             .map(|it| Box::new(it) as _),

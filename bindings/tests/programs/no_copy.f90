@@ -16,7 +16,7 @@ contains
     scatter = merge(op, op, c_associated(world, layout)) ! Some error. This uses every argument, for -Werror.
   end function
 
-  integer(c_int32_t) function begin(world, layout, op, cells, values) bind(C, name='coscatter_begin')
+  integer(c_int32_t) function begin(world, layout, op, cells, values) bind(C, name='coscatter_begin_checked')
     type(c_ptr), value :: world, layout
     integer(c_int32_t), value :: op
     type(c_array), value :: cells, values

@@ -45,7 +45,7 @@ pub(crate) fn cells<I: Index>(indices: &[I]) -> Cells<'_> {
 }
 
 /// The caller's slices, as the engine holds them. Neither reading nor dropping this runs code of the caller's.
-struct Borrowed<I, T> {
+pub(crate) struct Borrowed<I, T> {
     cells: NonNull<[I]>,
     values: NonNull<[T]>,
     first_index: u64,
@@ -56,10 +56,16 @@ struct Borrowed<I, T> {
 // SAFETY: it stands for two shared slices.
 unsafe impl<I: Sync, T: Sync> Send for Borrowed<I, T> {}
 
+impl<I, T> Borrowed<I, T> {
+    pub fn slices(&self) -> (&[I], &[T]) {
+        // SAFETY: whoever called `borrow` keeps the slices until `self` has been dropped.
+        unsafe { (self.cells.as_ref(), self.values.as_ref()) }
+    }
+}
+
 impl<I: Index, T: Element> Input for Borrowed<I, T> {
     fn writes(&self) -> Writes<'_> {
-        // SAFETY: whoever called `borrow` keeps the slices until `self` has been dropped.
-        let (cells, values) = unsafe { (self.cells.as_ref(), self.values.as_ref()) };
+        let (cells, values) = self.slices();
         Writes { cells: I::as_cells(cells), values: T::values(values), first_index: self.first_index }
     }
 }
@@ -168,6 +174,16 @@ impl Owner {
         values: impl AsRef<[T]> + Send + 'static,
         first_index: u64,
     ) -> (Owner, Box<dyn Input>) {
+        let (owner, input) = Owner::typed(cells, values, first_index);
+        (owner, Box::new(input))
+    }
+
+    /// The same, for one who wraps the input in another.
+    pub fn typed<I: Index, T: Element>(
+        cells: impl AsRef<[I]> + Send + 'static,
+        values: impl AsRef<[T]> + Send + 'static,
+        first_index: u64,
+    ) -> (Owner, Borrowed<I, T>) {
         let both = NonNull::from(Box::leak(Box::new((cells, values))));
         let arguments = Arguments(both);
         // SAFETY: nothing moves or touches the pair again until `arguments` drops, which is after the lender.
@@ -175,7 +191,7 @@ impl Owner {
             let (cells, values) = both.as_ref();
             borrow(cells.as_ref(), values.as_ref(), first_index)
         };
-        (Owner { lender, _arguments: arguments }, Box::new(input))
+        (Owner { lender, _arguments: arguments }, input)
     }
 
     /// Drops it without waiting for the round: here if the engine is done with it, or else on a thread of its own.
