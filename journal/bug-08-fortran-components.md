@@ -84,6 +84,20 @@ are the bytes of a pointer that needs another answer. Test: `test_a_pointer_to_a
 **Tests.** `test_an_allocatable_whose_span_was_never_set_is_read_rightly`, which fails without the fix.
 
 A tester showed that plain use meets that refusal, with two or three integers after a scatter of reals, and that any size does under another malloc. The test's strict form is expected to fail.
+No fix can lift that: in `test_a_few_packed_items_have_every_byte_of_a_pointer_that_means_others`, the packed items and a pointer to a component agree in all 64 bytes of the descriptor, in malloc's header and in the whole block.
+Nor does a flag help: with `-ftrivial-auto-var-init=zero`, gfortran 12 clears no variable.
+
+## Names for an array that `pack` has made
+
+**Found by** testers of the fix above. gfortran derives two kinds of name from the span that it has not set, and the program's own code then misreads them:
+`test_a_program_without_the_library_misreads_a_name_for_a_packed_array`, in `test_fortran_spans.py`.
+
+| the name | what a call gets | |
+|---|---|---|
+| the dummy of the program's own `bind(C)` procedure | Strides times that span. | Refused if they are 0, as for a module's variable, or over a terabyte, as for an address on the stack. `test_a_packed_array_that_comes_through_a_bind_c_dummy_with_impossible_strides_is_refused` fails without that. With a span of 16 it is described as the section `a(::2)` is. |
+| `associate (q => s%mass)` | A dense temporary, which gfortran has filled with the wrong numbers. | Nothing tells it from an expression. Refusing every unset span that is no allocation of its own was tried, and changed nothing. |
+
+`test_known_issue_a_name_for_a_packed_array_is_read_rightly_or_refused` is expected to fail for both. Among 226 kinds of argument, with the stack filled with 0 and with 0x55, the refusal changed no other verdict.
 
 ## What no library can mend
 
@@ -128,6 +142,7 @@ Where a sandbox forbids that system call, the chunks are plain copies: an unmapp
 **Still open:** a large round is refused, where the standard gives it a sum. Its numbers are gone at the return, so only the first two options could give that.
 `test_known_issue_a_large_round_that_a_helper_begins_with_a_component_gives_its_sum` is expected to fail.
 
-**Cost.** COST
+**Cost.** With two bare ranks on a very busy machine, the best of nine rounds, in two runs: one of 1e5 writes took 7.2 to 7.3 ms, from 5.5 to 5.7; of 5e6, 110 to 124, from 82 to 85; of 3e7, 1,030, from 730 to 830.
+The `begin` itself took 0.6 to 0.9, 3 and 15 to 18 ms of that, where it took under 0.05. One of 1,000 writes was no slower. Other calls and other languages are as before.
 
 **Tests.** `bindings/tests/test_fortran_begin.py`. Its first two tests fail without the fix.

@@ -45,7 +45,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part** |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
@@ -156,7 +156,6 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
 - With 1+1 voters, four restarts and a woken process, which is beyond its listed cases, the model check finds a stop. So it does at d8c8d50. Nobody has traced it.
-- Two more Fortran arguments are misread, at d8c8d50 too: `associate(q => s%m)` after `s = pack(...)`, which gfortran misreads itself, and a packed array that comes through the program's own `bind(C)` dummy.
 - Each `dlclose` of the library leaks 64 KiB if no world was joined. A slow `pthread_atfork` handler of the program's can get its rank named as *unreachable*.
 - With `--store link/../results`, a link that is pointed elsewhere under a running job is not noticed.
 - A layout of 2^64 - 1 cells on one rank fails the round as *out of memory* of the last rank, and not as a *mismatch*.

@@ -11,6 +11,8 @@
 #include <unistd.h>
 
 #define MOST_AXES 15
+/* No two neighbouring items are so many bytes apart. Addresses, which litter the stack, are larger. */
+#define MOST_SPAN ((int64_t)1 << 40)
 
 /* The type `argument` of coscatter_arguments.F90. */
 typedef struct {
@@ -55,9 +57,18 @@ static bool is_allocation(char *first, size_t bytes, double other_bytes) {
  * of an allocatable, so one that could be a structure's size counts only if the items are no allocation of their own.
  * A block is rounded up, so that of a few items may hold as many structures. Then nothing tells which it is. */
 static bool has_structures(const gfortran_descriptor *native, const argument *it) {
-    bool could_be = it->rank > 0 && native->span > it->item_bytes && native->span < (size_t)1 << 40;
+    bool could_be = it->rank > 0 && native->span > it->item_bytes && native->span < (size_t)MOST_SPAN;
     double as_structures = (double)(it->count - 1) * (double)native->span + (double)it->item_bytes;
     return could_be && !(it->is_dense && is_allocation(it->first, it->count * it->item_bytes, as_structures));
+}
+
+/* Whether no array has such strides. gfortran makes those of a bind(C) procedure's dummy from a span that may be unset. */
+static bool has_impossible_strides(const argument *it) {
+    for (int axis = 0; axis < it->rank; axis++) {
+        int64_t stride = it->strides[axis];
+        if (it->extents[axis] > 1 && (stride == 0 || stride >= MOST_SPAN || stride <= -MOST_SPAN)) return true;
+    }
+    return false;
 }
 
 /* `native` is NULL for other compilers. */
@@ -80,6 +91,7 @@ void coscatter_fortran_describe(const CFI_cdesc_t *items, const gfortran_descrip
     /* For transpose(structures%component), gfortran describes the structures, and nothing says which part was meant.
      * For a section of a pointer to a component it gives a wrong address, and nothing tells that from a whole pointer. */
     it->is_lost = it->count > 0 && (items->elem_len > item_bytes || (native && has_structures(native, it)));
+    it->is_lost |= it->count > 0 && has_impossible_strides(it);
     it->is_dense &= !it->is_lost;
     it->row = it->is_dense ? it->first : NULL;
 }
