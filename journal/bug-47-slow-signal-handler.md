@@ -45,5 +45,17 @@ In a world of one in C, three runs each on a busy machine: a round of 10 writes 
 **Tests.** In `bindings/tests/test_hosts.py`: `test_a_round_goes_on_while_a_handler_interrupts_the_allocator`, which was expected to fail before, `test_the_librarys_threads_need_no_malloc_once_they_have_started`,
 and `test_no_handler_runs_while_a_chunk_allocates`, which now allows no call of `malloc` at all. All three fail without it. The two siblings have no test.
 
-**Still open,** from a tester of the heap: it gives pages back only for allocations of 128 KiB or more, so 1,000 freed results of 120 kB left 61 to 87 MiB against a bound of 17. The C library's malloc had kept 119.
-No fix was tried. `test_known_issue_many_small_results_that_are_freed_leave_a_rank_within_its_bound` is expected to fail.
+## Small results stayed resident
+
+**Found by** a tester of the heap.
+
+**How it showed.** 1,000 freed results of 120 kB left a rank 108 MiB beyond a bound of 17, and 10,000 of 3 kB left it 36 beyond.
+
+**Cause.** The heap gave pages back only for allocations of 128 KiB or more. A lower threshold would not do, since results under a page free whole pages only together.
+
+**Fix.** The heap counts how far its small allocations have fallen below their peak. Beyond what the budget sets aside for free memory, plus 1 MiB, it gives back the pages of all free chunks of 8 KiB or more.
+Pages that a freed result shares with a live one stay, as under any allocator.
+
+**Cost.** A system call for each free chunk in such a purge, under the heap's lock, and page faults afterwards. Not measured.
+
+**Tests.** `test_many_small_results_that_are_freed_leave_a_rank_within_its_bound`, for both sizes, which fail without it.

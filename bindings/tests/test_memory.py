@@ -20,8 +20,7 @@ def test_each_call_of_a_new_thread_succeeds_or_names_the_cause_with_any_address_
     assert launch(2, build("cc", PROGRAMS / "squeezed.c"), spare_kib).count("passed") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the heap keeps the pages of small allocations")
-def test_known_issue_many_small_results_that_are_freed_leave_a_rank_within_its_bound():
-    output = run("env", "COSCATTER_BUDGET=16MiB", build("cc", PROGRAMS / "freed.c"))
-    if int(re.findall(r"over by (-?\d+)", output)[0]) > 0:
-        raise MemoryError(output)
+@pytest.mark.parametrize("sizes", [(1000, 15_000, 50), (10_000, 400, 200)], ids=["of 120 kB", "under a page"])
+def test_many_small_results_that_are_freed_leave_a_rank_within_its_bound(sizes):
+    output = run("env", "COSCATTER_BUDGET=16MiB", build("cc", PROGRAMS / "freed.c"), *sizes)
+    assert int(re.findall(r"over by (-?\d+)", output)[0]) <= 0

@@ -8,13 +8,15 @@ use dlmalloc::Dlmalloc;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, UnsafeCell};
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 
 /// From this size on an allocation is a mapping of its own.
 const MAPPED_BYTES: usize = 2 << 20;
 /// From this size on, the pages of a freed allocation go back to the kernel. One live neighbour would keep them resident.
 const RETURNED_BYTES: usize = 128 << 10;
+/// Smaller ones go back together, once so much more has been freed than allocated, beside what a world may keep.
+const IDLE_BYTES: usize = 1 << 20;
 /// No page is smaller.
 const PAGE_BYTES: usize = 4096;
 /// For when the heap cannot grow. The engine may take 100 ms to notice a new limit, and can't fail its small allocations.
@@ -28,6 +30,71 @@ static mut RESERVE: [u128; RESERVE_BYTES / 16] = [0; RESERVE_BYTES / 16];
 struct Heaps {
     main: Dlmalloc<Pages>,
     reserve: Dlmalloc<Pages>,
+    /// How far the small allocations have fallen below their peak since the last purge. So much may be free and resident.
+    idle_bytes: usize,
+    /// The free chunks of the last purge. Each must be paid for by a KiB, or freeing a fragmented heap would take quadratic time.
+    purged_chunks: usize,
+}
+
+static STOCKED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Lets so much free memory stay resident, for which a world's budget has room.
+pub(crate) fn allow_idle(bytes: usize) {
+    STOCKED_BYTES.fetch_max(bytes, Relaxed);
+}
+
+impl Heaps {
+    /// Counts an allocation that has changed its size from one to another, and purges if that is due.
+    fn count(&mut self, old_bytes: usize, bytes: usize) {
+        let [old_bytes, bytes] = [old_bytes, bytes].map(|it| if it < RETURNED_BYTES { it } else { 0 });
+        self.idle_bytes = (self.idle_bytes + old_bytes).saturating_sub(bytes);
+        if self.idle_bytes > IDLE_BYTES + STOCKED_BYTES.load(Relaxed) + (self.purged_chunks << 10) {
+            (self.idle_bytes, self.purged_chunks) = (0, self.purge());
+        }
+    }
+
+    /// Gives the pages of all free chunks back to the kernel, and counts the chunks.
+    ///
+    /// dlmalloc does not list them. So this allocates them, the largest first, while the heap may not grow, and frees them again.
+    #[cold]
+    fn purge(&mut self) -> usize {
+        /// Each chunk begins with the start and the size of the one before.
+        type Link = (*mut u8, usize);
+        let (mut last, mut bytes, mut chunks): (Link, _, _) = ((null_mut(), 0), 1 << 30, 0);
+        *self.main.allocator_mut() = Pages::Refused;
+        // SAFETY: each chunk is ours from its `malloc` to its `free`, and has room for a link.
+        unsafe {
+            while bytes >= 2 * PAGE_BYTES {
+                let start = self.main.malloc(bytes, align_of::<Link>());
+                if start.is_null() {
+                    bytes -= bytes / 16;
+                    continue;
+                }
+                start.cast::<Link>().write(last);
+                return_pages(start.add(size_of::<Link>()), bytes - size_of::<Link>());
+                (last, chunks) = ((start, bytes), chunks + 1);
+            }
+            *self.main.allocator_mut() = Pages::Mapped;
+            while !last.0.is_null() {
+                let (start, bytes) = last;
+                last = start.cast::<Link>().read();
+                self.main.free(start, bytes, align_of::<Link>());
+            }
+        }
+        chunks
+    }
+}
+
+/// Gives the whole pages among these bytes back to the kernel.
+///
+/// # Safety
+/// They are an allocation of ours, whose contents are no longer needed.
+unsafe fn return_pages(start: *mut u8, bytes: usize) {
+    let page = rustix::param::page_size();
+    let skipped = start.align_offset(page);
+    let bytes = bytes.saturating_sub(skipped) / page * page;
+    // SAFETY: the caller's.
+    unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_DONTNEED) };
 }
 
 /// A forked child may find the lock held by a thread that it lacks, and the heaps half changed. It then begins new ones.
@@ -48,6 +115,8 @@ const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
     Mutex::new(Heaps {
         main: Dlmalloc::new_with_allocator(Pages::Mapped),
         reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
+        idle_bytes: 0,
+        purged_chunks: 0,
     })
 }
 
@@ -139,6 +208,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller's promises are those that a heap needs.
         unsafe {
             let start = heaps.main.malloc(bytes + 1, align);
+            heaps.count(0, bytes);
             let may_use_reserve = bytes <= CALLERS_BYTES || blocked.was_blocked();
             marked(
                 if start.is_null() && may_use_reserve {
@@ -170,13 +240,12 @@ unsafe impl GlobalAlloc for Allocator {
                 return;
             }
             if layout.size() >= RETURNED_BYTES && !is_reserved(start) {
-                let page = rustix::param::page_size();
-                let skipped = start.align_offset(page);
-                let bytes = layout.size().saturating_sub(skipped) / page * page;
-                libc::madvise(start.add(skipped).cast(), bytes, libc::MADV_DONTNEED);
+                return_pages(start, layout.size());
             }
-            if let Some(heap) = lock().heap_of(start, layout.size()) {
+            let mut locked = lock();
+            if let Some(heap) = locked.heap_of(start, layout.size()) {
                 heap.free(start, layout.size() + 1, layout.align());
+                locked.0.count(layout.size(), 0);
             }
         }
     }
@@ -190,9 +259,12 @@ unsafe impl GlobalAlloc for Allocator {
                     return or_null(libc::mremap(start.cast(), old_bytes, bytes, libc::MREMAP_MAYMOVE));
                 }
                 (false, false) if old_bytes < RETURNED_BYTES && !is_reserved(start) => {
-                    lock().heap_of(start, old_bytes).map_or(null_mut(), |heap| {
+                    let mut locked = lock();
+                    let resized = locked.heap_of(start, old_bytes).map_or(null_mut(), |heap| {
                         marked(heap.realloc(start, old_bytes + 1, align, bytes + 1), bytes)
-                    })
+                    });
+                    locked.0.count(old_bytes, if resized.is_null() { old_bytes } else { bytes });
+                    resized
                 }
                 _ => null_mut(),
             };
@@ -223,7 +295,11 @@ fn or_null(start: *mut libc::c_void) -> *mut u8 {
 /// Where a heap gets its memory.
 enum Pages {
     Mapped,
-    Reserved { is_given: Cell<bool> },
+    /// As mapped, during a purge.
+    Refused,
+    Reserved {
+        is_given: Cell<bool>,
+    },
 }
 
 // SAFETY: it gives fresh zeros, each only once, and unmaps only what the heap gives back.
@@ -233,6 +309,7 @@ unsafe impl dlmalloc::Allocator for Pages {
         const FOREIGN: u32 = 1;
         match self {
             Pages::Mapped => (map(bytes), bytes, 0),
+            Pages::Refused => (null_mut(), 0, 0),
             Pages::Reserved { is_given } if is_given.replace(true) => (null_mut(), 0, 0),
             Pages::Reserved { .. } => ((&raw mut RESERVE).cast(), RESERVE_BYTES, FOREIGN),
         }

@@ -83,6 +83,7 @@ impl World {
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
         config.force_simd()?;
+        crate::allocator::allow_idle(settings.terms.stocked_heap_bytes());
         let engine = engine::start(&config, settings, &logs)?;
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.desk.joined_within(patience)? else {
