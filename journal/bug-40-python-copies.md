@@ -29,5 +29,6 @@ A tester of this fix met refusals with no limit set, since the newest files were
 
 **Tests.** Four in `test_python_arguments.py`, from `test_locals_stay_within_the_memory_bound_without_descriptors_to_keep` on. That under a limit on files was expected to fail, and now also takes a refusal. All fail without the fix.
 
-**Still open,** from a tester of that: the oldest *file* is closed first, which is a kept round's if expired rounds get theirs later. No fix was tried.
-`test_known_issue_the_last_commit_has_its_local_after_those_of_many_older_results` is expected to fail.
+A tester of that found that the oldest *file* was closed first, which is a kept round's if expired rounds get theirs later. Now that of the oldest *block* is, and a recycled array counts as its new block's.
+The order is the process's, so a world that is idle beside a busy one can still lose its descriptors.
+`test_the_last_commit_has_its_local_after_those_of_many_older_results` was expected to fail before. The test after it is for a recycled array.

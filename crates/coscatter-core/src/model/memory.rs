@@ -79,17 +79,18 @@ impl<T: Pod> Mapping<T> {
     }
 
     /// A copy that shares each page until it is written to, if the system allows. The first one moves the array.
+    /// Arrays with a low `serial` are the first to have no further copy.
     ///
     /// # Safety
     /// Only one thread may be here. Nothing may write to the array while the copy lives, nor later unless it
     /// [`is_reusable`](Buffer::is_reusable).
-    pub unsafe fn copy_on_write(&self) -> Option<Mapping<T>> {
+    pub unsafe fn copy_on_write(&self, serial: u64) -> Option<Mapping<T>> {
         let bytes = Self::page_bytes(self.len);
         let descriptor = if let Some(file) = self.file.get() {
             file.descriptor()?
         } else {
             let pages = std::ptr::slice_from_raw_parts_mut(self.start.as_ptr().cast(), bytes);
-            let (file, descriptor) = MemoryFile::new(pages)?;
+            let (file, descriptor) = MemoryFile::new(pages, serial)?;
             // Set first, so that a child that is forked halfway knows that some pages are shared.
             let file = self.file.set(file);
             // SAFETY: the pages are ours by the invariant, and the caller excludes writes.
@@ -212,6 +213,13 @@ impl<T: Pod> Buffer<T> {
     pub fn is_reusable(&self) -> bool {
         let Buffer::Mapped(mapping) = self else { return true };
         mapping.file.get().is_none_or(MemoryFile::is_reusable)
+    }
+
+    /// For one that is used again: see [`Mapping::copy_on_write`].
+    pub fn set_serial(&self, serial: u64) {
+        if let Buffer::Mapped(mapping) = self {
+            mapping.file.get().inspect(|file| file.set_serial(serial));
+        }
     }
 }
 

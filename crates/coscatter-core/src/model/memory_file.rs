@@ -14,7 +14,7 @@ use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::pwrite;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::ffi::c_void;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -22,7 +22,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 /// Enough for the blocks of the memory bound at the greatest `keep`. A program that holds on to thousands of
-/// results must not use up the descriptors that its sockets need, so the oldest is closed for a new one.
+/// results must not use up the descriptors that its sockets need, so that of the oldest block is closed for a new one.
 const MOST_OPEN_FILES: usize = 64 + 6;
 /// Each takes two mappings, of the 65,530 that Linux usually allows a process.
 const MOST_FILES: usize = 8192;
@@ -32,8 +32,14 @@ const AMPLE_DESCRIPTORS: u64 = 1024;
 
 /// Those of large arrays and of small ones, which must not take the files that save the most.
 static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
-/// Likewise, the oldest first. Nobody waits for these locks: in a forked child the holder may be gone.
-static OPEN_FILES: [Mutex<VecDeque<Arc<OwnedFd>>>; 2] = [const { Mutex::new(VecDeque::new()) }; 2];
+/// Likewise. Nobody waits for these locks: in a forked child the holder may be gone.
+static OPEN_FILES: [Mutex<Vec<OpenFile>>; 2] = [const { Mutex::new(Vec::new()) }; 2];
+
+struct OpenFile {
+    descriptor: Arc<OwnedFd>,
+    /// That of the block whose values it holds. The order of the files won't do: an expired block may get one last.
+    serial: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct MemoryFile {
@@ -48,7 +54,7 @@ pub(super) struct MemoryFile {
 
 impl MemoryFile {
     /// An empty file for the array in `pages`, if the limits allow one. With it comes its descriptor, which may not stay open.
-    pub fn new(pages: *mut [u8]) -> Option<(MemoryFile, Arc<OwnedFd>)> {
+    pub fn new(pages: *mut [u8], serial: u64) -> Option<(MemoryFile, Arc<OwnedFd>)> {
         let is_small = pages.len() < HUGE_PAGE_BYTES;
         // Writing beyond `ulimit -f` raises a signal. Huge pages give way to that.
         let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
@@ -65,15 +71,22 @@ impl MemoryFile {
         let file = Arc::new(file);
         FILES[usize::from(is_small)].fetch_add(1, SeqCst);
         if let Some(mut open) = OPEN_FILES[usize::from(is_small)].try_lock().ok().filter(|_| !is_short) {
-            if open.len() == MOST_OPEN_FILES {
-                open.pop_front();
-            }
-            open.push_back(file.clone());
+            open.push(OpenFile { descriptor: file.clone(), serial });
+            open.sort_by_key(|it| Reverse(it.serial));
+            open.truncate(MOST_OPEN_FILES);
         }
         Some((
             MemoryFile { kept: Arc::downgrade(&file), offset, made, is_small, is_whole: false.into() },
             file,
         ))
+    }
+
+    /// Its array now belongs to another block.
+    pub fn set_serial(&self, serial: u64) {
+        if let Ok(mut open) = OPEN_FILES[usize::from(self.is_small)].try_lock() {
+            let own = open.iter_mut().filter(|it| Arc::as_ptr(&it.descriptor) == self.kept.as_ptr());
+            own.for_each(|it| it.serial = serial);
+        }
     }
 
     pub fn descriptor(&self) -> Option<Arc<OwnedFd>> {
@@ -130,7 +143,7 @@ impl Drop for MemoryFile {
     fn drop(&mut self) {
         FILES[usize::from(self.is_small)].fetch_sub(1, SeqCst);
         if let Ok(mut open) = OPEN_FILES[usize::from(self.is_small)].try_lock() {
-            open.retain(|file| Arc::as_ptr(file) != self.kept.as_ptr());
+            open.retain(|it| Arc::as_ptr(&it.descriptor) != self.kept.as_ptr());
         }
     }
 }
