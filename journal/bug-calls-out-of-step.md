@@ -31,5 +31,7 @@ Only rounds that the program holds get a `begin` refused, and every rank has as 
   `test_a_forked_child_is_not_told_that_nothing_has_committed` holds it.
 - **Python took a signal handler's exception for bad input**, if it came while an argument was converted. One whose traceback has a handler in it is now raised, as Ctrl-C is, and makes no round.
   An argument's own is the `__cause__` of the blocking call's failure. `test_a_handlers_exception_in_a_conversion_is_raised_and_an_arguments_own_is_the_cause_of_bad_input` holds it.
-  **Still open**, as a tester of this fix found: a handler that has uninstalled itself, a `partial` or a callable object is not known for one. Its exception is only the `__cause__`, and after `begin` it is lost.
-  `test_known_issue_the_exception_of_a_handler_that_has_uninstalled_itself_is_raised` is expected to fail.
+  A tester of this fix found that a handler that has uninstalled itself, a `partial` or a callable object was not known for one. Now any frame is whose arguments are a number and the frame that it has interrupted.
+  The conversions of keywords and of a box no longer replace such an exception. `test_the_exception_of_any_kind_of_handler_is_raised_even_if_it_has_uninstalled_itself` holds both.
+  **Still open:** one that has also deleted its arguments, or has no frame. Listing the handlers before every call would find the first, and was not built.
+  `test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised` is expected to fail.

@@ -2,6 +2,7 @@
 
 import array
 import collections
+import functools
 import os
 import signal
 import sys
@@ -361,13 +362,40 @@ def test_results_that_have_been_dropped_do_not_stay_resident():
     run(sys.executable, "-c", script)
 
 
-@pytest.mark.xfail(strict=True, raises=RoundFailed, reason="only a handler that is still installed is known for one")
-def test_known_issue_the_exception_of_a_handler_that_has_uninstalled_itself_is_raised(world):
+@pytest.mark.parametrize("place", ["values", "tag", "box"])
+@pytest.mark.parametrize("kind", ["function", "partial", "object"])
+@pytest.mark.parametrize("uninstalls", [True, False])
+def test_the_exception_of_any_kind_of_handler_is_raised_even_if_it_has_uninstalled_itself(world, place, kind, uninstalls):
     class Slow:
         def __array__(self, *args, **keywords):
             signal.raise_signal(signal.SIGUSR1)
 
+        __index__ = __iter__ = __array__
+
     def handler(*_):
+        if uninstalls:
+            signal.signal(signal.SIGUSR1, before)
+        raise OSError("time is up")
+
+    handlers = dict(function=handler, partial=functools.partial(handler, 1), object=type("Alarm", (), dict(__call__=handler))())
+    before = signal.signal(signal.SIGUSR1, handlers[kind])
+    try:
+        with pytest.raises(OSError, match="time is up"):
+            if place == "box":
+                world.grid([1, 1], Slow())
+            world.scatter(ONE, "sum", [0], **{"values": [1.0], place: Slow()})
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.xfail(strict=True, raises=RoundFailed, reason="a handler is known by being installed, or by its arguments")
+def test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised(world):
+    class Slow:
+        def __array__(self, *args, **keywords):
+            signal.raise_signal(signal.SIGUSR1)
+
+    def handler(number, frame):
+        del number, frame
         signal.signal(signal.SIGUSR1, before)
         raise OSError("time is up")
 
@@ -396,8 +424,7 @@ def test_dropped_rounds_are_not_refused_at_a_deadline_because_another_rank_is_sl
     assert "refused" not in said and "round 4 is in doubt" in said, said
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the files of expired rounds push out that of a kept one")
-def test_known_issue_the_last_commit_has_its_local_after_those_of_many_older_results():
+def test_the_last_commit_has_its_local_after_those_of_many_older_results():
     script = """if True:
         import coscatter
         with coscatter.join(durability="bare") as world:
@@ -405,13 +432,25 @@ def test_known_issue_the_last_commit_has_its_local_after_those_of_many_older_res
             held = [world.scatter(grid, "sum", [0], [0], fill=1) for _ in range(75)]
             assert sum(result.local[1] for result in reversed(held)) == 75
             del held
-            try:
-                assert world.open(world.last_committed(), grid).local[1] == 1
-            except coscatter.NoMemory:
-                print("refused")
+            assert world.open(world.last_committed(), grid).local[1] == 1
     """
-    if "refused" in (said := run(sys.executable, "-c", script)):
-        raise MemoryError(said)
+    run(sys.executable, "-c", script)
+
+
+def test_a_kept_round_whose_array_is_used_again_has_its_local_after_those_of_many_older_results():
+    script = """if True:
+        import coscatter
+        with coscatter.join(durability="bare") as world:
+            grid = coscatter.Layout.blocks(700_000, 1)
+            scatter = lambda: world.scatter(grid, "sum", [0], [0], fill=1)
+            first = scatter()
+            assert first.local[1] == 1
+            held = [scatter() for _ in range(75)]
+            del first  # Its array and its file go to the next that needs one.
+            assert sum(result.local[1] for result in reversed(held)) == 75
+            assert world.open(world.last_committed(), grid).local[1] == 1
+    """
+    run(sys.executable, "-c", script)
 
 
 def test_dropped_rounds_are_not_refused_because_another_rank_is_slow():

@@ -1,8 +1,11 @@
 """What can go wrong. The library sets the attributes."""
 
+import functools
+import inspect
+import itertools
 import signal
 import traceback
-from types import TracebackType
+from types import FrameType, TracebackType
 
 
 class Error(Exception):
@@ -69,5 +72,20 @@ class Stopped(Error):
 
 def _has_handler(trace: TracebackType | None) -> bool:
     """Whether an exception has come through one of the program's signal handlers."""
-    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
-    return any(frame.f_code in handlers for frame, _ in traceback.walk_tb(trace))
+    handlers = {_code_of(signal.getsignal(number)) for number in signal.valid_signals()}
+    return any(frame.f_code in handlers or _is_handling(frame) for frame, _ in traceback.walk_tb(trace))
+
+
+def _code_of(handler: object) -> object:
+    while isinstance(handler, functools.partial):
+        handler = handler.func
+    return getattr(handler, "__code__", None) or getattr(type(handler).__call__, "__code__", None)
+
+
+def _is_handling(frame: FrameType) -> bool:
+    """Whether it has a handler's arguments: a signal's number, and the frame that it has interrupted."""
+    names, rest, _, values = inspect.getargvalues(frame)
+    more = values.get(rest or "")
+    arguments = [*map(values.get, names), *(more if isinstance(more, tuple) else ())]
+    pairs = itertools.pairwise(arguments)
+    return frame.f_back is not None and any(isinstance(number, int) and it is frame.f_back for number, it in pairs)

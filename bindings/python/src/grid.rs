@@ -1,6 +1,6 @@
 //! Grids: their arguments, and blocks as arrays of a box's shape.
 
-use crate::errors::usage;
+use crate::errors::{is_complaint, usage};
 use coscatter::{Layout, Order};
 use pyo3::prelude::*;
 use pyo3::types::{PySlice, PyTuple};
@@ -38,8 +38,9 @@ pub(crate) fn ranges(given: &Bound<'_, PyAny>, shape: &[u64]) -> PyResult<Vec<Ra
         }
     };
     let all: PyResult<_> = given.try_iter().and_then(|axes| axes.enumerate().map(range).collect());
-    all.map_err(|why| {
-        usage(format!("{given} is no box, with a slice, range or pair from 0 for each axis: {why}"))
+    all.map_err(|why| match is_complaint(given.py(), &why) {
+        true => usage(format!("{given} is no box, with a slice, range or pair from 0 for each axis: {why}")),
+        false => why,
     })
 }
 

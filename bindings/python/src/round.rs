@@ -2,7 +2,7 @@
 
 use crate::arrays::{Array, with_index};
 use crate::convert;
-use crate::errors::usage;
+use crate::errors::{is_complaint, usage};
 use crate::layout::Layout;
 use crate::pending::Pending;
 use coscatter::{Element, Index, Item, Options, Stay, Type, World, with_default_floats, with_element};
@@ -139,7 +139,10 @@ pub(crate) fn extract<'py, T: FromPyObjectOwned<'py>>(
 ) -> PyResult<Option<T>> {
     let expected = std::any::type_name::<T>();
     let convert = |it: Argument<'_, 'py>| {
-        it.extract().map_err(|_| usage(format!("{name} is {it:?}, which is no {expected}")))
+        it.extract().map_err(Into::into).map_err(|error| match is_complaint(it.py(), &error) {
+            true => usage(format!("{name} is {it:?}, which is no {expected}")),
+            false => error,
+        })
     };
     // Narrowing a fill to 32 bits rounds it.
     given.map(|it| with_default_floats(|| convert(it))).transpose()
