@@ -8,7 +8,7 @@
 use crate::error::Result;
 use crate::input::{Borrowed, Index, Owner};
 use crate::options::Options;
-use crate::pending::Pending;
+use crate::pending::{Pending, Stay};
 use crate::spare;
 use crate::world::World;
 use coscatter_core::combine::Element;
@@ -41,7 +41,7 @@ impl World {
             Err(_) => Box::new(lent),
         };
         let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
-        self.begin_call((call, true), layout.clone(), options.deadline, Some(owner))
+        self.begin_call((call, Stay::Open), layout.clone(), options.deadline, Some(owner))
     }
 }
 
