@@ -13,3 +13,9 @@ spawned; a spawned one goes by the numbers that Open MPI and MPICH's family have
 
 **Tests.** `a_complex_sum_is_opened_again` in `contract.f90`, `test_fortran_gives_an_error_for_the_null_communicator` and `test_the_last_failure_is_known_in_an_atexit_handler`. All fail without the fix.
 `test_fortran_gives_an_error_for_the_null_communicator_in_a_process_that_has_a_parent` stages the parent, and spawns nothing.
+
+## A round in an `atexit` handler ended its rank
+
+**Found by** a tester of the clients: a `close` in a global object's destructor panicked in most jobs. A waiting caller turns the engine, and Raft's elections use a thread-local generator, which is destroyed by then.
+**Fix.** A thread whose variables are being destroyed leaves the work to the engine's own. Its rounds cost a waking more.
+**Test.** `a_thread_turns_no_engine_once_its_variables_are_being_destroyed` in `spare.rs`, which fails without the fix.
