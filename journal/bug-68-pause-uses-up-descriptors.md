@@ -70,3 +70,6 @@ at its listener, and have 15 s to spare.
 **Fix.** It is repeated only if a roster needs more descriptors than the world has been granted.
 
 **Tests.** `a_limit_that_is_lowered_after_the_join_does_not_end_a_rank_at_the_next_epoch` in `net/tests/confined.rs`, which fails without the fix.
+
+A tester of the clients found that a restart on a new host still ended it so. Now no check of a limit ends a rank that has joined: it warns, for descriptors and for the room for pools.
+`a_lowered_limit_on_descriptors_does_not_end_a_rank_when_another_restarts_on_a_new_host` in `end_to_end/disks.rs` fails without that.

@@ -264,14 +264,18 @@ impl Engine {
         }
         match notice {
             Notice::Roster(roster) => {
-                self.admission = Admission::Begun;
+                let is_first =
+                    !matches!(std::mem::replace(&mut self.admission, Admission::Begun), Admission::Begun);
                 self.net.set_rails(self.node.rails());
                 self.spin.share_host(self.node.ranks_on_host());
                 self.linger.share_host(self.node.ranks_on_host());
                 match self.check_limits() {
-                    Ok(()) => self.desk.set_roster(roster),
-                    Err(error) => self.end = Some(End::Broken(error)),
+                    Err(error) if is_first => return self.end = Some(End::Broken(error)),
+                    // A limit can be raised again, so it must not end a running rank.
+                    Err(error) => tracing::warn!("rounds may fail until this is mended: {error}"),
+                    Ok(()) => {}
                 }
+                self.desk.set_roster(roster);
             }
             Notice::Joined { .. } if self.end.is_some() => {}
             Notice::Ledger(ledger) => self.desk.set_ledger(ledger),

@@ -146,6 +146,20 @@ fn a_failure_that_no_disk_could_take_is_still_one_after_a_restart_of_the_whole_j
 }
 
 #[test]
+fn a_lowered_limit_on_descriptors_does_not_end_a_rank_when_another_restarts_on_a_new_host() {
+    let mut job = Job::start(&[2, 2], &[]);
+    let round = job.commit(1);
+    job.limit(&[1], Resource::Nofile, Some(48));
+    job.kill(&[3]);
+    job.hosts[3] = "spare".into();
+    job.restart(&[3]);
+    job.limit(&[1], Resource::Nofile, rustix::process::getrlimit(Resource::Nofile).current);
+    job.hear_of_restart(&[3], round);
+    job.commit(2);
+    job.check_kept(round, 1);
+}
+
+#[test]
 fn a_copy_that_cannot_be_loaded_for_want_of_descriptors_is_kept() {
     let mut job = Job::start(&[1, 1, 1], &[]);
     let round = job.commit(1);
