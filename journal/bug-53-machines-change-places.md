@@ -37,3 +37,9 @@ Tests: `what_a_refused_swap_leaves_does_not_stop_a_start_of_all_in_the_old_order
 
 That left a store which lies only beside ranks that lack nothing. Such a rank now joins only when all have caught up, and stops if any block is lost. The ranks that lack it have joined by then, and read it as *lost*, but no round
 commits and nothing expires. It costs a refusal if the lost block is not in that store. Test: `a_store_with_lost_blocks_is_named_also_by_ranks_that_lack_nothing`, seen to fail without this.
+
+## Beside stores whose `state` is gone, empty or unreadable
+
+**Found by** a tester of the operator's tools: swapped machines then started from nothing, in silence. Any error in reading a store had made it count as no store.
+**Fix.** One with a block that no process has now counts as one of another format does: it stops a job that has no other history. No cost.
+**Test.** `a_store_beside_is_seen_though_its_state_is_gone_or_empty_unless_its_rank_has_it`, which fails without the fix.

@@ -80,6 +80,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | without a number | state |
 |---|---|
 | [The advice for *forgotten* sent one slow rank back alone](bug-advice-for-forgotten.md) | fixed |
+| [A rank on a sound disk could not start while another folder's disk hung](bug-anothers-hung-disk.md) | fixed |
 | [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
 | [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed, up to a limit |
 | [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed, up to a limit |

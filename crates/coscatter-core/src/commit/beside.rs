@@ -111,7 +111,7 @@ impl Commit {
                 self.card().host.name,
                 named.join(", "),
                 if more.is_empty() { "" } else { " and more" },
-                if is_foreign { ". Another version of coscatter wrote them, and only that can resume them" } else { "" },
+                if is_foreign { ". Another version of coscatter wrote them, and only that can resume them; or their `state` is gone or unreadable" } else { "" },
             )
         })
     }

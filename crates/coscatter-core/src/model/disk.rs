@@ -61,7 +61,7 @@ pub struct OtherStore {
     pub job: Option<u64>,
     /// A process has it. A copy has the same id, so that does not tell.
     pub is_locked: bool,
-    /// Its saved state. A store of another format has none that can be read, nor an id.
+    /// Its saved state. A store of another format, or with a spoilt `state`, has none that can be read, nor an id.
     pub saved: Option<Bytes>,
     /// The blocks that its files are titled for, if no process has it. The look that comes unasked leaves them out.
     pub blocks: Vec<BlockId>,

@@ -3,14 +3,15 @@
 use super::block;
 use super::folder::{Folder, open_in};
 use super::format::is_foreign;
+use super::glance::glance;
 use super::job::{End, JobRecord, name_digest};
 use super::names::{self, JOB, STATE};
 use super::path;
 use super::state::StateFile;
 use coscatter_core::model::{OtherStore, Rank};
-use rustix::fs::{Dir, DirEntry, OFlags};
+use rustix::fs::{AtFlags, CWD, Dir, DirEntry, FileType, OFlags, StatxFlags, statat, statx};
 use std::fs::TryLockError;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// In a folder that thousands of ranks share, each looks at only a few. The ranks of a machine are consecutive, and
 /// look at different ones.
@@ -20,7 +21,9 @@ const MOST_LOOKED_AT: usize = 16;
 pub(crate) type FolderName = Box<dyn Fn(u32) -> String + Send>;
 
 /// Some stores beside `folder` that hold blocks. It writes nothing.
-pub(super) fn look(folder: &Folder, name_of: &FolderName) -> Option<Vec<OtherStore>> {
+///
+/// Only a store that `has_history` does without one whose disk hangs. Another might start from nothing beside it.
+pub(super) fn look(folder: &Folder, name_of: &FolderName, has_history: bool) -> Option<Vec<OtherStore>> {
     let rank_of = |store: &Path| {
         let name = store.file_name()?.to_str()?;
         name.rsplit_once("rank-")?.1.parse().ok().filter(|&rank| name == name_of(rank))
@@ -32,7 +35,23 @@ pub(super) fn look(folder: &Folder, name_of: &FolderName) -> Option<Vec<OtherSto
     others.sort_unstable();
     let step = others.len().div_ceil(MOST_LOOKED_AT).max(1);
     let chosen = others.iter().skip(me as usize % step).step_by(step).filter(|(rank, _)| *rank != me);
-    Some(chosen.filter_map(|(rank, path)| read(Rank(*rank), path, folder.is_temporary())).collect())
+    let (is_temporary, device) = (folder.is_temporary(), device_of(own));
+    let look_at = |(rank, path): &(u32, PathBuf)| {
+        let (rank, store) = (Rank(*rank), path.clone());
+        let read = move || read(rank, &store, is_temporary);
+        let is_apart = device.is_none() || device_of(path) != device;
+        if has_history && is_apart { glance(path, read)? } else { read() }
+    };
+    Some(chosen.filter_map(look_at).collect())
+}
+
+/// None for a link. This asks no server.
+fn device_of(store: &Path) -> Option<(u32, u32)> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+    let about = statx(CWD, store, flags, StatxFlags::TYPE).ok()?;
+    FileType::from_raw_mode(about.stx_mode.into())
+        .is_dir()
+        .then_some((about.stx_dev_major, about.stx_dev_minor))
 }
 
 fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
@@ -40,21 +59,27 @@ fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
     let mut entries = Dir::read_from(&directory).ok()?.flatten();
     let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
     let open = |name| open_in(&directory, name, OFlags::RDONLY);
-    let record = JobRecord::read(open(JOB)).ok()?;
+    let record = JobRecord::read(open(JOB)).unwrap_or_default();
     // Its last process was killed between the close and the removal.
     if is_temporary && record.as_ref().is_some_and(|it| it.end == End::Discarded) {
         return None;
     }
     let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());
+    let unreadable = OtherStore { rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path };
     if [STATE, block.file_name().to_str().ok()?].into_iter().any(|name| open(name).is_ok_and(is_foreign)) {
-        return Some(OtherStore { rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path });
+        return Some(unreadable);
     }
-    let state = open(STATE).ok()?;
+    let state = open(STATE).ok();
     // A rank that is starting on it tries again.
-    let is_locked =
-        state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err();
-    let (id, saved) = StateFile::peek(state)?;
-    Some(OtherStore { rank, id, job, is_locked, saved: Some(saved), blocks: vec![], path })
+    let is_locked = state.as_ref().is_some_and(|state| {
+        state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err()
+    });
+    match state.and_then(StateFile::peek) {
+        Some((id, saved)) => Some(OtherStore { id, is_locked, saved: Some(saved), ..unreadable }),
+        // Its own rank has it, or a close has just removed it.
+        None if is_locked || statat(&directory, block.file_name(), AtFlags::empty()).is_err() => None,
+        None => Some(unreadable),
+    }
 }
 
 /// Lists the blocks of a store that no process has.

@@ -11,6 +11,7 @@ mod block;
 mod files;
 mod folder;
 mod format;
+mod glance;
 mod holder;
 mod job;
 mod names;
@@ -110,7 +111,7 @@ impl Store {
     }
 
     pub fn look_beside(&self) -> Vec<OtherStore> {
-        beside::look(&self.folder, &self.folder_name).unwrap_or_default()
+        beside::look(&self.folder, &self.folder_name, !self.state.is_new()).unwrap_or_default()
     }
 
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.

@@ -4,6 +4,7 @@
 //! saves where it can be found, and one that starts on a copy looks there.
 
 use super::folder::open_in;
+use super::glance::glance;
 use super::names::STATE;
 use super::{Store, path};
 use bytes::Bytes;
@@ -141,7 +142,12 @@ impl Store {
 
     fn follow(&mut self, own: &Writer, last: &Writer) -> Predecessor {
         self.state.is_contested = own.boot.is_none() || own.boot != last.boot;
-        own.look_for(last)
+        if own.folder == last.folder {
+            return own.look_for(last);
+        }
+        let (asker, asked) = (own.clone(), last.clone());
+        glance(Path::new(OsStr::from_bytes(&last.path)), move || asker.look_for(&asked))
+            .unwrap_or(Predecessor::Unknown)
     }
 }
 
@@ -149,7 +155,7 @@ impl Store {
 mod tests {
     use super::*;
     use crate::store::Place;
-    use crate::store::tests::{ask, block, id, open};
+    use crate::store::tests::{HANGS, ask, block, id, open};
     use coscatter_core::model::DiskRequest::{Load, Remove, Save};
     use tempfile::tempdir;
 
@@ -229,6 +235,15 @@ mod tests {
         assert!(ask(&mut new, [Remove(id(1)), Save("new".into())]).is_empty());
         assert!(new.check_standing().unwrap_err().to_string().contains("still writes"));
         assert_eq!(ask(&mut old, [Save("later".into()), Load(id(1), 0)]), ["saved", "a"]);
+    }
+
+    #[test]
+    fn a_copy_does_not_wait_for_the_hung_disk_of_its_original() {
+        let folders = [tempdir().unwrap(), tempdir().unwrap()];
+        let [original, mut copy] = folders.each_ref().map(|it| open(it.path()).0);
+        let [last, own] = [&original, &copy].map(|it| Writer::own(it.folder.directory()).unwrap());
+        fs::write(folders[0].path().join(HANGS), "").unwrap();
+        assert_eq!(copy.follow(&own, &last), Predecessor::Unknown);
     }
 
     #[test]

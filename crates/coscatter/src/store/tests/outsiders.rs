@@ -127,6 +127,36 @@ fn the_ranks_of_a_machine_together_see_all_stores_beside_theirs_and_each_only_a_
     assert!(!seen.is_empty() && seen.iter().all(|it| it.job == Some(name_digest("job"))));
 }
 
+fn saved_in(folder: &Path) -> Store {
+    let mut store = open(folder).0;
+    ask(&mut store, [block(1, &["a"]), vec![Save("s".into())]].concat());
+    store
+}
+
+#[test]
+fn a_store_beside_is_seen_though_its_state_is_gone_or_empty_unless_its_rank_has_it() {
+    let root = tempdir().unwrap();
+    let [own, other] = ["rank-0", "rank-1"].map(|name| root.path().join(name));
+    drop(saved_in(&other));
+    let own = open(&own).0;
+    let seen = || Vec::from_iter(own.look_beside().into_iter().map(|it| (it.rank, it.saved)));
+    fs::write(other.join(names::STATE), "").unwrap();
+    assert_eq!(seen(), [(Rank(1), None)]);
+    fs::remove_file(other.join(names::STATE)).unwrap();
+    assert_eq!(seen(), [(Rank(1), None)]);
+    let _started = Store::open(Place::Given(other), "job").unwrap();
+    assert_eq!(seen(), []);
+}
+
+#[test]
+fn a_store_with_a_history_does_without_one_beside_it_whose_disk_hangs() {
+    let (root, disk) = (tempdir().unwrap(), tempdir().unwrap());
+    let [own, ..] = [&root.path().join("rank-0"), disk.path(), &root.path().join("rank-2")].map(saved_in);
+    symlink(disk.path(), root.path().join("rank-1")).unwrap();
+    fs::write(disk.path().join(HANGS), "").unwrap();
+    assert_eq!(Vec::from_iter(own.look_beside().iter().map(|it| it.rank)), [Rank(2)]);
+}
+
 #[test]
 fn a_users_own_files_outlast_a_restart_a_repair_and_the_close_of_a_temporary_store() {
     let root = tempdir().unwrap();
