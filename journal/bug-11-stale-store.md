@@ -53,7 +53,7 @@ A roll call that finds such newcomers in a job with no log no longer stops them 
 Then the roll is called again, and can end only if none has. A process with neither a commit nor most voters gives way at once.
 
 **What remains.** A successor that comes later than that finds the job refused, with no store changed. Until it comes, the same processes and stores could be a running job whose other ranks
-have come back on the wrong stores, and those must stop. A member that is silent for 3 s while no rank can vouch for a working log looks dead, and loses its seat.
+have come back on the wrong stores, and those must stop. Any longer wait has a later successor: `known_issue_a_leftover_whose_successor_comes_late_has_the_job_refused`. A member that is silent for 3 s while no rank can vouch for a working log looks dead, and loses its seat.
 
 **Cost.** Those waits. A rank on an old disk may join 1 s later if the seed's holder is joining too. Not measured otherwise. A new post and a new order on the wire.
 

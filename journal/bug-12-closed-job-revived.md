@@ -31,3 +31,13 @@ the leader may have heard it and left. The model check has no close.
 
 **Tests.** In `closes.rs`: `ranks_that_stop_in_a_close_still_vouch_for_the_results_in_named_stores` and `a_close_fails_and_can_be_called_again_if_half_of_the_voters_crash_as_it_is_proposed` failed without these fixes.
 `temporary_stores_of_a_job_that_may_have_closed_are_not_resumed` guards bug 12.
+
+## A close that every log showed ended in doubt
+
+**Found by** a tester of the operator's tools. A rank missed its close, and the others were started again on their stores. It stopped as *may have closed*, with an error that blamed a deadline.
+
+**Fix.** If a store has heard the close, or most voters' logs end with it and none is lost, rank 0 sends that ledger down in place of the dismissal. The running processes hear it, and leave as usual. The error names no deadline.
+
+**Cost.** One more order on the wire.
+
+**Tests.** `ranks_that_have_missed_the_close_hear_it_from_the_logs_of_the_next_run` failed without it. On intact stores, `a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run` now expects the close, where it expected the stop.

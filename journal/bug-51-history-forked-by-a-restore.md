@@ -68,5 +68,7 @@ It holds them until all ranks have caught up, and leaves them as `orphaned-*` if
 **A tester of that fix** found that one rank's held blocks could fill a disk that it shares, so that its neighbour never caught up. A rank whose disk refuses a block now tells the others of its host, and they give theirs up too.
 So do all when a round fails as *disk*. That is one more message on the wire. `a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_catch_up` tests it.
 
+That breaks no promise: the blocks have expired in the history that the job must go on from, and were always deleted. To keep them on a full disk would keep a rank with an old disk from ever joining, which promise 9 forbids.
+
 **A tester of the allowance for running jobs** lost a commit by it, beyond the tolerance, where *log lost* is promised: most voters came back on a tested backup whose epoch had the running one's number.
 Only a store whose epoch descends from the running one is excused now. Test: `most_voters_on_a_tested_backup_from_before_the_last_restart_stop_a_running_job`, seen to fail without this.

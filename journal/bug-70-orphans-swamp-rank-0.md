@@ -28,6 +28,14 @@ Its orphans pleaded with their sibling in the old epoch. That one heard of the h
 They repeated them after 0.5 s, and so heard of the death after just over 1 s. A rank now tells a handover also to the siblings whose pleas it holds (`commit/orders.rs`), at the cost of one message for each.
 `all_orphans_hear_within_1_s_of_a_parent_that_dies_before_it_passes_on_the_start_of_an_epoch` (`scale/absences.rs`) took 1.002 s without that.
 
+Pleas in the other order do no harm. An orphan that has begun the epoch before its sibling is told by the voters, as a child of the rank that is named.
+`all_orphans_hear_within_1_s_whichever_of_them_hears_of_a_new_epoch_first` pauses either side, and passed with no change.
+
+## A second regression: a sealed orphan kept a hung sibling
+
+**Found by** reading, and then staged. A sealed rank pleads no more, so it never missed the sibling that spoke for it to the seeds. If that hung after a refused recovery, and all others restarted, nobody knew of the orphan, and no rank joined.
+It now pings that sibling with each pulse. A dead one was noticed before, by its closed link. `a_sealed_orphan_is_found_again_though_the_sibling_that_spoke_for_it_is_gone` (`scale/scenes/copies.rs`) failed without the ping.
+
 ## Two suspicions that the simulator did not bear out
 
 - *125 kills among 1,000 hosts were heard after 5.9 s.* Killing a random eighth of 1,000 hosts (twice) and of 256 (five times) was heard after 503 ms. The simulator does not charge for dials, though, and the times above point to those. Kept as `a_kill_of_every_eighth_host_of_256_is_heard_within_1_s`.

@@ -73,3 +73,16 @@ Take a job whose open round has every vote, and three runs from there.
 In run 1 the job must resume unasked (promise 13, and restart.md), and must fail the round, since no log has its commit. In run 2 the round must be able to commit, or the job to commit a later one (a pause).
 In run 3 the new processes read the very bytes and get the very messages of run 1, and the old ones those of run 2. So each side does what it does there, and both use the same round numbers.
 A lease would not help: to the old side it is a pause that outlasts the lease, after which the job must still go on.
+
+`known_issue_a_job_that_restarts_on_snapshots_of_whole_volumes_does_not_fence_its_hung_processes`, in `copies.rs`, shows run 3.
+
+**A backup from before a close or a restart** has the bytes of a job that has ended and been moved. The job sees that it is on a copy, and could ask for `COSCATTER_FENCED`. But it would then refuse every closed job
+that is moved, which restart.md promises to resume, so one promise or the other must give. A setting that every move needs would be set for good, and guard nothing.
+
+**`COSCATTER_FENCED` itself** is the other side of the same coin. On plain copies the job can tell run 3 from run 1, but not from a crashed job that was moved, so it refuses both:
+`known_issue_a_job_that_has_crashed_does_not_resume_unasked_on_copies_on_other_machines`. If the user's word is false, run 3 follows.
+
+## A close that counted twice
+
+**Found by** reading. The check that most voters have saved a close counted ranks, whatever stores they had. With two ranks on copies of one store, a close in that one log passed for decided, and the job began unfenced.
+It now counts the voters' stores, in that epoch. `a_close_in_one_log_does_not_count_twice_if_two_ranks_start_on_copies_of_it` failed without that.

@@ -46,3 +46,4 @@ With bug 26 put back, 2 of 30 seeds of the weather *single* failed, and so did t
 **The judge forgot who had called a `close` that failed.** It had excused *may have closed* in any job that closed at some time. Once that was narrowed to the very round, seed 3743 failed: a rank called `close`, was cut off,
 and met only new processes on empty disks. It can't know that its round failed, and is right to stop. The judge had dropped that round's calls on seeing the failure. It now keeps them, and is still stricter than it was.
 The seed failed at 1348523, and later changes have dealt it afresh. A tester found that the judge still catches two planted needless stops. The history has no scene of its own yet.
+It then excused a rank that had heard its close fail, too, and no longer does. `a_stop_for_a_close_that_has_failed_is_caught_unless_that_rank_cannot_know` plants that stop in five places where it has no cause, and failed before.

@@ -15,8 +15,7 @@ Of two, the job went on without a commit that the other host's voters had logged
 Or if half of them are running in another epoch, or have heard of more saved rounds than it has decided.
 With a commit of its own, its stores stop as *forked*, and oust no live process. If fewer voters have logged that scatter, a later leader may have overruled it, and the job stops with *log lost*. An empty store for the restored host then resumes it.
 
-**What remains.** Of two hosts, a backup that was made while the last round was open, or a last round that was a gather, leaves the very disks of another run: one whose job failed that round in a recovery on an old disk of the other host.
-That run is within the tolerance too, and the job goes on from the backup's epoch. Only the lost disks had heard the commit. So it is if the job has failed no more rounds since the backup than the test has used. A snapshot that is tested on its own machine is not seen as a copy.
+That left a last gather, a round that was open at the backup, and snapshots: see [below](#gathers-open-rounds-and-snapshots).
 
 **Cost.** Up to 80 bytes in the saved state of a store that was copied, and about 25 in each distinct account of the roll call. Not measured otherwise. The model has no copies, so only the simulator tries this rule.
 
@@ -35,3 +34,33 @@ That run is within the tolerance too, and the job goes on from the backup's epoc
 and `a_backup_that_has_commits_of_its_own_is_the_one_that_is_named_and_ousts_nobody`.
 
 The tester's two scripts for grids want the job to go on, and so still fail. That would drop gathers which callers were given. It stops with no store changed, and names the restored host, which can then start on empty stores.
+
+## Gathers, open rounds and snapshots
+
+**Found by** a tester of the operator's tools, who judged the limits that the guarantees had gained.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Of two hosts, a last gather, or a scatter that was open at the backup, read as failed, though a caller had been given it. | Only a scatter's missing block showed that the restored store had not voted. Without that the job guessed. | It stops as *log lost*: if a voter that was absent from the chosen epoch has logged a commit which that lacks, and at most half of the voters have that epoch, some on copies. Empty stores for those resume it with the commit. |
+| So did any last scatter, if the backup was a btrfs snapshot that was tested on its own machine. | A snapshot has the inode and the birth time of its original, so it was not noted as a copy. | So is a store on another device, or at another path after a reboot, also under `COSCATTER_FENCED`. Its fence is judged as before. |
+
+**Cost.** A job that has once moved now stops within the tolerance, if a voter comes back on an old disk with a commit that was overruled, before the next scatter and with no rank running.
+A reboot that renumbers a device counts as a move. No format changed.
+
+**Tests.** In `backups.rs`: `a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made` and `a_snapshot_that_was_tested_on_its_own_machine_drops_no_commit`. Both failed without the fix.
+`a_snapshot_is_told_from_its_original_by_its_device_or_after_a_reboot_by_its_path` tests the store.
+
+## What no fix can lift
+
+Hosts A and B have half of the voters each, and B has logged round r. Two runs leave the same disks.
+
+1. A logs r too, and gives it to its callers. Its disks are lost, and it is restored from a backup on which a test has failed r.
+2. A never logs r. B's disks are replaced, and the job, with A on copies, fails r and tells its callers. Then B is back on its old disks.
+
+Each is within the tolerance, and each needs the other outcome. So the job can only stop, and the loss of one host costs a start: `known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job`.
+
+A stop is no answer where run 2 is everyday use. If A's stores show no sign of a copy, run 2 is any job with one old disk, and must go on. That is a snapshot which was tested under the name, at the path and on the device of its original:
+`known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit`. If A has a later scatter, the advice to empty it would destroy that in run 2. And if B has logged only failures, a stop would save nothing but their reasons.
+Nor does the job stop if the test was killed before it had logged anything, and B has promised that number in a recovery of its own: that is a recovery which was cut short.
+
+A test that commits, as `World::grid` does, has given that commit to a caller. Its stores are those of a job that was moved and went on, while the other hosts were restored to before that. To go on would drop a commit in silence, so they stop as *forked*, like the stores of any other run.

@@ -84,6 +84,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The benchmark forgot a wrong answer, and exited with 0](bug-benchmark-forgets-a-wrong-answer.md) | fixed |
 | [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed, up to a limit |
 | [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed, up to a limit |
+| [A replaced process that woke in an epoch which nobody else had stored stopped the job](bug-forgotten-heir.md) | fixed |
 | [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | **in part** |
 | [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
 | [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |
@@ -156,7 +157,6 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
-- With 1+1 voters, four restarts and a woken process, which is beyond its listed cases, the model check finds a stop. So it does at d8c8d50. Nobody has traced it.
 - Each `dlclose` of the library leaks 64 KiB if no world was joined. A slow `pthread_atfork` handler of the program's can get its rank named as *unreachable*.
 - With `--store link/../results`, a link that is pointed elsewhere under a running job is not noticed.
 - A layout of 2^64 - 1 cells on one rank fails the round as *out of memory* of the last rank, and not as a *mismatch*.

@@ -128,12 +128,15 @@ fn handover() -> Vec<Case> {
     let old = [RUN(2, 2, 1, 0).with_non_voter(), RUN(1, 3, 1, 0).with_non_voter(), RUN(3, 2, 1, 0)];
     let thrice =
         [RUN(1, 3, 2, 0).with_non_voter().with_renames(), RUN(2, 3, 1, 0).with_non_voter().with_renames()];
+    // It takes four restarts for a process to wake in an heir that no other rank has stored.
+    let forgotten = [RUN(1, 4, 0, 0).with_non_voter().with_sleeper()];
     let woken = [RUN(1, 2, 1, 0).with_non_voter().with_old_disks(1)];
     [
         exhaustive("handover", (&[], &[Handover]), &once, &[RUN(5, 1, 1, 0)]),
         exhaustive("handover", (&[], RACES), &twice, &large),
         exhaustive("handover", (&[], &[Rivals, Woken]), &woken, &old.map(|it| it.with_old_disks(1))),
         exhaustive("handover", (&[], &[Rivals, Skip]), &[], &thrice),
+        exhaustive("handover", (&[], &[SealedHeir, Woken]), &[], &forgotten),
     ]
     .into_iter()
     .flatten()

@@ -47,6 +47,7 @@ pub struct Disk {
     pub lock: LockId,
     /// What the next process is to find of the one that saved the state.
     pub predecessor: Predecessor,
+    pub is_displaced: bool,
     pub health: Health,
     /// What each wait for the device takes, beyond the usual.
     pub stall: Duration,

@@ -32,9 +32,9 @@ pub enum Error {
         /// Why it did.
         fault: Fault,
     },
-    /// The deadline passed. The round has not failed: it may yet commit, or have committed.
+    /// The deadline passed, or a `close` can't learn its outcome. The round has not failed: it may yet commit, or have committed.
     #[error(
-        "round {round} is in doubt: the deadline passed while waiting for {}; ask for its outcome later",
+        "round {round} is in doubt: the call has ended while waiting for {}; ask for its outcome later",
         list(.waiting_for, "the log")
     )]
     InDoubt {

@@ -54,11 +54,11 @@ impl SavedMembers {
         &self,
         (memory, labels): (&Memory, &[Memory]),
         lock: LockId,
-        predecessor: Predecessor,
+        (predecessor, is_displaced): (Predecessor, bool),
     ) -> Origin {
         let mut origin = self.writer.as_ref().map(|(_, origin)| origin.clone()).unwrap_or_default();
         origin.fence = self.fence(lock, predecessor);
-        if self.lock.differs_from(lock) || predecessor == Predecessor::Alive {
+        if is_displaced || self.lock.differs_from(lock) || predecessor == Predecessor::Alive {
             origin.note_copy(memory, labels);
         }
         origin

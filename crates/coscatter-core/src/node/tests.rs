@@ -47,6 +47,7 @@ impl Alone {
             lock: Default::default(),
             writer: Default::default(),
             predecessor: Default::default(),
+            is_displaced: false,
             seeds: Vec::new(),
             saved: store.saved.clone(),
             blocks,

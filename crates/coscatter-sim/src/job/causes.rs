@@ -119,7 +119,8 @@ impl Job {
         };
         let is_cut_off =
             2 * restarted > voters.len() || (2 * restarted == voters.len() && all.iter().any(may_have_led));
+        let has_heard = self.processes[pid].caller.ledger.decided() >= round;
         self.judge.has_closed_in(round)
-            || (is_cut_off && self.judge.may_have_closed(round, self.net.ends[pid].rank))
+            || (is_cut_off && !has_heard && self.judge.may_have_closed(round, self.net.ends[pid].rank))
     }
 }

@@ -192,6 +192,7 @@ impl Job {
             lock: disk.lock,
             writer: Default::default(),
             predecessor: disk.predecessor,
+            is_displaced: disk.is_displaced,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),
             blocks: disk.image.sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect(),

@@ -313,3 +313,35 @@ fn all_orphans_hear_within_1_s_of_a_parent_that_dies_before_it_passes_on_the_sta
     let took = trial.until("a failure", have_heard).unwrap();
     assert!(took < ms(1000), "{took:?}");
 }
+
+#[test]
+fn all_orphans_hear_within_1_s_whichever_of_them_hears_of_a_new_epoch_first() {
+    for (slow, pause, steps) in [&[13][..], &[14], &[14, 15]]
+        .into_iter()
+        .flat_map(|slow| [50, 150, 300].map(|pause| (slow, ms(pause))))
+        .flat_map(|(slow, pause)| [0, 1, 2].map(|steps| (slow, pause, steps)))
+    {
+        let mut trial = job(&Vec::from_iter((0..28).map(|rank| rank / 4)), 0);
+        let old = trial.job.processes[0].roster.clone().unwrap();
+        let has_begun = |job: &Job, pid: usize| {
+            job.processes[pid].roster.as_ref().is_some_and(|it| it.cards() != old.cards())
+        };
+        trial.job.kill(5);
+        restart(&mut trial.job, 5, Fate::Intact, false);
+        // The parent dies before it has heard, as it hears, or once a child has.
+        while ![0..28, 12..13, 14..16][steps].clone().any(|pid| has_begun(&trial.job, pid)) {
+            trial.advance().unwrap();
+        }
+        trial.job.kill(12);
+        let round = trial.call();
+        trial.job.habits.rest_after = Some(round.next());
+        slow.iter().for_each(|&pid| trial.job.set_paused(pid, true));
+        trial.pass(pause);
+        slow.iter().for_each(|&pid| trial.job.set_paused(pid, false));
+        let have_heard = |job: &Job| {
+            (13..16).all(|pid| job.judge.witnesses[pid].blame.is_some_and(|(_, named)| named == Rank(12)))
+        };
+        let took = pause + trial.until("a failure", have_heard).unwrap();
+        assert!(took < ms(1000), "{took:?}, with {slow:?} paused for {pause:?}, in case {steps}");
+    }
+}

@@ -26,8 +26,8 @@ pub(super) struct Opened {
     pub store: Store,
     pub found: Found,
     pub beside: Vec<OtherStore>,
-    /// See [`Store::writers`].
-    pub writers: (Bytes, Predecessor),
+    /// See [`Store::writers`] and [`Store::is_displaced`].
+    pub writers: (Bytes, Predecessor, bool),
 }
 
 pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Opened> {
@@ -117,7 +117,8 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
             site.prepare_close();
             (store.depth, store.folder_name) = (site.depth, temporary::folder_name(config, key));
             let (own, predecessor) = store.writers(found.saved.as_deref());
-            let writers = (own, if config.fenced { Predecessor::Vouched } else { predecessor });
+            let predecessor = if config.fenced { Predecessor::Vouched } else { predecessor };
+            let writers = (own, predecessor, store.is_displaced(found.saved.as_deref()));
             return Ok(Opened { site, beside: store.look_beside(), store, found, writers });
         }
     }

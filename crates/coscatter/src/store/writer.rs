@@ -90,6 +90,13 @@ impl Writer {
         }
     }
 
+    /// Whether `last` had another folder, which may be a snapshot's original, and so have this one's inode and birth time.
+    ///
+    /// A reboot can renumber a device. That only makes a recovery stop where a copy could explain a lost commit.
+    fn is_displaced_from(&self, last: &Writer) -> bool {
+        self.folder != last.folder || (self.boot != last.boot && self.path != last.path)
+    }
+
     /// Whether any process but `asker` holds the lock of its folder, if that is still to be found here.
     fn is_locked(&self, asker: &Writer) -> Option<bool> {
         let folder = path::open(Path::new(OsStr::from_bytes(&self.path)), false).ok()?;
@@ -133,6 +140,15 @@ impl Writer {
 }
 
 impl Store {
+    /// See [`Boot::is_displaced`](coscatter_core::node::Boot::is_displaced).
+    pub fn is_displaced(&self, saved: Option<&[u8]>) -> bool {
+        let last = saved.and_then(last_writer).and_then(|bytes| decode(&bytes).ok());
+        Writer::own(self.folder.directory())
+            .ok()
+            .zip(last)
+            .is_some_and(|(own, last)| own.is_displaced_from(&last))
+    }
+
     /// How a successor can find this process, and what has become of the one that `saved` the state.
     pub fn writers(&mut self, saved: Option<&[u8]>) -> (Bytes, Predecessor) {
         let Ok(own) = Writer::own(self.folder.directory()) else { return Default::default() };
@@ -259,6 +275,18 @@ mod tests {
         lock.lock().unwrap();
         let own = Writer::own(&File::open(root.path().join("copy")).unwrap()).unwrap();
         assert_eq!(own.look_for(&last), Predecessor::Gone);
+    }
+
+    #[test]
+    fn a_snapshot_is_told_from_its_original_by_its_device_or_after_a_reboot_by_its_path() {
+        let folder = tempdir().unwrap();
+        let own = Writer::own(&File::open(&folder).unwrap()).unwrap();
+        let on_another_device =
+            Writer { folder: FolderId { device: !own.folder.device, ..own.folder }, ..own.clone() };
+        let renamed = Writer { path: b"/elsewhere".into(), ..own.clone() };
+        let rebooted = |writer: &Writer| Writer { boot: Some(0), ..writer.clone() };
+        assert!([&on_another_device, &rebooted(&renamed)].iter().all(|last| own.is_displaced_from(last)));
+        assert!([&own, &renamed, &rebooted(&own)].iter().all(|last| !own.is_displaced_from(last)));
     }
 
     #[test]

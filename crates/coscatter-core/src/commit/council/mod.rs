@@ -242,12 +242,7 @@ impl Council {
         match (message, &mut self.log) {
             (Message::Pulse(pulse), _) => self.watch.handle(mail.now, from, pulse),
             // Whoever heard the job close before its seal came ignores the founding, which can then never end.
-            (Message::Decided(ledger), _)
-                if self.sealed && ledger.is_closed() && !self.ledger.is_closed() =>
-            {
-                self.sealed = false;
-                self.learn(mail, ledger);
-            }
+            (Message::Decided(ledger), _) if self.sealed => self.hear_close(mail, ledger),
             _ if self.sealed => {}
             (Message::Yes(round, balance), _) if is_child && round == self.ledger.decided().next() => {
                 self.tally.children.insert(from);
@@ -275,6 +270,14 @@ impl Council {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Takes in `ledger` even under seal, if it is news of a close.
+    pub fn hear_close(&mut self, mail: &mut Mail, ledger: Arc<Ledger>) {
+        if ledger.is_closed() && !self.ledger.is_closed() {
+            self.sealed = false;
+            self.learn(mail, ledger);
+        }
     }
 
     fn learn(&mut self, mail: &mut Mail, ledger: Arc<Ledger>) {
@@ -363,6 +366,7 @@ impl Council {
             }
             mail.channels.retry_direct(mail.now);
             self.doubts.expect_answers(mail.now);
+            self.watch_guardian(mail);
         }
         // While a rank is away or replaced, several timers run. One coarse one serves for them all.
         let troubled = !away.is_empty() || !self.replaced.is_empty() || self.inquiry.is_open();

@@ -23,6 +23,13 @@ impl Council {
         })
     }
 
+    /// A sealed rank pleads no more, and would never miss the one that speaks for it to the seeds.
+    pub(super) fn watch_guardian(&self, mail: &mut Mail) {
+        if let Some(guardian) = self.guardian(mail).filter(|_| self.sealed) {
+            mail.offer(guardian, self.topic(), &Message::Ping);
+        }
+    }
+
     /// The siblings that have pleaded with this rank as their guardian, and have had no answer.
     pub fn waiting_siblings(&self) -> impl Iterator<Item = Rank> {
         let is_sibling = move |it: &Rank| self.roster.topology().parent(*it) == self.parent;

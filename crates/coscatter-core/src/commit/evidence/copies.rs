@@ -102,11 +102,32 @@ impl Evidence {
         })
     }
 
-    /// Such a scatter, if the job would go on from `epoch` with no scatter of its own, and the voters whose stores hide
-    /// its outcome. Too few logs have it to show that it was decided, and the stores that voted may have been the rest.
+    /// A scatter or a gather that `epoch` lacks, and that a voter has logged on a store which was not there when it began.
+    ///
+    /// If the stores that have `epoch` are copies, and few enough to be old disks, their originals may have decided it.
+    fn overruled_commit(&self, epoch: &Epoch, branch: &Branch) -> Option<Round> {
+        let has = |it: &Account, id| it.epoch.is_some_and(|(.., own)| own == id);
+        // A recovery that was cut short as it stored its epoch leaves sound stores behind too.
+        let was_absent = |it: &Account| branch.memory.tail.position > (0, 0) || !it.may_have_founded(epoch);
+        let are_few = self.voters_of(epoch, |it| has(it, epoch.id)).len() <= epoch.voters.len() / 2;
+        let commits = self.epochs().filter_map(|(other, Branch { memory, .. })| {
+            let commit =
+                CommitId::last_in(&memory.tail.ledger, other.history).filter(|&it| !epoch.may_have(it))?;
+            let is_copy = |it: &Account| it.origin.copied.iter().any(|&(id, _)| other.descends_from(id));
+            let copies = self.voters_of(epoch, |it| has(it, epoch.id) && is_copy(it));
+            let holders =
+                self.voters_of(epoch, |it| has(it, other.id) && it.logged >= commit.round && was_absent(it));
+            (!copies.is_empty() && !holders.is_empty()).then_some(commit.round)
+        });
+        commits.max().filter(|_| are_few)
+    }
+
+    /// A commit of either kind, if the job would go on from `epoch` with no scatter of its own, and the voters whose stores
+    /// hide its outcome. The logs that have it don't show that it was decided, and the stores that voted may have been the rest.
     pub(super) fn commit_in_doubt(&self, epoch: &Epoch) -> Option<(Round, Vec<Rank>)> {
-        let (round, _) = self.missed_commit(epoch)?;
         let (_, branch) = self.epochs().find(|(it, _)| it.id == epoch.id)?;
+        let round =
+            self.missed_commit(epoch).map(|(round, _)| round).max(self.overruled_commit(epoch, branch))?;
         (branch.witness.is_none() && branch.memory.tail.ledger.kept().iter().all(|it| it.round < round))
             .then(|| (round, self.voters_of(epoch, |it| it.epoch.is_some_and(|(.., id)| id == epoch.id))))
     }

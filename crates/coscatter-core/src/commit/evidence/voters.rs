@@ -1,8 +1,9 @@
 //! Which voters of the last epoch a recovery can rely on: those that have its log, and whose old processes are fenced.
 
 use super::{Epoch, Evidence, Memory};
-use crate::model::{Card, Ledger, Rank, Round};
+use crate::model::{Card, EpochId, Ledger, Rank, Round};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// How far a process can rule out that the one which stored its last epoch still serves that. The surest comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,8 +56,27 @@ impl Evidence {
     }
 
     /// Whether `tail` ends with a close that most voters of `old` have saved, so that it decides nothing more.
-    pub(super) fn is_closed_by_most(&self, old: &Epoch, tail: &Ledger) -> bool {
-        let closed = self.ranks(|it| it.has_closed && it.decided == tail.decided());
-        tail.is_closed() && closed.into_iter().filter(|&it| old.has_voter(it)).count() > old.voters.len() / 2
+    ///
+    /// It counts their stores, whichever of the ranks with these `cards` have them: two may be on copies of one.
+    pub(super) fn is_closed_by_most(&self, old: &Epoch, tail: &Ledger, cards: &[Card]) -> bool {
+        let closed = self.ranks(|it| {
+            it.has_closed && it.decided == tail.decided() && it.epoch.is_some_and(|(.., id)| id == old.id)
+        });
+        let stores = BTreeSet::from_iter(closed.iter().filter_map(|it| Some(cards.get(it.index())?.store)));
+        let voters = old.voters.iter().filter(|(_, store)| stores.contains(store));
+        tail.is_closed() && voters.count() > old.voters.len() / 2
+    }
+
+    /// From the evidence of *all* ranks: the epoch that every running process is in, and its last ledger, if that is
+    /// known to end with a close. With no log lost, none has an entry that could overrule what most have saved.
+    pub fn decided_close(&self, cards: &[Card]) -> Option<(EpochId, Ledger)> {
+        let (old, branch) = self.choose()?;
+        let Memory { tail, heard, .. } = &branch.memory;
+        let is_saved = self.is_closed_by_most(old, &tail.ledger, cards)
+            && tail.ledger.decided() == heard.decided().next()
+            && self.lost_voters(old, &branch.memory, cards).is_empty();
+        let last = Some(heard).filter(|it| it.is_closed()).or(is_saved.then_some(&tail.ledger))?;
+        let others = self.ranks(|it| it.running.is_some_and(|(_, id)| id != old.id));
+        others.is_empty().then(|| (old.id, last.clone()))
     }
 }

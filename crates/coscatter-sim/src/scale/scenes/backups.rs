@@ -104,12 +104,18 @@ fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
 }
 
 fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
+    run_on_copies(trial, backup, commits, |copy| copy.lock.place = 1)
+}
+
+/// Each store shows that it is a copy as `mark` has it.
+fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: fn(&mut Disk)) -> Vec<Image> {
     let mut test = job(&trial.job.scenario.places, 0);
     test.power_off();
     test.roll_back();
     for (rank, image) in backup.iter().enumerate() {
         let mut copy = Disk::of(image.clone());
-        (copy.lock.place, copy.predecessor) = (1, Predecessor::Vouched);
+        copy.predecessor = Predecessor::Vouched;
+        mark(&mut copy);
         test.job.start(Rank(rank as u32), test.job.scenario.places[rank], copy);
     }
     join_all(&mut test);
@@ -278,4 +284,85 @@ fn a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_c
     trial.pass(ms(5000));
     let image = &trial.job.processes[trial.job.newest(Rank(2))].disk.image;
     assert!(image.orphans.is_empty() && backup[2].sealed.keys().all(|id| !image.sealed.contains_key(id)));
+}
+
+/// Of two hosts, only the first hears a round commit before both crash. It is restored from a backup that was made before
+/// the round or while it `is_open`, and tested. Gives the stop of each such run, or none if the job has gone on with the commit.
+fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: fn(&mut Disk)) -> Vec<Option<Stop>> {
+    let run = |delay: Duration| {
+        let mut trial = job(&[0, 0, 1, 1], 0);
+        trial.pass(ms(100));
+        let scenario =
+            Scenario { gather_percent: 100 * u64::from(is_gather), ..Scenario::clone(&trial.job.scenario) };
+        trial.job.judge.prescribe(Round(2), Shape::of(&scenario, Round(2)));
+        let (mut backup, round) = (images(&trial), trial.call());
+        let has_block = |image: &Image| image.sealed.keys().any(|id| id.round == round);
+        while is_open && !backup[..2].iter().all(has_block) {
+            trial.advance().unwrap();
+            backup = images(&trial);
+        }
+        trial.pass_time(delay).unwrap();
+        let mut stores = images(&trial);
+        (2..4).for_each(|pid| trial.job.kill(pid));
+        trial.pass(ms(100));
+        let has_heard = |pid: Pid| trial.job.processes[pid].caller.ledger.last_commit() == round;
+        let has_saved = |it: &Image| {
+            decode_prefix::<Memory>(it.saved.as_ref().unwrap()).unwrap().0.heard.decided() >= round
+        };
+        stores[2..].clone_from_slice(&images(&trial)[2..]);
+        if !has_heard(0) || stores[2..].iter().any(has_saved) {
+            return None;
+        }
+        trial.job.habits.rest_after = Some(Round(0));
+        (0..2).for_each(|pid| trial.job.kill(pid));
+        let tested = run_on_copies(&trial, &backup, 0, mark);
+        let start = |trial: &mut Trial, is_restored: bool| {
+            for (rank, image) in tested[..2].iter().enumerate() {
+                if is_restored {
+                    start_restored(trial, rank, image);
+                } else {
+                    trial.start_afresh(rank as u32, 0);
+                }
+            }
+            let pid = [2, 3].map(|rank| trial.start_on(rank, &stores[rank]))[0];
+            trial.pass(ms(5000));
+            trial.stop_of(pid)
+        };
+        let stop = start(&mut trial, true);
+        assert!(stop.is_none() || start(&mut trial, false).is_none(), "empty stores do not resume it");
+        assert_eq!(last_commit(&trial).unwrap().0, round, "a commit has been dropped, after {delay:?}");
+        Some(stop)
+    };
+    let stops = Vec::from_iter((0..80).map(|nth| us(250 * nth)).filter_map(run));
+    assert!(!stops.is_empty(), "the other host always heard it too");
+    stops
+}
+
+#[test]
+fn a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made() {
+    for (is_gather, is_open) in [(true, false), (false, true)] {
+        for stop in restore_the_host_that_heard(is_gather, is_open, |copy| copy.lock.place = 1) {
+            assert_eq!(stop, Some(Stop::LogLost { round: Round(2), voters: vec![0, 1] }));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_that_was_tested_on_its_own_machine_drops_no_commit() {
+    restore_the_host_that_heard(false, false, |copy| copy.is_displaced = true);
+}
+
+/// The same disks are left by a job that has moved and failed that round, and whose other host is back on old ones.
+#[test]
+#[should_panic(expected = "the loss of one host stops the job")]
+fn known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job() {
+    let stops = restore_the_host_that_heard(true, false, |copy| copy.lock.place = 1);
+    assert!(stops.iter().all(Option::is_none), "the loss of one host stops the job");
+}
+
+/// To its stores the test is a restart of the job, after which the other host is back on old disks.
+#[test]
+#[should_panic(expected = "promise 4: round 2 was Committed")]
+fn known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit() {
+    restore_the_host_that_heard(false, false, |_| {});
 }

@@ -31,7 +31,10 @@ fn a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run() {
         (0..2).for_each(|pid| restart(&mut trial.job, pid, fate, false));
         trial.job.net.heal(trial.now(), &cut);
         trial.pass(ms(10_000));
-        assert_eq!(trial.stop_of(2), Some(Stop::MayHaveClosed { round }));
+        // Only intact logs show that the close has gone through.
+        let exit =
+            if fate == Fate::Intact { Exit::Closed } else { Exit::Stopped(Stop::MayHaveClosed { round }) };
+        assert_eq!(trial.job.processes[2].exit.clone().map(|(exit, _)| exit), Some(exit));
         assert!(trial.job.processes[3].roster.is_none());
 
         trial.job.habits.close_at = None;
@@ -131,4 +134,57 @@ fn voters_on_copied_stores_fail_no_close_that_their_hung_predecessors_can_decide
     }
     trial.pass(ms(5000));
     assert_eq!(trial.stop_of(2), Some(Stop::MayHaveClosed { round: Round(2) }));
+}
+
+#[test]
+fn ranks_that_have_missed_the_close_hear_it_from_the_logs_of_the_next_run() {
+    // Of seven hosts, the fourth and the last have no voter. Each has a parent and its child.
+    for late in [&[6, 7][..], &[2, 3], &[2, 3, 12, 13]] {
+        let mut trial = job(&Vec::from_iter((0..14).map(|rank| rank / 2)), 0);
+        let others = Vec::from_iter((0..14).filter(|pid| !late.contains(pid)));
+        trial.pass(ms(100));
+        (1..14).for_each(|pid| close_alone(&mut trial, pid));
+        let hosts = Vec::from_iter(late.iter().map(|pid| pid / 2));
+        let cut = trial.sever(&hosts, &Vec::from_iter((0..7).filter(|host| !hosts.contains(host))));
+        trial.call();
+        trial
+            .until("the others to leave", |job| others.iter().all(|&pid| job.processes[pid].node.is_none()))
+            .unwrap();
+        trial.job.habits = Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() };
+        others.iter().for_each(|&pid| restart(&mut trial.job, pid, Fate::Intact, false));
+        trial.job.net.heal(trial.now(), &cut);
+        trial.pass(ms(5000));
+        for &pid in late {
+            let exit = &trial.job.processes[pid].exit;
+            assert!(matches!(exit, Some((Exit::Closed, _))), "rank {pid} of {late:?}: {exit:?}");
+            restart(&mut trial.job, pid, Fate::Intact, false);
+        }
+        trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+    }
+}
+
+#[test]
+fn a_stop_for_a_close_that_has_failed_is_caught_unless_that_rank_cannot_know() {
+    for has_heard in [false, true] {
+        let mut trial = job(&[0, 1, 2], 0);
+        let stop = Stop::MayHaveClosed { round: Round(2) };
+        trial.pass(ms(100));
+        close_alone(&mut trial, 2);
+        trial.job.habits.close_at = None;
+        let cut = trial.sever(&[2], &[0, 1]);
+        trial.until("a failure", |job| job.judge.failures > 0).unwrap();
+        assert!(!trial.job.has_cause(2, &stop), "no voter has restarted");
+        if has_heard {
+            trial.job.net.heal(trial.now(), &cut);
+            trial.until("the news", |job| job.processes[2].caller.ledger.decided() >= Round(2)).unwrap();
+        }
+        trial.job.kill(0);
+        trial.start_afresh(0, 0);
+        assert!(!trial.job.has_cause(2, &stop), "most voters still run");
+        assert!(!trial.job.has_cause(1, &stop), "it has not called `close`");
+        trial.job.kill(1);
+        trial.start_afresh(1, 1);
+        assert_eq!(trial.job.has_cause(2, &stop), !has_heard);
+        assert!(!trial.job.has_cause(2, &Stop::MayHaveClosed { round: Round(3) }));
+    }
 }

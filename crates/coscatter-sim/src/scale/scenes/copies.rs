@@ -136,3 +136,82 @@ fn a_job_that_has_closed_resumes_unasked_on_copies_of_its_stores() {
     (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
     trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
 }
+
+#[test]
+fn a_close_in_one_log_does_not_count_twice_if_two_ranks_start_on_copies_of_it() {
+    let mut trial = job(&[0, 0, 1], 1);
+    trial.pass(ms(100));
+    for pid in 1..3 {
+        closes::close_alone(&mut trial, pid);
+        trial.job.set_paused(pid, true);
+    }
+    closes::close_alone(&mut trial, 0);
+    trial.job.habits.close_at = None;
+    let stores = trial.power_off();
+    for (rank, of) in [0, 0, 2].into_iter().enumerate() {
+        let mut copy = Disk::of(stores[of].clone());
+        copy.lock.place = 1;
+        trial.job.start(Rank(rank as u32), 1, copy);
+    }
+    trial.roll_back();
+    trial.pass(ms(5000));
+    assert!(matches!(trial.stop_of(3), Some(Stop::Unfenced { .. })), "{:?}", trial.stop_of(3));
+}
+
+/// The new ranks read the bytes of a power loss, and the old ones see a pause.
+#[test]
+#[should_panic(expected = "one round has both committed and failed")]
+fn known_issue_a_job_that_restarts_on_snapshots_of_whole_volumes_does_not_fence_its_hung_processes() {
+    for delay in (0..80).map(|nth| us(250 * nth)) {
+        let (_, commits) = copy_the_stores_of_a_hung_host(delay, false, Predecessor::Elsewhere);
+        assert!(!is_split(&commits), "one round has both committed and failed");
+    }
+}
+
+/// Nothing tells it that the processes which had the originals do not only hang.
+#[test]
+#[should_panic(expected = "it needs the user's word")]
+fn known_issue_a_job_that_has_crashed_does_not_resume_unasked_on_copies_on_other_machines() {
+    let mut trial = job(&[0, 0, 1], 1);
+    trial.power_off();
+    restart(&mut trial.job, 2, Fate::Intact, false);
+    (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
+    trial.pass(ms(5000));
+    assert!(!matches!(trial.stop_of(3), Some(Stop::Unfenced { .. })), "it needs the user's word");
+}
+
+#[test]
+fn a_sealed_orphan_is_found_again_though_the_sibling_that_spoke_for_it_is_gone() {
+    for is_killed in [true, false] {
+        let mut trial = job(&[0, 1, 1, 1, 1], 0);
+        trial.pass(ms(100));
+        // Ranks 3 and 4 vote for a round that most voters don't live to log.
+        let round = trial.call();
+        trial
+            .until("the blocks", |job| {
+                job.processes.iter().all(|it| it.disk.image.sealed.keys().any(|id| id.round == round))
+            })
+            .unwrap();
+        trial.job.habits.rest_after = Some(Round(0));
+        (0..3).for_each(|pid| trial.job.kill(pid));
+        for rank in 0..3 {
+            let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
+            copy.lock.place = 1;
+            trial.job.start(Rank(rank as u32), rank.min(1), copy);
+        }
+        trial.pass(ms(5000));
+        assert!(matches!(trial.stop_of(5), Some(Stop::Unfenced { .. })), "{:?}", trial.stop_of(5));
+        if is_killed {
+            trial.job.kill(3)
+        } else {
+            trial.job.set_paused(3, true)
+        }
+        trial.pass(ms(2000));
+        trial.start_afresh(3, 1);
+        for pid in 5..8 {
+            trial.job.processes[pid].disk.predecessor = Predecessor::Vouched;
+            restart(&mut trial.job, pid, Fate::Intact, false);
+        }
+        trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+    }
+}

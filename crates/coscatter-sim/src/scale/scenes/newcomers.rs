@@ -131,3 +131,18 @@ fn leftovers_of_another_run_do_not_shut_out_the_job_on_its_real_stores() {
         }
     }
 }
+
+/// Until its successor comes, the leftover could be a survivor whose fellows are back on the wrong stores.
+#[test]
+#[should_panic(expected = "the job is refused its real stores")]
+fn known_issue_a_leftover_whose_successor_comes_late_has_the_job_refused() {
+    let (mut trial, real) = run_on_other_stores(4, 0, 1);
+    trial.newest()[..3].iter().for_each(|&pid| trial.job.kill(pid));
+    trial.pass(ms(1500));
+    let pids = trial.start_all_on(&real[..3]);
+    trial.pass(ms(10_000));
+    assert!(
+        !matches!(trial.stop_of(pids[0]), Some(Stop::Forked { .. })),
+        "the job is refused its real stores"
+    );
+}
