@@ -19,10 +19,6 @@ A process that does not know an answer, as one that is started by hand, takes ov
 | a successor has its predecessor's path | A rank may restart on a new store. So this holds only within one start by the launcher, where it tells the script's next case. |
 | count all closes in the folder | A job that resumes in its second world may have a new machine, with none. So only those since the rank's start count. |
 
-**What no rule can tell.** A rank that dies before it has joined leaves no predecessor, and its next case differs from the others' only as ranks of one world may: in arguments and path. A `COSCATTER_JOB` or a subfolder for each case tells them apart.
-A next case that differs only in its input files or environment is, to the library, a restart. A fresh process without a launcher that meets ranks which are still joining may be a restart, or the next of a driver's workers.
-A bare job with `--store` has no folder to count in, and is kept apart only as ranks without a launcher are.
-
 **Cost.** The wire: up to about 60 bytes more in a post, and 10 in a claim; none in the simulator, which has no launcher. The store's format is the same.
 Some jobs that ran are refused: one program under several names, ranks in different subfolders of the launcher's store, and a script's restart with another command, until it raises `COSCATTER_RESTARTS`.
 One machine can't come back alone into a later world of the default store, even by the printed command. A leftover process of another world that holds the seed turns a new job away, until it is killed.
@@ -40,11 +36,61 @@ Under `coscatter run` a bare world lists the folder at its join, and syncs it at
 | A script's next case was refused after 3 s, so the script went on, and its third case met the others' second. | It waits for them until its join times out, which costs 5 minutes where they never come. |
 | A script that raised `COSCATTER_RESTARTS`, as it is told to, could not join its next world. | Closes are counted by the launcher's own count, in `RESTARTS_BY_COSCATTER`. |
 | A script without an extension counted as another program for each first argument, so names were not compared. | Its arguments are left out. |
-| Cases that are different programs mix though each has a name, if a rank dies before its join. | **Open.** That is just how a job of several programs looks. |
-| A restarted script with stores of its own, bare or emptied, takes the second world for its first. | **Open.** That is just how a restart on a new disk looks. To hold a successor to its predecessor's path would refuse those. |
-
-A count of each rank's joins since its start would catch the rank whose join has timed out. It was not tried: `mpirun` gives no folder to keep it in.
+| Cases that are different programs mix though each has a name, if a rank dies before its join. | [Fixed](#notes-that-outlive-a-process), if each case is one command on all ranks, or the rank had called the join. |
+| A restarted script with stores of its own, bare or emptied, takes the second world for its first. | [Fixed](#notes-that-outlive-a-process). |
 
 The first two have `the_next_case_of_a_crashed_rank_waits_until_the_others_come_to_it` and `a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world`. Without the fix neither ended in the time that it was given: 200 s and 40 s.
-The third has `a_script_is_one_program_whatever_its_arguments`. The open ones are the two `known_issue_` tests in `worlds.rs`.
+The third has `a_script_is_one_program_whatever_its_arguments`.
 Two tests that expected the refusal after 3 s now give that join a timeout of 10 s, and read the cause from its warning.
+
+## Notes that outlive a process
+
+**Cause.** A process knew nothing of its rank's earlier processes, unless one was a member of the world that it met.
+
+**Fix.** Each process appends a note when it is loaded, calls the join, has joined and has closed (`cases/`). From those, the next works out whether it is a new case, a retry, or an earlier case again.
+Two ranks that are joining stay apart if their commands differ *and* the notes put them in different cases (`Case`). A running world compares a successor with its member, as before, but names a script by its first case
+in place of its start. That name is the same after a restart, and after a reboot.
+
+| history of one rank | the others | what shows it |
+|---|---|---|
+| It dies or times out in its join, and goes on. | wait in that case | It has given up a join, and has counted one case more. |
+| It dies before its first call, and goes on. | the same | A process of its rank was loaded with the very command that they run. |
+| The launcher restarts its script, which begins again. | run a later case | Its member had the same first case, and is another now. |
+| The same. | wait in a later case | Its notes have this command, or its store or arguments, under an earlier number. |
+| Its machine reboots, and the script begins again. | run a later case | Its member had the same first case, and is another now. |
+| The same. | wait in a later case | It has been in no world, they have, and its command is not theirs. |
+
+| option | why not |
+|---|---|
+| all ranks have one count of joins | A new machine that skips finished cases begins at 0. A worker that is run again after no `close` may be a retry, while its master has a new argument. |
+| all ranks have one command | Programs of one job, and arguments or disks for each rank. |
+| a successor has its member's command | A restart may have a new disk, or one more option. |
+| refuse a finished case at once | If all ranks are restarted, they go through it again together. |
+| the notes in `TMPDIR` | A script may set it for each case, and it can hang. |
+
+**Cost.** About 35 bytes more in the posts of a rank that is joining, and up to 80 more after failures. A descriptor a rank in the launcher, and 256 bytes of memory a rank and case.
+Under `mpirun` and `srun`, the files in `/dev/shm` of the last launch of scripts stay until the next. Under a launcher, loading the library reads `/proc` and writes a note. Time was not measured.
+Some jobs that ran now wait until the join's timeout, and say why:
+
+- a second try with another command, if the first never joined and the script does not raise `COSCATTER_RESTARTS`;
+- a new launcher whose ranks have commands of their own and no subfolders, if it skips to a case that the others wait in;
+- a restarted script that skips cases of a bare job with `--store`, if they all have one command. The default store refuses that too.
+
+**Tests.** In `worlds.rs`: `a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_first` and `a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second`, which were the expected failures;
+`a_rank_that_ends_before_its_first_call_...`, `a_rank_whose_join_has_timed_out_...` and `a_rebooted_machine_that_has_lost_its_stores_...`. All five failed without the fix.
+`ranks_that_have_all_given_up_a_case_...` and `a_restarted_script_that_skips_its_finished_cases_...` guard against refusing too much. `cases/tests.rs` has 40 histories.
+
+## What no fix can lift
+
+In each row, every process of the library has the same command, environment and notes in both histories. The join on the right must succeed.
+
+| a wrong sum | looks like |
+|---|---|
+| Rank 1's script passes over a case, or its program dies before the library is loaded, as Python does before the `import`. It runs `app 10`, and the others `app 1`. | One job in which rank 1 has an argument of its own. |
+| Each rank has a command of its own. Rank 1 is loaded as `app 1 b`, dies before its join, and runs `app 10 b`. The others run `app 1 a`. | One job, before which rank 1 runs a tool that uses the library and joins nothing. The tool may fail, or be killed. |
+| Cases differ only in their environment or input files, and rank 1 goes on from one that it has not closed. | A restart by `until app; do ...; done`, which may set a variable or write a file between its tries. |
+| A restarted script changes both its arguments and its store, and does not skip. | The same script, which does skip, and restarts with an option on a new disk (promise 9). |
+| There is no launcher. | A rank that is started by hand may be its first process, or its next. |
+
+A name for each case tells them all apart, since it is the one thing that the user says of the world itself.
+`known_issue_a_rank_whose_script_passes_over_a_case_takes_the_next_into_the_others_first` shows the first.

@@ -2,6 +2,7 @@
 //!
 //! Only what can't differ between the ranks of one world is said of all. So no store's path is: machines may have their own.
 
+use crate::cases::Attempt;
 use crate::config::Config;
 use crate::key::Key;
 use crate::temporary;
@@ -23,9 +24,8 @@ pub(crate) struct Place(u64);
 impl Place {
     /// Gives nothing if each world there resumes the last, so that all are one job.
     pub fn of(config: &Config, key: &Key) -> Option<Place> {
-        let resumes = config.durability == Durability::Stored && temporary::names_store(config);
         let place = (config.rank, config.size, seed_ports(config), &config.store);
-        (!resumes && config.size > 1).then(|| Place(digest(key, place)))
+        (!resumes(config) && config.size > 1).then(|| Place(digest(key, place)))
     }
 
     fn closes(self) -> u16 {
@@ -44,8 +44,13 @@ impl Place {
     }
 }
 
+/// Whether a world that follows a close resumes the one that closed.
+pub(crate) fn resumes(config: &Config) -> bool {
+    config.durability == Durability::Stored && temporary::names_store(config)
+}
+
 /// `closes` are those since this start of the rank, by all its processes, if its launcher's folder tells.
-pub(crate) fn of(config: &Config, key: &Key, closes: Option<u64>) -> Intent {
+pub(crate) fn of(config: &Config, key: &Key, closes: Option<u64>, attempt: Option<&Attempt>) -> Intent {
     let origin = Origin { closes: Place::of(config, key).map_or(0, Place::closes), ..Origin::default() };
     let Some(start) = &config.start else { return Intent { origin, ..Intent::default() } };
     let store = config.store.as_ref().and_then(|it| std::path::absolute(it).ok());
@@ -66,13 +71,14 @@ pub(crate) fn of(config: &Config, key: &Key, closes: Option<u64>) -> Intent {
     let short = |digest: u64| *digest.to_le_bytes().first_chunk().expect("it has 8 bytes");
     let store = store.as_ref().map(|it| Vec::from_iter(it.components()));
     let command = (Vec::from_iter(std::env::args_os()), std::env::current_dir().ok(), store);
+    let (script, command) = match attempt.and_then(Attempt::script_and_name) {
+        Some((script, name)) => (script.into(), name.into()),
+        None => (digest(key, (&start.launch, config.restarts)), digest(key, command)),
+    };
     Intent {
+        case: attempt.map(|it| it.case.clone()),
         answers: answers.into_iter().filter_map(|(topic, answer)| Some((topic, answer?))).collect(),
-        origin: Origin {
-            start: short(digest(key, (&start.launch, config.restarts))),
-            command: short(digest(key, command)),
-            ..origin
-        },
+        origin: Origin { start: short(script), command: short(command), ..origin },
     }
 }
 

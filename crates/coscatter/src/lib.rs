@@ -31,6 +31,7 @@
 //! signal handlers. A forked child has none of its sockets and locks.
 
 mod allocator;
+mod cases;
 mod checked_input;
 mod close_on_fork;
 mod config;

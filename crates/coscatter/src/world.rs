@@ -1,5 +1,6 @@
 //! One rank's handle on its job.
 
+use crate::cases::Attempt;
 use crate::config::Config;
 use crate::desk::{End, Message};
 use crate::engine::{self, Running};
@@ -82,13 +83,15 @@ impl World {
             );
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
+        let attempt = Attempt::begin(&config);
         config.force_simd()?;
         crate::allocator::allow_idle(settings.terms.stocked_heap_bytes());
-        let engine = engine::start(&config, settings, &logs)?;
+        let engine = engine::start(&config, settings, &logs, attempt.clone())?;
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.desk.joined_within(patience)? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });
         };
+        attempt.iter().for_each(Attempt::note_join);
         // Such a launcher restarts no rank. So this is a script's next run, and a rank of the last one has crashed.
         let is_derived = config.key.as_ref().is_some_and(crate::Key::is_derived);
         if restarted && is_derived && !crate::temporary::names_store(&config) {

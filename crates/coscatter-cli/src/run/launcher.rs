@@ -78,6 +78,12 @@ fn raise_descriptor_limit(args: &Args) -> Result<()> {
     Ok(())
 }
 
+/// How many descriptors the supervisor can use beyond those that it needs.
+pub fn spare_descriptors(args: &Args) -> u64 {
+    let pipes = if args.no_labels { 0 } else { 2 * u64::from(args.ranks) };
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_sub(pipes + SPARE_DESCRIPTORS)
+}
+
 fn is_set(variable: &str) -> bool {
     env::var_os(variable).is_some_and(|value| !value.is_empty())
 }

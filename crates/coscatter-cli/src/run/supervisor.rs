@@ -2,11 +2,12 @@
 
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::input::Input;
+use super::launcher::spare_descriptors;
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use coscatter::observe::{LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded};
+use coscatter::observe::{CaseLog, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded};
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
     test_kill_process_group,
@@ -105,6 +106,8 @@ struct Job<'a> {
     /// Groups that were asked to end and have outlived their leader, as a program outlives its wrapper script.
     headless: Vec<Pid>,
     superseded: Option<Superseded>,
+    /// For this machine's ranks in order, as far as there are descriptors for them.
+    case_logs: Vec<CaseLog>,
     input: Input,
     is_asked_to_stop: bool,
     phase: Phase,
@@ -134,6 +137,9 @@ impl<'a> Job<'a> {
             ends: VecDeque::new(),
             headless: Vec::new(),
             superseded: superseded.context("cannot make a file in memory")?,
+            case_logs: (0..spare_descriptors(args).min(place.ranks.into()))
+                .map_while(|_| CaseLog::new().ok())
+                .collect(),
             is_asked_to_stop: false,
             phase: Phase::Running,
             deadline: None,
@@ -301,8 +307,10 @@ impl<'a> Job<'a> {
         command.env("COSCATTER_RANK", rank.to_string()).env("COSCATTER_RESTARTS", restarts.to_string());
         command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
         command.envs(self.superseded.as_ref().map(Superseded::variable));
+        let local = rank - self.place.first_rank;
+        let case_log = self.case_logs.get(local as usize).map(|it| (CaseLog::VARIABLE, it.path()));
+        command.env_remove(CaseLog::VARIABLE).envs(case_log);
         if let Some(hosts) = self.args.hosts {
-            let local = rank - self.place.first_rank;
             command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));
         }
         if !self.args.no_labels {

@@ -256,6 +256,7 @@ impl Directory {
         self.own.begin(epoch);
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::default());
         self.store.begin();
+        self.world.case = None;
     }
 
     /// Takes in a claim for another rank. True if it is refused, and then its process is told.
@@ -486,4 +487,4 @@ impl Directory {
 }
 
 #[cfg(test)]
-crate::model::wire::pin!(posts: (Post, addressee::Addressee, BTreeMap<crate::model::Topic, u64>));
+crate::model::wire::pin!(posts: (Post, addressee::Addressee, worlds::Told));

@@ -12,6 +12,49 @@ pub struct Intent {
     pub answers: BTreeMap<Topic, u64>,
     /// What holds for all processes of its own rank.
     pub origin: Origin,
+    /// What its rank's earlier processes have left it.
+    pub case: Option<Case>,
+}
+
+/// Where a process stands in its rank's script, for ranks that are both joining. A running world goes by [`Origin`].
+///
+/// Commands alone don't tell, since the ranks of one world may have their own. Nor do numbers alone: a new machine
+/// begins at 0, and a command that is run again after no close may be a retry. So it takes both to keep ranks apart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Case {
+    /// How many cases of this script come before it.
+    pub number: u32,
+    /// A digest of the command line, the working folder and the store.
+    pub command: u32,
+    /// The same when the process was loaded. A program can change the last two before it joins.
+    pub loaded_as: u32,
+    /// The rank has given up a join or been restarted, so it does not come from a world that all were in.
+    pub is_unsure: bool,
+    /// It has been in no world, and its machine may have come back without a record of the earlier cases.
+    pub is_new: bool,
+    /// The command of the script's first case.
+    pub first: u32,
+    /// That of the case before this one.
+    pub previous: u32,
+    /// The commands that the rank has run since its last world, and that joined none.
+    pub missed: Vec<u32>,
+}
+
+impl Case {
+    /// Whether the two may not join.
+    pub fn differs_from(&self, other: &Case) -> bool {
+        self.command != other.command && (self.doubts(other) || other.doubts(self))
+    }
+
+    fn doubts(&self, other: &Case) -> bool {
+        let has_missed = |command| self.missed.contains(&command);
+        let numbers_count = self.is_unsure
+            || (self.is_new && other.command != other.first)
+            || [self.first, self.previous].contains(&other.command);
+        (numbers_count && self.number != other.number)
+            || has_missed(other.command)
+            || (has_missed(other.loaded_as) && self.loaded_as != other.loaded_as)
+    }
 }
 
 /// Something in which two worlds with one key can differ.
@@ -29,14 +72,16 @@ pub enum Topic {
     Name(u64),
     /// See [`Origin::command`].
     Command,
+    /// See [`Case`].
+    Case,
 }
 
 /// Where a process stands in the work of its rank. A rank's next process must stand in the same place.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Origin {
-    /// A digest of the start of the rank by its launcher, or zeros if it has none.
+    /// A digest of the first case of the rank's script, or else of its start by its launcher. Zeros if it has none.
     pub start: [u8; 3],
-    /// A digest of the command and the store. Within one start, another is the next case of the rank's script.
+    /// A digest of the command and the store. With the same `start`, another is another case of the rank's script.
     pub command: [u8; 3],
     /// How many worlds this very process has closed in the same place. It wraps around.
     pub closes: u16,
@@ -60,9 +105,15 @@ impl Topic {
                 "they have closed more or fewer worlds since they were started. To restart in a later world, give each \
                  world a store or a subfolder of its own, and skip those that are finished"
             }
+            Topic::Case => {
+                "their scripts have come to another case than this rank's, since one has failed or been restarted. A \
+                 restarted script must skip the cases that are finished. One that tries a case again with another \
+                 command must raise COSCATTER_RESTARTS"
+            }
             Topic::Name(_) => "they run this program under another COSCATTER_JOB",
             Topic::Command => {
                 "this rank's last process, which they wait for, had another command, working folder or folder for its store. \
+                 A restarted script must skip the cases that are finished. \
                  If this one is its restart all the same, raise COSCATTER_RESTARTS"
             }
         }

@@ -77,6 +77,24 @@ pub(crate) fn ancestors_below_launcher() -> impl Iterator<Item = String> {
     ancestors().take_while(|pid| launcher(pid).is_none())
 }
 
+/// The process that the nearest launcher has started: this one, or an ancestor.
+pub(crate) fn script_of_rank() -> Option<String> {
+    let mut child = std::process::id().to_string();
+    for pid in ancestors() {
+        if let Some(launcher) = launcher(&pid) {
+            return (launcher != Launcher::SlurmBatch).then_some(child);
+        }
+        child = pid;
+    }
+    None
+}
+
+/// When a process started, in ticks since the boot.
+pub(crate) fn started_at(pid: &str) -> Option<String> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    Some(String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(19)?.to_owned())
+}
+
 /// A process's name, cut to 15 bytes. It is empty for a script, whose first word and file are its interpreter's.
 ///
 /// The file alone would not do: a launcher's may be a link to one of another name, or hidden from this user.

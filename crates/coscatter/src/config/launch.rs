@@ -3,7 +3,7 @@
 //! A launcher's variables tell which job this is and where it runs, but hold no secret. So the job's name
 //! picks the seeds' ports, and the key is that name mixed with a secret that the user keeps at home.
 
-use super::ancestry::{Launcher, ancestors, launcher};
+use super::ancestry::{Launcher, ancestors, launcher, started_at};
 use super::text::{self, Parsed};
 use crate::key::Key;
 use coscatter_core::model::standard_streams;
@@ -177,8 +177,7 @@ fn hydra_proxy() -> Option<String> {
 
 /// Tells a process from all others of this boot. Its id alone recurs, later and in other containers.
 fn process_name(pid: &str) -> Option<String> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let started = stat.rsplit_once(") ")?.1.split(' ').nth(19)?;
+    let started = started_at(pid)?;
     let namespace = fs::read_link(format!("/proc/{pid}/ns/pid")).unwrap_or_default();
     let port = control_port(&fs::read(format!("/proc/{pid}/cmdline")).ok()?).unwrap_or_default();
     Some(format!("{pid} {started} {} {port}", namespace.display()))

@@ -11,9 +11,10 @@ mod tests;
 mod text;
 
 pub use ancestry::LAUNCHED_RANK;
-pub(crate) use ancestry::ancestors_below_launcher;
+pub(crate) use ancestry::{ancestors_below_launcher, script_of_rank, started_at};
 pub(crate) use program::program;
 pub(crate) use seeds::MovedSeeds;
+pub(crate) use start::launchers_store;
 pub use start::{LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::close_on_fork::CloseOnFork;
@@ -41,7 +42,7 @@ const TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration:
 /// The variables in which launchers give the rank and the size, ours first.
 ///
 /// A batch script has `SLURM_PROCID` too, but only `srun` sets the number of tasks in a step.
-const LAUNCHERS: [(&str, &str); 4] = [
+pub(crate) const LAUNCHERS: [(&str, &str); 4] = [
     ("COSCATTER_RANK", "COSCATTER_SIZE"),
     ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
     ("PMI_RANK", "PMI_SIZE"),

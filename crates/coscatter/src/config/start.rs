@@ -17,6 +17,12 @@ pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
     (VARIABLE, value)
 }
 
+/// The store that `coscatter run` gave, if it has started this process.
+pub(crate) fn launchers_store() -> Option<PathBuf> {
+    let value = std::env::var_os(VARIABLE)?;
+    Some(OsStr::from_bytes(value.as_bytes().splitn(3, |&byte| byte == b' ').nth(2)?).into())
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Start {
     /// Tells this launch from others on the machine.

@@ -10,6 +10,7 @@ mod observer;
 mod recorder;
 mod superseded;
 
+pub use crate::cases::CaseLog;
 pub use crate::config::{LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
 pub use crate::net::{ask, ranks_here};
 pub use crate::temporary::{TEMPORARY_STORE, holds_unclosed_job};

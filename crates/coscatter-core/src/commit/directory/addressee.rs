@@ -26,8 +26,9 @@ impl Directory {
     /// What the sender knows of its world comes last, if it knows anything. A refusal must cross between worlds.
     fn seal(&self, post: &Post, addressee: Addressee) -> Bytes {
         let mut bytes = encode(&(post, addressee));
-        if !self.world.answers.is_empty() && !matches!(post, Post::OtherWorld(_)) {
-            append(&self.world.answers, &mut bytes);
+        let worlds::World { answers, case, .. } = &self.world;
+        if (!answers.is_empty() || case.is_some()) && !matches!(post, Post::OtherWorld(_)) {
+            append(&(answers, case), &mut bytes);
         }
         bytes.into()
     }
@@ -35,7 +36,7 @@ impl Directory {
     /// Gives nothing for a post that is malformed, or meant for somebody else or for another world.
     pub(super) fn open(&mut self, bytes: &[u8]) -> Option<Post> {
         let ((post, addressee), rest) = decode_prefix(bytes).ok()?;
-        let answers = if rest.is_empty() { BTreeMap::new() } else { decode(rest).ok()? };
+        let told = if rest.is_empty() { worlds::Told::default() } else { decode(rest).ok()? };
         let is_mine = match addressee {
             Addressee::Process(name) => self.own.has_been_called(name),
             // A seed may be forwarded from another port, so an unknown one proves nothing.
@@ -43,6 +44,6 @@ impl Directory {
                 port != self.card().address.port() || self.seeds.iter().any(|seed| seed.port() == port)
             }
         };
-        (is_mine && self.admits(&post, answers)).then_some(post)
+        (is_mine && self.admits(&post, told)).then_some(post)
     }
 }

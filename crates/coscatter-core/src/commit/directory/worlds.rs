@@ -4,17 +4,22 @@
 //! over the answers that it lacks. So no claim reaches a roster by way of a rank that knows less.
 
 use super::*;
-use crate::model::{Intent, Topic};
+use crate::model::{Case, Intent, Topic};
 
 /// A job of very many programs must not make its posts long.
 const MOST_ANSWERS: usize = 16;
 /// How long a running world may stand in the way. Its ranks may be about to end without a `close`.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// What the sender of a post knows of its world.
+pub(super) type Told = (BTreeMap<Topic, u64>, Option<Case>);
+
 #[derive(Default)]
 pub(in crate::commit) struct World {
     pub is_leaving: bool,
     pub(super) answers: BTreeMap<Topic, u64>,
+    /// Only until it joins. A member's successor may have counted otherwise, and need only match that member.
+    pub(super) case: Option<Case>,
     /// When a running world first turned this process away.
     turned_away_at: Option<Time>,
     has_warned: bool,
@@ -30,16 +35,19 @@ pub(super) struct OtherWorld {
 
 impl Directory {
     pub fn set_intent(&mut self, intent: Intent) {
-        self.world.answers = intent.answers;
+        (self.world.answers, self.world.case) = (intent.answers, intent.case);
         self.own.set_origin(intent.origin);
     }
 
     /// Whether a post with these `answers` is of this world, for all that is known.
-    pub(super) fn admits(&mut self, post: &Post, answers: BTreeMap<Topic, u64>) -> bool {
+    pub(super) fn admits(&mut self, post: &Post, (answers, case): Told) -> bool {
         let ours = &mut self.world.answers;
         let differs = |(topic, its): &(&Topic, &u64)| ours.get(topic).is_some_and(|our| our != *its);
-        let Some((&topic, _)) = answers.iter().find(differs) else {
+        let cases = self.world.case.as_ref().zip(case.as_ref());
+        let other_case = cases.is_some_and(|(our, its)| our.differs_from(its)).then_some(Topic::Case);
+        let Some(topic) = answers.iter().find(differs).map(|(&topic, _)| topic).or(other_case) else {
             if self.epoch.is_none() {
+                self.world.case = self.world.case.take().or(case);
                 ours.extend(answers);
                 while ours.len() > MOST_ANSWERS {
                     ours.pop_last();
@@ -70,6 +78,7 @@ impl Directory {
     pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
         let cause = format!("the ranks that it has met are in another world: {}", topic.explain());
         match waiting {
+            Some(_) if self.epoch.is_some() && topic == Topic::Case => {}
             Some(card) if self.epoch.is_some() => self.turn_away(&card, topic),
             None if self.epoch.is_some() => {}
             _ if waiting.is_some() || topic == Topic::Command => {

@@ -1,0 +1,101 @@
+use super::*;
+
+/// The last process of a rank's history, which is words such as `a/s:joined`: a command, its store and how far it came.
+/// A `|` is a restart by the launcher, and `+` before a command raises `COSCATTER_RESTARTS`.
+fn last_of(history: &str) -> (Note, Case) {
+    let (mut notes, mut start, mut last) = (Vec::<Note>::new(), 0, None);
+    for (pid, word) in (1..).zip(history.split(' ')) {
+        if word == "|" {
+            start += 1;
+            continue;
+        }
+        let (text, end) = word.split_once(':').unwrap_or((word, "called"));
+        let stage = ["loaded", "called", "joined", "closed"].iter().position(|it| *it == end).unwrap() as u32;
+        let (restarts, text) = (start + u32::from(text.starts_with('+')), text.trim_start_matches('+'));
+        let loaded = Note { pid, start, restarts, command: digest(text), ..Note::default() };
+        notes.push(loaded);
+        let earlier = Vec::from_iter(notes.iter().filter(|it| it.stage != LOADED));
+        let note = Note { parts: [0, 1].map(|n| digest(text.split('/').nth(n))), place: 1, ..loaded }
+            .after(&earlier, false);
+        last = Some((note, note.case(&notes, true)));
+        notes.extend((CALLED..=stage).map(|stage| Note { stage, ..note }));
+    }
+    last.unwrap()
+}
+
+fn join_while_both_wait(one: &str, other: &str) -> bool {
+    let (one, other) = (last_of(one).1, last_of(other).1);
+    assert_eq!(one.differs_from(&other), other.differs_from(&one));
+    !one.differs_from(&other)
+}
+
+fn takes_the_place_of(member: &str, successor: &str) -> bool {
+    let (member, successor) = (last_of(member).0, last_of(successor).0);
+    member.first != successor.first || member.name == successor.name
+}
+
+#[test]
+fn ranks_in_different_cases_are_kept_apart() {
+    for (one, other) in [
+        ("a:loaded b", "a"),
+        ("helper:loaded a:loaded b:loaded c", "a"),
+        ("a:loaded b b", "a"),
+        ("a:loaded b c", "a b"),
+        ("a:closed b:loaded c", "a:closed b"),
+        ("a1 b1", "a2"),
+        ("a1:joined b1 c1", "a2:joined b2"),
+        ("a1:closed | a1", "a2:closed b2"),
+        ("a1/s:closed b1/t:joined | resume/s", "a2:closed b2:joined c2"),
+        ("a1:closed a1:joined | a1", "a2:closed a2:joined b2"),
+        ("a1", "a2:closed b2:closed c2"),
+        ("a:closed a:loaded b", "a:closed a"),
+        ("a:closed b:joined b", "a:closed b:closed c"),
+    ] {
+        assert!(!join_while_both_wait(one, other), "{one} and {other}");
+    }
+}
+
+#[test]
+fn ranks_in_one_case_join_whatever_their_commands() {
+    for (one, other) in [
+        ("a1", "a2"),
+        ("helper:loaded a1", "a2"),
+        ("a1 a1", "a2"),
+        ("a:loaded +again", "a"),
+        ("a +again", "a"),
+        ("a/s | resume/t", "a/s"),
+        ("a1 b1", "a2 b2"),
+        ("a:loaded b", "a b"),
+        ("a b", "a:joined b"),
+        ("a:closed b", "b:closed a"),
+        ("worker:joined worker", "a:joined b"),
+        ("a1:closed b1:joined | a1", "a2:closed b2 | a2"),
+        ("a1:closed | b1", "a2:closed b2"),
+        ("b", "a:closed b"),
+    ] {
+        assert!(join_while_both_wait(one, other), "{one} and {other}");
+    }
+}
+
+#[test]
+fn a_member_is_succeeded_only_by_its_own_case() {
+    let member = "a/s:closed b/t:joined";
+    for (then, succeeds) in [
+        ("b/t", true),
+        ("+again/u", true),
+        ("| b/t", true),
+        ("| resume/t", true),
+        ("| b/new", true),
+        ("c/u", false),
+        ("+again/u:joined c/u", false),
+        ("c/u +again/u", false),
+        ("| a/s", false),
+        ("| resume/s", false),
+        ("| a/new", false),
+    ] {
+        assert_eq!(takes_the_place_of(member, &format!("{member} {then}")), succeeds, "{then}");
+    }
+    // A rebooted machine has no notes.
+    assert!(takes_the_place_of(member, "b/t") && !takes_the_place_of(member, "a/s"));
+    assert!(!takes_the_place_of("a:closed a:joined", "a"));
+}
