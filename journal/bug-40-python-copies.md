@@ -23,7 +23,7 @@ Sibling: each `open` of a sparse round had pages of its own for its `local`, wit
 What is still a plain copy is charged to a 64th of the budget, out of the slack, until it is dropped or its round expires. So is a sparse block's fifth copy, and each after it.
 Beyond that share `local` raises `NoMemory`. Giving NumPy the block itself would break promise 3, and a mapping that can't be written would crash the rank.
 
-**Cost.** Under `ulimit -f`, a block that is larger than both that limit and the share has no `local`; `touched`, `merge_into` and `read` work. The array of a closed file is not recycled,
+**Cost.** Under `ulimit -f`, a block that is larger than both [its files](#limits-on-files) and the share has no `local`; `touched`, `merge_into` and `read` work. The array of a closed file is not recycled,
 and a second `local` of its round is a plain copy, as is any beyond those 8,192; so those can be refused too. Not measured.
 A tester of this fix met refusals with no limit set, since the newest files were closed and both sizes had one count. `test_a_kept_round_has_a_second_local_however_many_older_ones_are_held` holds the first, and fails without the fix.
 
@@ -32,3 +32,20 @@ A tester of this fix met refusals with no limit set, since the newest files were
 A tester of that found that the oldest *file* was closed first, which is a kept round's if expired rounds get theirs later. Now that of the oldest *block* is, and a recycled array counts as its new block's.
 The order is the process's, so a world that is idle beside a busy one can still lose its descriptors.
 `test_the_last_commit_has_its_local_after_those_of_many_older_results` was expected to fail before. The test after it is for a recycled array.
+
+## Limits on files
+
+**Found by** a tester of operations, and a tester of the clients.
+
+**How it showed.** A block of 160 MB had no `local` under a `ulimit -f` of 100 MB. And under a `ulimit -n` that the join had accepted, rounds failed as *disk* for good after 50 or 60 `local`s.
+
+**Cause.** A block had one file. Up to 140 files stayed open, whatever else needed descriptors.
+
+**Fix.** A block has up to 64 files, of whole huge pages, which are mapped side by side. The files of each size keep at most half of the descriptors that are free beyond the worlds' claims and the store's reserve.
+
+**Cost.** Each new file counts the open descriptors, which before Linux 6.2 means listing them. With none to spare, arrays are not recycled, a block has one file at most, and a round's second `local` is a plain copy. Not measured.
+
+**Still open:** a block that needs more files, or smaller ones. Each takes two of the process's mappings, and a plain copy would pass the bound.
+`test_known_issue_a_block_has_its_local_under_a_tiny_limit_on_files` is expected to fail.
+
+**Tests.** `bindings/tests/test_python_files.py`. They fail without the fix.

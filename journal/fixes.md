@@ -45,7 +45,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed, but for a tiny `ulimit -f` |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |

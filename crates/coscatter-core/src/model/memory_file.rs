@@ -1,12 +1,12 @@
 //! Copy-on-write within one process, which Linux has only for files.
 //!
 //! An array moves into an anonymous file, and keeps its address and its contents. From then on a private mapping
-//! of that file is a copy, which shares each page until it is written to.
+//! of that file is a copy, which shares each page until it is written to. `ulimit -f` limits each file, so a larger array has several *parts*.
 //!
 //! Invariant: the array does not change while there is such a copy, or once a forked child may share the file.
 
 use super::fork::Mark;
-use super::mman::mmap;
+use super::mman::{mmap, munmap};
 use super::region::{HUGE_PAGE_BYTES, MADV_COLLAPSE, Region};
 use super::standard_streams;
 use rustix::fd::OwnedFd;
@@ -18,7 +18,7 @@ use std::cmp::Reverse;
 use std::ffi::c_void;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 /// Enough for the blocks of the memory bound at the greatest `keep`. A program that holds on to thousands of
@@ -26,9 +26,18 @@ const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 const MOST_OPEN_FILES: usize = 64 + 6;
 /// Each takes two mappings, of the 65,530 that Linux usually allows a process.
 const MOST_FILES: usize = 8192;
+/// All parts of an array are open at once.
+const MOST_PARTS: usize = 64;
 
-/// The files of small arrays stay open only if the process may have so many descriptors.
-const AMPLE_DESCRIPTORS: u64 = 1024;
+static SPARE_DESCRIPTORS: OnceLock<fn() -> u64> = OnceLock::new();
+
+/// Has `count` say how many descriptors are free beyond those that the worlds need. The files of arrays keep at most half.
+pub fn ask_for_spare_descriptors(count: fn() -> u64) {
+    SPARE_DESCRIPTORS.get_or_init(|| count);
+}
+
+/// The descriptors of a file's parts.
+type Parts = Arc<Vec<OwnedFd>>;
 
 /// Those of large arrays and of small ones, which must not take the files that save the most.
 static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
@@ -36,7 +45,7 @@ static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 static OPEN_FILES: [Mutex<Vec<OpenFile>>; 2] = [const { Mutex::new(Vec::new()) }; 2];
 
 struct OpenFile {
-    descriptor: Arc<OwnedFd>,
+    descriptor: Parts,
     /// That of the block whose values it holds. The order of the files won't do: an expired block may get one last.
     serial: u64,
 }
@@ -44,7 +53,10 @@ struct OpenFile {
 #[derive(Debug)]
 pub(super) struct MemoryFile {
     /// Without it the array can have no further copy.
-    kept: Weak<OwnedFd>,
+    kept: Weak<Vec<OwnedFd>>,
+    parts: usize,
+    /// The size of each but the last: whole huge pages, if there are several.
+    part_bytes: usize,
     /// Where the array begins in the file. A huge page can be mapped only where address and offset are both aligned.
     offset: usize,
     made: Mark,
@@ -54,31 +66,33 @@ pub(super) struct MemoryFile {
 
 impl MemoryFile {
     /// An empty file for the array in `pages`, if the limits allow one. With it comes its descriptor, which may not stay open.
-    pub fn new(pages: *mut [u8], serial: u64) -> Option<(MemoryFile, Arc<OwnedFd>)> {
+    pub fn new(pages: *mut [u8], serial: u64) -> Option<(MemoryFile, Parts)> {
         let is_small = pages.len() < HUGE_PAGE_BYTES;
-        // Writing beyond `ulimit -f` raises a signal. Huge pages give way to that.
-        let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
-        let aligned = if is_small { 0 } else { pages.addr() % HUGE_PAGE_BYTES };
-        let offset = [aligned, 0].into_iter().find(|offset| (offset + pages.len()) as u64 <= limit)?;
-        let is_short =
-            is_small && getrlimit(Resource::Nofile).current.is_some_and(|it| it < AMPLE_DESCRIPTORS);
-        if FILES[usize::from(is_small)].load(SeqCst) >= MOST_FILES {
+        let (offset, part_bytes) = placement(pages).filter(|_| !pages.is_empty())?;
+        let parts = (offset + pages.len()).div_ceil(part_bytes);
+        let spare = SPARE_DESCRIPTORS.get().map_or(u64::MAX, |count| count()).min(u32::MAX.into()) as usize;
+        if parts > (spare / 2).clamp(1, MOST_PARTS)
+            || FILES[usize::from(is_small)].load(SeqCst) + parts > MOST_FILES
+        {
             return None;
         }
         let made = Mark::now();
-        let file =
-            standard_streams::avoid(|| memfd_create("block of coscatter", MemfdFlags::CLOEXEC)).ok()?;
-        let file = Arc::new(file);
-        FILES[usize::from(is_small)].fetch_add(1, SeqCst);
-        if let Some(mut open) = OPEN_FILES[usize::from(is_small)].try_lock().ok().filter(|_| !is_short) {
+        let create =
+            |_| standard_streams::avoid(|| memfd_create("block of coscatter", MemfdFlags::CLOEXEC)).ok();
+        let file = Parts::new((0..parts).map(create).collect::<Option<_>>()?);
+        FILES[usize::from(is_small)].fetch_add(parts, SeqCst);
+        if let Ok(mut open) = OPEN_FILES[usize::from(is_small)].try_lock() {
+            let held: usize = open.iter().map(|it| it.descriptor.len()).sum();
+            let (most, mut counted) = (MOST_OPEN_FILES.min((held + spare) / 2), 0);
             open.push(OpenFile { descriptor: file.clone(), serial });
             open.sort_by_key(|it| Reverse(it.serial));
-            open.truncate(MOST_OPEN_FILES);
+            open.retain(|it| {
+                counted += it.descriptor.len();
+                counted <= most
+            });
         }
-        Some((
-            MemoryFile { kept: Arc::downgrade(&file), offset, made, is_small, is_whole: false.into() },
-            file,
-        ))
+        let kept = Arc::downgrade(&file);
+        Some((MemoryFile { kept, parts, part_bytes, offset, made, is_small, is_whole: false.into() }, file))
     }
 
     /// Its array now belongs to another block.
@@ -89,7 +103,7 @@ impl MemoryFile {
         }
     }
 
-    pub fn descriptor(&self) -> Option<Arc<OwnedFd>> {
+    pub fn descriptor(&self) -> Option<Parts> {
         self.kept.upgrade()
     }
 
@@ -97,18 +111,19 @@ impl MemoryFile {
     ///
     /// # Safety
     /// `pages` must be those that the file was made for, of a mapping of ours. Nobody may write to them during the call.
-    pub unsafe fn take_over(&self, file: &OwnedFd, pages: *mut [u8]) -> Option<()> {
+    pub unsafe fn take_over(&self, parts: &Parts, pages: *mut [u8]) -> Option<()> {
         let (flags, end) = (MapFlags::SHARED | MapFlags::FIXED, self.offset + pages.len());
         // A huge page at a time, so that little is held twice.
         for step in (0..end).step_by(HUGE_PAGE_BYTES) {
             let at = step.max(self.offset);
             let bytes = end.min(step + HUGE_PAGE_BYTES) - at;
+            let (file, in_file) = (&parts[at / self.part_bytes], (at % self.part_bytes) as u64);
             // SAFETY: the pages are ours, and are replaced at one go by others with the same contents.
             unsafe {
                 let start = pages.cast::<u8>().add(at - self.offset);
-                let written = pwrite(file, std::slice::from_raw_parts(start, bytes), at as u64);
+                let written = pwrite(file, std::slice::from_raw_parts(start, bytes), in_file);
                 (written == Ok(bytes)).then_some(())?;
-                mmap(start.cast(), bytes, READ_WRITE, flags, file, at as u64).ok()?;
+                mmap(start.cast(), bytes, READ_WRITE, flags, file, in_file).ok()?;
                 // In small pages, faulting a copy in costs as much as copying would. Where this is refused, they stay.
                 libc::madvise(start.cast(), bytes, MADV_COLLAPSE);
             }
@@ -118,12 +133,23 @@ impl MemoryFile {
     }
 
     /// A new private mapping of the array, which the caller must unmap.
-    pub fn map_copy(&self, file: &OwnedFd, bytes: usize) -> Option<*mut c_void> {
+    pub fn map_copy(&self, parts: &Parts, bytes: usize) -> Option<*mut c_void> {
         self.is_whole.load(SeqCst).then_some(())?;
         let room = Region::anonymous(bytes + 2 * HUGE_PAGE_BYTES)?.as_ptr();
         let hint = room.map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES) + self.offset);
-        // SAFETY: the address is only a hint, so nothing is replaced.
-        unsafe { mmap(hint.cast(), bytes, READ_WRITE, MapFlags::PRIVATE, file, self.offset as u64) }.ok()
+        let (private, end) = (MapFlags::PRIVATE, self.offset + bytes);
+        // SAFETY: the address is only a hint, so nothing is replaced. Later parts replace only pages of that new mapping.
+        unsafe {
+            let start = mmap(hint.cast(), bytes, READ_WRITE, private, &parts[0], self.offset as u64).ok()?;
+            for (at, file) in (0..end).step_by(self.part_bytes).zip(parts.iter()).skip(1) {
+                let (place, length) = (start.byte_add(at - self.offset), self.part_bytes.min(end - at));
+                if mmap(place, length, READ_WRITE, private | MapFlags::FIXED, file, 0).is_err() {
+                    munmap(start, bytes);
+                    return None;
+                }
+            }
+            Some(start)
+        }
     }
 
     /// Whether the array may take other values, once this process has no more use for these.
@@ -133,15 +159,29 @@ impl MemoryFile {
 
     /// Frees the pages beyond `bytes`, unless another process may need them.
     pub fn truncate(&self, bytes: usize) {
-        if let Some(file) = self.descriptor().filter(|_| self.is_reusable()) {
-            _ = ftruncate(file, (self.offset + bytes) as u64);
+        let Some(parts) = self.descriptor().filter(|_| self.is_reusable()) else { return };
+        for (nth, file) in parts.iter().enumerate() {
+            let left = (self.offset + bytes).saturating_sub(nth * self.part_bytes);
+            _ = ftruncate(file, left.min(self.part_bytes) as u64);
         }
+    }
+}
+
+/// Where an array begins in its file, and the size of that file's parts. Writing beyond `ulimit -f` raises a signal.
+fn placement(pages: *mut [u8]) -> Option<(usize, usize)> {
+    let limit =
+        getrlimit(Resource::Fsize).current.and_then(|it| usize::try_from(it).ok()).unwrap_or(usize::MAX);
+    let aligned = if pages.len() < HUGE_PAGE_BYTES { 0 } else { pages.addr() % HUGE_PAGE_BYTES };
+    // Huge pages give way to having one part.
+    match [aligned, 0].into_iter().find(|offset| offset + pages.len() <= limit) {
+        Some(offset) => Some((offset, limit)),
+        None => (limit >= HUGE_PAGE_BYTES).then_some((aligned, limit - limit % HUGE_PAGE_BYTES)),
     }
 }
 
 impl Drop for MemoryFile {
     fn drop(&mut self) {
-        FILES[usize::from(self.is_small)].fetch_sub(1, SeqCst);
+        FILES[usize::from(self.is_small)].fetch_sub(self.parts, SeqCst);
         if let Ok(mut open) = OPEN_FILES[usize::from(self.is_small)].try_lock() {
             open.retain(|it| Arc::as_ptr(&it.descriptor) != self.kept.as_ptr());
         }

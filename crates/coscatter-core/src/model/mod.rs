@@ -37,6 +37,7 @@ pub use intent::{Case, Intent, Origin, Topic};
 pub use layout::{GridError, Layout, LayoutError, Order};
 pub use ledger::{Ledger, Outcome, Record};
 pub use memory::{before_unmap, expect_copies, shield_locks};
+pub use memory_file::ask_for_spare_descriptors;
 pub(crate) use region::HUGE_PAGE_BYTES;
 pub use region::{Access, Region};
 pub use roster::{Card, HostName, Roster, Topology};

@@ -207,6 +207,13 @@ pub(super) fn spare_descriptors(rails: usize, claim: &Claim) -> (usize, usize) {
     (share.min(limit / 8).clamp(1, MOST_PLACES) as usize, share as usize)
 }
 
+/// The descriptors that are free, and that no world needs. A world of one has a store too, but no claim.
+pub(super) fn unneeded_descriptors() -> u64 {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let open = programs_descriptors() + close_on_fork::count() as u64;
+    limit.saturating_sub(open + CLAIMED.load(SeqCst) + OTHER_FILES)
+}
+
 fn places_within(limit: u64, size: u32) -> Option<usize> {
     // However the ranks are spread, hosts + ranks on a host is at least twice the root of their number.
     // As much again is left for the places.

@@ -89,6 +89,7 @@ impl Net {
     pub fn bind(config: NetConfig) -> Result<Net, Error> {
         let failed = |error: io::Error| machine::io_error("setting up to wait for the network", &error);
         let alone = config.terms.size == 1 && config.seeds.is_empty();
+        coscatter_core::model::ask_for_spare_descriptors(machine::unneeded_descriptors);
         let taken_at_join = machine::programs_descriptors();
         let places = if alone { 0 } else { machine::reserve_descriptors(config.terms.size, taken_at_join)? };
         let ip = if alone {
