@@ -19,7 +19,7 @@ const RETURNED_BYTES: usize = 128 << 10;
 const IDLE_BYTES: usize = 1 << 20;
 /// No page is smaller.
 const PAGE_BYTES: usize = 4096;
-/// For when the heap cannot grow. The engine may take 100 ms to notice a new limit, and can't fail its small allocations.
+/// For when the heap cannot grow. The engine notices a new limit only at its next turn, and can't fail its small allocations.
 const RESERVE_BYTES: usize = 8 << 20;
 /// A caller's allocations beyond this size can fail cleanly, and must leave the reserve to those that can't.
 const CALLERS_BYTES: usize = 4 << 10;

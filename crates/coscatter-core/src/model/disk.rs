@@ -72,6 +72,10 @@ pub struct OtherStore {
 /// A batch ends with the record that brings it to this size. It is a round trip's worth on most links, and a
 /// millisecond or two of copying.
 pub const BATCH_BYTES: usize = 2 << 20;
+/// That size while address space is scarce. Such a batch and its copy fit the engine's emergency reserve.
+pub const SHORT_BATCH_BYTES: usize = 128 << 10;
+/// A record or a message counts as at least so many bytes, which it takes to keep and send one.
+pub const LEAST_RECORD_BYTES: usize = 256;
 
 /// Consecutive records of a stored block. It is empty only if they would lie beyond the block's end.
 #[derive(Clone, Debug, Default)]

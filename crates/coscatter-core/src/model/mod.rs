@@ -29,7 +29,10 @@ mod writes;
 
 pub use allowance::Allowance;
 pub use codec::Malformed;
-pub use disk::{BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LockId, OtherStore, Predecessor};
+pub use disk::{
+    BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LEAST_RECORD_BYTES, LockId, OtherStore, Predecessor,
+    SHORT_BATCH_BYTES,
+};
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use gathering::{Gathering, ValuesMut};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};

@@ -6,6 +6,7 @@
 use super::Results;
 use super::assembly::{Assembly, Quantum};
 use super::message::{Message, Nonce, Refusal};
+use super::replies::Replies;
 use crate::channel::{Mail, Topic};
 use crate::combine::{Block, BlockError};
 use crate::model::{Allowance, BATCH_BYTES, Batch, BlockId, DiskRequest, Rank, Time};
@@ -38,6 +39,11 @@ pub(super) struct Loads {
     /// What must be asked for again, and whether that has been warned of. A build then starts afresh.
     later: VecDeque<(Time, Load)>,
     is_short: bool,
+    /// The fetches that wait their turn for address space, and when to look again if no acknowledgement comes.
+    in_line: VecDeque<Load>,
+    look_at: Time,
+    /// The records that have been sent, and not yet acknowledged.
+    pub under_way: Replies,
     /// The blocks that are wanted in memory, and the reads that wait for each.
     wanted: BTreeMap<BlockId, Vec<(Rank, Message)>>,
     queue: VecDeque<BlockId>,
@@ -58,7 +64,8 @@ impl Loads {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.later.front().map(|(at, _)| *at)
+        let look_at = self.in_line.front().map(|_| self.look_at);
+        self.later.front().map(|(at, _)| *at).into_iter().chain(look_at).min()
     }
 
     fn take_asked(&mut self, id: BlockId) -> Option<Load> {
@@ -88,13 +95,36 @@ impl Loads {
 }
 
 impl Results {
-    /// Short of address space, there is one batch at a time. Reading another could take the room in which the first is sent.
-    pub(super) fn has_room_for_batch(&self) -> bool {
+    /// Short of address space, there is one batch at a time, once most of the last have arrived.
+    /// Reading another could take the room in which they are sent.
+    fn has_room_for_batch(&self) -> bool {
         let asked = self.loads.asked.len();
-        Allowance::take((asked + 1) * 2 * BATCH_BYTES).is_some() || (asked == 0 && self.outbox.is_empty())
+        Allowance::take((asked + 1) * 2 * BATCH_BYTES).is_some()
+            || (asked == 0 && self.outbox.is_empty() && self.loads.under_way.are_few())
     }
 
-    pub(super) fn load(&mut self, load: Load) {
+    /// Has a batch read for a fetch, after those that came before it.
+    pub(super) fn load_in_turn(&mut self, load: Load) {
+        if self.loads.in_line.is_empty() && self.has_room_for_batch() {
+            self.load(load);
+        } else {
+            self.loads.in_line.push_back(load);
+        }
+    }
+
+    pub(super) fn serve_line(&mut self, mail: &mut Mail) {
+        while let Some(&load) = self.loads.in_line.front().filter(|_| self.has_room_for_batch()) {
+            self.loads.in_line.pop_front();
+            if self.shelf.sealed.contains(&load.id) {
+                self.load(load);
+            } else {
+                self.loads.wait(mail.now, load);
+            }
+        }
+        self.loads.look_at = mail.now + RELOAD_GAP;
+    }
+
+    fn load(&mut self, load: Load) {
         self.shelf.disk.push_back(DiskRequest::Load(load.id, load.first));
         self.loads.asked.push_back(load);
     }

@@ -236,12 +236,7 @@ impl Results {
     fn serve(&mut self, mail: &mut Mail, from: Rank, question: Message) {
         let reply = match question {
             Message::Fetch(nonce, id, first) if self.shelf.sealed.contains(&id) => {
-                let load = Load { id, first, purpose: Purpose::Fetch(from, nonce) };
-                return if self.has_room_for_batch() {
-                    self.load(load)
-                } else {
-                    self.loads.wait(mail.now, load)
-                };
+                return self.load_in_turn(Load { id, first, purpose: Purpose::Fetch(from, nonce) });
             }
             Message::Fetch(nonce, id, first) if self.will_store(id) => {
                 self.repair.hurry(id);
@@ -343,8 +338,9 @@ impl Results {
             self.mend(mail);
         }
         while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.room_bytes() > 0) {
-            mail.send_bytes(to, Lane::Bulk, encode(&(Topic::Results, message)).into());
+            mail.send_bytes(to, Lane::Bulk, self.loads.under_way.count(encode(&(Topic::Results, message))));
         }
+        self.serve_line(mail);
         self.recycler.free_some() || quantum.is_spent() || self.loads.can_begin()
     }
 

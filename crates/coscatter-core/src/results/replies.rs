@@ -1,8 +1,8 @@
-//! Bounds the values that are under way to readers while address space is scarce.
+//! Bounds the values that are under way to readers, or the records to ranks that catch up, while address space is scarce.
 //!
-//! Otherwise each reader may be owed two long replies, which together outgrow the engine's emergency reserve.
+//! Otherwise each may be owed two long replies or a batch, which together outgrow the engine's emergency reserve.
 
-use crate::model::Allowance;
+use crate::model::{Allowance, LEAST_RECORD_BYTES};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -20,9 +20,11 @@ struct Counted(Vec<u8>, Arc<AtomicUsize>);
 
 impl Replies {
     pub fn has_room_for(&self, values: usize) -> bool {
-        values <= SHORT_VALUES
-            || Allowance::take(values.saturating_mul(8)).is_some()
-            || self.0.load(Relaxed) < MOST_BYTES
+        values <= SHORT_VALUES || Allowance::take(values.saturating_mul(8)).is_some() || self.are_few()
+    }
+
+    pub fn are_few(&self) -> bool {
+        self.0.load(Relaxed) < MOST_BYTES
     }
 
     /// Counts `reply` until the last clone of what this gives is dropped.
@@ -30,7 +32,7 @@ impl Replies {
         if Allowance::is_unlimited() {
             return reply.into();
         }
-        self.0.fetch_add(reply.len(), Relaxed);
+        self.0.fetch_add(reply.len().max(LEAST_RECORD_BYTES), Relaxed);
         Bytes::from_owner(Counted(reply, self.0.clone()))
     }
 }
@@ -43,6 +45,6 @@ impl AsRef<[u8]> for Counted {
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        self.1.fetch_sub(self.0.len(), Relaxed);
+        self.1.fetch_sub(self.0.len().max(LEAST_RECORD_BYTES), Relaxed);
     }
 }

@@ -3,9 +3,11 @@
 //! Blocks and accumulators are allocated fallibly, but the many small things of a round are not. So a turn works on a round only if
 //! there is room for those, and the large ones may take only what lies beyond. Otherwise
 //! the rank votes no, and gives up an emergency reserve so that it can still say so.
+//!
+//! Ranks that catch up cannot be refused. Their blocks are then read in short batches, which live on that reserve too.
 
 use coscatter_core::model::standard_streams;
-use coscatter_core::model::{Allowance, Region, Terms, Time};
+use coscatter_core::model::{Allowance, BATCH_BYTES, Region, SHORT_BATCH_BYTES, Terms, Time};
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -14,7 +16,10 @@ use std::time::Duration;
 /// Enough for votes and the connections that they need. Where its heap cannot grow, malloc asks for 1 MiB at a time.
 const RESERVE_BYTES: usize = 4 << 20;
 /// Limits seldom change, and most processes have none. Those pay only for asking this often, and at each call.
-const LIMITS_LIFE: Duration = Duration::from_millis(100);
+/// It is about one long turn, so little is allocated under a limit that has not been noticed.
+const LIMITS_LIFE: Duration = Duration::from_millis(1);
+/// How long the reserve is not taken back after it has been given up for a batch, which another thread reads.
+const BATCH_LIFE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Room {
@@ -43,6 +48,7 @@ pub(super) struct Headroom {
     turn_bytes: usize,
     /// Address space only: it is never touched.
     reserve: Option<Region>,
+    reserve_is_lent_until: Time,
     /// On all mappings, and on the private writable ones.
     limits: [Option<u64>; 2],
     limits_expire_at: Time,
@@ -51,9 +57,8 @@ pub(super) struct Headroom {
 
 /// For a caller: what a turn needs, if that is not free.
 pub(crate) fn lacking_bytes(terms: &Terms) -> Option<usize> {
-    let (turn_bytes, limits) = (terms.turn_bytes(), limits());
-    let mut headroom =
-        Headroom { turn_bytes, reserve: None, limits, limits_expire_at: Time::ZERO, statm: None };
+    let mut headroom = Headroom { limits: limits(), ..Headroom::without_reserve(terms) };
+    let turn_bytes = headroom.turn_bytes;
     headroom.free_bytes().filter(|&free| free < turn_bytes as u64).map(|_| turn_bytes)
 }
 
@@ -63,9 +68,14 @@ fn limits() -> [Option<u64>; 2] {
 
 impl Headroom {
     pub fn new(terms: &Terms) -> Headroom {
+        Headroom { reserve: Region::anonymous(RESERVE_BYTES), ..Headroom::without_reserve(terms) }
+    }
+
+    fn without_reserve(terms: &Terms) -> Headroom {
         Headroom {
             turn_bytes: terms.turn_bytes(),
-            reserve: Region::anonymous(RESERVE_BYTES),
+            reserve: None,
+            reserve_is_lent_until: Time::ZERO,
             limits: [None; 2],
             limits_expire_at: Time::ZERO,
             statm: None,
@@ -95,9 +105,19 @@ impl Headroom {
         };
         self.reserve = match room {
             Room::Lacking(_) => None,
+            _ if now < self.reserve_is_lent_until => None,
             _ => self.reserve.take().or_else(|| Region::anonymous(RESERVE_BYTES)),
         };
         room
+    }
+
+    /// Call it before the store reads a batch, whose size it gives. A small budget keeps less free than even a short one takes.
+    pub fn make_room_for_batch(&mut self, now: Time) -> usize {
+        let free_bytes = self.free_bytes().unwrap_or(u64::MAX);
+        if free_bytes < RESERVE_BYTES as u64 {
+            (self.reserve, self.reserve_is_lent_until) = (None, now + BATCH_LIFE);
+        }
+        if free_bytes < (RESERVE_BYTES + 2 * BATCH_BYTES) as u64 { SHORT_BATCH_BYTES } else { BATCH_BYTES }
     }
 
     /// Nothing if there is no limit, or no `/proc`. It reads the kernel's count: a trial mapping could make the program's own fail.

@@ -12,7 +12,7 @@ use crate::net::Net;
 use crate::observe::Observer;
 use crate::store::Serving;
 use coscatter_core::Node;
-use coscatter_core::model::{Stats, Time};
+use coscatter_core::model::{DiskRequest, Stats, Time};
 use coscatter_core::node::{Action, Answer, Event, Notice, Request};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
@@ -234,6 +234,9 @@ impl Engine {
         {
             // Waking the store's thread takes as long as several frames do.
             self.net.flush(&self.node);
+            if for_disk.iter().any(|request| matches!(request, DiskRequest::Load(..))) {
+                store.set_batch_bytes(self.headroom.make_room_for_batch(self.clock.now()));
+            }
             store.request(for_disk);
         }
     }

@@ -10,7 +10,7 @@
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_core::model::codec::checksum;
-use coscatter_core::model::{BATCH_BYTES, Batch, BlockId, EpochId, Rank, Round};
+use coscatter_core::model::{Batch, BlockId, EpochId, LEAST_RECORD_BYTES, Rank, Round, SHORT_BATCH_BYTES};
 use std::hint::black_box;
 use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
 
@@ -57,7 +57,7 @@ impl Title {
     }
 }
 
-/// A sparse index of a block's file: it has the place of one record in each batch.
+/// A sparse index of a block's file: it has the place of one record in each short batch.
 #[derive(Debug, PartialEq)]
 pub(super) struct Index {
     /// Numbers of records and their offsets, ascending.
@@ -76,7 +76,7 @@ impl Index {
     fn push(&mut self, length: usize) {
         self.records += 1;
         self.end += (HEADER_BYTES + length) as u64;
-        if self.starts.last().is_some_and(|&(_, start)| self.end - start >= BATCH_BYTES as u64) {
+        if self.starts.last().is_some_and(|&(_, start)| self.end - start >= SHORT_BATCH_BYTES as u64) {
             self.starts.push((self.records, self.end));
         }
     }
@@ -175,24 +175,29 @@ pub(super) fn missing_mark(mut input: impl Read + Seek, index: &Index) -> io::Re
     Ok((found != mark).then_some(mark))
 }
 
-/// The records of a block from number `first` until the index's next entry.
+/// The records of a block from number `first`, until one brings them to `batch_bytes`.
 pub(super) fn decode_batch(
     mut input: impl Read + Seek,
     id: BlockId,
     index: &Index,
     first: u64,
+    batch_bytes: usize,
 ) -> io::Result<Batch> {
     let title = Some(read_title(&mut input)?).filter(|title| title.id() == id).ok_or_else(damaged)?;
     let next = index.starts.partition_point(|&(number, _)| number <= first);
-    let ((start, offset), total) = (index.starts[next - 1], index.records);
-    let end = index.starts.get(next).map_or(total, |&(number, _)| number);
+    let ((mut number, offset), total) = (index.starts[next - 1], index.records);
     input.seek(SeekFrom::Start(offset))?;
-    let mut records = Vec::new();
-    for number in start..end {
+    let (mut records, mut bytes) = (Vec::new(), 0);
+    while number < total && bytes < batch_bytes {
         let record = read_record(&mut input, &title, number)?.ok_or_else(damaged)?;
-        records.extend((number >= first).then_some(record));
+        if number >= first {
+            bytes += (HEADER_BYTES + record.len()).max(LEAST_RECORD_BYTES);
+            records.try_reserve(1)?;
+            records.push(record);
+        }
+        number += 1;
     }
-    if end == total && read_record(&mut input, &title, total)?.is_some() {
+    if number == total && read_record(&mut input, &title, total)?.is_some() {
         return Err(damaged());
     }
     // The engine copies a record at a time into its message, and can't fail cleanly. So the batch must leave room for that.

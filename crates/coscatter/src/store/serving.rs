@@ -11,8 +11,9 @@ use crate::error::Result;
 use crate::heap::Reserve;
 use crate::logs::Logs;
 use crate::threads;
-use coscatter_core::model::{DiskReply, DiskRequest};
+use coscatter_core::model::{BATCH_BYTES, DiskReply, DiskRequest};
 use rustix::process::{Resource, getrlimit};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
@@ -37,6 +38,7 @@ struct Shared {
     /// The thread drops it as it ends, since that too may wait for the disk.
     store: Mutex<Option<Store>>,
     backlog: Backlog,
+    batch_bytes: AtomicUsize,
     report: Box<dyn Fn(Result<DiskReply>) + Send + Sync>,
 }
 
@@ -57,6 +59,7 @@ impl Store {
         let shared = Arc::new(Shared {
             store: Some(self).into(),
             backlog: Backlog::default(),
+            batch_bytes: BATCH_BYTES.into(),
             report: Box::new(report),
         });
         let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
@@ -89,6 +92,7 @@ impl Shared {
             // In this order, nothing that was asked for after a move counts as stored.
             let requests = self.backlog.take();
             store.folder.follow_path();
+            store.files.batch_bytes = self.batch_bytes.load(Relaxed);
             store.carry_out(requests, reply);
             match order {
                 Order::Work if patrolled.elapsed() >= PATROL_GAP => {
@@ -121,6 +125,7 @@ impl Shared {
         store.check_standing().ok()?;
         // The path to a store in memory may cross a disk.
         store.folder.seems_in_place().then_some(())?;
+        store.files.batch_bytes = self.batch_bytes.load(Relaxed);
         store.carry_out(self.backlog.take_light(LIGHT_BYTES)?, &mut |reply| (self.report)(Ok(reply)));
         Some(())
     }
@@ -133,6 +138,11 @@ impl Serving {
             // If the thread has died, it has reported that.
             let _ = self.orders.send(Order::Work);
         }
+    }
+
+    /// Sets the size at which the batches of later loads end.
+    pub fn set_batch_bytes(&self, bytes: usize) {
+        self.shared.batch_bytes.store(bytes, Relaxed);
     }
 
     pub fn reserve_heap(&self, bytes: usize) {

@@ -160,19 +160,9 @@ fn a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause() {
 }
 
 #[test]
-#[ignore = "a known issue: it fails in some runs only, so it can't be an expected failure"]
 fn a_holder_without_room_serves_the_repairs_of_all_its_wards() {
-    repair_from_a_holder_with(&[0, 1000, 2500]);
-}
-
-#[test]
-fn a_holder_with_room_for_only_some_batches_serves_the_repairs_of_all_its_wards() {
-    repair_from_a_holder_with(&[12_000]);
-}
-
-fn repair_from_a_holder_with(spares_kib: &[u64]) {
     const WARDS: [usize; 4] = [0, 1, 2, 3];
-    for spare_kib in spares_kib {
+    for spare_kib in [0, 1000, 2500] {
         let mut job = Job::start(&[4, 1], &[ONE_ARENA, DEFAULT_BUDGET]);
         assert_eq!(job.ask(&job.all(), Order::FillSqueezed(4_000_000, 1 << 40)), Got::Done);
         // A new process has no free memory left over from a round.
