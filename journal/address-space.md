@@ -19,7 +19,7 @@ Without that setting each thread has 64 MiB set aside, which hides the fault for
 
 A turn needs a sixteenth of the budget free: the shares of the partition buffers and of scratch space (`Terms::turn_bytes`). What lies beyond is its `Allowance`, a thread-local count,
 since the core can ask the kernel nothing. The reserve is 4 MiB that are mapped and never touched. It is what lets a rank with *nothing* left still dial, vote and hear the outcome.
-Limits are read at each call and every 100 ms, and `/proc/self/statm` only if there is one.
+Limits are read at each call and every millisecond of turns, and `/proc/self/statm` only if there is one.
 
 The jobs in the table had up to 4 ranks and budgets of 9, 32 and 256 MiB. In each round, of 2^10 to 2^20 writes a rank into 2^14 to 2^24 cells, one rank had a random amount left, of up to 6 to 48 MiB.
 About half of the rounds committed. `a_block_that_only_just_fits_leaves_room_for_the_rest_of_its_round` keeps the case that they found.

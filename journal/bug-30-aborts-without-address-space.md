@@ -14,7 +14,7 @@ Sibling, found by the new sweep: the engine aborted on the messages of a long re
 
 The notes' other suspects (`Thin::add`, results in the outbox, the lists of a hand-over) are unchanged. No sweep made them abort.
 A limit that a running program lowers to what it has mapped may still abort an engine that is serving other ranks' long reads:
-the engine reads the limits only at a call, or every 100 ms. An owner under a steady limit was not swept.
+the engine reads the limits only at a call, or every 100 ms (now every millisecond). An owner under a steady limit was not swept.
 
 **Cost.** Making a pattern tries 2 MiB twice, and sorts by an unstable sort with a longer key.
 A read and a chunk check their capacity for each cell or write. Speed was not measured.
@@ -57,6 +57,33 @@ A read that finds no room begins again, in batches of 4,096 values. A holder tha
 In the core, `a_holder_without_address_space_reads_one_batch_at_a_time_for_repairs`; it and the long read fail without the fix. `bindings/tests/test_memory.py` sweeps the limit over ten calls of C, each on a new thread, and failed up to 64 KiB without the fix.
 Python has `test_a_read_without_room_for_a_thread_gives_its_values`.
 
-**Still open: the holder in a repair.** `a_holder_without_room_serves_the_repairs_of_all_its_wards` failed in CI, with the wards waiting for good. Under load a third of its runs did not end in 14 s: a batch has 2 MiB,
-and is read only if the heap happens to have that free. With the limit lifted after 5 s, 2 of 48 runs still failed. In one the holder had aborted on an allocation of 53 kB. The other was not traced.
-So the system is at fault, and no fix has been tried yet. The test is unchanged, but **CI leaves it out**, since it fails only now and then: this bug has no expected failure yet. One with 12 MB to spare runs in its place, which is laxer.
+## The holder in a repair, again
+
+**Found by** CI.
+
+**How it showed.** `a_holder_without_room_serves_the_repairs_of_all_its_wards` failed, with the wards waiting for good. Under load a third of its runs did not end in 14 s. With the limit lifted after 5 s, 2 of 48 runs still failed:
+in one the holder had aborted on an allocation of 53 kB. For one release the test was left out of CI, with a laxer one in its place.
+
+**Cause.** Serving did not fit the engine's reserve of 4 MiB, and so depended on what the heap happened to have free. A batch took 2 MiB, and its copies in the channels as much again for each ward, which nothing counted.
+A new limit went unnoticed for 100 ms, in which the reserve was not given up. And under a small budget it was never given up for a batch, since a turn needs less than one.
+
+**Fix.** With under 8 MiB free the store reads batches of 128 KiB, and with under 4 the reserve is given up first (`engine/headroom.rs`). The next batch is read only while under 256 KiB of records are unacknowledged.
+Fetches wait in line for that, and no longer for a timer. Limits are read every millisecond. The test is back in CI as it was, and the laxer one is gone.
+
+Sibling: a running rank without room aborted as it fetched copies that had been deleted from its own store. It now puts that off until it has room, and fails rounds as *out of memory* meanwhile, a close too.
+A rank that has little room fetches from one holder at a time.
+
+| that test, many copies at once on a busy machine | before | after |
+|---|---|---|
+| as it is, 4 to 32 copies | 0 of 312 failed | 0 of 160, with 32 copies |
+| with the limit lowered by another 3,500 KiB once the reserve is free, 12 copies | 18 of 24 stalled | 0 of 24 |
+
+So the failures of CI did not come back at the test's own limits, and their cause comes from reading and from that lower limit. **The run that hung after its limit was lifted was not traced:** 168 more such runs before the fix all passed.
+Not swept: a rank without room that must write its own deleted block again at once, for a close or another rank; and a limit that is lowered to what is mapped in the middle of a turn.
+
+**Cost.** Two system calls in each millisecond of turns. A holder without room serves in more round trips, and a ward that stops acknowledging can hold up the others until it is back.
+A rank without room stays a copy short for longer. A file's index has an entry for each 128 KiB, in memory only. Not measured.
+
+**Tests.** In `tests/end_to_end/address_space.rs`: `a_holder_with_room_for_the_rounds_of_a_small_budget_but_for_no_batch_serves_its_wards`, which stalled without the fix, and
+`a_rank_without_room_whose_copies_are_deleted_gives_the_cause_and_gets_them_back_once_it_has_some`, which aborted. Also `a_short_batch_ends_with_the_record_that_fills_it_wherever_it_begins` in the store,
+and `a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_no_longer_under_way` in the core.

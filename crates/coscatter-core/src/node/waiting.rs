@@ -83,6 +83,13 @@ impl Node {
         }
     }
 
+    /// So does one that can't catch up for lack of address space, once its own caller has.
+    pub(super) fn refuse_for_memory(&mut self) {
+        if let Some(bytes) = self.denied_bytes.filter(|_| self.results.has_put_off_a_repair()) {
+            self.commit.vote_no(Fault::OutOfMemory { rank: self.settings.rank, bytes: bytes as u64 });
+        }
+    }
+
     /// A close can't wait for ever: the others may have heard that the job is closed, and gone for good.
     ///
     /// Only the time with ranks unreachable counts. Before that it may have waited for hours, for a rank that writes its output.

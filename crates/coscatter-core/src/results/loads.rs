@@ -124,7 +124,7 @@ impl Results {
         self.loads.look_at = mail.now + RELOAD_GAP;
     }
 
-    fn load(&mut self, load: Load) {
+    pub(super) fn load(&mut self, load: Load) {
         self.shelf.disk.push_back(DiskRequest::Load(load.id, load.first));
         self.loads.asked.push_back(load);
     }

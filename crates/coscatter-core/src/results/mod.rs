@@ -152,6 +152,11 @@ impl Results {
         self.repair.wanted() + self.repair.lost() > 0
     }
 
+    /// Whether a block that this rank lacks waits for another try.
+    pub fn has_put_off_a_repair(&self) -> bool {
+        self.repair.wake_at().is_some()
+    }
+
     /// Whether the disk has refused a fetched block since [`take_refusal`](Results::take_refusal).
     pub fn has_refusal(&self) -> bool {
         self.shortage.has_refusal()

@@ -7,6 +7,8 @@
 //!
 //! Several holders are asked at once, and while earlier blocks are being synced. Each is asked for one batch at a
 //! time, since it has that in memory until it is sent. Records go to the disk as soon as they have been checked.
+//!
+//! That takes address space. A rank that has little asks one holder at a time, and a running one that has none waits for some.
 
 use super::assembly::{Assembly, Quantum};
 use super::holders::Holders;
@@ -15,7 +17,9 @@ use super::rewrite::encode_some;
 use super::shelf::{Label, Shelf, is_kept};
 use crate::channel::{Mail, Topic};
 use crate::combine::{BlockError, Recycler};
-use crate::model::{BlockId, Durability, Incarnation, Ledger, Rank, Record, Time, mix};
+use crate::model::{
+    Allowance, BATCH_BYTES, BlockId, Durability, Incarnation, Ledger, Rank, Record, Time, mix,
+};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -62,6 +66,10 @@ struct Fetch {
     assembly: Assembly,
 }
 
+fn has_any_room() -> bool {
+    Allowance::take(1).is_some()
+}
+
 impl Fetch {
     fn ask(&mut self, mail: &mut Mail, holder: Rank) {
         if let Some(first) = self.assembly.ask() {
@@ -72,6 +80,7 @@ impl Fetch {
 
 impl Repair {
     pub fn restart(&mut self, me: Rank, holders: &Holders, ledger: &Ledger, shelf: &mut Shelf) {
+        let is_put_off = self.nonce != 0 && !has_any_room();
         if self.nonce == 0 {
             self.nonce = mix(holders.roster.cards()[me.index()].incarnation.0);
         }
@@ -89,8 +98,12 @@ impl Repair {
         // these, it may be sending a batch to each ward and to its partner, and have one block cached for reads.
         self.room = (wards.len() + 2).min(MOST_IN_TRANSIT);
         for owner in wards.into_iter().chain([me]) {
-            for record in ledger.kept() {
-                self.queue(me, holders, shelf, Want { id: record.block(owner), misses: 0 });
+            for id in ledger.kept().iter().map(|record| record.block(owner)) {
+                if is_put_off && !shelf.sealed.contains(&id) {
+                    self.to_retry.insert(id);
+                } else {
+                    self.queue(me, holders, shelf, Want { id, misses: 0 });
+                }
             }
         }
     }
@@ -154,12 +167,13 @@ impl Repair {
             return false;
         }
         self.retry_at = mail.now + RETRY_GAP;
-        if !is_in_round {
+        let has_memory = !is_in_round && has_any_room();
+        if has_memory {
             for id in std::mem::take(&mut self.to_retry) {
                 self.queue(mail.me, holders, shelf, Want { id, misses: 0 });
             }
         }
-        !is_in_round
+        has_memory
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -209,9 +223,12 @@ impl Repair {
 
     /// Takes a block whose holder is free, if there is room for it.
     fn next(&mut self) -> Option<(Rank, Want)> {
-        if self.in_transit() >= self.room {
+        let in_transit = self.in_transit();
+        if in_transit >= self.room || self.to_fetch.is_empty() {
             return None;
         }
+        // Each may have two batches waiting, and one on its way to the disk.
+        Allowance::take(if in_transit == 0 { 0 } else { (in_transit + 1) * 3 * BATCH_BYTES })?;
         let (holder, want) = self.to_fetch.iter_mut().find_map(|(holder, wants)| {
             let is_free = !self.fetching.contains_key(holder);
             Some((*holder, wants.pop_front_if(|want| is_free && !self.sealing.contains(&want.id))?))

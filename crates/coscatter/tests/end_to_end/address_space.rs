@@ -3,9 +3,11 @@
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order, SPARE_MIB};
 use crate::harness::squeeze::{Call, NEW_THREAD};
-use coscatter::{Fault, Rank};
+use crate::harness::wait_until;
+use coscatter::{Fault, Rank, Round};
 use rustix::process::Resource;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 /// Otherwise each thread has 64 MiB set aside, in which malloc goes on for a while.
 const ONE_ARENA: (&str, &str) = ("MALLOC_ARENA_MAX", "1");
@@ -161,24 +163,75 @@ fn a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause() {
 
 #[test]
 fn a_holder_without_room_serves_the_repairs_of_all_its_wards() {
+    repair_from_a_holder_with(DEFAULT_BUDGET, &[0, 1000, 2500]);
+}
+
+#[test]
+fn a_holder_with_room_for_the_rounds_of_a_small_budget_but_for_no_batch_serves_its_wards() {
+    repair_from_a_holder_with(("COSCATTER_BUDGET", "9MiB"), &[300, 600]);
+}
+
+fn repair_from_a_holder_with(budget: (&'static str, &str), spares_kib: &[u64]) {
     const WARDS: [usize; 4] = [0, 1, 2, 3];
-    for spare_kib in [0, 1000, 2500] {
-        let mut job = Job::start(&[4, 1], &[ONE_ARENA, DEFAULT_BUDGET]);
+    for spare_kib in spares_kib {
+        let mut job = Job::start(&[4, 1], &[ONE_ARENA, budget]);
         assert_eq!(job.ask(&job.all(), Order::FillSqueezed(4_000_000, 1 << 40)), Got::Done);
         // A new process has no free memory left over from a round.
         job.kill(&[4]);
         job.restart(&[4]);
         job.kill(&WARDS);
-        for path in WARDS.into_iter().flat_map(|rank| job.files(rank)).map(|(path, _)| path) {
-            if path.file_name().unwrap().to_str().unwrap().starts_with("block-") {
-                std::fs::remove_file(path).unwrap();
-            }
-        }
-        let counts = std::fs::read_to_string(format!("/proc/{}/statm", job.pid(4).as_raw_pid())).unwrap();
-        let pages: u64 = counts.split(' ').next().unwrap().parse().unwrap();
-        job.limit(&[4], Resource::As, Some(pages * rustix::param::page_size() as u64 + (spare_kib << 10)));
+        delete_blocks(&job, &WARDS);
+        leave_spare(&job, 4, *spare_kib);
         job.restart(&WARDS);
     }
+}
+
+fn delete_blocks(job: &Job, ranks: &[usize]) {
+    for (path, _) in ranks.iter().flat_map(|&rank| job.files(rank)) {
+        if path.file_name().unwrap().to_str().unwrap().starts_with("block-") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+fn leave_spare(job: &Job, rank: usize, spare_kib: u64) {
+    let counts = std::fs::read_to_string(format!("/proc/{}/statm", job.pid(rank).as_raw_pid())).unwrap();
+    let pages: u64 = counts.split(' ').next().unwrap().parse().unwrap();
+    job.limit(&[rank], Resource::As, Some(pages * rustix::param::page_size() as u64 + (spare_kib << 10)));
+}
+
+#[test]
+fn a_rank_without_room_whose_copies_are_deleted_gives_the_cause_and_gets_them_back_once_it_has_some() {
+    let mut job = Job::start(&[4, 1], &[ONE_ARENA, DEFAULT_BUDGET]);
+    assert_eq!(job.ask(&job.all(), Order::FillSqueezed(4_000_000, 1 << 40)), Got::Done);
+    job.kill(&[4]);
+    job.restart(&[4]);
+    job.hear_of_restart(&[4], Round(1));
+    leave_spare(&job, 4, 0);
+    delete_blocks(&job, &[4]);
+    wait_until(|| job.log(4).contains("a copy short"));
+    let lacks_memory = |job: &Job| match job.ask(&job.all(), Order::Spin(1)) {
+        Got::Failed { fault, .. } => matches!(fault, Fault::OutOfMemory { rank: Rank(4), .. }),
+        other => panic!("{other:?}"),
+    };
+    // For longer than a repair waits to begin.
+    let began = Instant::now();
+    while began.elapsed().as_secs() < 2 {
+        assert!(lacks_memory(&job));
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    // So it is in a new epoch.
+    job.kill(&[1]);
+    job.restart(&[1]);
+    while !matches!(
+        job.ask(&job.all_but(&[1]), Order::Spin(1)),
+        Got::Failed { fault: Fault::Restarted { .. }, .. }
+    ) {}
+    assert!(lacks_memory(&job));
+    job.limit(&[4], Resource::As, None);
+    job.commit(1);
+    let blocks = job.files(4).into_iter().filter(|(_, bytes)| bytes.len() > 1 << 20);
+    assert!(blocks.count() >= 5);
 }
 
 #[test]

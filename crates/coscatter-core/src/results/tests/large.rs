@@ -99,6 +99,28 @@ fn a_holder_loads_only_the_batch_that_is_asked_for() {
 }
 
 #[test]
+fn a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_no_longer_under_way() {
+    let mut holder = Asker::start(1, Durability::Stored);
+    let id = holder.record.block(Rank(0));
+    holder.results.shelf.sealed.insert(id);
+    let loads = |holder: &mut Asker| {
+        holder.results.work(&mut holder.mail, false);
+        holder.results.shelf.disk.drain(..).filter(|it| matches!(it, DiskRequest::Load(..))).count()
+    };
+    let _none = crate::model::Allowance::of(0);
+    (0..2).for_each(|nonce| holder.hear(Message::Fetch(nonce, id, 0)));
+    assert_eq!(loads(&mut holder), 1);
+    let records = vec![vec![0; 300 << 10].into()];
+    holder.results.loaded(&mut holder.mail, id, Ok(Batch { records, total: 9 }));
+    holder.results.outbox.pop_back();
+    assert_eq!([loads(&mut holder), holder.results.outbox.len()], [0, 0]);
+    holder.mail.now += Duration::from_secs(1);
+    assert_eq!(loads(&mut holder), 0);
+    holder.mail.channels = Channels::new(&holder.settings, Incarnation(1));
+    assert_eq!(loads(&mut holder), 1);
+}
+
+#[test]
 fn a_copy_is_built_for_a_read_in_as_many_turns_as_it_has_quanta() {
     let mut asker = Asker::start(1, Durability::Stored);
     let (all, first, copy) = (records(&asker), asker.fetches(), asker.record.block(Rank(1)));

@@ -59,6 +59,17 @@ fn a_block_is_loaded_in_batches_from_any_record_also_after_a_restart() {
 }
 
 #[test]
+fn a_short_batch_ends_with_the_record_that_fills_it_wherever_it_begins() {
+    let (folder, all) = (tempdir().unwrap(), records(1, 100));
+    let (mut store, _) = open(folder.path());
+    write(&mut store, 1, 100);
+    store.files.batch_bytes = coscatter_core::model::SHORT_BATCH_BYTES;
+    for first in 0..100 {
+        assert!(load(&store, 1, first as u64).unwrap().records == all[first..(first + 3).min(100)]);
+    }
+}
+
+#[test]
 fn the_file_of_an_expired_block_is_used_again_and_cut_if_much_too_long() {
     let folder = tempdir().unwrap();
     let (mut store, _) = open(folder.path());

@@ -59,7 +59,7 @@ impl Call {
             Call::Pattern => run(&mut || world.pattern(&layout, &cells)?.scatter(Sum, &values).map(is_whole)),
             Call::Read | Call::ReadInto => {
                 let sum = world.scatter(&layout, Sum, &[0], &[0_u64])?;
-                // The others don't read: an engine that is busy serving them takes up to 100 ms to notice a new limit.
+                // The others don't read: an engine that is busy serving them notices a new limit only at its next turn.
                 let cells = &cells[..if spare_bytes.is_some() { cells.len() } else { 0 }];
                 values.truncate(cells.len());
                 let read = run(&mut || {
