@@ -48,4 +48,6 @@ and `local_links_are_made_again_after_another_user_came_while_no_thread_could_st
 At `ulimit -u`, 64 connections of a stranger wait to be closed, and the rank then makes no new local link until a thread can start.
 These ways were weighed, and none was built. A close on an existing thread blocks that thread for as long as the stranger likes. Sending the sockets on to a socket of our own counts against the
 descriptors in flight, which the pools need. A signal would end the linger, but takes a handler in the program's process. Sockets in a private folder would lift it, at the price given above.
+A second look found no better way. A thread that is started beforehand serves once, since only its exit skips the linger, and one that only keeps a place under the limit loses it to any other thread or process of the user.
+A helper process could end the linger with a signal of its own, but would need the rank's descriptors, and so keep its locks and sockets beyond its death. Receiving the descriptors to turn their linger off races with the sender, who can turn it on again.
 `known_issue_before_linux_6_16_another_user_stops_new_local_links_while_no_thread_can_start` shows it.

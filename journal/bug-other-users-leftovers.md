@@ -11,11 +11,21 @@ And `flock` needs only an open file, so whoever had opened a readable `state` co
 the true owner may. A link can't be asked, so it follows none where others may write. A `state` whose mode lets others in is replaced by a new file at the next save or patrol.
 If that fails or does not help, as on a full disk or one without modes, the process goes on with the old file.
 
-**Still open.** A stranger who takes the lock before any rank has replaced the file keeps that rank from starting. Breaking the lock was weighed, and not built: it fences a rank's
-older process, and `/proc/locks` shows neither a holder on another machine nor one whose locking process has exited.
-
 **Cost.** Those ranks talk by TCP. One more `fstat` for each save, and one more write of `state` after a copy without modes. Not measured.
 
 **Tests.** `a_rank_that_cannot_tell_its_user_from_others_has_no_local_socket` in `net/tests/confined.rs`. In `store/tests/outsiders.rs`:
-`a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_for_its_own`, `whoever_opened_a_state_that_others_could_read_cannot_lock_the_store_after_its_next_save`,
-and for what is open `known_issue_whoever_locks_a_state_that_others_could_read_keeps_its_rank_from_starting`. The first three fail without the fix.
+`a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_for_its_own`, `whoever_opened_a_state_that_others_could_read_cannot_lock_the_store_after_its_next_save`. All three fail without the fix.
+
+## A stranger who took the lock first
+
+**How it showed.** Whoever locked a readable `state` before any rank had replaced it kept that rank from starting.
+
+**Fix.** Beside its `flock`, a rank takes a write lock of `fcntl`'s, which a reader cannot (`store/lock.rs`). If after 5 s the state is still locked, has no such *mark*, and has a mode that lets others in,
+the rank puts a private copy in its place. It does not on a file system that shows no marks or has no modes. `/proc/locks` was not chosen: it shows neither a holder on another machine nor one whose locking process has exited.
+
+A private `state` is never taken so, even if a stranger opened it earlier: a rank of the last release has no mark either. Such a rank can be taken for a stranger only if its state has stayed readable for 5 s,
+as while it is paused. It then stops as any process does whose state has been replaced.
+
+**Cost.** Two more system calls at a start, and one more name in a store, `coscatter-takeover`, for a moment. No network file system was tried.
+
+**Tests.** In `store/tests/outsiders.rs`: `whoever_locks_a_state_that_others_could_read_does_not_keep_its_rank_from_starting`, whose first case was the expected failure, and `a_ranks_own_lock_holds_though_others_can_read_its_state`.

@@ -14,6 +14,7 @@ mod format;
 mod glance;
 mod holder;
 mod job;
+mod lock;
 mod names;
 mod path;
 mod quarantine;

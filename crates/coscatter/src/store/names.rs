@@ -6,6 +6,8 @@ pub(super) const STATE: &str = "state";
 pub(super) const JOB: &str = "job";
 /// A file that is being written to take another's place.
 pub(super) const REPLACEMENT: &str = "coscatter-replacement";
+/// A copy of the state that is to take the place of one which a stranger has locked.
+pub(super) const TAKEOVER: &str = "coscatter-takeover";
 pub(super) const BLOCK: &str = "block-";
 /// Waits for a good copy. The next process on this store waits on.
 pub(super) const DAMAGED: &str = "damaged-";
@@ -39,5 +41,8 @@ pub(super) fn is_set_aside(name: &str, prefix: &str) -> bool {
 }
 
 pub(super) fn is_ours(name: &str) -> bool {
-    is_in_use(name) || name == REPLACEMENT || is_set_aside(name, DAMAGED) || is_set_aside(name, ORPHANED)
+    is_in_use(name)
+        || [REPLACEMENT, TAKEOVER].contains(&name)
+        || is_set_aside(name, DAMAGED)
+        || is_set_aside(name, ORPHANED)
 }

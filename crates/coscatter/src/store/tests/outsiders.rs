@@ -325,12 +325,34 @@ fn whoever_opened_a_state_that_others_could_read_cannot_lock_the_store_after_its
 }
 
 #[test]
-#[should_panic(expected = "another process holds its lock")]
-fn known_issue_whoever_locks_a_state_that_others_could_read_keeps_its_rank_from_starting() {
+fn whoever_locks_a_state_that_others_could_read_does_not_keep_its_rank_from_starting() {
+    let start = |has_lock: bool, has_read_lock: bool| {
+        let folder = with_history();
+        let (before, strangers) = (all_files(folder.path()), open_exposed(folder.path()));
+        assert!(!has_lock || strangers.lock().is_ok());
+        assert!(!has_read_lock || lock::range_lock(&strangers, libc::F_OFD_SETLK, libc::F_RDLCK).is_some());
+        // Of several starts at once, one gets the store.
+        let open = || Store::open(Place::Given(folder.path().to_owned()), "job").ok();
+        let opened = std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(open)).map(|it| it.join()));
+        let mut opened = Vec::from_iter(opened.into_iter().filter_map(Result::unwrap));
+        let [(store, found)] = &mut opened[..] else { panic!("{} have the store", opened.len()) };
+        assert!(found.saved == Some("s".into()) && all_files(folder.path()) == before);
+        assert_eq!(ask(store, vec![Save("t".into())]), ["saved"]);
+    };
+    std::thread::scope(|scope| {
+        for (has_lock, has_read_lock) in [(true, false), (false, true), (true, true)] {
+            scope.spawn(move || start(has_lock, has_read_lock));
+        }
+    });
+}
+
+#[test]
+fn a_ranks_own_lock_holds_though_others_can_read_its_state() {
     let folder = with_history();
-    let strangers = open_exposed(folder.path());
-    strangers.lock().unwrap();
-    open(folder.path());
+    let mut older = open(folder.path()).0;
+    open_exposed(folder.path());
+    assert!(refusal(folder.path()).contains("another process holds its lock"));
+    assert_eq!(ask(&mut older, vec![Save("t".into())]), ["saved"]);
 }
 
 #[test]
