@@ -72,8 +72,10 @@ impl Report {
         Report { camps, sample, exponents, needs_plan, writers, writes_widely, recall, ..Report::default() }
     }
 
-    pub fn faulty(fault: Fault) -> Report {
-        Report { fault: Some(fault), ..Report::default() }
+    /// `intent` is what `rank` was asked for, if that was sound.
+    pub fn faulty(rank: Rank, intent: Option<Intent>, fault: Fault) -> Report {
+        let camps = Vec::from_iter(intent.map(|intent| Camp { intent, lowest: rank, count: 1 }));
+        Report { camps, fault: Some(fault), ..Report::default() }
     }
 
     pub fn merge(&mut self, other: Report) {
@@ -125,7 +127,10 @@ impl Report {
 
     /// What all ranks intend, or why the round can't go on. A mismatch is blamed on the minority.
     pub fn verdict(&self) -> Result<Intent, Fault> {
-        if let Some(fault) = &self.fault {
+        // A call that differs may well lack memory because it does, and more memory would not help.
+        let is_side_effect =
+            |fault: &Fault| matches!(fault, Fault::OutOfMemory { .. }) && self.camps.len() > 1;
+        if let Some(fault) = self.fault.as_ref().filter(|fault| !is_side_effect(fault)) {
             return Err(fault.clone());
         }
         let (most, odd) = match self.camps[..] {

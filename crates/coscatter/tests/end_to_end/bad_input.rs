@@ -115,6 +115,20 @@ fn an_array_of_more_tiles_than_can_be_numbered_is_blamed_on_the_owner_of_its_lar
 }
 
 #[test]
+fn a_layout_that_differs_is_a_mismatch_even_if_no_memory_could_hold_it() {
+    let vast = Layout::ranges([
+        0..u64::MAX - 3,
+        u64::MAX - 3..u64::MAX - 2,
+        u64::MAX - 2..u64::MAX - 1,
+        u64::MAX - 1..u64::MAX,
+    ]);
+    for layout in [Layout::blocks(u64::MAX, 4), vast.unwrap()] {
+        let fault = fault_when_one(|world| world.scatter(&layout, Sum, &[1], &[1.0]).err());
+        assert!(matches!(fault, Fault::Mismatch { rank: CULPRIT, field: Field::Layout, .. }), "{fault:?}");
+    }
+}
+
+#[test]
 fn join_checks_settings_that_did_not_come_from_the_environment() {
     let config = configs(&[1], |config| config.budget_bytes = 4096).remove(0);
     assert!(
