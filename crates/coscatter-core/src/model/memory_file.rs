@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit};
 use std::cmp::Reverse;
 use std::ffi::c_void;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
@@ -43,9 +43,12 @@ type Parts = Arc<Vec<OwnedFd>>;
 static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 /// Likewise. Nobody waits for these locks: in a forked child the holder may be gone.
 static OPEN_FILES: [Mutex<Vec<OpenFile>>; 2] = [const { Mutex::new(Vec::new()) }; 2];
+/// Whether that list may have the file of an array that is gone. Whoever had the lock then closes it.
+static HAS_UNUSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 
 struct OpenFile {
     descriptor: Parts,
+    is_used: Arc<AtomicBool>,
     /// That of the block whose values it holds. The order of the files won't do: an expired block may get one last.
     serial: u64,
 }
@@ -54,6 +57,7 @@ struct OpenFile {
 pub(super) struct MemoryFile {
     /// Without it the array can have no further copy.
     kept: Weak<Vec<OwnedFd>>,
+    is_used: Arc<AtomicBool>,
     parts: usize,
     /// The size of each but the last: whole huge pages, if there are several.
     part_bytes: usize,
@@ -62,6 +66,21 @@ pub(super) struct MemoryFile {
     made: Mark,
     is_small: bool,
     is_whole: AtomicBool,
+}
+
+/// Changes a list of open files, unless another thread is at it.
+fn with_open_files(is_small: bool, change: impl FnOnce(&mut Vec<OpenFile>)) {
+    let (list, has_unused) = (&OPEN_FILES[usize::from(is_small)], &HAS_UNUSED[usize::from(is_small)]);
+    let mut change = Some(change);
+    loop {
+        // It orders the flag and the lock, so that of two threads one sees what the other has done.
+        fence(SeqCst);
+        let is_due = change.is_some() || has_unused.load(SeqCst);
+        let Some(mut open) = is_due.then(|| list.try_lock().ok()).flatten() else { return };
+        has_unused.store(false, SeqCst);
+        open.retain(|it| it.is_used.load(SeqCst));
+        change.take().into_iter().for_each(|change| change(&mut open));
+    }
 }
 
 impl MemoryFile {
@@ -81,26 +100,27 @@ impl MemoryFile {
             |_| standard_streams::avoid(|| memfd_create("block of coscatter", MemfdFlags::CLOEXEC)).ok();
         let file = Parts::new((0..parts).map(create).collect::<Option<_>>()?);
         FILES[usize::from(is_small)].fetch_add(parts, SeqCst);
-        if let Ok(mut open) = OPEN_FILES[usize::from(is_small)].try_lock() {
+        let is_used = Arc::new(AtomicBool::new(true));
+        with_open_files(is_small, |open| {
             let held: usize = open.iter().map(|it| it.descriptor.len()).sum();
             let (most, mut counted) = (MOST_OPEN_FILES.min((held + spare) / 2), 0);
-            open.push(OpenFile { descriptor: file.clone(), serial });
+            open.push(OpenFile { descriptor: file.clone(), is_used: is_used.clone(), serial });
             open.sort_by_key(|it| Reverse(it.serial));
             open.retain(|it| {
                 counted += it.descriptor.len();
                 counted <= most
             });
-        }
-        let kept = Arc::downgrade(&file);
-        Some((MemoryFile { kept, parts, part_bytes, offset, made, is_small, is_whole: false.into() }, file))
+        });
+        let (kept, is_whole) = (Arc::downgrade(&file), false.into());
+        Some((MemoryFile { kept, is_used, parts, part_bytes, offset, made, is_small, is_whole }, file))
     }
 
     /// Its array now belongs to another block.
     pub fn set_serial(&self, serial: u64) {
-        if let Ok(mut open) = OPEN_FILES[usize::from(self.is_small)].try_lock() {
+        with_open_files(self.is_small, |open| {
             let own = open.iter_mut().filter(|it| Arc::as_ptr(&it.descriptor) == self.kept.as_ptr());
             own.for_each(|it| it.serial = serial);
-        }
+        });
     }
 
     pub fn descriptor(&self) -> Option<Parts> {
@@ -182,8 +202,22 @@ fn placement(pages: *mut [u8]) -> Option<(usize, usize)> {
 impl Drop for MemoryFile {
     fn drop(&mut self) {
         FILES[usize::from(self.is_small)].fetch_sub(self.parts, SeqCst);
-        if let Ok(mut open) = OPEN_FILES[usize::from(self.is_small)].try_lock() {
-            open.retain(|it| Arc::as_ptr(&it.descriptor) != self.kept.as_ptr());
-        }
+        self.is_used.store(false, SeqCst);
+        HAS_UNUSED[usize::from(self.is_small)].store(true, SeqCst);
+        with_open_files(self.is_small, |_| {});
     }
+}
+
+#[test]
+fn a_file_is_closed_though_its_array_goes_while_another_thread_has_the_list() {
+    let pages = std::ptr::slice_from_raw_parts_mut(std::ptr::null_mut(), HUGE_PAGE_BYTES);
+    // Other tests use the list too, so each step is tried until it has had it.
+    let make = || Some(MemoryFile::new(pages, u64::MAX).unwrap().0).filter(|it| it.descriptor().is_some());
+    let mut file = std::iter::repeat_with(make).find_map(|file| file);
+    let kept = file.as_ref().unwrap().kept.clone();
+    while file.is_some() {
+        with_open_files(false, |_| file = None);
+    }
+    let is_closed = |_| (std::thread::sleep(std::time::Duration::from_millis(1)), kept.strong_count() == 0).1;
+    assert!((0..10_000).any(is_closed));
 }
