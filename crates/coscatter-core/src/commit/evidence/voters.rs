@@ -80,3 +80,27 @@ impl Evidence {
         others.is_empty().then(|| (old.id, last.clone()))
     }
 }
+
+#[test]
+fn a_voter_that_has_stored_an_heir_of_the_running_epoch_is_not_lost_and_one_of_a_rival_is() {
+    use super::Charter;
+    use crate::model::{Durability, EpochId, HostName, Incarnation, Policy, Terms};
+    let (durability, policy) = (Durability::Stored, Policy::Direct);
+    let terms = Terms { size: 2, budget_bytes: Terms::min_budget_bytes(2), durability, keep: 2, policy };
+    let cards = [Rank(0), Rank(1)].map(|rank| {
+        let (address, host) = (([10, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0 });
+        Card { rank, incarnation: Incarnation(1), address, host, store: 0, terms }
+    });
+    let epoch = |number| {
+        let voters = vec![(Rank(0), 0), (Rank(1), 0)];
+        Epoch { history: EpochId(1), number, id: EpochId(number), size: 2, voters, ancestors: Vec::new() }
+    };
+    let memory = |epoch| Memory::of(&Charter { epoch, ledger: Ledger::default(), strays: Vec::new() });
+    // Rank 0 runs in epoch 2. Rank 1 has restarted on a store with epoch 3, which never began.
+    let old = epoch(2).after(&epoch(1), Round(0));
+    for (parent, lost) in [(old.clone(), vec![]), (epoch(1), vec![Rank(1)])] {
+        let mut all = Evidence::of(Rank(0), memory(old.clone()), None, false, &[]).running(Some(&old), None);
+        all.merge(Evidence::of(Rank(1), memory(epoch(3).after(&parent, Round(0))), None, true, &[]));
+        assert_eq!(all.lost_voters(&old, &memory(old.clone()), &cards), lost);
+    }
+}
