@@ -1,5 +1,7 @@
-//! Gives the shared library the name under which it is installed.
+//! Gives the shared library the name under which it is installed, and keeps it loaded.
 
 fn main() {
     println!("cargo::rustc-link-arg-cdylib=-Wl,-soname,libcoscatter.so.{}", env!("CARGO_PKG_VERSION_MAJOR"));
+    // Its heap and its spare address space would outlast a `dlclose`, and each new load would add to them.
+    println!("cargo::rustc-link-arg-cdylib=-Wl,-z,nodelete");
 }

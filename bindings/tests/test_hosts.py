@@ -1,5 +1,7 @@
 """Programs that are unusual hosts for a library. The cases themselves are in programs/hosts.c."""
 
+import sys
+
 import pytest
 from tools import PROGRAMS, build, launch, need, run
 
@@ -55,3 +57,18 @@ def test_the_librarys_threads_need_no_malloc_once_they_have_started():
 
 def test_the_programs_own_fork_handlers_may_call_the_library():
     assert "passed" in run(build("cc", PROGRAMS / "allocator.c"), "the_programs_fork_handlers_may_allocate")
+
+
+def test_loading_and_unloading_the_library_again_and_again_takes_no_more_memory(prefix):
+    script = """
+import _ctypes, ctypes, sys
+def pages_after_use():
+    library, layout = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p()
+    assert library.coscatter_layout_ranges((ctypes.c_uint64 * 3)(0, 4, 9), ctypes.c_size_t(2), 1, ctypes.byref(layout)) == 0
+    library.coscatter_layout_free(layout)
+    _ctypes.dlclose(library._handle)
+    return int(open("/proc/self/statm").read().split()[0])
+pages = [pages_after_use() for _ in range(300)]
+assert pages[-1] - pages[0] < 1000, pages
+"""
+    run(sys.executable, "-c", script, prefix / "lib/libcoscatter.so")
