@@ -35,7 +35,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [27](bug-27-epochs-for-ever.md) | On slow disks, one restart founded epochs for ever | fixed |
 | [28](bug-28-straddled-roll-call.md) | A roll call that straddled a handover stopped the log | fixed |
 | [29](bug-29-blocked-stderr.md) | A blocked stderr hung a round, or made a healthy rank unreachable | fixed |
-| [30](bug-30-aborts-without-address-space.md) | Calls aborted the process when address space ran out | **in part** |
+| [30](bug-30-aborts-without-address-space.md) | Calls aborted the process when address space ran out | fixed |
 | [31](bug-31-sparse-arrays-grow.md) | A sparse array took a megabyte for each hot cell | fixed |
 | [32](bug-32-many-ranks-without-root.md) | Without root, many ranks on a host called each other unreachable | fixed |
 | [33](bug-33-valgrind.md) | Every program crashed in the join under valgrind | fixed |
@@ -99,7 +99,8 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
 | [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |
 | [After a refused upgrade, the old version was refused too](bug-refused-upgrade-leaves-a-store.md) | fixed |
-| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | **in part** |
+| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | fixed |
+| [Unloading the library, slow fork handlers, a vast layout on one rank, and a file left open](bug-small-leads.md) | **in part**: open for a fork handler that is older than the library |
 | [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
 | [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |
 | [A restarted partner served no reads while the owner was down](bug-restarted-partner-serves-no-reads.md) | fixed |
@@ -150,13 +151,11 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | Fortran's pointers to components are refused, where they were read rightly | so it stays: [a refusal, not a guess](bug-08-fortran-components.md) |
 | a few items from `pack` may be refused | its strict form is expected to fail |
 | the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
-| [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | **still laxer**; its old form fails now and then, and is left out of CI |
+| [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | as strict again |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
-- Each `dlclose` of the library leaks 64 KiB if no world was joined. A slow `pthread_atfork` handler of the program's can get its rank named as *unreachable*.
 - With `--store link/../results`, a link that is pointed elsewhere under a running job is not noticed.
-- A layout of 2^64 - 1 cells on one rank fails the round as *out of memory* of the last rank, and not as a *mismatch*.
