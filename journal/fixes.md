@@ -104,6 +104,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
 | [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |
 | [A restarted partner served no reads while the owner was down](bug-restarted-partner-serves-no-reads.md) | fixed |
+| [A restarted rank spliced two replies, and `read` gave other cells' values](bug-spliced-replies.md) | fixed |
 | [A restarted rank 0 found its input already read](bug-restarted-rank-0-input.md) | fixed |
 | [The printed command to resume deleted the results of a folder that had been opened with `--store`](bug-resume-command-deletes-results.md) | fixed |
 | [Results on their way could take four blocks, where the memory bound counts three](bug-results-in-transit.md) | fixed |

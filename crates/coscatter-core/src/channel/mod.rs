@@ -190,9 +190,14 @@ impl Channels {
 
     /// Sends a message to another rank. Bulk for other hosts should wait for [`room_bytes`](Self::room_bytes).
     pub fn send(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes) {
-        if lane == Lane::Bulk && self.is_far(to) {
-            self.hold(now, to, payload, false);
-        } else if let Some(peer) = self.open(to) {
+        if lane == Lane::Bulk {
+            if self.is_far(to) {
+                self.hold(now, to, payload, false);
+                return;
+            }
+            self.flush(now, to);
+        }
+        if let Some(peer) = self.open(to) {
             let (sum, timing) = (checksum(&payload), Timing::at(now));
             let frame = Unacked { payload: payload.clone(), sum, paced: 0, has_more: false, timing };
             let (number, way) = (peer.push(now, lane, frame), peer.way);

@@ -307,6 +307,13 @@ impl Channels {
         }
     }
 
+    /// Sends all that is held for a rank of this host, as it is before there is a roster, so that other bulk can follow.
+    pub(super) fn flush(&mut self, now: Time, to: Rank) {
+        while self.peers.get(&to).is_some_and(|peer| !peer.backlog.held.is_empty()) {
+            self.send_fragment(now, to);
+        }
+    }
+
     fn take_turn(&mut self, now: Time, to: Rank) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         peer.backlog.has_turn = false;

@@ -1,5 +1,6 @@
 //! Channels over links that a test can break. The simulator tries the same with a whole node on top.
 
+mod fragments;
 mod hedges;
 mod stalls;
 
