@@ -41,14 +41,32 @@ The tester's two scripts for grids want the job to go on, and so still fail. Tha
 
 | how it showed | cause | fix |
 |---|---|---|
-| Of two hosts, a last gather, or a scatter that was open at the backup, read as failed, though a caller had been given it. | Only a scatter's missing block showed that the restored store had not voted. Without that the job guessed. | It stops as *log lost*: if a voter that was absent from the chosen epoch has logged a commit which that lacks, and at most half of the voters have that epoch, some on copies. Empty stores for those resume it with the commit. |
+| Of two hosts, a last gather, or a scatter that was open at the backup, read as failed, though a caller had been given it. | Only a scatter's missing block showed that the restored store had not voted. Without that the job guessed. | It stops as *log lost*: if a voter that was absent from the chosen epoch has logged a commit which that lacks, and at most half of the voters have that epoch, on copies. Empty stores for those resume it with the commit. |
 | So did any last scatter, if the backup was a btrfs snapshot that was tested on its own machine. | A snapshot has the inode and the birth time of its original, so it was not noted as a copy. | So is a store on another device, or at another path after a reboot, also under `COSCATTER_FENCED`. Its fence is judged as before. |
 
-**Cost.** A job that has once moved now stops within the tolerance, if a voter comes back on an old disk with a commit that was overruled, before the next scatter and with no rank running.
+**Cost.** A job whose stores have moved in the very recovery that overruled a commit now stops within the tolerance, if a voter comes back on an old disk with that commit, before the next scatter and with no rank running.
 A reboot that renumbers a device counts as a move. No format changed.
 
 **Tests.** In `backups.rs`: `a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made` and `a_snapshot_that_was_tested_on_its_own_machine_drops_no_commit`. Both failed without the fix.
 `a_snapshot_is_told_from_its_original_by_its_device_or_after_a_reboot_by_its_path` tests the store.
+
+## Two regressions of these rules
+
+**Found by** the outside check, the first also by chance, with nothing but kills.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A job whose stores had once been moved, or whose machines had been renamed, committed a round that had failed, or stopped for good, when one old disk came back. So did one with a single restored voter. | Any copy in any earlier epoch, of any one store, passed for the mark of a test. | One rule for all of the above: an epoch was founded on copies only if *every* store that has it was copied in *the very epoch where its line leaves the other's* (`forked_on_copies`). |
+| Most voters hung, and were started on a tested backup. The survivor heard the open round fail, and they woke and committed it. | The test's epoch descends from the running one, which excused its stores, and had reset their fences. | A store that was copied in the running epoch has no such excuse. It counts as lost, so the job stops as *log lost*. |
+
+**Cost.** A test is no longer recognised if a restored store was empty in it, or was backed up in another epoch than the rest. Its stores then pass for those of a real restart.
+If the job has committed nothing since the backup, and most voters are on it, the job goes on from the test. Nothing then fences hung originals: the test was started on the user's word that there were none.
+
+**Tests.** In `scale/scenes/moves.rs`: `a_job_that_has_once_moved_takes_no_later_epoch_of_its_own_for_a_tested_backup`, in 30 cases, `one_restored_voter_among_originals_does_not_make_an_epoch_that_of_a_tested_backup`
+and `voters_on_a_tested_backup_of_the_running_epoch_fail_no_round_that_their_hung_predecessors_can_commit`. All three failed without these fixes.
+
+The simulator was also run once with every restart, or every third, marked as a move: 1,000 seeds each of *disaster*, *storm*, *blight* and *feud*, in both ways. No answer was wrong.
+Three seeds of *disaster* stopped as *forked*, where the umpire expects *log lost* or a job that goes on. In the two that were traced, two of three disks were old, and the one sound store had moved, which is just how a host on a tested backup looks. So the nemesis moves no stores.
 
 ## What no fix can lift
 

@@ -31,6 +31,11 @@ impl Origin {
         self.copied.truncate(MOST_COPIES);
     }
 
+    /// How far it had come, if it was copied in `epoch`.
+    pub(super) fn copied_in(&self, epoch: EpochId) -> Option<Round> {
+        self.copied.iter().find(|&&(id, _)| id == epoch).map(|&(_, reached)| reached)
+    }
+
     /// `epoch` with only the ancestors that this store has had to itself. The original may still serve an earlier one.
     pub fn since_copy(&self, mut epoch: Epoch) -> Epoch {
         let shared = epoch.ancestors.iter().position(|it| self.copied.iter().any(|&(id, _)| id == it.id));
@@ -44,12 +49,19 @@ impl Evidence {
         self.ranks(is_wanted).into_iter().filter(|&rank| epoch.has_voter(rank)).collect()
     }
 
+    /// If every store that has `epoch` was copied just where that leaves the line of `other`: the least that any had reached.
+    ///
+    /// A copy that went on to a later epoch of that line was the job's store, and no test of a backup has an original.
+    fn forked_on_copies(&self, epoch: &Epoch, other: &Epoch) -> Option<Round> {
+        let fork = epoch.lineage().find(|&id| other.descends_from(id)).filter(|&id| id != epoch.id)?;
+        let stores = self.accounts.iter().filter(|(it, _)| it.has(epoch));
+        stores.map(|(it, _)| it.origin.copied_in(fork)).min()?
+    }
+
     /// Whether `epoch` was founded without the stores that the job has, and copies can explain that.
     ///
     /// The only other explanations are that most voters' disks were old, or that half of the voters are replaced processes.
     pub(super) fn was_founded_on_copies(&self, epoch: &Epoch, branch: &Branch) -> bool {
-        let is_copy =
-            |it: &Account| it.origin.copied.iter().any(|&(id, _)| id != epoch.id && epoch.descends_from(id));
         let is_half = |voters: Vec<Rank>| 2 * voters.len() >= epoch.voters.len();
         let has_other = |it: &Account| {
             it.epoch.is_some_and(|(history, _, id)| history == epoch.history && id != epoch.id)
@@ -60,12 +72,11 @@ impl Evidence {
         let was_absent = |it: &Account| runs_apart(it) || (has_other(it) && !it.may_have_founded(epoch));
         // Had half of the voters been there, it would have taken over what they have logged, and all that most had saved.
         let has_missed_outcomes = self.epochs().any(|(other, Branch { memory, .. })| {
-            let holders =
-                self.voters_of(epoch, |it| has_other(it) && it.epoch.is_some_and(|(.., id)| id == other.id));
+            let holders = self.voters_of(epoch, |it| has_other(it) && it.has(other));
             memory.heard.saved() > branch.memory.tail.ledger.decided() && is_half(holders)
         });
         branch.witness.is_none()
-            && !self.ranks(is_copy).is_empty()
+            && self.epochs().any(|(other, _)| self.forked_on_copies(epoch, other).is_some())
             && (self.voters_of(epoch, was_absent).len() > epoch.voters.len() / 2
                 || is_half(self.voters_of(epoch, runs_apart))
                 || has_missed_outcomes
@@ -85,19 +96,15 @@ impl Evidence {
             .all(is_safe)
     }
 
-    /// A scatter that `epoch` lacks, and the voters that have it in the log of another, if a voter of `epoch` is a copy
-    /// from before it. No scatter is logged until every rank has stored it, so that voter is not the store that voted.
+    /// A scatter that `epoch` lacks, and the voters that have it in the log of another, if `epoch` was founded on copies,
+    /// one of them from before it. No scatter is logged until every rank has stored it, so that is not the store that voted.
     fn missed_commit(&self, epoch: &Epoch) -> Option<(Round, Vec<Rank>)> {
         self.epochs().filter(|(other, _)| other.id != epoch.id).find_map(|(other, Branch { memory, .. })| {
             let last = memory.tail.ledger.kept().last().filter(|it| it.epoch == other.id)?;
             let commit = CommitId { round: last.round, epoch: other.id, history: other.history };
-            let has = |it: &Account, id| it.epoch.is_some_and(|(.., own)| own == id);
-            let is_earlier =
-                |&(id, reached): &(EpochId, Round)| other.descends_from(id) && reached < last.round;
-            let copies =
-                self.voters_of(epoch, |it| has(it, epoch.id) && it.origin.copied.iter().any(is_earlier));
-            let holders = self.voters_of(epoch, |it| has(it, other.id) && it.logged >= last.round);
-            (!copies.is_empty() && !holders.is_empty() && !epoch.has_inherited(commit))
+            let is_earlier = self.forked_on_copies(epoch, other)? < last.round;
+            let holders = self.voters_of(epoch, |it| it.has(other) && it.logged >= last.round);
+            (is_earlier && !holders.is_empty() && !epoch.has_inherited(commit))
                 .then_some((last.round, holders))
         })
     }
@@ -106,18 +113,15 @@ impl Evidence {
     ///
     /// If the stores that have `epoch` are copies, and few enough to be old disks, their originals may have decided it.
     fn overruled_commit(&self, epoch: &Epoch, branch: &Branch) -> Option<Round> {
-        let has = |it: &Account, id| it.epoch.is_some_and(|(.., own)| own == id);
         // A recovery that was cut short as it stored its epoch leaves sound stores behind too.
         let was_absent = |it: &Account| branch.memory.tail.position > (0, 0) || !it.may_have_founded(epoch);
-        let are_few = self.voters_of(epoch, |it| has(it, epoch.id)).len() <= epoch.voters.len() / 2;
+        let are_few = self.voters_of(epoch, |it| it.has(epoch)).len() <= epoch.voters.len() / 2;
         let commits = self.epochs().filter_map(|(other, Branch { memory, .. })| {
             let commit =
                 CommitId::last_in(&memory.tail.ledger, other.history).filter(|&it| !epoch.may_have(it))?;
-            let is_copy = |it: &Account| it.origin.copied.iter().any(|&(id, _)| other.descends_from(id));
-            let copies = self.voters_of(epoch, |it| has(it, epoch.id) && is_copy(it));
             let holders =
-                self.voters_of(epoch, |it| has(it, other.id) && it.logged >= commit.round && was_absent(it));
-            (!copies.is_empty() && !holders.is_empty()).then_some(commit.round)
+                self.voters_of(epoch, |it| it.has(other) && it.logged >= commit.round && was_absent(it));
+            (self.forked_on_copies(epoch, other).is_some() && !holders.is_empty()).then_some(commit.round)
         });
         commits.max().filter(|_| are_few)
     }
@@ -129,6 +133,6 @@ impl Evidence {
         let round =
             self.missed_commit(epoch).map(|(round, _)| round).max(self.overruled_commit(epoch, branch))?;
         (branch.witness.is_none() && branch.memory.tail.ledger.kept().iter().all(|it| it.round < round))
-            .then(|| (round, self.voters_of(epoch, |it| it.epoch.is_some_and(|(.., id)| id == epoch.id))))
+            .then(|| (round, self.voters_of(epoch, |it| it.has(epoch))))
     }
 }

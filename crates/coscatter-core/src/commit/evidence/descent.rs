@@ -60,6 +60,11 @@ pub(super) struct Close {
 }
 
 impl Account {
+    /// Whether `epoch` is the last that it has stored.
+    pub fn has(&self, epoch: &Epoch) -> bool {
+        self.epoch.is_some_and(|(.., id)| id == epoch.id)
+    }
+
     /// Whether its store was there when `epoch` was founded, as far as it shows. No epoch is stored before every store has
     /// promised its number. But after a restore, or on a copy, the promise may have been for another epoch.
     pub fn may_have_founded(&self, epoch: &Epoch) -> bool {

@@ -1,5 +1,6 @@
 //! Which voters of the last epoch a recovery can rely on: those that have its log, and whose old processes are fenced.
 
+use super::descent::Account;
 use super::{Epoch, Evidence, Memory};
 use crate::model::{Card, EpochId, Ledger, Rank, Round};
 use serde::{Deserialize, Serialize};
@@ -32,9 +33,11 @@ impl Evidence {
         // A running process's epoch is chosen before a later one that never began, which a sound disk may have stored.
         let is_running = self.is_running();
         let is_heir = |id| self.epochs().any(|(epoch, _)| epoch.id == id && epoch.descends_from(old.id));
-        let founders = self.ranks(|it| {
-            it.may_have_founded(old) || (is_running && it.epoch.is_some_and(|(.., id)| is_heir(id)))
-        });
+        // Not one that was copied in `old`: it has not seen what its original has logged since, nor has it that one's lock.
+        let has_heir = |it: &Account| {
+            it.epoch.is_some_and(|(.., id)| is_heir(id)) && it.origin.copied_in(old.id).is_none()
+        };
+        let founders = self.ranks(|it| it.may_have_founded(old) || (is_running && has_heir(it)));
         let lost_with = |stale: &[Rank]| {
             let is_here = |&(rank, store): &(Rank, u64)| {
                 cards.get(rank.index()).is_some_and(|card| card.store == store)
@@ -59,9 +62,7 @@ impl Evidence {
     ///
     /// It counts their stores, whichever of the ranks with these `cards` have them: two may be on copies of one.
     pub(super) fn is_closed_by_most(&self, old: &Epoch, tail: &Ledger, cards: &[Card]) -> bool {
-        let closed = self.ranks(|it| {
-            it.has_closed && it.decided == tail.decided() && it.epoch.is_some_and(|(.., id)| id == old.id)
-        });
+        let closed = self.ranks(|it| it.has_closed && it.decided == tail.decided() && it.has(old));
         let stores = BTreeSet::from_iter(closed.iter().filter_map(|it| Some(cards.get(it.index())?.store)));
         let voters = old.voters.iter().filter(|(_, store)| stores.contains(store));
         tail.is_closed() && voters.count() > old.voters.len() / 2

@@ -7,16 +7,16 @@ use coscatter_core::commit::evidence::Memory;
 use coscatter_core::model::codec::decode_prefix;
 use coscatter_core::model::{BlockId, Predecessor};
 
-fn images(trial: &Trial) -> Vec<Image> {
+pub(super) fn images(trial: &Trial) -> Vec<Image> {
     trial.newest().into_iter().map(|pid| trial.job.processes[pid].disk.image.clone()).collect()
 }
 
-fn join_all(trial: &mut Trial) {
+pub(super) fn join_all(trial: &mut Trial) {
     trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
     trial.pass(ms(100));
 }
 
-fn last_commit(trial: &Trial) -> Option<(Round, Outcome)> {
+pub(super) fn last_commit(trial: &Trial) -> Option<(Round, Outcome)> {
     trial.last_commit(trial.job.newest(Rank(0)))
 }
 
@@ -99,7 +99,7 @@ fn a_store_from_before_a_restore_stops_only_its_own_rank_also_after_64_epochs() 
 }
 
 /// What a job that is started on a copy of these stores leaves there. It runs apart from `trial`'s.
-fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
+pub(super) fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
     run_on_the_backup(trial, backup, 0)
 }
 
@@ -123,7 +123,7 @@ fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: fn(&mut 
     test.power_off()
 }
 
-fn start_restored(trial: &mut Trial, rank: usize, image: &Image) {
+pub(super) fn start_restored(trial: &mut Trial, rank: usize, image: &Image) {
     let mut disk = Disk::of(image.clone());
     disk.predecessor = Predecessor::Gone;
     trial.job.start(Rank(rank as u32), trial.job.scenario.places[rank], disk);
