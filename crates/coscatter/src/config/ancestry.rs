@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
-use std::path::PathBuf;
 
 /// Set by `coscatter run`, to tell its `COSCATTER_RANK` from one that a script of the user's has set.
 pub const LAUNCHED_RANK: &str = "LAUNCHED_COSCATTER_RANK";
@@ -48,6 +47,12 @@ impl Nearest {
             child = pid;
         }
         None
+    }
+
+    /// Whether this launcher is one that sets that variable for a rank.
+    pub fn sets(&self, rank_variable: &str) -> bool {
+        let mark = if rank_variable == "COSCATTER_RANK" { LAUNCHED_RANK } else { rank_variable };
+        MARKS.contains(&(mark, self.launcher))
     }
 
     /// The other launchers' marks that this one only passed on. One that was set further down stands.
@@ -95,15 +100,18 @@ pub(crate) fn started_at(pid: &str) -> Option<String> {
     Some(String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(19)?.to_owned())
 }
 
-/// A process's name, cut to 15 bytes. It is empty for a script, whose first word and file are its interpreter's.
+/// A process's name. It is empty for a script, whose first word and file are its interpreter's.
 ///
 /// The file alone would not do: a launcher's may be a link to one of another name, or hidden from this user.
 fn program_name(pid: &str, command_line: &[u8]) -> Option<String> {
     let name = field(pid, "Name:")?;
     let first_word = String::from_utf8_lossy(command_line.split(|&byte| byte == 0).next()?).into_owned();
     let paths = [Some(first_word.into()), fs::read_link(format!("/proc/{pid}/exe")).ok()];
-    let has_it = |path: &PathBuf| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&name));
-    Some(if paths.iter().flatten().any(has_it) { name } else { String::new() })
+    let mut files =
+        paths.iter().flatten().filter_map(|it| Some(it.file_name()?.to_string_lossy().into_owned()));
+    let file = files.find(|it| it.starts_with(&name)).unwrap_or_default();
+    // The kernel cuts a name to 15 bytes.
+    Some(if name.len() == 15 || file.is_empty() { file } else { name })
 }
 
 pub(super) fn launcher(pid: &str) -> Option<Launcher> {
@@ -113,7 +121,7 @@ pub(super) fn launcher(pid: &str) -> Option<Launcher> {
     match name.split('.').next()? {
         "slurmstepd" if has(".batch]") || has(".interactive]") => Some(Launcher::SlurmBatch),
         "slurmstepd" => Some(Launcher::SlurmStep),
-        "hydra_pmi_proxy" | "hydra_bstrap_pr" => Some(Launcher::Mpich),
+        "hydra_pmi_proxy" | "hydra_bstrap_proxy" => Some(Launcher::Mpich),
         // Other MPIs use the last two names too, and their marks are then no foreign ones.
         "orted" | "prted" | "orterun" | "prterun" | "prte" | "mpirun" | "mpiexec" => {
             std::env::var_os("OMPI_COMM_WORLD_RANK").map(|_| Launcher::OpenMpi)

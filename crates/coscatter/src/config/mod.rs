@@ -77,7 +77,7 @@ pub struct Config {
     /// `COSCATTER_FENCED`: the store may be a copy, and every process that had the original has ended. Default: no.
     pub fenced: bool,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
-    /// and no store; see also [`Config::introduce`].
+    /// and no store; see also [`Config::introduce`]. To assign `Stored` leaves the default in force: insist on it with [`Config::set`].
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
     pub policy: Policy,
@@ -232,15 +232,16 @@ impl Config {
             text::number(variables[name].to_string_lossy().trim())
                 .map_err(|why| Error::bad_setting(name, why))
         };
-        let mut sizes =
-            LAUNCHERS.iter().filter(|(rank, size)| has(rank) && has(size)).map(|(_, size)| number(size).ok());
+        let mut given = LAUNCHERS.iter().filter(|(rank, size)| has(rank) && has(size));
         let is_by_hand =
             has("COSCATTER_RANK") && variables.get(LAUNCHED_RANK) != variables.get("COSCATTER_RANK");
         // A wrong choice among larger worlds never forms one. Worlds of one would each give a wrong sum.
-        let may_be_split = nearest.is_none()
-            && !is_by_hand
-            && sizes.next() == Some(Some(1))
-            && sizes.any(|it: Option<usize>| it > Some(1));
+        let alone_by =
+            given.next().filter(|(_, size)| !is_by_hand && number(size).is_ok_and(|it: usize| it == 1));
+        // What a launcher handed down may be past reading, since a process title is written over it.
+        let may_be_split = alone_by
+            .is_some_and(|(rank, _)| !nearest.as_ref().is_some_and(|it| it.sets(rank)))
+            && given.any(|(_, size)| number(size).is_ok_and(|it: usize| it > 1));
         // A launcher of one process may be a rank's wrapper.
         let is_wrapper = nearest.is_some_and(|it| it.launcher != Launcher::SlurmBatch)
             && LAUNCHERS[1..]
@@ -254,9 +255,12 @@ impl Config {
         } else if may_be_split {
             config.unknown_place = Some(
                 "is needed, since one launcher's variables say that this rank is alone and another's that it is not, \
-                 and neither launcher is in sight; unset those that are inherited",
+                 and nothing shows which has started it; unset those that are inherited",
             );
-        } else if has("PMI_ID") && has("PMI_PORT") && !LAUNCHERS[..3].iter().any(|(rank, _)| has(rank)) {
+        } else if has("PMI_ID")
+            && has("PMI_PORT")
+            && (alone_by.is_some() || !LAUNCHERS[..3].iter().any(|(rank, _)| has(rank)))
+        {
             config.unknown_place = Some(
                 "is needed, since `mpiexec -pmi-port` does not say how many ranks it starts; leave that option \
                  out, or join from a communicator",

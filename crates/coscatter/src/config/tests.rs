@@ -76,6 +76,23 @@ fn with_no_launcher_in_sight_a_rank_is_not_alone_on_one_word_against_another() {
 }
 
 #[test]
+fn a_rank_is_not_alone_on_the_word_of_a_launcher_that_has_not_started_it() {
+    let size = |launcher, words: &str| {
+        // As after `setproctitle`.
+        let config = parse_under(Some(Nearest { launcher, handed_down: vec![0; 99] }), words);
+        config.unwrap().completed().map(|config| config.size).ok()
+    };
+    let (srun, mpich) = ("SLURM_PROCID=1 SLURM_STEP_NUM_TASKS=3", "PMI_RANK=0 PMI_SIZE=1");
+    let ours = format!("COSCATTER_RANK=0 COSCATTER_SIZE=1 {LAUNCHED_RANK}=0");
+    for outer in [mpich, "OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=1", &ours] {
+        assert_eq!(size(Launcher::SlurmStep, &format!("{outer} {srun}")), None);
+    }
+    assert_eq!(size(Launcher::Mpich, &format!("{mpich} PMI_ID=1 PMI_PORT=n:7")), None);
+    assert_eq!(size(Launcher::Mpich, &format!("{mpich} {srun}")), Some(1));
+    assert_eq!(size(Launcher::Ours, &format!("{ours} {srun}")), Some(1));
+}
+
+#[test]
 fn a_batch_script_is_no_launcher() {
     assert_eq!(place("SLURM_PROCID=0 SLURM_NTASKS=64"), (0, 1));
 }
