@@ -2,6 +2,8 @@
 //!
 //! The ranks are shell scripts, in which `case_ N` runs this test program on the input N.
 
+#[path = "worlds/cases.rs"]
+mod cases;
 mod common;
 
 use common::{Ended, Job, eventually, run};
@@ -144,100 +146,6 @@ fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world(
     }
 }
 
-const OWN_STORES: &str = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
-const ANOTHER_CASE: &str = "come to another case";
-
-#[test]
-fn a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_first() {
-    for text in [OWN_STORES, &format!("{AS_UNDER_SRUN}; {OWN_STORES}")] {
-        for at in ["1:0:join:die", "1:1:join:die"] {
-            let home = tempdir().unwrap();
-            assert_kept_apart(Job::start(&mut script("-n 3", home.path(), at, text)), ANOTHER_CASE);
-        }
-    }
-}
-
-#[test]
-fn a_rank_that_ends_before_its_first_call_does_not_take_its_next_case_into_the_others_first() {
-    // On that input the program panics, with the same command line as on any other.
-    let text = OWN_STORES.replace("case_ $c", "case_ $([ $c$RANK = 11 ] && echo bad || echo $c)");
-    for launcher in ["true", AS_UNDER_SRUN] {
-        let (home, text) = (tempdir().unwrap(), format!("RANK=$COSCATTER_RANK; {launcher}; {text}"));
-        assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
-    }
-}
-
-#[test]
-fn a_rank_whose_join_has_timed_out_does_not_take_its_next_case_into_the_others_first() {
-    // Each rank has arguments of its own, and rank 2 is too late for rank 1.
-    let text = "[ $RANK = 2 ] && until [ -e ~/late ]; do sleep 0.05; done; \
-                (if [ $RANK = 1 ]; then export COSCATTER_JOIN_TIMEOUT=1s; fi; case_ 1 first-$RANK); \
-                touch ~/late; case_ 10 second-$RANK";
-    for launcher in ["true", AS_UNDER_SRUN] {
-        let (home, text) = (tempdir().unwrap(), format!("RANK=$COSCATTER_RANK; {launcher}; {text}"));
-        assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
-    }
-}
-
-#[test]
-fn ranks_that_have_all_given_up_a_case_join_in_the_next_whatever_their_arguments() {
-    let text = "COSCATTER_STORE=/dev/null case_ 1 first-$COSCATTER_RANK; case_ 10 second-$COSCATTER_RANK";
-    let home = tempdir().unwrap();
-    let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
-    assert_eq!((ended.code, results(&ended).pop()), (Some(0), Some("10 right")), "{ended:?}");
-}
-
-/// No code of the library has run in that case. So these are ranks of one job, with other arguments and disks.
-#[test]
-#[should_panic(expected = "two cases were summed")]
-fn known_issue_a_rank_whose_script_passes_over_a_case_takes_the_next_into_the_others_first() {
-    let text = "for c in 1 10; do [ $c$COSCATTER_RANK = 11 ] || COSCATTER_STORE=$HOME/$c case_ $c; done";
-    let home = tempdir().unwrap();
-    let mut job = Job::start(&mut script("-n 3", home.path(), "", text));
-    assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
-}
-
-const LOSES_STORES: &str = "rm -rf ~/*/rank-$COSCATTER_RANK; \
-    for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c $COSCATTER_RANK || exit; done";
-
-#[test]
-fn a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second() {
-    for (at, cause) in [("10:1:step:die", "had another command"), ("10:0:join:die", ANOTHER_CASE)] {
-        let home = tempdir().unwrap();
-        let mut job =
-            Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), at, LOSES_STORES));
-        assert_eq!(next_result(&mut job), "1 right");
-        assert_kept_apart(job, cause);
-    }
-}
-
-#[test]
-fn a_rebooted_machine_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second() {
-    let cases = [("10:2:step:die", "had another command", 14_009), ("10:2:join:die", ANOTHER_CASE, 14_010)];
-    for (at, cause, port) in cases {
-        let home = tempdir().unwrap();
-        let options = shared(&home, port);
-        let machine = |node| {
-            let options = format!("-n 1 --nodes 3 --node {node} {options}");
-            Job::start(&mut script(&options, home.path(), at, LOSES_STORES))
-        };
-        let _survivors = [machine(0), machine(1)];
-        assert_eq!(machine(2).wait().code, Some(137));
-        assert_kept_apart(machine(2), cause);
-    }
-}
-
-#[test]
-fn a_restarted_script_that_skips_its_finished_cases_goes_on_with_any_disk_and_arguments() {
-    let text = "for c in 1 10; do [ $c$COSCATTER_RESTARTS = 11 ] && continue; \
-                COSCATTER_STORE=$HOME/$c-$COSCATTER_RESTARTS case_ $c $COSCATTER_RANK-$COSCATTER_RESTARTS || exit; done";
-    for at in ["10:1:step:die", "10:1:join:die"] {
-        let home = tempdir().unwrap();
-        let ended = Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), at, text)).wait();
-        assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right", "10 right"]), "{ended:?}");
-    }
-}
-
 #[test]
 fn a_script_restarts_its_rank_by_the_same_command_or_by_saying_so() {
     for text in [
@@ -355,6 +263,27 @@ fn a_second_launch_with_the_same_key_and_seeds_does_not_shut_out_the_first() {
 }
 
 #[test]
+fn a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch() {
+    for (rank, port) in [(0, 14_011), (2, 14_012)] {
+        let home = tempdir().unwrap();
+        let options = format!("-n 3 {}", shared(&home, port));
+        // All come to the close before the other two die.
+        let waits = [0, 1, 2].map(|it| format!("1:{}:close:wait", (rank + it) % 3));
+        let at = format!("{} {}", waits.join(" "), waits[1..].join(" ").replace("wait", "die"));
+        let text = format!("{AS_UNDER_SRUN}; COSCATTER_STORE=$HOME/store case_ 1 || [ $STEP = 1 ]");
+        let launch = |step| Job::start(script(&options, home.path(), &at, &text).env("STEP", step));
+        let _first = launch("1");
+        eventually("all wait", || waits.iter().all(|it| home.path().join(it).exists()));
+        waits[1..].iter().for_each(|it| std::fs::remove_file(home.path().join(it)).unwrap());
+        eventually("one is left", || {
+            waits[1..].iter().all(|it| home.path().join(it.replace("wait", "die")).exists())
+        });
+        let second = launch("2").wait();
+        assert_eq!((second.code, results(&second)), (Some(0), vec!["1 right"]), "{second:?}");
+    }
+}
+
+#[test]
 fn two_launches_with_one_key_that_draw_the_same_port_both_finish() {
     let home = tempdir().unwrap();
     shared(&home, 0);
@@ -469,4 +398,14 @@ fn a_wrapper_that_is_called_like_a_launcher_is_none() {
         let ended = Job::start(&mut script("-n 3", home.path(), "", &text)).wait();
         assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{name}: {ended:?}");
     }
+}
+
+#[test]
+fn a_compiled_wrapper_whose_name_begins_as_a_launchers_is_none() {
+    let home = tempdir().unwrap();
+    let text = "export OMPI_COMM_WORLD_RANK=$COSCATTER_RANK OMPI_COMM_WORLD_SIZE=3; wrapper=~/hydra_pmi_proxy_$COSCATTER_RANK; \
+                unset COSCATTER_RANK COSCATTER_SIZE; cp /bin/sh $wrapper; \
+                $wrapper -c 'INPUT=1 $0 --exact rank --ignored --nocapture; exit' \"$0\"";
+    let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
+    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
 }

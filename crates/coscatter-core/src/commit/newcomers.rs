@@ -22,6 +22,12 @@ impl Commit {
     pub(super) fn answer_newcomer(&mut self, mail: &Mail) {
         let Some(council) = &self.council else { return };
         let is_leaving = self.is_leaving();
+        self.directory.give_way_to_launch(mail.now, || {
+            let epoch = &council.charter.epoch;
+            let missed = council.missed(mail).into_iter().filter(|&it| epoch.has_voter(it)).count();
+            // Only a voter hears from the voters.
+            if epoch.has_voter(mail.me) { 2 * missed >= epoch.voters.len() } else { council.is_orphan(mail) }
+        });
         self.directory.answer(mail.now, |rank| {
             let (missed, epoch) = (council.missed(mail), &council.charter.epoch);
             let lacks_voters =

@@ -23,13 +23,17 @@ pub(in crate::commit) struct World {
     /// When a running world first turned this process away.
     turned_away_at: Option<Time>,
     has_warned: bool,
+    /// The last post has shown another launch with this key at this rank's seeds.
+    has_met_launch: bool,
+    /// Since when this rank has been found without its job, at each such meeting.
+    stranded_at: Option<Time>,
 }
 
 /// Tells a process that the sender means another world.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct OtherWorld {
     topic: Topic,
-    /// The sender, if it has not joined either. A running world answers that, as the sender may be its only seed.
+    /// The sender, if it has not joined either, or may give way. A running world answers that, as the sender may be its only seed.
     waiting: Option<Box<Card>>,
 }
 
@@ -55,6 +59,7 @@ impl Directory {
             }
             return true;
         };
+        self.world.has_met_launch |= topic == Topic::Launch;
         match post {
             // Another job has seeds of its own, where its ranks will meet.
             _ if topic == Topic::Draw => {}
@@ -64,10 +69,19 @@ impl Directory {
         false
     }
 
+    /// A process whose job has gone may be left over, with a seed and a store that the job's next launch needs.
+    pub fn give_way_to_launch(&mut self, now: Time, is_stranded: impl FnOnce() -> bool) {
+        if std::mem::take(&mut self.world.has_met_launch) {
+            self.world.stranded_at = is_stranded().then(|| self.world.stranded_at.unwrap_or(now));
+            self.is_superseded |= self.world.stranded_at.is_some_and(|at| now >= at + PATIENCE);
+        }
+    }
+
     /// A rank that is in a `close` says nothing: the next world need only wait for it.
     pub(super) fn turn_away(&mut self, card: &Card, topic: Topic) {
         if !self.world.is_leaving {
-            let waiting = self.epoch.is_none().then(|| self.card().clone().into());
+            let may_give_way = topic == Topic::Launch && self.world.stranded_at.is_some();
+            let waiting = (self.epoch.is_none() || may_give_way).then(|| self.card().clone().into());
             self.post(card, &Post::OtherWorld(OtherWorld { topic, waiting }));
         }
     }
@@ -77,7 +91,9 @@ impl Directory {
     /// A script's next case waits too: the others will come to it, and if it stopped, its script would be a case ahead of theirs.
     pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
         let cause = format!("the ranks that it has met are in another world: {}", topic.explain());
+        self.world.has_met_launch |= topic == Topic::Launch;
         match waiting {
+            Some(_) if topic == Topic::Launch && self.world.stranded_at.is_some() => {}
             Some(_) if self.epoch.is_some() && topic == Topic::Case => {}
             Some(card) if self.epoch.is_some() => self.turn_away(&card, topic),
             None if self.epoch.is_some() => {}

@@ -1,0 +1,13 @@
+# Bug: one leftover process turned the job's next launch away
+
+**Found by** a developer of the launcher, from a tester's lead.
+
+**How it showed.** A job under `mpirun` had a key and seeds of its own. It ended, but one process lived on, and took the seed's port. The ranks of the next `mpirun` stopped after 3 s: "they were launched as another job". That breaks promise 11.
+
+**Cause.** Since [launches are kept apart](bug-another-world-of-the-launch.md), any process that had joined spoke for a running job, and met no successor.
+
+**Fix.** A process that has lost its job says that it may give way, so the newcomers wait. If it is still so 3 s later, it stops as *superseded*, and lets go of its seed and its store. It does not wait for its own successor, which may be late, or be waiting for that store. A voter has lost its job if it misses half of the voters, and any other rank if it misses its parent.
+
+**Cost.** If two jobs run at once with one key and the same seeds, a rank of one that is cut off for longer than the timeout can be stopped by the other. Leftovers that still have a working log are a running job, and turn the next launch away.
+
+**Tests.** `a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch` in `crates/coscatter-cli/tests/worlds.rs`. It failed without the fix.
