@@ -120,6 +120,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [Two jobs that shared a key file and a range of ports merged](bug-two-jobs-with-one-key-merge.md) | fixed |
 | [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: no fix can lift the rest |
 | [One leftover process turned the job's next launch away](bug-leftover-of-the-last-launch.md) | fixed |
+| [`coscatter status --job` showed another job that had the same key](bug-status-of-another-job.md) | fixed |
 | [A wrapper that was called like a launcher split a job into worlds of one](bug-wrapper-called-like-a-launcher.md) | fixed |
 | [A lone rank committed as stored, and no restart found it](bug-stored-world-of-one.md) | fixed |
 | [A serial tool, or a full disk, split the launcher's default store](bug-default-store-split.md) | fixed |

@@ -45,20 +45,25 @@ pub fn show(args: &Args) -> Result<ExitCode> {
         config.key = Some(Key::from_secret(&secret));
     }
     if let Some(key) = config.key.filter(|_| args.job.is_none()) {
-        return show_one(args, &key, config.seeds).map(|()| ExitCode::SUCCESS);
+        if args.addresses.is_none() {
+            config.seeds.extend(observe::ranks_here(&key));
+        }
+        return show_one(args, &key, &config.seeds).map(|()| ExitCode::SUCCESS);
     }
     // An MPI program can have a world for each of its communicators.
     for job in choose(args.job)? {
-        show_one(args, &job.key, if args.addresses.is_some() { config.seeds.clone() } else { job.seeds })?;
+        let addresses = if args.addresses.is_some() {
+            config.seeds.clone()
+        } else {
+            [job.seeds.clone(), job.ranks()].concat()
+        };
+        show_one(args, &job.key, &addresses)?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn show_one(args: &Args, key: &Key, mut addresses: Vec<SocketAddr>) -> Result<()> {
-    if args.addresses.is_none() {
-        addresses.extend(observe::ranks_here(key));
-    }
-    let overview = inquiry::first_answer(&addresses, key, args.timeout)?;
+fn show_one(args: &Args, key: &Key, addresses: &[SocketAddr]) -> Result<()> {
+    let overview = inquiry::first_answer(addresses, key, args.timeout)?;
     let holder = inquiry::founding_holder(&overview, key, args.timeout);
     let finding = Finding::new(overview, holder);
     let text = if args.json { serde_json::to_string(&finding)? + "\n" } else { finding.to_string() };

@@ -286,3 +286,16 @@ fn with_no_arguments_the_only_job_is_found_and_of_two_neither_is_guessed() {
     let listed = complaint(status(&[]));
     assert!(listed.contains("choose one of your jobs") && listed.matches("--job ").count() == 2, "{listed}");
 }
+
+#[test]
+fn a_job_that_is_paused_is_not_answered_for_by_another_with_its_key() {
+    let key = coscatter::Key::new_secret();
+    let [paused, _other] = [(); 2].map(|()| Scripted::with_seed_at(0, &[("COSCATTER_KEY", &key)]));
+    (0..8).for_each(|rank| paused.signal(rank, Signal::STOP));
+    let has_stopped =
+        |task: fs::DirEntry| common::state(pid(&task.file_name().to_string_lossy())) == Some('T');
+    let tasks = |rank| fs::read_dir(format!("/proc/{}/task", paused.pid(rank))).unwrap().flatten();
+    eventually("all have stopped", || (0..8).flat_map(tasks).all(has_stopped));
+    let asked = paused.status(&["--timeout=2s"]);
+    assert!(!asked.status.success() && asked.stdout.is_empty(), "{asked:?}");
+}

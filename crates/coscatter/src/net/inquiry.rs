@@ -84,10 +84,16 @@ impl Waiter {
 
 /// The addresses of the ranks on this machine that have `key`, paused ones included.
 pub fn ranks_here(key: &Key) -> Vec<SocketAddr> {
+    ranks_with_sockets(key, |_| true)
+}
+
+/// The same, of those whose local socket has an inode that `is_wanted`.
+pub(crate) fn ranks_with_sockets(key: &Key, is_wanted: impl Fn(&str) -> bool) -> Vec<SocketAddr> {
     // The names of other programs' sockets need not be UTF-8.
     let table = std::fs::read("/proc/net/unix").unwrap_or_default();
     let ours = |line: &str| {
-        let (_, name) = line.rsplit_once(" @")?;
+        let (columns, name) = line.rsplit_once(" @")?;
+        columns.rsplit(' ').next().filter(|inode| is_wanted(inode))?;
         let (ip, port) = name.split('/').nth(1)?.rsplit_once(':')?;
         let address = SocketAddr::new(ip.parse().ok()?, port.parse().ok()?);
         (name == socket::local_name(key, address)).then_some(address)

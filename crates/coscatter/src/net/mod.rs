@@ -29,6 +29,7 @@ pub(crate) mod tests;
 mod transport;
 
 pub(crate) use context::Directory;
+pub(crate) use inquiry::ranks_with_sockets;
 pub use inquiry::{ask, ranks_here};
 pub(crate) use stand_in::StandIn;
 

@@ -9,7 +9,7 @@ use crate::key::Key;
 use coscatter_core::model::codec::{decode, encode};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirEntry, File};
 use std::io::{Read, Write};
 use std::net::SocketAddr;
@@ -31,6 +31,17 @@ pub struct Job {
     pub size: usize,
     /// The ids of its processes here, ascending. There is at least one.
     pub pids: Vec<u32>,
+}
+
+impl Job {
+    /// The addresses of its ranks here, paused ones included. Another job may have the same key.
+    pub fn ranks(&self) -> Vec<SocketAddr> {
+        let descriptors = self.pids.iter().flat_map(|pid| entries(Path::new(&format!("/proc/{pid}/fd"))));
+        let held = BTreeSet::from_iter(descriptors.filter_map(|it| fs::read_link(it.path()).ok()));
+        crate::net::ranks_with_sockets(&self.key, |inode| {
+            held.contains(Path::new(&format!("socket:[{inode}]")))
+        })
+    }
 }
 
 /// The same on all ranks of a job.
