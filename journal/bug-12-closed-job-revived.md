@@ -41,3 +41,4 @@ the leader may have heard it and left. The model check has no close.
 **Cost.** One more order on the wire.
 
 **Tests.** `ranks_that_have_missed_the_close_hear_it_from_the_logs_of_the_next_run` failed without it. On intact stores, `a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run` now expects the close, where it expected the stop.
+In the tester's script the rank now closes and exits with 0. The script still fails, since it looks for that in another rank's output.

@@ -49,6 +49,7 @@ A reboot that renumbers a device counts as a move. No format changed.
 
 **Tests.** In `backups.rs`: `a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made` and `a_snapshot_that_was_tested_on_its_own_machine_drops_no_commit`. Both failed without the fix.
 `a_snapshot_is_told_from_its_original_by_its_device_or_after_a_reboot_by_its_path` tests the store.
+With real processes the snapshot's script passes. The two others get *log lost*, and still report the bug, since they take the word "outcome" in that error for an answer.
 
 ## Two regressions of these rules
 

@@ -18,7 +18,7 @@ pub enum Stop {
     /// Too many of the log's disks are lost or old to know how the last round ended.
     #[error(
         "the outcome of round {round} cannot be known: the stores of ranks {voters:?} are lost or old; \
-         bring them back, or start afresh on empty stores"
+         bring them back, or start afresh on empty stores. If they are of a backup that has been tested, move only theirs away"
     )]
     LogLost { round: Round, voters: Vec<u32> },
     /// A rank lacks something that it needs in order to join, as from the system, so the job cannot go on.
