@@ -85,6 +85,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed, up to a limit |
 | [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed, up to a limit |
 | [A replaced process that woke in an epoch which nobody else had stored stopped the job](bug-forgotten-heir.md) | fixed |
+| [A close under a lowered `ulimit -n` left its temporary store to the next job](bug-close-without-descriptors.md) | fixed |
 | [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | **in part** |
 | [C++ read a view with strides as contiguous](bug-cpp-strided-views.md) | fixed |
 | [Fault tests that were wrong, could not fail, or were missing](bug-fault-tests-that-were-wrong.md) | mended |

@@ -15,7 +15,8 @@ use crate::config::Config;
 use crate::key::Key;
 use crate::store::{self, FolderName, Place};
 use coscatter_core::model::standard_streams;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
@@ -107,7 +108,7 @@ impl Site {
     /// Takes the room that [`Site::note_close`] needs. If there is none, that tries again.
     pub fn prepare_close(&self) {
         let _ = self.spare.as_ref().map(fs::create_dir);
-        let _ = self.tally.as_ref().map(|(file, _)| open_tally(file));
+        self.tally.iter().for_each(|(file, _)| make_file(file));
     }
 
     /// Whether a world has closed since this site was chosen. Ask with the store's lock held: until it lets go of
@@ -120,10 +121,11 @@ impl Site {
     pub fn note_close(&self) {
         // A bare world has made no folder.
         let _ = self.next_world.as_deref().and_then(Path::parent).map(fs::create_dir_all);
-        for witness in &self.witnesses {
-            let _ = standard_streams::avoid(|| File::create_new(witness));
+        self.witnesses.iter().for_each(|witness| make_file(witness));
+        if let Some((file, closes)) = &self.tally {
+            make_file(file);
+            set_length(file, closes + 1);
         }
-        let _ = self.tally.as_ref().map(|(file, closes)| open_tally(file)?.set_len(closes + 1));
         // If this fails, the next world takes this one's folder, which is then empty unless a rank was killed.
         if let Some((spare, next)) = self.spare.as_ref().zip(self.next_world.as_ref())
             && (renameat_with(CWD, spare, CWD, next, RenameFlags::NOREPLACE).is_ok()
@@ -181,8 +183,19 @@ fn tally(config: &Config, key: &Key, root: &Path) -> io::Result<Option<(PathBuf,
     }
 }
 
-fn open_tally(file: &Path) -> io::Result<File> {
-    standard_streams::avoid(|| File::options().write(true).create(true).truncate(false).open(file))
+/// Makes an empty file, unless there is one. A close must be noted also with no descriptor to spare.
+fn make_file(file: &Path) {
+    if standard_streams::avoid(|| File::create_new(file)).is_err() {
+        let _ = mknodat(CWD, file, FileType::RegularFile, Mode::from_raw_mode(0o666), 0);
+    }
+}
+
+/// It needs no descriptor either.
+fn set_length(file: &Path, bytes: u64) {
+    if let Ok(path) = CString::new(file.as_os_str().as_encoded_bytes()) {
+        // SAFETY: the path is a C string that outlives the call.
+        unsafe { libc::truncate(path.as_ptr(), bytes as libc::off_t) };
+    }
 }
 
 /// Whether the store is one that outlives a close.

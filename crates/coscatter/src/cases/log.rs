@@ -77,7 +77,7 @@ impl Log {
         Some(Log::Scripts(path))
     }
 
-    fn open(&self) -> Option<(File, u64)> {
+    pub fn open(&self) -> Option<(File, u64)> {
         let (path, flags) = match self {
             Log::Launchers(path) => (path, 0),
             Log::Scripts(path) => (path, libc::O_NOFOLLOW | libc::O_NONBLOCK),
@@ -104,9 +104,13 @@ impl Log {
     }
 
     pub fn append(&self, note: Note) -> Option<()> {
-        let (mut file, bytes) = self.open()?;
-        // A write beyond `ulimit -f` would kill the process.
-        let has_room = getrlimit(Resource::Fsize).current.is_none_or(|limit| bytes + NOTE_BYTES <= limit);
-        has_room.then(|| file.write_all(bytemuck::bytes_of(&note)).ok())?
+        append(&self.open()?.0, note)
     }
+}
+
+pub(super) fn append(mut file: &File, note: Note) -> Option<()> {
+    let bytes = file.metadata().ok()?.len();
+    // A write beyond `ulimit -f` would kill the process.
+    let has_room = getrlimit(Resource::Fsize).current.is_none_or(|limit| bytes + NOTE_BYTES <= limit);
+    has_room.then(|| file.write_all(bytemuck::bytes_of(&note)).ok())?
 }

@@ -17,7 +17,9 @@ use bytemuck::{Pod, Zeroable};
 use coscatter_core::model::Case;
 use log::Log;
 use std::fmt::Debug;
+use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 const LOADED: u32 = 0;
 const CALLED: u32 = 1;
@@ -128,6 +130,8 @@ impl Note {
 #[derive(Clone)]
 pub(crate) struct Attempt {
     log: Log,
+    /// The log stays open, since there may be no descriptor to spare at the close.
+    file: Arc<File>,
     note: Note,
     pub case: Case,
 }
@@ -160,10 +164,11 @@ impl Attempt {
         };
         let earlier = Vec::from_iter(notes.iter().filter(|it| it.stage != LOADED && it.place == note.place));
         let note = note.after(&earlier, intent::resumes(config));
-        log.append(note)?;
+        let file = Arc::new(log.open()?.0);
+        log::append(&file, note)?;
         // Only our launcher's ranks come back on a new machine, and a subfolder of its store shows their case.
         let has_subfolder = store.is_some_and(|it| it.is_relative() && it != Path::new(""));
-        Some(Attempt { case: note.case(&notes, start.place.is_some() && !has_subfolder), log, note })
+        Some(Attempt { case: note.case(&notes, start.place.is_some() && !has_subfolder), log, file, note })
     }
 
     /// Digests of the script's first case and of this one, which are the same after any restart.
@@ -174,11 +179,11 @@ impl Attempt {
     }
 
     pub fn note_join(&self) {
-        self.log.append(Note { stage: JOINED, ..self.note });
+        log::append(&self.file, Note { stage: JOINED, ..self.note });
     }
 
     pub fn note_close(&self) {
-        self.log.append(Note { stage: CLOSED, ..self.note });
+        log::append(&self.file, Note { stage: CLOSED, ..self.note });
     }
 }
 
