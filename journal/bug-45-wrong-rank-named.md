@@ -19,3 +19,9 @@ now pings its children too. `a_silent_host_is_named_in_time_though_its_parent_pa
 That left it on the bound, or past it if the parent paused later. So a host's first rank is now also watched by the ranks with which it shares copies. They ping it after 0.5 s without a frame, and tell the voters directly.
 That costs up to four pings a second for each idle host, and in a bare job two more links. A ring of hosts would have done too, but needs links that no round does.
 `a_silent_host_is_named_within_12_s_whenever_an_ancestor_pauses` (`scale/absences.rs`) stages it; it was not run without the fix.
+
+## A lost acknowledgement, found by a new seed
+
+*Partition* seed 3001452 named a rank of the larger side a second after a refusing firewall had gone. A voter's ping had reached it by three ways, and its acknowledgement took the last of them, through a link that was not yet back.
+Now each way by which a control frame has come gets an acknowledgement. That costs up to two more for each hedged frame.
+The seed passes, and `a_hedged_frame_is_acknowledged_in_time_whichever_of_its_ways_does_not_lead_back` (`channel/tests/hedges.rs`) fails without the fix.

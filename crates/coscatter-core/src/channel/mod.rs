@@ -286,6 +286,10 @@ impl Channels {
 
     fn accept(&mut self, now: Time, neighbour: Rank, header: &Header, payload: Bytes) -> Option<Bytes> {
         let (from, is_far) = (header.from.0, self.is_far(header.from.0));
+        // A hedged frame comes by several ways, and any of them may lead back no longer. So each gets its acknowledgement.
+        if header.kind == Kind::Control && self.peers.get(&from)?.came_by != header.way {
+            self.acknowledge(from);
+        }
         let peer = self.peers.get_mut(&from)?;
         let marks: Option<Marks> = (header.kind == Kind::Echo).then(|| decode(&payload).ok()).flatten();
         if peer.came_from.replace(neighbour).is_none() {

@@ -49,3 +49,13 @@ fn hedged_frames_that_keep_arriving_do_not_put_off_the_detour_for_bulk() {
     }
     assert!(ranks.got[1].contains(&0));
 }
+
+#[test]
+fn a_hedged_frame_is_acknowledged_in_time_whichever_of_its_ways_does_not_lead_back() {
+    for cut in [(1, 0), (2, 0), (3, 0)] {
+        let mut ranks = Ranks::on(&[0, 1, 2, 3]);
+        ranks.send_hedged(0, 1, 1);
+        ranks.run(Duration::from_millis(100), |link, _| usize::from(link != cut));
+        assert_eq!(ranks.channels[0].unanswered_since(Rank(1)), None, "with {cut:?} cut");
+    }
+}
