@@ -43,6 +43,8 @@ The order is the process's, so a world that is idle beside a busy one can still 
 
 **Fix.** A block has up to 64 files, of whole huge pages, which are mapped side by side. The files of each size keep at most half of the descriptors that are free beyond the worlds' claims and the store's reserve.
 
+A tester of that had a second `local` refused, since each part counted among the 70, and since a file that met another thread at the list was closed. Now blocks count, and a new file waits up to 50 ms for the list. The second has no test.
+
 **Cost.** Each new file counts the open descriptors, which before Linux 6.2 means listing them. With none to spare, arrays are not recycled, a block has one file at most, and a round's second `local` is a plain copy. Not measured.
 
 **Still open:** a block that needs more files, or smaller ones. Each takes two of the process's mappings, and a plain copy would pass the bound.

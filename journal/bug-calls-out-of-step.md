@@ -33,5 +33,7 @@ Only rounds that the program holds get a `begin` refused, and every rank has as 
   An argument's own is the `__cause__` of the blocking call's failure. `test_a_handlers_exception_in_a_conversion_is_raised_and_an_arguments_own_is_the_cause_of_bad_input` holds it.
   A tester of this fix found that a handler that has uninstalled itself, a `partial` or a callable object was not known for one. Now any frame is whose arguments are a number and the frame that it has interrupted.
   The conversions of keywords and of a box no longer replace such an exception. `test_the_exception_of_any_kind_of_handler_is_raised_even_if_it_has_uninstalled_itself` holds both.
-  **Still open:** one that has also deleted its arguments, or has no frame. Listing the handlers before every call would find the first, and was not built.
+  A tester of that got wrong sums: the first version also looked for each handler's `__call__`, which for `SIG_DFL` is that of every `Enum`, so an argument's own error made no round. That is gone, and a decorator's shared wrapper no longer counts by its code:
+  `test_an_arguments_own_error_is_not_taken_for_a_handlers`. The same tester lost a signal in the second `str()` of the operation's name, which is gone too, with no test.
+  **Still open:** one that has also deleted or rebound its arguments, or has no frame. Listing the handlers before every call would find the first, and was not built.
   `test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised` is expected to fail.

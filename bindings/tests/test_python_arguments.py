@@ -2,6 +2,7 @@
 
 import array
 import collections
+import enum
 import functools
 import os
 import signal
@@ -384,6 +385,18 @@ def test_the_exception_of_any_kind_of_handler_is_raised_even_if_it_has_uninstall
             if place == "box":
                 world.grid([1, 1], Slow())
             world.scatter(ONE, "sum", [0], **{"values": [1.0], place: Slow()})
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("through", ["an enum", "a handler's decorator"])
+def test_an_arguments_own_error_is_not_taken_for_a_handlers(world, through):
+    decorated = lambda function: lambda *arguments: function(*arguments)
+    look_up = enum.IntEnum("Species", "H HE") if through == "an enum" else decorated([].index)
+    before = signal.signal(signal.SIGUSR1, decorated(print))
+    try:
+        with pytest.raises(RoundFailed, match="bad input"):
+            world.scatter(ONE, "sum", [0], type("Lazy", (), dict(__array__=lambda *_, **__: look_up(7)))())
     finally:
         signal.signal(signal.SIGUSR1, before)
 

@@ -53,3 +53,15 @@ def test_locals_leave_the_store_its_descriptors(keep, limit, own, holds):
                 held += {holds} * [block]
     """
     run("coscatter", "run", "-n", 2, "--", sys.executable, "-c", script)
+
+
+def test_every_kept_round_has_a_second_local_though_its_block_has_many_files():
+    script = """if True:
+        import coscatter, resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
+        with coscatter.join(durability="bare") as world:
+            grid = coscatter.Layout.blocks(6_250_000, 1)
+            assert [world.scatter(grid, "sum", [0], [0], fill=1).local[1] for _ in range(4)] == 4 * [1]
+            assert [world.open(commit, grid).local[1] for commit in world.kept()] == 4 * [1]
+    """
+    run(sys.executable, "-c", script)

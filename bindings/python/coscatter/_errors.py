@@ -1,11 +1,10 @@
 """What can go wrong. The library sets the attributes."""
 
-import functools
 import inspect
 import itertools
 import signal
 import traceback
-from types import FrameType, TracebackType
+from types import CodeType, FrameType, TracebackType
 
 
 class Error(Exception):
@@ -72,14 +71,10 @@ class Stopped(Error):
 
 def _has_handler(trace: TracebackType | None) -> bool:
     """Whether an exception has come through one of the program's signal handlers."""
-    handlers = {_code_of(signal.getsignal(number)) for number in signal.valid_signals()}
-    return any(frame.f_code in handlers or _is_handling(frame) for frame, _ in traceback.walk_tb(trace))
-
-
-def _code_of(handler: object) -> object:
-    while isinstance(handler, functools.partial):
-        handler = handler.func
-    return getattr(handler, "__code__", None) or getattr(type(handler).__call__, "__code__", None)
+    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
+    # One that has deleted its arguments is known by its code. But a decorator's wrapper has the same code for any function.
+    plain = {code for code in handlers if isinstance(code, CodeType) and not code.co_flags & inspect.CO_VARARGS}
+    return any(frame.f_code in plain or _is_handling(frame) for frame, _ in traceback.walk_tb(trace))
 
 
 def _is_handling(frame: FrameType) -> bool:

@@ -45,7 +45,7 @@ fn run_typed<T: Value>(call: &OnDemand, world: &World, item: Item, deadline: Opt
     let (py, layout, began) = (call.layout.py(), &call.layout.cast::<Layout>()?.get().0, Instant::now());
     let options = call.keywords.untimed_options::<T>(item)?;
     let options = deadline.map_or(options, |deadline| options.deadline(deadline));
-    let (op, items) = (convert::op(&call.op.str()?.to_string())?, extract(Some(call.items), "items")?);
+    let (op, items) = (convert::op(&call.op.str()?.to_cow()?)?, extract(Some(call.items), "items")?);
     item.check(op).map_err(usage)?;
     if !call.callback.is_callable() {
         return Err(usage(format!("callback is {:?}, which cannot be called", call.callback)));

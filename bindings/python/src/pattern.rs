@@ -70,7 +70,7 @@ fn scatter<T: Value>(
     keywords: &Keywords,
 ) -> Ended<Scattered> {
     let (py, item, options) = (op.py(), values.item, keywords.options::<T>(values.item)?);
-    let (op, lent) = (convert::op(&op.str()?.to_string())?, values.lend::<T>()?);
+    let (op, lent) = (convert::op(&op.str()?.to_cow()?)?, values.lend::<T>()?);
     item.check(op).map_err(usage)?;
     let values = lent.as_ref();
     let result = waiting::interruptibly(py, |go_on| {

@@ -91,7 +91,7 @@ fn begin_with_values<T: Value>(checked: &Checked) -> Begun {
 fn begin_typed<I: Index + numpy::Element, T: Value>(checked: &Checked) -> Begun {
     let Checked { call, world, layout, cells, values, deadline, stay } = checked;
     let options = call.keywords.untimed_options(values.item)?;
-    let op = convert::op(&call.op.str()?.to_string())?;
+    let op = convert::op(&call.op.str()?.to_cow()?)?;
     values.item.check(op).map_err(usage)?;
     let begun = world.begin_scatter(
         *stay,

@@ -194,8 +194,7 @@ impl World {
         let (py, world) = (shape.py(), self.joined()?);
         let checked = || {
             let shape: Vec<u64> = shape.extract()?;
-            let order =
-                order.map_or(Ok(coscatter::Order::C), |name| grid::order(&name.str()?.to_string()))?;
+            let order = order.map_or(Ok(coscatter::Order::C), |name| grid::order(&name.str()?.to_cow()?))?;
             let (mine, periodic) = (grid::ranges(r#box, &shape)?, grid::periodic(periodic, shape.len())?);
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
         };

@@ -14,6 +14,7 @@ use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::pwrite;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
+use rustix::thread::{Timespec, nanosleep};
 use std::cmp::Reverse;
 use std::ffi::c_void;
 use std::sync::atomic::Ordering::SeqCst;
@@ -28,6 +29,8 @@ const MOST_OPEN_FILES: usize = 64 + 6;
 const MOST_FILES: usize = 8192;
 /// All parts of an array are open at once.
 const MOST_PARTS: usize = 64;
+/// A file that is not listed is closed at once, so a new one waits for the list's lock, though not for good.
+const LISTING_TRIES: usize = 500;
 
 static SPARE_DESCRIPTORS: OnceLock<fn() -> u64> = OnceLock::new();
 
@@ -41,7 +44,7 @@ type Parts = Arc<Vec<OwnedFd>>;
 
 /// Those of large arrays and of small ones, which must not take the files that save the most.
 static FILES: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
-/// Likewise. Nobody waits for these locks: in a forked child the holder may be gone.
+/// Likewise. Nobody blocks on these locks: in a forked child the holder may be gone.
 static OPEN_FILES: [Mutex<Vec<OpenFile>>; 2] = [const { Mutex::new(Vec::new()) }; 2];
 /// Whether that list may have the file of an array that is gone. Whoever had the lock then closes it.
 static HAS_UNUSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
@@ -101,16 +104,24 @@ impl MemoryFile {
         let file = Parts::new((0..parts).map(create).collect::<Option<_>>()?);
         FILES[usize::from(is_small)].fetch_add(parts, SeqCst);
         let is_used = Arc::new(AtomicBool::new(true));
-        with_open_files(is_small, |open| {
-            let held: usize = open.iter().map(|it| it.descriptor.len()).sum();
-            let (most, mut counted) = (MOST_OPEN_FILES.min((held + spare) / 2), 0);
-            open.push(OpenFile { descriptor: file.clone(), is_used: is_used.clone(), serial });
-            open.sort_by_key(|it| Reverse(it.serial));
-            open.retain(|it| {
-                counted += it.descriptor.len();
-                counted <= most
+        let mut entry = Some(OpenFile { descriptor: file.clone(), is_used: is_used.clone(), serial });
+        for _ in 0..LISTING_TRIES {
+            with_open_files(is_small, |open| {
+                let held: usize = open.iter().map(|it| it.descriptor.len()).sum();
+                let mut counted = 0;
+                open.extend(entry.take());
+                open.sort_by_key(|it| Reverse(it.serial));
+                open.truncate(MOST_OPEN_FILES);
+                open.retain(|it| {
+                    counted += it.descriptor.len();
+                    counted <= (held + spare) / 2
+                });
             });
-        });
+            if entry.is_none() {
+                break;
+            }
+            _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec: 100_000 });
+        }
         let (kept, is_whole) = (Arc::downgrade(&file), false.into());
         Some((MemoryFile { kept, is_used, parts, part_bytes, offset, made, is_small, is_whole }, file))
     }
