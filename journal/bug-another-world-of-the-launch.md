@@ -79,6 +79,7 @@ Some jobs that ran now wait until the join's timeout, and say why:
 **Tests.** In `tests/worlds/cases.rs`: `a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_first` and `a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second`, which were the expected failures;
 `a_rank_that_ends_before_its_first_call_...`, `a_rank_whose_join_has_timed_out_...` and `a_rebooted_machine_that_has_lost_its_stores_...`. All five failed without the fix.
 `ranks_that_have_all_given_up_a_case_...` and `a_restarted_script_that_skips_its_finished_cases_...` guard against refusing too much. `cases/tests.rs` has more histories.
+The tester's scripts pass, and a C program that is killed before its join was kept apart under Open MPI, MPICH and `coscatter run`, linked either way.
 
 ## What no fix can lift
 
