@@ -19,3 +19,6 @@ spawned; a spawned one goes by the numbers that Open MPI and MPICH's family have
 **Found by** a tester of the clients: a `close` in a global object's destructor panicked in most jobs. A waiting caller turns the engine, and Raft's elections use a thread-local generator, which is destroyed by then.
 **Fix.** A thread whose variables are being destroyed leaves the work to the engine's own. Its rounds cost a waking more.
 **Test.** `a_thread_turns_no_engine_once_its_variables_are_being_destroyed` in `spare.rs`, which fails without the fix.
+
+A tester of that fix had a read panic in a key's destructor of the second pass, where `thread::current` does. Readers now queue by the kernel's thread ids.
+`a_thread_gets_a_seat_after_the_standard_library_has_forgotten_it` in `desk/seats.rs` fails without that.

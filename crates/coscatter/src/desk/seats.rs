@@ -1,8 +1,8 @@
 //! A first-come, first-served semaphore whose permits carry memory. Threads that read at once share the reads' part of the budget by it.
 
+use rustix::thread::{Pid, gettid};
 use std::collections::VecDeque;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -16,7 +16,8 @@ struct Queue<T> {
     /// What those left who have sat here before.
     free: Vec<T>,
     taken: usize,
-    waiting: VecDeque<ThreadId>,
+    /// By the kernel's ids: `thread::current` panics in a late destructor of a thread's key.
+    waiting: VecDeque<Pid>,
 }
 
 /// What it holds goes to the next who sits here.
@@ -32,7 +33,7 @@ impl<T: Default> Seats<T> {
 
     /// Waits at most `patience` for one of `count` seats.
     pub fn take(&self, count: usize, patience: Duration) -> Option<Seat<'_, T>> {
-        let (me, mut queue) = (thread::current().id(), self.lock());
+        let (me, mut queue) = (gettid(), self.lock());
         queue.waiting.push_back(me);
         let must_wait = |queue: &mut Queue<T>| queue.taken >= count || queue.waiting[0] != me;
         let waited = self.changed.wait_timeout_while(queue, patience, must_wait);
@@ -64,10 +65,34 @@ fn a_wait_for_a_seat_ends_at_its_deadline_and_holds_up_nobody_behind_it() {
     let seats = Seats::<u32>::default();
     let mut first = seats.take(1, Duration::ZERO).unwrap();
     first.held = 7;
-    thread::scope(|scope| {
+    std::thread::scope(|scope| {
         assert!(scope.spawn(|| seats.take(1, Duration::from_millis(1)).is_none()).join().unwrap());
         let next = scope.spawn(|| seats.take(1, Duration::MAX).map(|seat| seat.held));
         drop(first);
         assert_eq!(next.join().unwrap(), Some(7));
     });
+}
+
+#[test]
+fn a_thread_gets_a_seat_after_the_standard_library_has_forgotten_it() {
+    use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+    static KEY: AtomicU32 = AtomicU32::new(0);
+    static HAS_SAT: AtomicBool = AtomicBool::new(false);
+    /// Puts itself off to a later pass, in which all other destructors have run.
+    extern "C" fn destroy(passes: *mut libc::c_void) {
+        if passes.addr() > 1 {
+            // SAFETY: the key exists.
+            unsafe { libc::pthread_setspecific(KEY.load(SeqCst), passes.wrapping_byte_sub(1)) };
+        } else {
+            let sit = || Seats::<u32>::default().take(1, Duration::ZERO).is_some();
+            HAS_SAT.store(std::panic::catch_unwind(sit).unwrap_or(false), SeqCst);
+        }
+    }
+    // SAFETY: the key has a place, and its values are never read through.
+    let arm = || unsafe {
+        assert_eq!(libc::pthread_key_create(KEY.as_ptr(), Some(destroy)), 0);
+        libc::pthread_setspecific(KEY.load(SeqCst), std::ptr::without_provenance(3));
+    };
+    std::thread::spawn(arm).join().unwrap();
+    assert!(HAS_SAT.load(SeqCst));
 }
