@@ -14,7 +14,7 @@ The allowance for [a voter that has stored an heir of the running epoch](bug-51-
 
 **Cost.** `dlclose` frees nothing. Every `fork` of a program that has loaded the library takes an uncontended lock. Not measured.
 
-**Tests.** That of the slow handler failed without its fix.
+**Tests.** All five failed without their fixes.
 
 ## Open: a handler that is older than the library
 
