@@ -11,7 +11,11 @@ The old ranks woke, and committed rounds 4 to 9 into the same files. The next st
 The old one already looks for its own file before each batch of writes and after each save, and so stops. It now goes by the inode that it locked, since FUSE can answer `fstat` by the path.
 The new one reads the old file again before and after the rename. If that has a later save, it keeps that save and stops, as it would have at a lock.
 
-**Cost.** One more file of 128 KiB and three syncs at a start after a reboot or on another machine. A disk with no room for it resumes as before, without this fence. Not timed.
+The same tester showed that this failed on a disk too full for the new file. So each save now first reads the count of saves in the file, and stops if that is not its own.
+That is not atomic: on such a disk, a process that hung just between the two still overwrites its successor's state. With no lock and no room for a file, the file system offers nothing that is.
 
-**Tests.** `a_writer_on_another_machine_saves_nothing_once_its_successor_has` and `a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile`, in `store/writer.rs`. Both fail without the fix.
+**Cost.** One `open` and a small read before each save. One more file of 128 KiB and three syncs at a start after a reboot or on another machine. Not timed.
+
+**Tests.** `a_writer_on_another_machine_saves_nothing_once_its_successor_has` and `a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile`, in `store/writer.rs`. Both fail without the fix,
+as `a_writer_on_another_machine_saves_nothing_though_its_successor_could_make_no_new_file` does without the read.
 The tester's script, with two FUSE mounts of one folder, passes. It was not tried on NFS or Lustre.

@@ -195,6 +195,9 @@ impl Store {
             let only_reads =
                 matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks | DiskRequest::LookBeside);
             let prepared = if only_reads { Ok(()) } else { self.prepare() };
+            if matches!(request, DiskRequest::Save(_)) && self.state.is_overtaken(&self.folder) {
+                self.ousted_by.get_or_insert("another start of this rank has written to it");
+            }
             if self.ousted_by.is_some() {
                 return;
             }

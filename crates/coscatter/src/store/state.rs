@@ -164,6 +164,17 @@ impl StateFile {
         folder.sync().inspect_err(|_| self.needs_new_file = true).map(|()| true)
     }
 
+    /// Whether a successor has saved in this very file, as one must that has no room for a new one.
+    pub fn is_overtaken(&self, folder: &Folder) -> bool {
+        // Opening it anew drops what this machine has cached of it.
+        let anew = folder.open(STATE, OFlags::RDONLY);
+        let file = anew.as_ref().unwrap_or(&self.file);
+        let mut header = [0; FORMAT_BYTES + HEADER_BYTES];
+        let has_more = file.read_exact_at(&mut header, ((1 - self.spare) * SLOT_BYTES) as u64).is_ok()
+            && (&header[FORMAT_BYTES + HEADER_BYTES - 8..]).get_u64_le() > self.saves;
+        has_more && self.newer_in(file).is_ok_and(|newer| newer.is_some())
+    }
+
     /// The newest slot of `file`, if it has more saves than this process knows of.
     fn newer_in(&self, mut file: &File) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = Vec::new();

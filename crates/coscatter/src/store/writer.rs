@@ -244,6 +244,17 @@ mod tests {
     }
 
     #[test]
+    fn a_writer_on_another_machine_saves_nothing_though_its_successor_could_make_no_new_file() {
+        let folder = tempdir().unwrap();
+        let [mut old, mut new] = on_two_machines(folder.path());
+        fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
+        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+        assert!(ask(&mut old, [Save("woken".into())]).is_empty() && old.check_standing().is_err());
+        drop((old, new));
+        assert_eq!(open(folder.path()).1.saved, Some("new".into()));
+    }
+
+    #[test]
     fn a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile() {
         let folder = tempdir().unwrap();
         let [mut old, mut new] = on_two_machines(folder.path());
