@@ -126,7 +126,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A lone rank committed as stored, and no restart found it](bug-stored-world-of-one.md) | fixed |
 | [A serial tool, or a full disk, split the launcher's default store](bug-default-store-split.md) | fixed |
 | [`coscatter report` counted the rounds that a restore had undone](bug-report-after-a-restore.md) | fixed |
-| [On two hosts, one rank merged all of a hot block](bug-two-hosts-move-nothing.md) | fixed |
+| [On two hosts, one rank merged all of a hot block](bug-two-hosts-move-nothing.md) | **in part** |
 | [A join that could not open `state` named only the folder](bug-unreadable-state-not-named.md) | fixed |
 | [A rank could make its view of a neighbour's pool writable](bug-writable-view.md) | fixed |
 | [Two calls in doubt: the next call was cancelled on one rank alone](bug-two-doubts.md) | fixed |

@@ -231,6 +231,14 @@ fn on_two_hosts_a_hot_rank_is_helped_by_its_own_host_and_the_link_takes_no_more(
 }
 
 #[test]
+#[should_panic(expected = "times the mean")]
+fn known_issue_on_one_host_an_owner_merges_all_of_a_hot_block_whose_cells_hardly_repeat() {
+    let job = Job { layout: Layout::blocks(8_000_000, 8), ..Job::new(1, 8, 50_000) };
+    let skew = job.write(one_block, 1).counts(Policy::Adaptive).rank_skew();
+    assert!(skew < 3.0, "a rank merges {skew} times the mean");
+}
+
+#[test]
 fn dealing_evens_out_a_storm_without_a_sample() {
     let counts = Job::new(16, 4, 50_000).write(one_block, 1).counts(Policy::Dealt);
     assert!(counts.rank_skew() < 1.05, "{}", counts.rank_skew());
