@@ -6,6 +6,7 @@
 //! straight. Relays keep no state: they may drop a frame, and the two ends make up for it.
 
 mod buffers;
+mod distance;
 mod frame;
 mod hedge;
 mod mail;

@@ -18,6 +18,9 @@ const STEERING_S: f64 = 0.4;
 /// The rate is measured over about so long, in steps that are too long for a shaper's burst to fill.
 const MEMORY_S: f64 = 0.5;
 const LEAST_STEP_S: f64 = 0.04;
+/// A rank is starved if its rate is under this part of the usual one, which is its mean over about so long.
+const STARVED_PART: f64 = 0.7;
+const USUAL_S: f64 = 10.0;
 /// Added to every rank's rate, which makes the shares of the ranks on one link equal.
 const FAIR_BYTES_PER_S: f64 = 1250.0;
 /// What all ranks of a host may send before anything has been measured: at once, and in a second.
@@ -68,6 +71,8 @@ pub(super) struct Outlet {
     /// What the link has carried for this rank, and over how long that was measured.
     carried_per_s: f64,
     measured_s: f64,
+    /// The bytes and the seconds of the steps in which no queue lowered the rate.
+    usual: (f64, f64),
     /// When the present round trip began, its quickest frame, and the one up to which the rate has been measured.
     period: Time,
     best: Option<Sample>,
@@ -75,6 +80,8 @@ pub(super) struct Outlet {
     /// The first peer that has answered in this round trip, and whether another has.
     witnesses: Option<(Rank, bool)>,
     pub has_queued: bool,
+    /// A few packets have once left together without a wait, which they never do on a very slow link.
+    pub has_been_clear: bool,
 }
 
 impl Outlet {
@@ -106,10 +113,9 @@ impl Outlet {
         self.queued_bytes < self.window_bytes as f64
     }
 
-    /// What looked like a queue was distance.
-    pub fn start_again(&mut self) {
-        self.has_queued = false;
-        self.share_link(self.ranks_on_host as usize);
+    /// Whether this rank sends far less than its link has usually carried for it.
+    pub fn is_starved(&self) -> bool {
+        self.bytes_per_s * self.usual.1 < STARVED_PART * self.usual.0
     }
 
     /// When there will be room, if no acknowledgement makes it sooner.
@@ -145,6 +151,7 @@ impl Outlet {
     pub fn judge(&mut self, now: Time, peer: Rank, place: Place, sent_at: Time, queued: Duration) {
         let sample = Sample { end: place.end, sent_at, queued_s: queued.as_secs_f64() };
         if sample.queued_s <= EMPTY_S {
+            self.has_been_clear |= place.queued_bytes >= 2 * LEAST_BYTES;
             // So a fast link has next to no slow start. If it was a shaper's burst, the peers' windows bound the harm.
             let is_quick = !self.has_queued && now.saturating_sub(sent_at).as_secs_f64() <= EMPTY_S;
             self.window_bytes = self.window_bytes.max(place.queued_bytes * if is_quick { 8 } else { 2 });
@@ -181,6 +188,9 @@ impl Outlet {
         if queued_s > QUEUE_S {
             self.window_bytes = ((self.carried_per_s * LEAD_S) as usize).max(LEAST_BYTES);
             self.has_queued = true;
+        } else {
+            let kept = USUAL_S / (USUAL_S + took_s);
+            self.usual = (self.usual.0 * kept + bytes, self.usual.1 * kept + took_s);
         }
         let factor = (1.0 + (QUEUE_S - queued_s) / STEERING_S).max(0.5);
         self.bytes_per_s = self.carried_per_s * factor + FAIR_BYTES_PER_S;

@@ -9,10 +9,11 @@
 //! Invariant: the fragments of a message follow each other in their lane.
 
 use super::Channels;
+use super::distance::Discount;
 use super::frame::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
 use super::outlet::{Outlet, Place};
 use super::peer::{Lane, Peer, Unacked};
-use super::window::{AMPLE_QUEUE_TIME, Absence, Meter, Path, QUEUE_TIME, Speed, Trip, Window};
+use super::window::{AMPLE_QUEUE_TIME, Absence, LEAST_BYTES, Meter, Path, QUEUE_TIME, Speed, Trip, Window};
 use crate::model::codec::checksum;
 use crate::model::{Rank, Time};
 use bytes::Bytes;
@@ -29,8 +30,6 @@ const SHORT_BYTES: usize = 8 << 10;
 const FILLING: usize = 4;
 /// A peer lags if its acknowledgements take longer than this with no queue. Its window is then looked at so often.
 const LAG: Duration = Duration::from_millis(20);
-/// A peer that turns out to be this far away has had the windows narrowed for nothing.
-const DISTANT: Duration = Duration::from_millis(100);
 /// With such queues, the news of a death sets off early.
 const QUEUED: Duration = Duration::from_millis(10);
 
@@ -61,6 +60,7 @@ pub(super) struct Backlog {
     pub in_flight: usize,
     window: Window,
     pub path: Path,
+    discount: Discount,
     /// What its last frame said: how late it was running, and how fast its link looks.
     absence: Duration,
     speed: Speed,
@@ -85,9 +85,14 @@ impl Backlog {
         self.path.base().unwrap_or_default() + self.absence
     }
 
-    fn judge(&mut self, now: Time, trip: Trip, in_flight: usize) {
-        self.window.judge(now, trip, in_flight, self.speed, self.is_brisk);
-        self.path.review(now, trip, self.speed.queue_time());
+    fn judge(&mut self, now: Time, trip: Trip, in_flight: usize, has_been_clear: bool) {
+        self.window.judge(now, trip, in_flight, self.path.windows(), self.speed, self.is_brisk);
+        let (had_base, windows) = (self.path.base().is_some(), self.path.windows());
+        if self.path.review(now, trip, self.speed, has_been_clear) {
+            // No more is in flight than before, and the window grows from there: the new base may be a queue after all.
+            self.window.bytes = (in_flight as f64 * windows / self.path.windows()) as usize + 1;
+            self.window.has_narrowed &= had_base;
+        }
     }
 
     /// Takes in the next frame of the bulk lane, and gives the message that it completes.
@@ -205,7 +210,6 @@ impl Throttle {
         let (lag, before) = (backlog.lag(), backlog.in_flight);
         (backlog.absence, backlog.speed, backlog.is_brisk) = (header.absence, header.speed, header.is_brisk);
         backlog.path.time(1, (now.as_millis() as u32).wrapping_sub(header.clock_ms));
-        let was_distant = backlog.path.base() >= Some(DISTANT);
         let absence = header.absence + self.absence.before(now);
         for frame in control.chain(bulk) {
             let Timing { at: sent_at, place, in_flight, is_first } = frame.timing;
@@ -225,13 +229,9 @@ impl Throttle {
             }
             if let Some(to_peer) = in_flight.filter(|_| !is_first || took <= QUEUE_TIME / 8) {
                 let trip = Trip { sent_at, took, excess, delay, absence };
-                backlog.judge(now, trip, to_peer);
-                self.judge(now, header, trip, place);
+                backlog.judge(now, trip, to_peer, self.outlet.has_been_clear);
+                self.judge(now, header, trip, place, &mut backlog.discount);
             }
-        }
-        if !was_distant && backlog.path.base() >= Some(DISTANT) {
-            backlog.window = Window::new(now, self.first_peer_bytes);
-            self.outlet.start_again();
         }
         let is_widened = header.is_brisk && backlog.window.skip_slow_start();
         if is_widened || backlog.in_flight < before || backlog.lag() > lag {
@@ -239,7 +239,7 @@ impl Throttle {
         }
     }
 
-    fn judge(&mut self, now: Time, header: &Header, trip: Trip, place: Place) {
+    fn judge(&mut self, now: Time, header: &Header, trip: Trip, place: Place, discount: &mut Discount) {
         // An absence is only an upper bound, so one absent peer must not excuse a queue that the others show.
         if header.absence <= LAG {
             self.prompt_at = now;
@@ -249,7 +249,8 @@ impl Throttle {
         self.last_queued = trip.queued();
         // Inflow counts too, or a host whose acknowledgements wait behind it would take its link for slow, and fall behind.
         let is_ample = [&self.outflow, &self.inflow].iter().any(|it| it.speed(now) == Speed::Ample);
-        let queued = trip.queued().saturating_sub(if is_ample { AMPLE_QUEUE_TIME } else { Duration::ZERO });
+        let queued = discount.deduct(now, trip.sent_at, trip.queued(), self.outlet.is_starved());
+        let queued = queued.saturating_sub(if is_ample { AMPLE_QUEUE_TIME } else { Duration::ZERO });
         self.outlet.judge(now, header.from.0, place, trip.sent_at, queued);
     }
 
@@ -333,7 +334,7 @@ impl Channels {
         let has_queued = throttle.outlet.has_queued || backlog.window.has_narrowed;
         let is_short = !has_queued && !backlog.is_cut && payload.len() <= SHORT_BYTES;
         let window = backlog.window.bytes;
-        let most = throttle.fragment_bytes().min((window / 2).max(window.min(PACKET_BYTES)));
+        let most = throttle.fragment_bytes().min((window / 2).max(window.clamp(LEAST_BYTES, PACKET_BYTES)));
         let has_more = !is_short && payload.len() > most;
         backlog.is_cut = has_more;
         throttle.waiting -= usize::from(!has_more && backlog.held.is_empty());

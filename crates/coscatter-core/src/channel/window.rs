@@ -4,6 +4,7 @@
 //! Only time in a queue on the way out may narrow it. Time on a long wire, in a queue on the way back, or in a process that was
 //! not running may not: less in flight would shorten none of those. So each frame bears its sender's clock, and says how late that ran.
 
+use super::distance::{Lateness, is_about_the_same};
 use crate::model::Time;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ const GROWTH: [f64; 2] = [2.0, 8.0];
 const STEP_BYTES: usize = 256;
 const BACKOFF: f64 = 0.9;
 /// A slow link must take this much from each of its senders in a queue time.
-const LEAST_BYTES: usize = 512;
+pub(super) const LEAST_BYTES: usize = 512;
 /// A host's link that carries this much is middling, or ample, and stays so for a while. An ample one drains the pacer's fixed amount in 60 ms.
 const BYTES_PER_S: [f64; 2] = [1.5e6, 12.5e6];
 const SPEED_LASTS: Duration = Duration::from_millis(500);
@@ -29,8 +30,8 @@ const LEAST_RATE_BYTES: [usize; 2] = [24 << 10, 64 << 10];
 /// A link that brings so much so soon is probably fast. That is enough to skip a slow start.
 const BRISK: (usize, Duration) = (24 << 10, Duration::from_millis(4));
 const BRISK_BYTES: usize = 64 << 10;
-/// A path has grown longer if so many frames, over so long, have all been late though the window kept narrowing.
-const LONGER_PATH: (u32, Duration) = (16, Duration::from_secs(2));
+/// A new path that is never nearer than this to the nearest host's gets a base of its own. Its window would grow too slowly.
+const FARTHER: Duration = Duration::from_millis(10);
 /// A distance shows as the same round trip so many times, give or take this and a few percent.
 const STEADY_TRIPS: u32 = 3;
 const JITTER: Duration = Duration::from_millis(1);
@@ -96,7 +97,17 @@ impl Window {
     }
 
     /// Takes in the trip of a frame that was sent with so many bytes of the window in use.
-    pub fn judge(&mut self, now: Time, trip: Trip, used_bytes: usize, speed: Speed, is_brisk: bool) {
+    ///
+    /// A distant peer is sent several `windows` at once. They share the least size, or a base that is too long would lengthen the queue.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        trip: Trip,
+        used_bytes: usize,
+        windows: f64,
+        speed: Speed,
+        is_brisk: bool,
+    ) {
         let (queued, waited) = (trip.queued(), trip.excess.saturating_sub(trip.absence));
         let allowed = waited.saturating_sub(queued) + speed.queue_time();
         let is_quick = speed == Speed::Ample || (!self.has_narrowed && is_brisk);
@@ -108,7 +119,8 @@ impl Window {
         }
         if trip.sent_at >= self.period {
             self.has_narrowed |= self.called_for < self.bytes;
-            self.bytes = self.called_for.clamp(self.bytes / 8, self.bytes).max(LEAST_BYTES);
+            let least_bytes = (LEAST_BYTES as f64 / windows).ceil() as usize;
+            self.bytes = self.called_for.clamp(self.bytes / 8, self.bytes).max(least_bytes);
             (self.period, self.called_for) = (now, 0);
         }
     }
@@ -121,8 +133,7 @@ pub(super) struct Path {
     best: Option<(Duration, Time, u32)>,
     /// The least that the way out and the way back have taken, by the clocks at their ends. Only their sum is a true time.
     least_ms: [Option<u32>; 2],
-    /// Since when all frames have been late, how many, and the best of their trips.
-    late: Option<(Time, u32, Duration)>,
+    lateness: Lateness,
 }
 
 impl Path {
@@ -139,6 +150,12 @@ impl Path {
                     (best.min(took), seen_at, times)
                 }
             }
+            Some((best, _, times @ STEADY_TRIPS..)) if is_about_the_same(best, took) => (took, now, times),
+            Some((.., STEADY_TRIPS..)) => {
+                // It is another way now, or the base was a queue.
+                self.lateness = Lateness::default();
+                (took, now, was_alone.into())
+            }
             _ => (took, now, was_alone.into()),
         });
     }
@@ -146,6 +163,11 @@ impl Path {
     /// The round trip with no queue in the way. The shortest may have met one too, unless it has come again and again.
     pub fn base(&self) -> Option<Duration> {
         self.best.filter(|&(.., times)| times >= STEADY_TRIPS).map(|(best, ..)| best)
+    }
+
+    /// How many windows may be on their way: another for each queue time of the base.
+    pub fn windows(&self) -> f64 {
+        1.0 + self.base().unwrap_or_default().div_duration_f64(QUEUE_TIME)
     }
 
     /// Takes in what the two clocks say that a frame took on one `way`: 0 is out, and 1 is back.
@@ -169,17 +191,18 @@ impl Path {
         Duration::from_millis(delay_ms.max(0) as u64)
     }
 
-    /// Follows a path that has grown longer. Were it a queue after all, the new base must leave little room for more of it.
-    pub fn review(&mut self, now: Time, trip: Trip, queue_time: Duration) {
-        let (since, count, best) = self.late.take().unwrap_or((now, 0, Duration::MAX));
-        if trip.queued() > queue_time {
-            let best = best.min(trip.took);
-            if count >= LONGER_PATH.0 && now >= since + LONGER_PATH.1 {
-                self.best = Some((best.saturating_sub(queue_time / 3), now, STEADY_TRIPS));
-            } else {
-                self.late = Some((since, count + 1, best));
-            }
+    /// Follows a path that is longer than it was taken for. Says whether it has a new base.
+    ///
+    /// A first base comes soon, but only if this host's own link `has_been_clear`: on a slower one, every path is late from the start.
+    pub fn review(&mut self, now: Time, trip: Trip, speed: Speed, has_been_clear: bool) -> bool {
+        let is_new = has_been_clear && self.base().is_none() && !self.lateness.has_varied;
+        if trip.queued() <= if is_new { FARTHER } else { speed.queue_time() } {
+            self.lateness.in_time(now);
+            return false;
         }
+        let Some(base) = self.lateness.late(now, trip.sent_at, is_new) else { return false };
+        self.best = Some((base, now, STEADY_TRIPS));
+        true
     }
 }
 
