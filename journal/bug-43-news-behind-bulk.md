@@ -43,22 +43,50 @@ Seconds until all had heard of a kill, with real TCP behind `tbf` with a queue o
 
 - Those times over 1 s. With first windows a third as large, the fifth row was 0.77 to 0.89. The first burst probably spoils the measure of an empty queue.
   `known_issue_a_death_early_in_the_first_large_round_is_heard_late_on_a_link_of_1_mbit` shows the burst, with up to 2.6 s.
-- Once, at a load of 220 and just before the last change, a host of 1 Mbit/s heard of a kill 30 s into a round after 10.6 s, and all others within 0.2 s. The cause was not found.
+  The table below has what else was tried against it. None brought a leader's link of 1 Mbit/s under 1 s with any margin.
+  Later in a round, about one simulated kill in twenty on links of 1 Mbit/s takes up to 1.1 s.
+  With real TCP at a load of 150, rank 0's link of 2 Mbit/s gave 0.8 to 3.4 s in the first 3 s of a round before the changes of the next section, and 0.7 to 2.9 s after (24 jobs each).
 - `known_issue_links_of_2_mbit_stop_for_a_host_at_half_speed` is the test of idle links as it first was, and allows 2%. Links idled for longer than they were busy, and now for 0 to 17%: while rates are first measured, and when only full receivers are left.
   No queue times up to 40 and 100 ms passed it. It counts from the first burst of 4 KB to the last, so on a paced link it sees only part of the round.
 
+| tried in the simulator | an early kill, rank 0's link of 1 Mbit/s | why not |
+|---|---|---|
+| as it is | 2.0 to 2.3 s | |
+| first windows of 48 KB to a host and 24 KB from it, for 96 and 32 | 1.5 to 1.7 s | The test of a straggler's link fails: equal hosts differ by 1.29, where it allows 1.25. |
+| of 24 and 8 KB | 1.0 s | Links of 400 Mbit/s idle for half as long as they are busy. |
+| no refill of a first window after a very late frame | 1.7 to 1.9 s | Later rounds with a host 200 ms away took up to 2.6 times as long. |
+
+With each of those that was checked, links of 2 Mbit/s still idled for over 10% in the old test.
+
 ## Distance that is taken for a queue
 
-A tester of the windows found two regressions of 97d1f1f with real TCP: rounds of 5.8 s in the first case below and 4.2 to 7.6 s in the second, where d8c8d50 took 0.6 s and 0.8 to 1.3 s.
-**Both are open**, and are staged in `scale/stalls.rs`. The times below are the simulator's, and the causes were read from the code.
+A tester of the windows found two regressions of 97d1f1f with real TCP. The search for their cure found a third fault. **All three are fixed** (`channel/distance.rs`).
 
-- Every way grows 16 ms longer at 20 Mbit/s, and a round of 0.5 s takes over 5 s from then on. The outlet slows down for any wait over 10 ms, but a path gets a new base only for one over 25 ms.
-  `known_issue_steps_stay_slow_once_every_way_has_grown_16_ms_longer`.
-- With two hosts 30 ms farther away, the first round at 100 Mbit/s takes 1.4 s and later ones 0.5 s. If delays also vary by 15 ms, it takes 8 s against 0.8 s.
-  Until a path has shown the same trip three times, its base is the nearest host's. `known_issue_the_first_step_is_slow_among_distant_hosts_whose_delays_vary`.
+- **A longer way.** The outlet slowed down for any wait over 10 ms, and regained its rate after a pause only with waits under 3 ms. But a path got a new base only for a wait over 25 ms.
+  Now a rank whose rate has been under 70% of its usual one for 0.2 s passes over the shortest wait of that time, for each peer. The peer's window still sees all of it, which bounds a mistake.
+- **A first round among distant hosts.** Until a path had shown the same trip three times, its base was the nearest host's, and with jitter it seldom did.
+  Now four round trips that are late by about the same, from the first on, give a base. A slightly shorter trip lowers a base, where it used to discard it. That replaces the special case for peers over 100 ms away.
+- **A queue that grew without end.** The least windows of twelve senders keep up a queue of over 25 ms on a link of 1 Mbit/s. After 2 s that was taken for distance, a distant peer was sent more least windows, and so on.
+  It is probably why a kill 30 s into a round was once heard after 10.6 s with real TCP. Now those windows share the least size, and each new base makes the wait for the next four times as long.
 
-No fix was tried. A base that followed any wait of 10 ms would also follow the queue that the outlet keeps on purpose.
-The tester suggests renewing it only from frames that were alone, and starting again whenever a new base is over 10 ms beyond the nearest host's.
+| seconds | simulator, before | after | real TCP, before | after |
+|---|---|---|---|---|
+| a round of 0.5 s at 20 Mbit/s, once every way is 15 or 16 ms longer | 5.3 | 0.7 to 0.8 | 5.2 | 0.7 to 1.0 |
+| the first round at 100 Mbit/s, with two hosts 30 ms away | 1.3 to 1.4 | 1.1 to 1.2 | 1.6 | 0.8 |
+| the same with 15 ms of jitter | 8 to 27 | 1.8 to 2.0 | 4.8 | 1.2 |
+| a kill 30 s into a round, with one link or all of 1 Mbit/s | 9.5 to 12.6 | 0.2 to 0.7 | | |
+
+The figures for real TCP are of one job each, with debug builds, at a load of 70 before and of 160 to 200 after. A first round among distant hosts still takes two to three times as long as later ones, as its windows must grow by round trips.
+After a way has grown 100 ms longer, single rounds still took up to three times as long as others.
+
+| also tried | why not |
+|---|---|
+| A new base after any three late trips of about the same length | Slow links have those all the time. Kills took up to 3.8 s. |
+| A first base after three trips, with no bound on their spread | A first burst drains so slowly at 1 Mbit/s that it passed, and kills took up to 5 s. |
+| One distance for the whole outlet, when its rate falls while the wait stays | It falls too slowly within a round to be noticed, and a near peer resets it. |
+
+The tests are `steps_stay_quick_once_every_way_has_grown_16_ms_longer` and `the_first_step_is_not_much_slower_among_distant_hosts_whose_delays_vary` (`scale/stalls.rs`), both expected failures before,
+and `a_death_is_heard_within_1_s_after_half_a_minute_on_a_full_link_of_1_mbit` (`scale/cuts.rs`). Without the fix, a like job with another seed took 9.5 s.
 
 ## Costs
 

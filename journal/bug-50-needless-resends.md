@@ -14,6 +14,8 @@ One seed in a hundred still had resends. A traced one showed why: the echo of a 
 **Still open.** Of 892 later seeds none had resends in one build, and at least one in another. That one was not traced. Two stalls of 3 s on the two hops of a way would do it: until it ends,
 so long a stall looks like a cut, which must be gone round well within the timeout. `known_issue_a_stall_of_over_half_the_timeout_has_resends` stages that.
 
+No promise of docs/guarantees.md is against that: a resend or a detour changes no answer and fails no round. Only a line of the changelog had ruled them out.
+
 **Cost.** As for bug 43.
 
 **Tests.** `steps_of_other_seeds_whose_connections_back_off_have_no_resends_or_detours` (`scale/stalls.rs`). The review's six seeds passed even before the fix, as other changes had dealt them afresh, so it runs all 100. That form was not run without the fix.

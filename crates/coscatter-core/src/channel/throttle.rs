@@ -228,7 +228,7 @@ impl Throttle {
                 backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
             }
             if let Some(to_peer) = in_flight.filter(|_| !is_first || took <= QUEUE_TIME / 8) {
-                let trip = Trip { sent_at, took, excess, delay, absence };
+                let trip = Trip { sent_at, excess, delay, absence };
                 backlog.judge(now, trip, to_peer, self.outlet.has_been_clear);
                 self.judge(now, header, trip, place, &mut backlog.discount);
             }

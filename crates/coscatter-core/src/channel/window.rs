@@ -60,8 +60,7 @@ impl Speed {
 #[derive(Clone, Copy)]
 pub(super) struct Trip {
     pub sent_at: Time,
-    pub took: Duration,
-    /// How much longer than the base that was, the part of it on the way out, and how much absent processes may explain.
+    /// How much longer than the base it was, the part of it on the way out, and how much absent processes may explain.
     pub excess: Duration,
     pub delay: Duration,
     pub absence: Duration,
