@@ -69,6 +69,13 @@ and `voters_on_a_tested_backup_of_the_running_epoch_fail_no_round_that_their_hun
 The simulator was also run once with every restart, or every third, marked as a move: 1,000 seeds each of *disaster*, *storm*, *blight* and *feud*, in both ways. No answer was wrong.
 Three seeds of *disaster* stopped as *forked*, where the umpire expects *log lost* or a job that goes on. In the two that were traced, two of three disks were old, and the one sound store had moved, which is just how a host on a tested backup looks. So the nemesis moves no stores.
 
+## A backup that had been tested four times
+
+**Found by** a tester of those fixes. Each test under another host name was noted as a copy, and a store kept only the last four notes. The one that showed the fork was gone, and a commit was dropped.
+A store now keeps one for each of the 64 ancestors that an epoch records. Beyond those nothing shows descent at all, as for [any store](bug-01-woken-predecessor.md) that has missed so many.
+
+**Cost.** About 12 bytes in each save and each distinct account for each move, up to 800 or so. **Test.** `a_backup_is_known_for_one_after_as_many_tests_as_an_epoch_has_ancestors` failed without it.
+
 ## What no fix can lift
 
 Hosts A and B have half of the voters each, and B has logged round r. Two runs leave the same disks.

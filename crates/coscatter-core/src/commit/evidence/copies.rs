@@ -5,18 +5,19 @@
 
 use super::descent::{Account, Branch};
 use super::{CommitId, Epoch, Evidence, Fence, Memory};
+use crate::commit::charter::MAX_ANCESTORS;
 use crate::model::{EpochId, Rank, Round};
 use serde::{Deserialize, Serialize};
 
-/// A test of a backup makes one copy, and a restore from it another.
-const MOST_COPIES: usize = 4;
+/// One for each epoch that the last records, and for itself. Each test of a backup can add one, and the first shows the fork.
+const MOST_COPIES: usize = MAX_ANCESTORS + 1;
 
 /// What a store knows of having been copied or moved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     /// Against the process that stored its last epoch.
     pub fence: Fence,
-    /// The last few epochs in which it was, the latest first. Each has the last round that the copy had heard of or stored.
+    /// The last epochs in which it was, the latest first. Each has the last round that the copy had heard of or stored.
     copied: Vec<(EpochId, Round)>,
 }
 

@@ -109,7 +109,10 @@ fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Ima
 
 /// Each store shows that it is a copy as `mark` has it.
 fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: fn(&mut Disk)) -> Vec<Image> {
-    let mut test = job(&trial.job.scenario.places, 0);
+    run_in(job(&trial.job.scenario.places, 0), backup, commits, mark)
+}
+
+fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: fn(&mut Disk)) -> Vec<Image> {
     test.power_off();
     test.roll_back();
     for (rank, image) in backup.iter().enumerate() {
@@ -365,4 +368,25 @@ fn known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job() {
 #[should_panic(expected = "promise 4: round 2 was Committed")]
 fn known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit() {
     restore_the_host_that_heard(false, false, |_| {});
+}
+
+#[test]
+fn a_backup_is_known_for_one_after_as_many_tests_as_an_epoch_has_ancestors() {
+    for tests in [4, 64] {
+        let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
+        trial.pass(ms(100));
+        let commit = last_commit(&trial);
+        let test = |backup: Vec<Image>, nth| {
+            let mut test = job(&trial.job.scenario.places, 0);
+            // Or all tests would draw the same id for their epochs.
+            test.job.agenda.rng.seed(nth);
+            run_in(test, &backup, 0, |copy| copy.is_displaced = true)
+        };
+        let tested = (0..tests).fold(images(&trial), test);
+        let stores = trial.power_off();
+        trial.start_all_on(&stores[..4]);
+        (4..6).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), commit);
+    }
 }
