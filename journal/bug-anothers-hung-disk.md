@@ -6,9 +6,10 @@
 
 **Cause.** The look for [the last writer's lock](bug-copied-voter-stores.md) and that for [stores beside one's own](bug-53-machines-change-places.md) had no limit on time.
 
-**Fix.** They run on a thread that is left behind after 5 s, with a warning that names the folder. The writer then counts as unknown, so a job that had not closed needs `COSCATTER_FENCED`.
+**Fix.** They run on a thread that is left behind after 5 s, with a warning that names the folder. The writer then counts as alive, so a job that had not closed needs `COSCATTER_FENCED`.
+(At first it counted as unknown. A tester of this fix showed that a snapshot then passed for fenced, and a round both failed and committed.)
 A store beside counts as gone, but only for a rank whose own store has a history: a new one still waits, or it might start from nothing. A neighbour on the same device needs no thread.
 
 **Cost.** 5 s for each hung folder and each of a start's two or three looks. One thread for a moment, in a start on a copy or beside another mount.
 
-**Tests.** `a_copy_does_not_wait_for_the_hung_disk_of_its_original` in `store/writer.rs`, and `a_store_with_a_history_does_without_one_beside_it_whose_disk_hangs` in `store/tests/outsiders.rs`. Both fail without the fix.
+**Tests.** `a_copy_does_not_wait_for_the_hung_disk_of_its_original_nor_take_its_writer_for_gone` in `store/writer.rs`, and `a_store_with_a_history_does_without_one_beside_it_whose_disk_hangs` in `store/tests/outsiders.rs`. Both fail without the fix.

@@ -19,3 +19,11 @@ That is not atomic: on such a disk, a process that hung just between the two sti
 **Tests.** `a_writer_on_another_machine_saves_nothing_once_its_successor_has` and `a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile`, in `store/writer.rs`. Both fail without the fix,
 as `a_writer_on_another_machine_saves_nothing_though_its_successor_could_make_no_new_file` does without the read.
 The tester's script, with two FUSE mounts of one folder, passes. It was not tried on NFS or Lustre.
+
+## Three more ways, found by a tester of that fix
+
+| | now | test in `store/writer.rs` |
+|---|---|---|
+| A busy old rank finished its batch of requests, and erased a file that its successor had reused. A committed round was lost, in 6 of 141 hangs. | A process reuses no file that it found at its start. So the first rounds after a restart make new files. | `a_writer_that_wakes_in_the_midst_of_its_requests_...` |
+| A first launch that had hung in its join overwrote the second. | A blank `state` is read again before it is filled. | `a_first_start_that_wakes_...` |
+| Containers of one machine, each with its own mount, were not fenced. | Every predecessor is, unless it is seen to be gone. | `a_writer_in_another_container_...` |

@@ -40,6 +40,9 @@ use rustix::fs::OFlags;
 use state::StateFile;
 use std::io;
 
+const OVERTAKEN: &str =
+    "another start of this rank still writes to it, or has since; end one of the two, and restart this rank";
+
 /// What a store held when it was opened. All of it is verified, and durable once a save has succeeded.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Found {
@@ -121,8 +124,7 @@ impl Store {
             return self.state.fill(&mut self.folder);
         };
         if !state.take_over(folder)? {
-            let why = "an older start of this rank still writes to it, from another machine; end that, and restart this rank";
-            return Err(io::Error::other(*self.ousted_by.insert(why)));
+            return Err(io::Error::other(*self.ousted_by.insert(OVERTAKEN)));
         }
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
@@ -194,10 +196,12 @@ impl Store {
             // Only a save is reported as failed for this. Blocks can do without it, and the next write tries again.
             let only_reads =
                 matches!(request, DiskRequest::Load(..) | DiskRequest::CheckBlocks | DiskRequest::LookBeside);
-            let prepared = if only_reads { Ok(()) } else { self.prepare() };
-            if matches!(request, DiskRequest::Save(_)) && self.state.is_overtaken(&self.folder) {
-                self.ousted_by.get_or_insert("another start of this rank has written to it");
+            let writes_state =
+                matches!(request, DiskRequest::Save(_)) || (!only_reads && self.state.is_blank);
+            if writes_state && self.state.is_overtaken(&self.folder) {
+                self.ousted_by.get_or_insert(OVERTAKEN);
             }
+            let prepared = if only_reads || self.ousted_by.is_some() { Ok(()) } else { self.prepare() };
             if self.ousted_by.is_some() {
                 return;
             }

@@ -70,7 +70,7 @@ pub(super) struct StateFile {
     /// `file` is not the store's own any more, or the name of a new one is not durable yet.
     needs_new_file: bool,
     /// See [`StateFile::leave_blank`].
-    is_blank: bool,
+    pub is_blank: bool,
     /// A new file has been tried in the place of one that others could open, and has not helped.
     stays_exposed: bool,
     /// The last writer may still run on another machine. See [`StateFile::take_over`].

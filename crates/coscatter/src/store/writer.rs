@@ -157,13 +157,17 @@ impl Store {
     }
 
     fn follow(&mut self, own: &Writer, last: &Writer) -> Predecessor {
-        self.state.is_contested = own.boot.is_none() || own.boot != last.boot;
-        if own.folder == last.folder {
-            return own.look_for(last);
-        }
         let (asker, asked) = (own.clone(), last.clone());
-        glance(Path::new(OsStr::from_bytes(&last.path)), move || asker.look_for(&asked))
-            .unwrap_or(Predecessor::Unknown)
+        let look = move || asker.look_for(&asked);
+        let original = Path::new(OsStr::from_bytes(&last.path));
+        // A process whose disk hangs is as good as paused, and comes back with it.
+        let found = if own.folder == last.folder {
+            look()
+        } else {
+            glance(original, look).unwrap_or(Predecessor::Alive)
+        };
+        self.state.is_contested = found != Predecessor::Gone;
+        found
     }
 }
 
@@ -255,6 +259,37 @@ mod tests {
     }
 
     #[test]
+    fn a_writer_in_another_container_with_a_mount_of_its_own_is_fenced_too() {
+        let folder = tempdir().unwrap();
+        let [old, mut new] = on_two_machines(folder.path());
+        let own = Writer::own(new.folder.directory()).unwrap();
+        let mounted = FolderId { device: !own.folder.device, ..own.folder };
+        new.follow(&own, &Writer { pid_namespace: Some(0), folder: mounted, ..own.clone() });
+        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+        assert!(old.folder.check_present().is_err());
+    }
+
+    #[test]
+    fn a_first_start_that_wakes_on_another_machine_writes_nothing_over_the_second() {
+        let folder = tempdir().unwrap();
+        let mut first = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
+        first.folder.unlock();
+        assert_eq!(ask(&mut open(folder.path()).0, [Save("second".into())]), ["saved"]);
+        assert!(ask(&mut first, [Save("woken".into())]).is_empty());
+        drop(first);
+        assert_eq!(open(folder.path()).1.saved, Some("second".into()));
+    }
+
+    #[test]
+    fn a_writer_that_wakes_in_the_midst_of_its_requests_erases_no_block_of_its_successors() {
+        let folder = tempdir().unwrap();
+        let [mut old, mut new] = on_two_machines(folder.path());
+        ask(&mut new, [vec![Save("new".into()), Remove(id(1))], block(2, &["b"])].concat());
+        ask(&mut old, [vec![Remove(id(1))], block(3, &["woken"])].concat());
+        assert_eq!(ask(&mut new, [Load(id(2), 0)]), ["b"]);
+    }
+
+    #[test]
     fn a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile() {
         let folder = tempdir().unwrap();
         let [mut old, mut new] = on_two_machines(folder.path());
@@ -265,12 +300,14 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_does_not_wait_for_the_hung_disk_of_its_original() {
+    fn a_copy_does_not_wait_for_the_hung_disk_of_its_original_nor_take_its_writer_for_gone() {
         let folders = [tempdir().unwrap(), tempdir().unwrap()];
         let [original, mut copy] = folders.each_ref().map(|it| open(it.path()).0);
         let [last, own] = [&original, &copy].map(|it| Writer::own(it.folder.directory()).unwrap());
+        // An answer would show that it is gone.
+        drop(original);
         fs::write(folders[0].path().join(HANGS), "").unwrap();
-        assert_eq!(copy.follow(&own, &last), Predecessor::Unknown);
+        assert_eq!(copy.follow(&own, &Writer { descriptor: i32::MAX, ..last }), Predecessor::Alive);
     }
 
     #[test]
