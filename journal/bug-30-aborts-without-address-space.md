@@ -87,3 +87,8 @@ A rank without room stays a copy short for longer. A file's index has an entry f
 **Tests.** In `tests/end_to_end/address_space.rs`: `a_holder_with_room_for_the_rounds_of_a_small_budget_but_for_no_batch_serves_its_wards`, which stalled without the fix, and
 `a_rank_without_room_whose_copies_are_deleted_gives_the_cause_and_gets_them_back_once_it_has_some`, which aborted. Also `a_short_batch_ends_with_the_record_that_fills_it_wherever_it_begins` in the store,
 and `a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_no_longer_under_way` in the core, which fails without the bound.
+
+## A read aborted as it gave up its seat
+
+**Found by** `a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause`, once another change had moved an allocation. A read that had run out of memory allocated once more, to leave its buffers to the next.
+That room is now reserved when the read begins. The test is unchanged, and failed every time without this.

@@ -40,6 +40,9 @@ impl<T: Default> Seats<T> {
         let mut queue = waited.unwrap_or_else(PoisonError::into_inner).0;
         let held = (!must_wait(&mut queue)).then(|| queue.free.pop().unwrap_or_default());
         queue.taken += usize::from(held.is_some());
+        // A read may have used up all memory by the time that it leaves.
+        let taken = queue.taken;
+        queue.free.reserve(taken);
         queue.waiting.retain(|&waiter| waiter != me);
         if !queue.waiting.is_empty() && queue.taken < count {
             self.changed.notify_all();
