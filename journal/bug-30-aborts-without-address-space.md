@@ -92,3 +92,5 @@ and `a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_
 
 **Found by** `a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause`, once another change had moved an allocation. A read that had run out of memory allocated once more, to leave its buffers to the next.
 That room is now reserved when the read begins. The test is unchanged, and failed every time without this.
+A sweep of that test's four calls in steps of 4 KiB then found a callback's buffer that left no room for its round's queue. The spare is now given up there too, and the sweep passes up to 500 KiB.
+`a_callback_whose_buffer_takes_the_last_bytes_fails_its_round` keeps the part of it that failed.

@@ -27,3 +27,5 @@ The tester's script, with two FUSE mounts of one folder, passes. It was not trie
 | A busy old rank finished its batch of requests, and erased a file that its successor had reused. A committed round was lost, in 6 of 141 hangs. | A process reuses no file that it found at its start. So the first rounds after a restart make new files. | `a_writer_that_wakes_in_the_midst_of_its_requests_...` |
 | A first launch that had hung in its join overwrote the second. | A blank `state` is read again before it is filled. | `a_first_start_that_wakes_...` |
 | Containers of one machine, each with its own mount, were not fenced. | Every predecessor is, unless it is seen to be gone. | `a_writer_in_another_container_...` |
+
+Each of these tests fails without its fix, and the tester's scripts pass.

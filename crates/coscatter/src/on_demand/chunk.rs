@@ -238,6 +238,7 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
             let _blocked = Blocked::new();
             let _ = self.buffer.cells.try_reserve_exact(self.most_writes * self.width.0);
             let _ = self.buffer.values.try_reserve_exact(self.most_writes * self.width.1);
+            crate::spare::make_room();
         }
     }
 
@@ -246,6 +247,8 @@ impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
         let ((world, layout, op, options), desk) = (self.call, self.desk());
         self.round.get_or_insert_with(|| {
             let _blocked = Blocked::new();
+            // The buffer may have taken the last bytes.
+            crate::spare::make_room();
             let (queue, in_hand) = (Queue::new(!is_whole), std::mem::take(&mut self.buffer));
             world.expect_scatter(layout, in_hand.expected_values);
             let first_index = options.first_index;

@@ -146,6 +146,17 @@ fn a_long_read_without_the_room_for_a_round_goes_in_small_steps() {
 }
 
 #[test]
+fn a_callback_whose_buffer_takes_the_last_bytes_fails_its_round() {
+    for kib in (160..240).step_by(4) {
+        let job = Job::start(&[1, 1], &[(NEW_THREAD, "1"), ("COSCATTER_DURABILITY", "bare")]);
+        job.order(&[0], Order::Squeeze(Call::OnDemand, None));
+        let got = job.ask(&[1], Order::Squeeze(Call::OnDemand, Some(kib << 10)));
+        let is_named = matches!(got, Got::Failed { fault: Fault::OutOfMemory { rank: Rank(1), .. }, .. });
+        assert!(is_named || got == Got::Done, "with {kib} KiB: {got:?}");
+    }
+}
+
+#[test]
 fn a_call_on_a_thread_that_has_no_arena_gives_the_answer_or_the_cause() {
     for call in [Call::ReadInto, Call::Each, Call::OnDemand, Call::Pattern] {
         for kib in [0, 4, 16, 64, 80, 128, 256, 1 << 10] {
