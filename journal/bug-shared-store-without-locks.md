@@ -13,6 +13,7 @@ The new one reads the old file again before and after the rename. If that has a 
 
 The same tester showed that this failed on a disk too full for the new file. So each save now first reads the count of saves in the file, and stops if that is not its own.
 That is not atomic: on such a disk, a process that hung just between the two still overwrites its successor's state. With no lock and no room for a file, the file system offers nothing that is.
+`known_issue_with_no_lock_and_no_room_...` in `store/writer.rs` is expected to fail. A spare file that every store keeps ready for this has not been tried.
 
 **Cost.** One `open` and a small read before each save. One more file of 128 KiB and three syncs at a start after a reboot or on another machine. Not timed.
 

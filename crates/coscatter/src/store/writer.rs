@@ -259,6 +259,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "overwritten")]
+    fn known_issue_with_no_lock_and_no_room_a_writer_that_hung_within_a_save_overwrites_its_successors() {
+        let folder = tempdir().unwrap();
+        let [mut old, mut new] = on_two_machines(folder.path());
+        fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
+        assert!(!old.state.is_overtaken(&old.folder));
+        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+        old.state.save(b"woken").unwrap();
+        let (_, saved) = crate::store::StateFile::peek(new.folder.state_file().unwrap()).unwrap();
+        assert_eq!(saved, "new", "the state was overwritten");
+    }
+
+    #[test]
     fn a_writer_in_another_container_with_a_mount_of_its_own_is_fenced_too() {
         let folder = tempdir().unwrap();
         let [old, mut new] = on_two_machines(folder.path());
