@@ -74,12 +74,26 @@ Some jobs that ran now wait until the join's timeout, and say why:
 
 - a second try with another command, if the first never joined and the script does not raise `COSCATTER_RESTARTS`;
 - a new launcher whose ranks have commands of their own and no subfolders, if it skips to a case that the others wait in;
+- where ranks have commands of their own: a script that is restarted between two cases and skips to one with an earlier case's arguments or store, or a worker with one command that is restarted between two of its master's cases;
+- where they have, all later cases once a rank has died before its join, since the others have counted that case and it has not. With one command too, a rank can stay a case ahead, if each of its waits ends just before the others come;
 - a restarted script that skips cases of a bare job with `--store`, if they all have one command. The default store refuses that too.
 
 **Tests.** In `tests/worlds/cases.rs`: `a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_first` and `a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second`, which were the expected failures;
 `a_rank_that_ends_before_its_first_call_...`, `a_rank_whose_join_has_timed_out_...` and `a_rebooted_machine_that_has_lost_its_stores_...`. All five failed without the fix.
 `ranks_that_have_all_given_up_a_case_...` and `a_restarted_script_that_skips_its_finished_cases_...` guard against refusing too much. `cases/tests.rs` has more histories.
 The tester's scripts pass, and a C program that is killed before its join was kept apart under Open MPI, MPICH and `coscatter run`, linked either way.
+
+### What a tester of the notes found
+
+| find | now |
+|---|---|
+| A master with one more option agreed with both a stray rank and the others, and joined them: wrong sums. | A process compares each case with all that it has admitted, up to 16 kinds, and a seed passes those on with the claims. |
+| Under `mpirun`, a process with no script had no notes, and took its next case into the others' first. | It keeps them in its own memory, at the cost of a descriptor. |
+| A rank with its own arguments that was restarted between two worlds of one stored job was refused. | Numbers don't count between ranks that have never changed their commands. Nor do arguments match an earlier case from a new subfolder. |
+| After a join had timed out on all ranks, workers with one command never met their master again. | They do if they have failed as often as it has. |
+| `errno` was not 0 as `main` began. | It is put back. That has the tester's script, and no test of its own. |
+
+The first three have `a_master_that_agrees_with_both_...`, `a_process_without_a_script_...` and `a_rank_that_is_restarted_between_two_worlds_...`. The fourth is in `cases/tests.rs`.
 
 ## What no fix can lift
 
@@ -90,6 +104,7 @@ In each row, every process of the library has the same command, environment and 
 | Rank 1's script passes over a case, or its program dies before the library is loaded, as Python does before the `import`. It runs `app 10`, and the others `app 1`. | One job in which rank 1 has an argument of its own. |
 | Each rank has a command of its own. Rank 1 is loaded as `app 1 b`, dies before its join, and runs `app 10 b`. The others run `app 1 a`. | One job, before which rank 1 runs a tool that uses the library and joins nothing. The tool may fail, or be killed. |
 | Cases differ only in their environment or input files, and rank 1 goes on from one that it has not closed. | A restart by `until app; do ...; done`, which may set a variable or write a file between its tries. |
+| Each rank has a command of its own. One tries its first case again, while another has failed as often and gone on. | Workers with one command for all cases, and their master. |
 | A restarted script changes both its arguments and its store, and does not skip. | The same script, which does skip, and restarts with an option on a new disk (promise 9). |
 | There is no launcher. | A rank that is started by hand may be its first process, or its next. |
 

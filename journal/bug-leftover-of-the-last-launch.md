@@ -6,8 +6,10 @@
 
 **Cause.** Since [launches are kept apart](bug-another-world-of-the-launch.md), any process that had joined spoke for a running job, and met no successor.
 
-**Fix.** A process that has lost its job says that it may give way, so the newcomers wait. If it is still so 3 s later, it stops as *superseded*, and lets go of its seed and its store. It does not wait for its own successor, which may be late, or be waiting for that store. A voter has lost its job if it misses half of the voters, and any other rank if it misses its parent.
+**Fix.** A process that has lost its job says that it may give way, so the newcomers wait. If it is still so 0.2 s later, it stops as *superseded*, and lets go of its seed and its store. It does not wait for its own successor, which may be late, or be waiting for that store. A voter has lost its job if it misses half of the voters, and any other rank if it misses its parent; and only if nobody listens at the address of any rank that it misses.
 
-**Cost.** If two jobs run at once with one key and the same seeds, a rank of one that is cut off for longer than the timeout can be stopped by the other. Leftovers that still have a working log are a running job, and turn the next launch away.
+**Cost.** If two jobs run at once with one key and the same seeds, and one has lost half of its voters or a rank's parent, the other can stop a rank of it. A leftover whose peers have only fallen silent, as with their machines, stays: they may be paused. Leftovers that still have a working log are a running job, and turn the next launch away.
 
 **Tests.** `a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch` in `crates/coscatter-cli/tests/worlds.rs`. It failed without the fix.
+
+**A tester of this fix found** that a second launch ended a job with a paused rank, which is why silence no longer counts (`a_job_with_a_paused_rank_does_not_give_way_to_another_launch`). Two leftovers took 3 s each, longer than a successor waits for its store. That has the tester's script, and no test of its own.

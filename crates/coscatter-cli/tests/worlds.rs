@@ -284,6 +284,28 @@ fn a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch() {
 }
 
 #[test]
+fn a_job_with_a_paused_rank_does_not_give_way_to_another_launch() {
+    let home = tempdir().unwrap();
+    let options = format!("-n 2 {}", shared(&home, 14_013));
+    let launch = |step, text: &str| {
+        let text =
+            format!("RANK=$COSCATTER_RANK; {AS_UNDER_SRUN}; export COSCATTER_STORE=$HOME/$STEP; {text}");
+        Job::start(script(&options, home.path(), "1:1:step:wait", &text).env("STEP", step))
+    };
+    let text = "sleep $RANK; COSCATTER_TIMEOUT=1s INPUT=1 \
+                sh -c 'echo $$ >~/pid-$1; exec $0 --exact rank --ignored --nocapture' \"$0\" $RANK; exit";
+    let (mut first, mark) = (launch("1", text), home.path().join("1:1:step:wait"));
+    eventually("the first is running", || mark.exists());
+    let paused = common::pid(&std::fs::read_to_string(home.path().join("pid-1")).unwrap());
+    kill_process(paused, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    launch("2", "[ $RANK = 1 ] || COSCATTER_JOIN_TIMEOUT=5s case_ 10").wait();
+    kill_process(paused, Signal::CONT).unwrap();
+    std::fs::remove_file(mark).unwrap();
+    assert_eq!(next_result(&mut first), "1 right");
+}
+
+#[test]
 fn two_launches_with_one_key_that_draw_the_same_port_both_finish() {
     let home = tempdir().unwrap();
     shared(&home, 0);

@@ -95,3 +95,47 @@ fn a_restarted_script_that_skips_its_finished_cases_goes_on_with_any_disk_and_ar
         assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right", "10 right"]), "{ended:?}");
     }
 }
+
+#[test]
+fn a_master_that_agrees_with_both_does_not_join_a_rank_to_the_case_that_it_has_missed() {
+    // In any order they stay apart. In this one the master holds the seed, and the other two never meet.
+    let text = "case $COSCATTER_RANK in 0) COSCATTER_STORE=$HOME/1 case_ 1 master;; \
+                1) sleep 2; COSCATTER_STORE=$HOME/1 case_ 1;; *) sleep 1; OWN;; esac";
+    let (home, text) = (tempdir().unwrap(), text.replace("OWN", OWN_STORES));
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "1:2:join:die", &text)), ANOTHER_CASE);
+}
+
+#[test]
+fn a_process_without_a_script_does_not_take_its_next_case_into_the_others_first() {
+    let home = tempdir().unwrap();
+    std::fs::create_dir(home.path().join("1")).unwrap();
+    std::fs::write(home.path().join("1/rank-1"), "no store").unwrap();
+    // The shell passes for Slurm's daemon, so the program itself is the rank.
+    let text = format!(
+        "mkdir ~/bin-$$; cp /bin/sh ~/bin-$$/slurmstepd; {AS_UNDER_SRUN}; \
+        ~/bin-$$/slurmstepd -c '$0 --exact cases::sweep --ignored --nocapture; exit' \"$0\""
+    );
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
+}
+
+#[test]
+#[ignore = "not a test: another starts it as its ranks"]
+fn sweep() {
+    for input in [1, 10].into_iter().filter(|_| std::env::var_os("SLURM_STEP_NUM_TASKS").is_some()) {
+        let mut config = Config::from_env().unwrap();
+        config.store = Some(Path::new(&std::env::var("HOME").unwrap()).join(input.to_string()));
+        if World::join(config).and_then(|world| solve(&world, input)).is_ok() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_is_restarted_between_two_worlds_of_one_job_joins_the_second() {
+    let text = "export COSCATTER_STORE=$HOME/disk-$COSCATTER_RANK; \
+                [ $COSCATTER_RESTARTS = 1 ] || case_ 1 || exit; case_ 1";
+    let home = tempdir().unwrap();
+    let mut command = script("-n 3 --max-restarts 1", home.path(), "1:1:end:die", text);
+    let ended = Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "60s")).wait();
+    assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"; 2]), "{ended:?}");
+}

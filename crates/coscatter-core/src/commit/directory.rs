@@ -256,7 +256,7 @@ impl Directory {
         self.own.begin(epoch);
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::default());
         self.store.begin();
-        self.world.case = None;
+        self.world.cases = Vec::new();
     }
 
     /// Takes in a claim for another rank. True if it is refused, and then its process is told.

@@ -6,7 +6,7 @@ use super::Commit;
 use super::directory::Standing;
 use super::evidence::Evidence;
 use super::founding::Order;
-use crate::channel::Mail;
+use crate::channel::{Health, Mail};
 use crate::model::{Rank, Settings, Stop};
 use std::time::Duration;
 
@@ -25,8 +25,15 @@ impl Commit {
         self.directory.give_way_to_launch(mail.now, || {
             let epoch = &council.charter.epoch;
             let missed = council.missed(mail).into_iter().filter(|&it| epoch.has_voter(it)).count();
+            // A rank that is only silent may be paused, and its job goes on when it wakes.
+            let healths = mail.channels.suspects().iter().map(|&it| mail.channels.health(mail.now, it));
             // Only a voter hears from the voters.
-            if epoch.has_voter(mail.me) { 2 * missed >= epoch.voters.len() } else { council.is_orphan(mail) }
+            healths.min() == Some(Health::Gone)
+                && if epoch.has_voter(mail.me) {
+                    2 * missed >= epoch.voters.len()
+                } else {
+                    council.is_orphan(mail)
+                }
         });
         self.directory.answer(mail.now, |rank| {
             let (missed, epoch) = (council.missed(mail), &council.charter.epoch);

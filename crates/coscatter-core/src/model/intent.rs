@@ -20,7 +20,7 @@ pub struct Intent {
 ///
 /// Commands alone don't tell, since the ranks of one world may have their own. Nor do numbers alone: a new machine
 /// begins at 0, and a command that is run again after no close may be a retry. So it takes both to keep ranks apart.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Case {
     /// How many cases of this script come before it.
     pub number: u32,
@@ -32,6 +32,10 @@ pub struct Case {
     pub is_unsure: bool,
     /// It has been in no world, and its machine may have come back without a record of the earlier cases.
     pub is_new: bool,
+    /// The rank has never had another command, so it can't tell a retry from its next case.
+    pub is_steady: bool,
+    /// How many worlds it has joined since its start, and how many joins have failed since the last of those.
+    pub tries: (u32, u32),
     /// The command of the script's first case.
     pub first: u32,
     /// That of the case before this one.
@@ -51,7 +55,12 @@ impl Case {
         let numbers_count = self.is_unsure
             || (self.is_new && other.command != other.first)
             || [self.first, self.previous].contains(&other.command);
-        (numbers_count && self.number != other.number)
+        let have_failed_alike = self.tries == other.tries && self.tries.1 > 0;
+        // Two steady ranks are in one job, whose worlds resume each other. One is a worker, whose master has the case.
+        let is_in_step = self.number == other.number
+            || (self.is_steady && other.is_steady)
+            || ((self.is_steady || other.is_steady) && have_failed_alike);
+        (numbers_count && !is_in_step)
             || has_missed(other.command)
             || (has_missed(other.loaded_as) && self.loaded_as != other.loaded_as)
     }

@@ -13,6 +13,7 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 const NAME: &str = "coscatter-cases";
 /// It is local, never hangs, and is the same whatever a case sets `TMPDIR` to.
@@ -44,14 +45,18 @@ impl CaseLog {
 pub(super) enum Log {
     Launchers(PathBuf),
     Scripts(PathBuf),
+    Own(PathBuf),
 }
 
 impl Log {
     pub fn of_our_launcher() -> Option<Log> {
-        let path = PathBuf::from(std::env::var_os(CaseLog::VARIABLE)?);
-        // In another process namespace the path may lead to a stranger's file.
-        let is_ours = fs::read_link(&path).ok()?.to_string_lossy().starts_with(&format!("/memfd:{NAME}"));
-        is_ours.then_some(Log::Launchers(path))
+        in_memory(std::env::var_os(CaseLog::VARIABLE)?.into()).map(Log::Launchers)
+    }
+
+    /// For a rank that has no script. It may still run one case after another.
+    pub fn of_process() -> Option<Log> {
+        static OWN: OnceLock<Option<CaseLog>> = OnceLock::new();
+        in_memory(OWN.get_or_init(|| CaseLog::new().ok()).as_ref()?.path()).map(Log::Own)
     }
 
     /// A process that is itself the rank makes none, as no other follows it. But a shell may `exec` its last case.
@@ -74,12 +79,12 @@ impl Log {
                 File::options().write(true).create_new(true).mode(0o600).open(&path)
             });
         }
-        Some(Log::Scripts(path))
+        path.exists().then_some(Log::Scripts(path))
     }
 
     pub fn open(&self) -> Option<(File, u64)> {
         let (path, flags) = match self {
-            Log::Launchers(path) => (path, 0),
+            Log::Launchers(path) | Log::Own(path) => (path, 0),
             Log::Scripts(path) => (path, libc::O_NOFOLLOW | libc::O_NONBLOCK),
         };
         let open = || File::options().read(true).append(true).custom_flags(flags).open(path);
@@ -106,6 +111,11 @@ impl Log {
     pub fn append(&self, note: Note) -> Option<()> {
         append(&self.open()?.0, note)
     }
+}
+
+/// In another process namespace, or if the program has closed the descriptor, the path may lead to a stranger's file.
+fn in_memory(path: PathBuf) -> Option<PathBuf> {
+    fs::read_link(&path).ok()?.to_string_lossy().starts_with(&format!("/memfd:{NAME}")).then_some(path)
 }
 
 pub(super) fn append(mut file: &File, note: Note) -> Option<()> {

@@ -69,7 +69,7 @@ impl Note {
     }
 
     /// Fills in which case it is, from the notes of the `earlier` processes in its place.
-    fn after(mut self, earlier: &[&Note], resumes: bool) -> Note {
+    fn after(mut self, earlier: &[&Note], resumes: bool, has_subfolder: bool) -> Note {
         let last_with = |is_like: &dyn Fn(&Note) -> bool| earlier.iter().copied().rfind(|it| is_like(it));
         let same_command = last_with(&|it| it.start == self.start && it.command == self.command);
         self.closes =
@@ -82,7 +82,9 @@ impl Note {
             // A restart may have one more option, or a new disk. The other part still tells, if it changed with the case.
             let by_part =
                 |n: usize| last_with(&|it| it.parts[n] == self.parts[n] && it.parts[n] != last.parts[n]);
-            last_with(&|it| it.work() == name).or_else(|| by_part(0)).or_else(|| by_part(1)).or(open)
+            // A subfolder of the launcher's store is no new disk, and the ranks compare those.
+            let by_arguments = || by_part(0).filter(|_| !has_subfolder);
+            last_with(&|it| it.work() == name).or_else(by_arguments).or_else(|| by_part(1)).or(open)
         } else {
             open.filter(|it| it.work() == name || it.restarts < self.restarts)
         };
@@ -113,7 +115,12 @@ impl Note {
             missed.drain(MOST_MISSED..missed.len() - MOST_MISSED);
         }
         let loaded = notes.iter().rfind(|it| it.stage == LOADED && it.pid == self.pid);
+        let here = || notes.iter().filter(|it| it.stage != LOADED && it.place == self.place);
+        let worlds = here().filter(|it| it.stage == JOINED && it.start == self.start).count();
+        let is_failure = |it: &&Note| it.stage == CALLED && it.place == self.place && it.start == self.start;
         Case {
+            is_steady: here().all(|it| it.work() == self.work()),
+            tries: (worlds as u32, since_join.iter().filter(is_failure).count() as u32),
             number: self.number,
             command: self.work(),
             loaded_as: loaded.unwrap_or(self).command,
@@ -142,7 +149,7 @@ impl Attempt {
         let (start, key) = config.start.as_ref().zip(config.key.as_ref()).filter(|_| config.size > 1)?;
         let log = match start.place {
             Some(_) => Log::of_our_launcher().filter(|_| temporary::is_whole_launch(config)),
-            None => Log::of_script(),
+            None => Log::of_script().or_else(Log::of_process),
         }?;
         let mut notes = log.read()?;
         // A driver that has loaded the library and started this process has not failed.
@@ -151,6 +158,7 @@ impl Attempt {
         notes
             .retain(|it| it.rank == config.rank as u32 && !(it.stage == LOADED && drivers.contains(&it.pid)));
         let store = store(config.store.as_deref(), start.store.as_deref());
+        let has_subfolder = store.as_ref().is_some_and(|it| it.is_relative() && it != Path::new(""));
         let note = Note {
             stage: CALLED,
             pid: std::process::id(),
@@ -163,11 +171,10 @@ impl Attempt {
             ..Note::default()
         };
         let earlier = Vec::from_iter(notes.iter().filter(|it| it.stage != LOADED && it.place == note.place));
-        let note = note.after(&earlier, intent::resumes(config));
+        let note = note.after(&earlier, intent::resumes(config), has_subfolder);
         let file = Arc::new(log.open()?.0);
         log::append(&file, note)?;
         // Only our launcher's ranks come back on a new machine, and a subfolder of its store shows their case.
-        let has_subfolder = store.is_some_and(|it| it.is_relative() && it != Path::new(""));
         Some(Attempt { case: note.case(&notes, start.place.is_some() && !has_subfolder), log, file, note })
     }
 
@@ -216,7 +223,10 @@ extern "C" fn note_load() {
             ..Note::default()
         })
     };
+    // C promises a program that `errno` is 0 as it begins.
+    let errno = nix::errno::Errno::last_raw();
     note();
+    nix::errno::Errno::set_raw(errno);
 }
 
 /// A store in the `launchers` is given from there on, since each machine and each launch may have another.

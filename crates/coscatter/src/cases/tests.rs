@@ -2,6 +2,7 @@ use super::*;
 
 /// The last process of a rank's history, which is words such as `a/s:joined`: a command, its store and how far it came.
 /// A `|` is a restart by the launcher, and `+` before a command raises `COSCATTER_RESTARTS`.
+/// The worlds of a command called `job` resume each other, and a store called `sub` lies in the launcher's.
 fn last_of(history: &str) -> (Note, Case) {
     let (mut notes, mut start, mut last) = (Vec::<Note>::new(), 0, None);
     for (pid, word) in (1..).zip(history.split(' ')) {
@@ -15,8 +16,11 @@ fn last_of(history: &str) -> (Note, Case) {
         let loaded = Note { pid, start, restarts, command: digest(text), ..Note::default() };
         notes.push(loaded);
         let earlier = Vec::from_iter(notes.iter().filter(|it| it.stage != LOADED));
-        let note = Note { parts: [0, 1].map(|n| digest(text.split('/').nth(n))), place: 1, ..loaded }
-            .after(&earlier, false);
+        let note = Note { parts: [0, 1].map(|n| digest(text.split('/').nth(n))), place: 1, ..loaded }.after(
+            &earlier,
+            text.starts_with("job"),
+            text.contains("/sub"),
+        );
         last = Some((note, note.case(&notes, true)));
         notes.extend((CALLED..=stage).map(|stage| Note { stage, ..note }));
     }
@@ -43,6 +47,9 @@ fn ranks_in_different_cases_are_kept_apart() {
         ("a:loaded b c", "a b"),
         ("a:closed b:loaded c", "a:closed b"),
         ("a1 b1", "a2"),
+        ("a1 a1 b1", "a2 a2"),
+        ("a1:closed | a1 a1", "a2:closed b2 c2"),
+        ("job-a1:closed | job-a1", "job-a2:closed job-b2"),
         ("a1:joined b1 c1", "a2:joined b2"),
         ("a1:closed | a1", "a2:closed b2"),
         ("a1/s:closed b1/t:joined | resume/s", "a2:closed b2:joined c2"),
@@ -65,6 +72,9 @@ fn ranks_in_one_case_join_whatever_their_commands() {
         ("a +again", "a"),
         ("a/s | resume/t", "a/s"),
         ("a1 b1", "a2 b2"),
+        ("worker worker", "a b"),
+        ("job1:closed | job1", "job2:closed job2"),
+        ("a1/sub1:closed b1/sub2:closed | a1/sub3", "a2/sub1:closed b2/sub2:closed a2/sub3"),
         ("a:loaded b", "a b"),
         ("a b", "a:joined b"),
         ("a:closed b", "b:closed a"),

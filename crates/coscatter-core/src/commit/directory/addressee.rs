@@ -26,9 +26,12 @@ impl Directory {
     /// What the sender knows of its world comes last, if it knows anything. A refusal must cross between worlds.
     fn seal(&self, post: &Post, addressee: Addressee) -> Bytes {
         let mut bytes = encode(&(post, addressee));
-        let worlds::World { answers, case, .. } = &self.world;
-        if (!answers.is_empty() || case.is_some()) && !matches!(post, Post::OtherWorld(_)) {
-            append(&(answers, case), &mut bytes);
+        let worlds::World { answers, cases, .. } = &self.world;
+        // Whoever passes claims on passes on their cases too.
+        let is_relay = matches!(post, Post::Hello { others, .. } if !others.is_empty());
+        let cases = if is_relay { cases } else { &cases[..cases.len().min(1)] };
+        if (!answers.is_empty() || !cases.is_empty()) && !matches!(post, Post::OtherWorld(_)) {
+            append(&(answers, cases), &mut bytes);
         }
         bytes.into()
     }

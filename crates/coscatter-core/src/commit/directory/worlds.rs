@@ -10,16 +10,22 @@ use crate::model::{Case, Intent, Topic};
 const MOST_ANSWERS: usize = 16;
 /// How long a running world may stand in the way. Its ranks may be about to end without a `close`.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Leftover processes give way one after the other, while their successors wait a few seconds for their stores.
+const SECOND_LOOK: Duration = Duration::from_millis(200);
+/// Nor must a job whose ranks each have a command of their own. Twice as many are kept if they have missed one.
+const MOST_CASES: usize = 16;
 
 /// What the sender of a post knows of its world.
-pub(super) type Told = (BTreeMap<Topic, u64>, Option<Case>);
+pub(super) type Told = (BTreeMap<Topic, u64>, Vec<Case>);
 
 #[derive(Default)]
 pub(in crate::commit) struct World {
     pub is_leaving: bool,
     pub(super) answers: BTreeMap<Topic, u64>,
+    /// Its own, and those that it has admitted: a master may agree with two workers that contradict each other.
+    ///
     /// Only until it joins. A member's successor may have counted otherwise, and need only match that member.
-    pub(super) case: Option<Case>,
+    pub(super) cases: Vec<Case>,
     /// When a running world first turned this process away.
     turned_away_at: Option<Time>,
     has_warned: bool,
@@ -39,19 +45,25 @@ pub(super) struct OtherWorld {
 
 impl Directory {
     pub fn set_intent(&mut self, intent: Intent) {
-        (self.world.answers, self.world.case) = (intent.answers, intent.case);
+        (self.world.answers, self.world.cases) = (intent.answers, Vec::from_iter(intent.case));
         self.own.set_origin(intent.origin);
     }
 
     /// Whether a post with these `answers` is of this world, for all that is known.
-    pub(super) fn admits(&mut self, post: &Post, (answers, case): Told) -> bool {
+    pub(super) fn admits(&mut self, post: &Post, (answers, cases): Told) -> bool {
         let ours = &mut self.world.answers;
         let differs = |(topic, its): &(&Topic, &u64)| ours.get(topic).is_some_and(|our| our != *its);
-        let cases = self.world.case.as_ref().zip(case.as_ref());
-        let other_case = cases.is_some_and(|(our, its)| our.differs_from(its)).then_some(Topic::Case);
+        let met = &mut self.world.cases;
+        let other_case =
+            met.iter().any(|our| cases.iter().any(|its| our.differs_from(its))).then_some(Topic::Case);
         let Some(topic) = answers.iter().find(differs).map(|(&topic, _)| topic).or(other_case) else {
             if self.epoch.is_none() {
-                self.world.case = self.world.case.take().or(case);
+                for case in cases {
+                    let most = if case.missed.is_empty() { MOST_CASES } else { 2 * MOST_CASES };
+                    if met.len() < most && !met.contains(&case) {
+                        met.push(case);
+                    }
+                }
                 ours.extend(answers);
                 while ours.len() > MOST_ANSWERS {
                     ours.pop_last();
@@ -73,7 +85,7 @@ impl Directory {
     pub fn give_way_to_launch(&mut self, now: Time, is_stranded: impl FnOnce() -> bool) {
         if std::mem::take(&mut self.world.has_met_launch) {
             self.world.stranded_at = is_stranded().then(|| self.world.stranded_at.unwrap_or(now));
-            self.is_superseded |= self.world.stranded_at.is_some_and(|at| now >= at + PATIENCE);
+            self.is_superseded |= self.world.stranded_at.is_some_and(|at| now >= at + SECOND_LOOK);
         }
     }
 
@@ -102,6 +114,7 @@ impl Directory {
                     tracing::warn!("this rank is waiting to join, but {cause}");
                 }
                 self.world.has_warned = true;
+                self.world.turned_away_at.take_if(|_| topic == Topic::Launch);
             }
             None if now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE => {
                 self.refusal = Some((Stop::CannotJoin { rank: self.card().rank, cause }, now));
