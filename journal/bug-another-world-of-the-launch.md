@@ -93,7 +93,8 @@ The tester's scripts pass, and a C program that is killed before its join was ke
 | After a join had timed out on all ranks, workers with one command never met their master again. | They do if they have failed as often as it has. |
 | `errno` was not 0 as `main` began. | It is put back. That has the tester's script, and no test of its own. |
 
-The first three have `a_master_that_agrees_with_both_...`, `a_process_without_a_script_...` and `a_rank_that_is_restarted_between_two_worlds_...`. The fourth is in `cases/tests.rs`.
+The first three have `a_master_that_agrees_with_both_...`, `a_process_without_a_script_...` and `a_rank_that_is_restarted_between_two_worlds_...`. The fourth is in `cases/tests.rs`,
+with an expected failure for what is left of it: the cases that are lost after a death before a join.
 
 ## What no fix can lift
 

@@ -109,3 +109,10 @@ fn a_member_is_succeeded_only_by_its_own_case() {
     assert!(takes_the_place_of(member, "b/t") && !takes_the_place_of(member, "a/s"));
     assert!(!takes_the_place_of("a:closed a:joined", "a"));
 }
+
+/// The same notes are left if the first process was a tool, and `b1` is the case that the others have given up.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_a_rank_with_its_own_command_that_died_before_its_join_is_kept_from_the_next_case() {
+    assert!(join_while_both_wait("a1:loaded b1", "a2 b2"), "they wait for each other");
+}
