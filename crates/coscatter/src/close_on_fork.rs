@@ -41,19 +41,6 @@ pub(crate) fn count() -> usize {
     registry.open.len()
 }
 
-/// Older handlers run while ours hold the lock, and so can hold up the engine. Ours are therefore as old as can be.
-#[used]
-#[unsafe(link_section = ".init_array")]
-static AT_LOAD: extern "C" fn() = set_handlers;
-
-extern "C" fn set_handlers() {
-    static HANDLERS: Once = Once::new();
-    HANDLERS.call_once(|| {
-        // SAFETY: the handlers neither unwind nor allocate. This fails only for lack of memory.
-        _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) }
-    });
-}
-
 extern "C" fn before_fork() {
     let blocked = Blocked::new();
     FORKING.set(Some(ManuallyDrop::new((registry(), blocked))));
@@ -86,8 +73,11 @@ impl<F: AsFd> CloseOnFork<F> {
     where
         F: From<OwnedFd>,
     {
-        // Using it keeps a static link from leaving it out.
-        std::hint::black_box(&AT_LOAD)();
+        static HANDLERS: Once = Once::new();
+        HANDLERS.call_once(|| {
+            // SAFETY: the handlers neither unwind nor allocate. This fails only for lack of memory.
+            _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) }
+        });
         let (_blocked, mut registry) = (Blocked::new(), registry());
         let file = ManuallyDrop::new(standard_streams::avoid(open)?);
         let is_new = registry.open.insert(file.as_fd().as_raw_fd());
