@@ -26,6 +26,9 @@ the rank puts a private copy in its place. It does not on a file system that sho
 A private `state` is never taken so, even if a stranger opened it earlier: a rank of the last release has no mark either. Such a rank can be taken for a stranger only if its state has stayed readable for 5 s,
 as while it is paused. It then stops as any process does whose state has been replaced.
 
+A tester of this fix had it take the stores of a running job of c5f75ab, whose states are always readable. Now only an intact state of this format is taken.
+And a stranger's zombie passed for a dying predecessor for 300 s, so the rank now tries each second. Tests: `the_lock_on_a_readable_state_of_another_format_holds` and `a_stranger_that_looks_like_a_dying_process_does_not_keep_a_rank_from_starting`.
+
 **Cost.** Two more system calls at a start, and one more name in a store, `coscatter-takeover`, for a moment. No network file system was tried.
 
 **Tests.** In `store/tests/outsiders.rs`: `whoever_locks_a_state_that_others_could_read_does_not_keep_its_rank_from_starting`, whose first case was the expected failure, and `a_ranks_own_lock_holds_though_others_can_read_its_state`.

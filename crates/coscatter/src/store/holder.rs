@@ -26,6 +26,10 @@ impl Watch {
         Watch { began: Instant::now(), look_after: patience, has_run_out: false }
     }
 
+    pub fn is_time_to_look(&self) -> bool {
+        self.began.elapsed() > self.look_after
+    }
+
     /// The lock was not to be had. `file` is the one that carries it, if that could be opened.
     ///
     /// Says whether to try again, as it does once after the last look: the holder may have gone meanwhile.

@@ -8,6 +8,7 @@
 
 use super::folder::{keep_in_place, open_in};
 use super::names::{STATE, TAKEOVER};
+use super::state::StateFile;
 use crate::close_on_fork::CloseOnFork;
 use rustix::fs::{AtFlags, FlockOperation, OFlags, fstat, statat};
 use rustix::io::Errno;
@@ -56,6 +57,8 @@ pub(super) fn is_exposed(file: &File) -> bool {
 pub(super) fn take_from_stranger(directory: &File, mut state: &File) -> Option<CloseOnFork<File>> {
     let is_strangers = |state| is_marked(state) == Some(false) && is_named(directory, STATE, state);
     (is_exposed(state) && is_strangers(state)).then_some(())?;
+    // Ranks of earlier formats made their states readable, and have no marks.
+    StateFile::peek(open_in(directory, STATE, OFlags::RDONLY).ok()?)?;
     let copy = CloseOnFork::open(|| open_in(directory, TAKEOVER, OFlags::RDWR | OFlags::CREATE)).ok()?;
     (try_lock(&copy).ok()? && is_named(directory, TAKEOVER, &copy)).then_some(())?;
     // On a file system without marks or modes, a rank's lock would look like a stranger's.

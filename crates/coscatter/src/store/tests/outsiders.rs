@@ -347,6 +347,31 @@ fn whoever_locks_a_state_that_others_could_read_does_not_keep_its_rank_from_star
 }
 
 #[test]
+fn a_stranger_that_looks_like_a_dying_process_does_not_keep_a_rank_from_starting() {
+    use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+    let folder = with_history();
+    let strangers = open_exposed(folder.path());
+    let mut flock = std::process::Command::new("flock");
+    let mut child = flock.arg("0").stdin(strangers.try_clone().unwrap()).spawn().unwrap();
+    waitid(WaitId::Pid(Pid::from_child(&child)), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+    let began = std::time::Instant::now();
+    assert_eq!(open(folder.path()).1.saved, Some("s".into()));
+    assert!(began.elapsed().as_secs() < 200, "it waited as for a predecessor");
+    child.wait().unwrap();
+}
+
+#[test]
+fn the_lock_on_a_readable_state_of_another_format_holds() {
+    let folder = with_history();
+    let path = folder.path().join(names::STATE);
+    fs::write(&path, "as an earlier release wrote it").unwrap();
+    let older = open_exposed(folder.path());
+    older.lock().unwrap();
+    assert!(refusal(folder.path()).contains("another process holds its lock"));
+    assert_eq!(fs::metadata(path).unwrap().ino(), older.metadata().unwrap().ino());
+}
+
+#[test]
 fn a_ranks_own_lock_holds_though_others_can_read_its_state() {
     let folder = with_history();
     let mut older = open(folder.path()).0;
