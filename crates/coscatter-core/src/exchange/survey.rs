@@ -127,9 +127,10 @@ impl Report {
 
     /// What all ranks intend, or why the round can't go on. A mismatch is blamed on the minority.
     pub fn verdict(&self) -> Result<Intent, Fault> {
-        // A call that differs may well lack memory because it does, and more memory would not help.
-        let is_side_effect =
-            |fault: &Fault| matches!(fault, Fault::OutOfMemory { .. }) && self.camps.len() > 1;
+        // A layout that no memory could hold is more likely one rank's mistake. Other shortages may hide their rank's call.
+        let is_side_effect = |fault: &Fault| {
+            matches!(fault, Fault::OutOfMemory { bytes: u64::MAX, .. }) && self.camps.len() > 1
+        };
         if let Some(fault) = self.fault.as_ref().filter(|fault| !is_side_effect(fault)) {
             return Err(fault.clone());
         }
@@ -170,4 +171,14 @@ fn merge_into<T>(ours: &mut Option<T>, theirs: Option<T>, merge: fn(&mut T, T)) 
         (None, theirs) => *ours = theirs,
         (Some(_), None) => {}
     }
+}
+
+#[test]
+fn a_rank_without_room_is_named_though_the_calls_of_two_others_differ() {
+    let fault = Fault::OutOfMemory { rank: Rank(0), bytes: 1 << 20 };
+    let mut report = Report::faulty(Rank(0), None, fault.clone());
+    let spec = Spec::new(&Layout::blocks(9, 3), Op::Sum, crate::model::Type::F64, 0, 0);
+    report.merge(Report::called(Rank(1), Intent::Close, Findings::default()));
+    report.merge(Report::called(Rank(2), Intent::Scatter(spec), Findings::default()));
+    assert_eq!(report.verdict(), Err(fault));
 }
