@@ -94,3 +94,17 @@ and `a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_
 That room is now reserved when the read begins. The test is unchanged, and failed every time without this.
 A sweep of that test's four calls in steps of 4 KiB then found a callback's buffer that left no room for its round's queue. The spare is now given up there too, and the sweep passes up to 500 KiB.
 `a_callback_whose_buffer_takes_the_last_bytes_fails_its_round` keeps the part of it that failed.
+
+## A rank's own blocks
+
+**Found by** a tester of the fix above.
+
+**How it showed.** A rank with 24 MiB to spare aborted as it fetched a deleted copy while its disk stalled. And a restarted rank without room for its kept blocks tried until its join timed out, and named no cause.
+
+**Cause.** A fetch asked for the next batch once the last was decoded, so a whole block could wait for the disk. And a block without memory was only tried again.
+
+**Fix.** Short of address space, a fetch waits while 1.25 MiB of it are unwritten. A joining rank that has lacked the memory for a whole timeout stops as *cannot join*, with the cause. The others then see a death, and not that cause.
+
+**Cost.** Such a fetch no longer overlaps with its writes. Not measured.
+
+**Tests.** In the core, `a_rank_without_address_space_fetches_no_faster_than_its_disk_writes` and `a_rank_gives_up_on_a_block_that_it_has_had_no_memory_for_in_a_whole_timeout`. They were not run without the fix. The tester's two scripts now pass.

@@ -26,6 +26,11 @@ impl Allowance {
         LEFT_BYTES.get().is_none()
     }
 
+    /// Whether `bytes` could be charged.
+    pub(crate) fn has(bytes: usize) -> bool {
+        LEFT_BYTES.get().is_none_or(|left| left >= bytes)
+    }
+
     /// Charges `bytes`, unless they are too many.
     pub(crate) fn take(bytes: usize) -> Option<()> {
         if let Some(left) = LEFT_BYTES.get() {

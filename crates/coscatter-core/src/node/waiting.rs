@@ -90,6 +90,17 @@ impl Node {
         }
     }
 
+    /// A join that has no room for the rank's kept blocks gives that cause, and does not wait until it times out.
+    pub(super) fn end_join_without_memory(&mut self) {
+        if self.results.has_no_room_for_blocks()
+            && !self.results.has_caught_up()
+            && self.joining.take().is_some()
+        {
+            let cause = "out of memory or address space for its kept blocks; raise ulimit -v or -d".into();
+            self.stop(crate::model::Stop::CannotJoin { rank: self.settings.rank, cause });
+        }
+    }
+
     /// A close can't wait for ever: the others may have heard that the job is closed, and gone for good.
     ///
     /// Only the time with ranks unreachable counts. Before that it may have waited for hours, for a rank that writes its output.

@@ -187,6 +187,9 @@ impl Results {
             }
             Ok(block) => self.built(mail, id, block),
             Err(BlockError::NoMemory(_)) => {
+                if id.owner == mail.me && self.holders.is_some() {
+                    self.repair.note_no_memory(mail.now);
+                }
                 let load = Load { id, first: 0, purpose: Purpose::Build };
                 self.loads.put_off(mail.now, load, "there is no memory for it");
             }

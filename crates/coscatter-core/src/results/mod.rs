@@ -152,6 +152,11 @@ impl Results {
         self.repair.wanted() + self.repair.lost() > 0
     }
 
+    /// Whether this rank has tried for a whole timeout to get its own blocks into its memory.
+    pub fn has_no_room_for_blocks(&self) -> bool {
+        self.repair.lacked_memory.is_some_and(|[first, last]| last - first >= self.settings.timeout)
+    }
+
     /// Whether a block that this rank lacks waits for another try.
     pub fn has_put_off_a_repair(&self) -> bool {
         self.repair.wake_at().is_some()
@@ -350,7 +355,10 @@ impl Results {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        [self.reader.wake_at, self.repair.wake_at(), self.loads.wake_at()].into_iter().flatten().min()
+        [self.reader.wake_at, self.repair.wake_at(), self.repair.look_at, self.loads.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The next read that has ended.

@@ -13,6 +13,7 @@
 use super::assembly::{Assembly, Quantum};
 use super::holders::Holders;
 use super::message::{Message, Nonce};
+use super::replies::Replies;
 use super::rewrite::encode_some;
 use super::shelf::{Label, Shelf, is_kept};
 use crate::channel::{Mail, Topic};
@@ -28,9 +29,17 @@ use std::time::Duration;
 const MOST_IN_TRANSIT: usize = 16;
 /// How long a block waits before it is fetched again. It is not held in memory meanwhile, since that can last for hours.
 const RETRY_GAP: Duration = Duration::from_millis(500);
+/// Short of address space, a fetch waits while so much of it is not on the disk. The store may gather 1 MiB before it writes.
+const UNWRITTEN_BYTES: usize = 5 << 18;
+/// The disk does not say when it has written a record, so such a fetch looks again after this.
+const WRITE_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Repair {
+    /// When a fetch that waits for the disk looks again.
+    pub look_at: Option<Time>,
+    /// The first and the last time that there was no memory for a block of this rank's own.
+    pub lacked_memory: Option<[Time; 2]>,
     /// This rank's blocks that are on its disk, but not in memory. The first is being loaded.
     to_load: VecDeque<BlockId>,
     /// By the holder that is to be asked next. No queue is empty.
@@ -64,10 +73,11 @@ struct Fetch {
     nonce: Nonce,
     ends: Option<[Incarnation; 2]>,
     assembly: Assembly,
+    unwritten: Replies,
 }
 
 fn has_any_room() -> bool {
-    Allowance::take(1).is_some()
+    Allowance::has(1)
 }
 
 impl Fetch {
@@ -151,6 +161,10 @@ impl Repair {
         self.to_retry.retain(|&id| is_kept(ledger, id) || id.round > ledger.decided());
     }
 
+    pub fn note_no_memory(&mut self, now: Time) {
+        self.lacked_memory.get_or_insert([now; 2])[1] = now;
+    }
+
     /// Has a block fetched again soon, unless a new epoch has seen to that.
     pub fn retry(&mut self, now: Time, id: BlockId) {
         if self.to_retry.is_empty() {
@@ -214,7 +228,13 @@ impl Repair {
             shelf.remove_stored(want.id);
             let is_held = want.id.owner == mail.me && !shelf.surplus.contains(&want.id);
             let assembly = if is_held { Assembly::building(recycler) } else { Assembly::checking() };
-            let mut fetch = Fetch { want, nonce, ends: mail.channels.ends(holder), assembly };
+            let mut fetch = Fetch {
+                want,
+                nonce,
+                ends: mail.channels.ends(holder),
+                assembly,
+                unwritten: Replies::default(),
+            };
             fetch.ask(mail, holder);
             self.fetching.insert(holder, fetch);
         }
@@ -227,7 +247,7 @@ impl Repair {
         if in_transit >= self.room || self.to_fetch.is_empty() {
             return None;
         }
-        // Each may have two batches waiting, and one on its way to the disk.
+        // Each may have two batches waiting, and more on their way to the disk.
         Allowance::take(if in_transit == 0 { 0 } else { (in_transit + 1) * 3 * BATCH_BYTES })?;
         let (holder, want) = self.to_fetch.iter_mut().find_map(|(holder, wants)| {
             let is_free = !self.fetching.contains_key(holder);
@@ -252,8 +272,8 @@ impl Repair {
     }
 
     pub fn record(&mut self, from: Rank, nonce: Nonce, record: Bytes) {
-        if let Some(assembly) = self.assembly(from, nonce) {
-            assembly.push(record);
+        if let Some(fetch) = self.fetching.get_mut(&from).filter(|fetch| fetch.nonce == nonce) {
+            fetch.assembly.push(fetch.unwritten.count(record));
         }
     }
 
@@ -271,9 +291,13 @@ impl Repair {
         shelf: &mut Shelf,
         quantum: &mut Quantum,
     ) -> bool {
-        let mut ended = Vec::new();
+        let (mut ended, ample_bytes) = (Vec::new(), self.fetching.len() * 2 * BATCH_BYTES);
+        self.look_at = None;
         for (&holder, fetch) in &mut self.fetching {
             match fetch.assembly.work(quantum, |record| shelf.append(fetch.want.id, record)).transpose() {
+                None if fetch.unwritten.bytes() >= UNWRITTEN_BYTES && !Allowance::has(ample_bytes) => {
+                    self.look_at = Some(mail.now + WRITE_GAP);
+                }
                 None => fetch.ask(mail, holder),
                 Some(outcome) => ended.push((holder, fetch.want, fetch.ends, outcome)),
             }
@@ -290,6 +314,7 @@ impl Repair {
                     self.sealing.insert(id);
                 }
                 Err(BlockError::NoMemory(_)) => {
+                    self.note_no_memory(mail.now);
                     shelf.remove_stored(id);
                     self.retry(mail.now, id);
                 }

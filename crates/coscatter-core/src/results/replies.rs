@@ -16,7 +16,7 @@ const SHORT_VALUES: usize = 64;
 #[derive(Default)]
 pub(super) struct Replies(Arc<AtomicUsize>);
 
-struct Counted(Vec<u8>, Arc<AtomicUsize>);
+struct Counted(Bytes, Arc<AtomicUsize>);
 
 impl Replies {
     pub fn has_room_for(&self, values: usize) -> bool {
@@ -24,13 +24,18 @@ impl Replies {
     }
 
     pub fn are_few(&self) -> bool {
-        self.0.load(Relaxed) < MOST_BYTES
+        self.bytes() < MOST_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.load(Relaxed)
     }
 
     /// Counts `reply` until the last clone of what this gives is dropped.
-    pub fn count(&self, reply: Vec<u8>) -> Bytes {
+    pub fn count(&self, reply: impl Into<Bytes>) -> Bytes {
+        let reply = reply.into();
         if Allowance::is_unlimited() {
-            return reply.into();
+            return reply;
         }
         self.0.fetch_add(reply.len().max(LEAST_RECORD_BYTES), Relaxed);
         Bytes::from_owner(Counted(reply, self.0.clone()))

@@ -120,6 +120,49 @@ fn a_holder_without_address_space_reads_the_next_batch_as_soon_as_the_last_is_no
     assert_eq!(loads(&mut holder), 1);
 }
 
+/// Answers a fetch with the first batch, and works until that has been decoded.
+fn hear_first_batch(asker: &mut Asker, nonce: Nonce) {
+    let Batch { records, total } = batch(&records(asker), 0);
+    records.into_iter().for_each(|record| asker.hear(Message::Record(nonce, record)));
+    asker.hear(Message::End(nonce, total));
+    while asker.results.work(&mut asker.mail, false) {}
+}
+
+#[test]
+fn a_rank_without_address_space_fetches_no_faster_than_its_disk_writes() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (mut nonce, mut id) = asker.fetches()[0];
+    if id.owner == Rank(0) {
+        asker.receive((nonce, id), true);
+        (nonce, id) = asker.fetches()[0];
+    }
+    let _none = crate::model::Allowance::of(0);
+    hear_first_batch(&mut asker, nonce);
+    assert!(asker.fetches().is_empty() && asker.results.wake_at().is_some());
+    asker.results.shelf.disk.clear();
+    asker.results.work(&mut asker.mail, false);
+    assert_eq!(asker.fetches(), [(nonce, id)]);
+}
+
+#[test]
+fn a_rank_gives_up_on_a_block_that_it_has_had_no_memory_for_in_a_whole_timeout() {
+    let mut asker = Asker::start(1, Durability::Stored);
+    let (all, own) = (records(&asker), asker.record.block(Rank(0)));
+    let (holders, ledger) = (asker.results.holders.take().unwrap(), asker.results.ledger.clone());
+    asker.results = Results::new(&asker.settings, Shelf::new([own].into_iter()), Recycler::default());
+    asker.results.start(&mut asker.mail, holders, ledger);
+    let (_none, timeout) = (crate::model::Allowance::of(0), asker.settings.timeout);
+    while !asker.results.has_no_room_for_blocks() {
+        assert!(asker.mail.now < 2 * timeout);
+        asker.mail.now += Duration::from_millis(500);
+        asker.results.work(&mut asker.mail, false);
+        while let Some(DiskRequest::Load(id, first)) = asker.results.shelf.disk.pop_front() {
+            asker.results.loaded(&mut asker.mail, id, Ok(batch(&all, first)));
+        }
+    }
+    assert!(asker.mail.now >= timeout);
+}
+
 #[test]
 fn a_copy_is_built_for_a_read_in_as_many_turns_as_it_has_quanta() {
     let mut asker = Asker::start(1, Durability::Stored);
