@@ -1,22 +1,25 @@
 # What the fixes cost
 
-**Large steps on fast links cost up to 4% more, and 18% more from C. Tiny rounds take up to 30% longer, and inputs of several passes 15%.**
+**Large steps on fast links cost up to 4% more, and 18% to 33% more from C. Tiny rounds take up to 30% longer, and inputs of several passes 15%.**
 Each bug's page has its costs in availability, formats and the wire; [the changelog](../CHANGELOG.md) lists those.
 
 Two commits were run in turn, three times each, on one quiet machine of 32 cores (AMD EPYC). Each figure is a run's median step, or for C its mean.
 
-| 32 ranks on 8 pretend hosts, stores in memory | c5f75ab | edfeb7b | ratio of medians |
+| 32 ranks on 8 pretend hosts, stores in memory | c5f75ab | 02bf2f2 | ratio of medians |
 |---|---|---|--:|
-| storm, 5e6 writes, stored | 611, 539, 545 ms | 568, 580, 563 ms | 1.04 |
-| the same, bare | 353, 315, 318 ms | 312, 352, 309 ms | 0.98 |
-| calm, 1,000 writes, stored | 1.20, 0.93, 1.01 ms | 1.28, 1.24, 1.26 ms | **1.25** |
-| the same, bare | 0.92, 0.66, 0.80 ms | 0.85, 0.84, 0.85 ms | 1.06 |
-| storm of 2e4 writes on 512 ranks and 64 hosts, as in the scale model | 189, 187, 198 ms | 209, 198, 201 ms | 1.06 |
-| a C program, 5e6 random writes, bare | 194, 200, 181 ms | 228, 223, 244 ms | **1.18** |
-| the same, 1,000 writes | 1.17, 1.10, 1.07 ms | 1.02, 1.22, 0.96 ms | 0.93 |
-| a restart: from a kill to the next commit, with four kept rounds | 102, 109, 101 ms | 108, 121, 120 ms | **1.18** |
+| storm, 5e6 writes, stored | 748, 525, 560 ms | 538, 520, 543 ms | 0.96 |
+| the same, bare | 417, 322, 325 ms | 299, 266, 332 ms | 0.92 |
+| calm, 1,000 writes, stored | 1.55, 1.05, 0.88 ms | 1.36, 1.18, 1.27 ms | **1.20** |
+| the same, bare | 0.86, 0.88, 0.77 ms | 0.87, 0.82, 0.88 ms | 1.01 |
+| storm of 2e4 writes on 512 ranks and 64 hosts, as in the scale model | 190, 153, 152 ms | 150, 144, 140 ms | 0.94 |
+| a C program, 5e6 random writes into 2.5e8 cells, bare | 440, 344, 357 ms | 390, 474, 493 ms | **1.33** |
+| the same, 1,000 writes | 2.57, 0.81, 0.62 ms | 1.05, 0.96, 0.83 ms | **1.19** |
+| a restart: from a kill to the next commit, with four kept rounds | 115, 123, 105 ms | 130, 143, 127 ms | **1.13** |
 
-By reading, C pays for [smaller code](bug-42-small-budgets.md) and [a heap of its own](bug-47-slow-signal-handler.md). A release build took 52 s before, and takes 120 s.
+The first run of c5f75ab had to wait for its cores. At edfeb7b, the ratios were 1.04, 0.98, 1.25, 1.06 and 1.06, then 1.18 and 0.93 with another C program, and 1.18.
+[Fortran's `begin`](bug-08-fortran-components.md#a-copy-that-is-freed-under-an-open-round) takes 25% to 50% longer besides, for its copy or checksum.
+
+By reading, C pays for [smaller code](bug-42-small-budgets.md) and [a heap of its own](bug-47-slow-signal-handler.md). A release build took 72 s before, and takes 145 s.
 
 An earlier comparison has the disk and a small budget:
 
