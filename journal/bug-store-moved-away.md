@@ -17,3 +17,4 @@ Both were seen to fail without the fix. They replace the expected failure.
 
 **A tester of this fix found** that with `--store ../results`, removing the working directory counted as a move. The path is now resolved up to its last `..` at the start.
 Test: `a_store_does_not_count_as_moved_when_a_folder_that_its_path_only_leaves_is_removed`, seen to fail without that.
+That hid a change of the link in `link/../results`, as a later tester saw. Now only a plain folder is dropped with the `..` behind it: `a_link_that_the_path_leaves_again_is_followed_anew`, which fails without that.

@@ -162,4 +162,3 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
-- With `--store link/../results`, a link that is pointed elsewhere under a running job is not noticed.

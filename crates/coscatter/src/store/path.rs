@@ -14,7 +14,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 /// As many as the kernel follows.
 const MAX_LINKS: usize = 40;
@@ -114,9 +114,14 @@ pub(super) struct Route {
 
 impl Route {
     pub fn new(path: &Path, folder: &File) -> io::Result<Route> {
-        let mut absolute = std::path::absolute(path)?;
-        if let Some(start) = absolute.ancestors().find(|it| it.ends_with("..")) {
-            absolute = start.canonicalize()?.join(absolute.strip_prefix(start).map_err(io::Error::other)?);
+        let mut absolute = PathBuf::new();
+        for part in std::path::absolute(path)?.components() {
+            // A folder that the path only leaves again may be removed. But where a link leads decides what `..` is.
+            if part == Component::ParentDir && absolute.file_name().is_some() && !absolute.is_symlink() {
+                absolute.pop();
+            } else {
+                absolute.push(part);
+            }
         }
         Ok(Route { absolute, kernels_name: kernels_name(folder), is_intact: true })
     }
@@ -166,4 +171,20 @@ fn step(folder: &OwnedFd, name: &OsString) -> Result<OwnedFd, Errno> {
 fn reopen(folder: &OwnedFd) -> io::Result<File> {
     Ok(standard_streams::avoid(|| openat(folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()))?
         .into())
+}
+
+#[test]
+fn a_link_that_the_path_leaves_again_is_followed_anew() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |path: &str| root.path().join(path);
+    ["old/job", "old/results", "new/job"].iter().for_each(|it| std::fs::create_dir_all(at(it)).unwrap());
+    std::os::unix::fs::symlink("old/job", at("link")).unwrap();
+    let folder = File::open(at("link/../results")).unwrap();
+    let mut route = Route::new(&at("link/../results"), &folder).unwrap();
+    route.follow(&folder);
+    assert!(route.check().is_ok());
+    std::fs::remove_file(at("link")).unwrap();
+    std::os::unix::fs::symlink("new/job", at("link")).unwrap();
+    route.follow(&folder);
+    assert!(route.check().is_err());
 }
