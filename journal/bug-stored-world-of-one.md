@@ -12,4 +12,4 @@
 
 **Tests.** `a_world_of_one_is_not_stored_where_no_restart_could_find_it` in `crates/coscatter/tests/end_to_end/jobs.rs`. It failed without the fix.
 
-**A tester of this fix found** that a Rust program which assigns `Stored` to `config.durability` is still made bare. The field holds that value by default, so the assignment leaves no trace, and the program is one that has chosen nothing. Another type for the field would break every program that uses it. Its documentation now says to use `Config::set`.
+**A tester of this fix found** that a Rust program which assigns `Stored` to `config.durability` is still made bare. The field holds that value by default, so the assignment leaves no trace, and the program is one that has chosen nothing. Another type for the field would break every program that uses it. Its documentation now says to use `Config::set`, and `known_issue_a_world_of_one_whose_field_was_set_to_stored_is_made_bare` is expected to fail.

@@ -45,7 +45,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | fixed, but for a tiny `ulimit -f` |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part**: `local` is refused under a tiny `ulimit -f` |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
@@ -123,7 +123,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [One leftover process turned the job's next launch away](bug-leftover-of-the-last-launch.md) | fixed |
 | [`coscatter status --job` showed another job that had the same key](bug-status-of-another-job.md) | fixed |
 | [A wrapper that was called like a launcher split a job into worlds of one](bug-wrapper-called-like-a-launcher.md) | fixed |
-| [A lone rank committed as stored, and no restart found it](bug-stored-world-of-one.md) | fixed |
+| [A lone rank committed as stored, and no restart found it](bug-stored-world-of-one.md) | **in part**: open for an assignment to the field |
 | [A serial tool, or a full disk, split the launcher's default store](bug-default-store-split.md) | fixed |
 | [`coscatter report` counted the rounds that a restore had undone](bug-report-after-a-restore.md) | fixed |
 | [On two hosts, one rank merged all of a hot block](bug-two-hosts-move-nothing.md) | **in part** |
@@ -141,6 +141,16 @@ Testers who had not written them attacked the fixes on the real system. The bugs
 | attacked in vain | 00 to 03, 06, 07, 09, 10, 13 to 16, 18, 19, 24 to 27, 31, 33, 35, 36, 41, 46, 48, 49, 52, 54, 56, 61, 63 to 67, 69, T5, T6; 38 for answers only; 28 and 70 weakly | 11, 21, 30, 42, 44, 45, 70; the resume command, *forgotten*, hot ranges on two hosts, hidden bad input |
 | only read, or ran the first reproduction | 17, 20, 32, 37 | 50, the door's silent room, wrappers named like launchers, a lone stored world |
 | did not try | 50 | a sealed pool, a lowered `ulimit -n`, an unreadable `state`, the last fixes to 51, 70, copied voters and another world of the launch |
+
+Of the fixes after cc17960:
+
+| what they did | |
+|---|---|
+| broke, at first | Python's handlers, the files of `local`, calls at exit, the notes of cases, a leftover that gives way, the fence on shared file systems (twice), another folder's hung disk, a tested backup, repairs without address space, a stranger's lock, a vast layout; fork handlers, whose fix was undone |
+| attacked in vain | Fortran's `begin` and strides, freed results, `begin` behind dropped rounds, lowered limits, the holder of bug 30, spliced replies, moved stores, a missed close, spoilt stores beside. Of the earlier ones: 17, 20, 32, the sealed pool, `cp -al`, an unreadable `state`, and the orphans' handover (for answers only) |
+| broke, of the earlier ones | 37, 68, the throttle, heirs and tested backups, inherited variables, a lone stored world |
+| only read, or ran the first reproduction | hedged acknowledgements, sealed orphans, the forgotten heir, process titles, `status --job`, `dlclose` |
+| did not try | a changed link before `..` |
 
 ## Tests that were changed
 
@@ -162,3 +172,9 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
+- With stores moved at every restart, three *disaster* seeds stopped as *forked* where the umpire forbids it. Two were beyond the tolerance, and the third has not been traced. So the nemesis moves no stores, and only scenes do.
+- A job that moves its stores in the very recovery that overrules a commit can stop as *log lost* within the tolerance, by reading.
+- Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.
+- A hung disk outlasts a deadline by up to 3 s, and stuck logs by 1 s, where the wait could be cut to the time that is left.
+- A leftover process whose peers have only fallen silent [turns the next launch away](bug-leftover-of-the-last-launch.md), since they may be paused.
+- Fixes with a tester's script but no test of their own: a signal in the operation's name in Python, a file that meets a busy list, two leftovers at once, and `errno` at the start of `main`.

@@ -1,6 +1,6 @@
 # The outside checks
 
-**None saw a wrong value or a split outcome. The first lost committed rounds in two ways; the later ones in none.** Other testers, who aimed at particular code, did find wrong values and lost rounds: see [the fixes](fixes.md).
+**Their jobs under load showed no wrong value or split outcome. The first lost committed rounds in two ways; the later ones in none.** Other testers, who aimed at particular code, did find wrong values and lost rounds: see [the fixes](fixes.md).
 
 Testers who had not written the code ran every rank as its own process on one machine, recorded what each caller sent and was told, and checked that
 with a harness and a reference of their own. Callers were in all four languages, most ran as an ordinary user, and jobs were started in six ways, from `coscatter run` to `sbatch`.
@@ -45,10 +45,20 @@ The moved store's scene gives no `COSCATTER_FENCED`, so its survivors wait. Four
 All other promises held in those records. Checked only in part: memory (no socket buffers), hot spots (mergers, not links), the 24 runs of failures, the corners of promise 11, `madvise`, and a communicator's key.
 Nine jobs are left out: four for faults of the harness, three that lowered a running rank's `ulimit -n`, which was a bug, and two that lacked `COSCATTER_FENCED`.
 
+## A fourth tester
+
+It added faults in recoveries, and long reads from several threads. Each run again had a job of 512 ranks, all six ways to start, and all four languages.
+
+| commit | jobs under load | processes | faults | rounds compared | broken |
+|---|--:|--:|--:|--:|---|
+| cc17960 | 41 | 5,989 | 719 | 45,177 | hot ranges on one host |
+| 56a631f | 32 | 4,430 | 539 | 10,341 | the same; a moved store needs `COSCATTER_FENCED`; and the scripts of its three finds |
+
+Those finds were [wrong values in a read](bug-spliced-replies.md), and [two split outcomes](bug-tested-backup.md) with moved stores and tested backups. All three came from earlier fixes, and are fixed. The load was 70 to 180, so the 1 s of a kill was checked as 5.5 s.
+
 ## Other checks of the fixed code
 
-- **The model check** passed all 97 cases at 8415458. After the later fixes to recovery it passed 96, and the other was changed, since a planted flaw now stops the job where it had lost a commit.
-  On the last code only its 40 small cases and that one were run. The model has no `close` and no copies.
+- **The model check** passed all 97 cases at cc17960. A case beyond those found a forgotten heir, which is fixed, and all 98 passed at f4095ce. The model has no `close` and no copies.
 - **The review's 102 reproductions** all passed at 364a7c0.
 - **New seeds of the simulator,** with gathers, patterns and grids crossed in: at 8dabf5b, 10,000 each of *hostile*, *disaster*, *blight*, *storm* and *feud* passed. *Mild*, *single*, *partition* and *aftershock* had only 1,000 each, at edfeb7b.
   One *aftershock* seed failed there, which was [a bug](bug-70-orphans-swamp-rank-0.md), and is fixed. Recovery has had two small changes since.

@@ -140,6 +140,14 @@ fn a_world_of_one_is_not_stored_where_no_restart_could_find_it() {
 }
 
 #[test]
+#[should_panic(expected = "made bare")]
+fn known_issue_a_world_of_one_whose_field_was_set_to_stored_is_made_bare() {
+    let mut config = Config::default();
+    config.durability = coscatter::Durability::Stored;
+    assert!(World::join(config).is_err(), "it was made bare");
+}
+
+#[test]
 fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
     let mut config = Config::default();
     config.set("COSCATTER_DURABILITY", "stored").unwrap();
