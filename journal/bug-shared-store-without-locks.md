@@ -30,3 +30,9 @@ The tester's script, with two FUSE mounts of one folder, passes. It was not trie
 | Containers of one machine, each with its own mount, were not fenced. | Every predecessor is, unless it is seen to be gone. | `a_writer_in_another_container_...` |
 
 Each of these tests fails without its fix, and the tester's scripts pass.
+
+## A start that hangs in its first writes, found by a tester of those
+
+It has saved nothing, so its successor did not know of it, and was overwritten when it woke. The job then stopped as *log lost*. Now every start gives `state` a new file, unless it has made that itself or its file system is of a local kind.
+One that hung just before it made its new file renamed that over a later start's. It now looks once more before the rename: `a_start_that_hung_as_it_took_over_...`, which fails without that.
+The first needs a network file system, so it has only the tester's script, on FUSE.

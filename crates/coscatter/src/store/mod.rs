@@ -84,7 +84,9 @@ impl Store {
             }
             let claimed = format::check(&folder).and_then(|()| Claim::new(&folder, job_name));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let (state, saved) = StateFile::open(folder.state_file()?, random()?)?;
+            let (mut state, saved) = StateFile::open(folder.state_file()?, random()?)?;
+            // Damaged bytes must stay until they have been set aside.
+            state.is_contested = folder.may_be_open_elsewhere() && !state.is_damaged();
             let (files, blocks) = Files::open(&folder, random()?)?;
             let quarantine = Quarantine::open(&folder, random()?)?;
             let has_damaged = claim.has_damaged(&folder)

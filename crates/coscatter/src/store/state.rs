@@ -73,7 +73,7 @@ pub(super) struct StateFile {
     pub is_blank: bool,
     /// A new file has been tried in the place of one that others could open, and has not helped.
     stays_exposed: bool,
-    /// The last writer may still run on another machine. See [`StateFile::take_over`].
+    /// An earlier start may still run on another machine, though it has saved nothing. See [`StateFile::take_over`].
     pub is_contested: bool,
 }
 
@@ -143,8 +143,9 @@ impl StateFile {
     /// The state gets a new file. That writer looks for its own before each write, and after each save, and so stops.
     /// Gives false if it has saved since this process read the state, which is then out of date.
     pub fn take_over(&mut self, folder: &mut Folder) -> io::Result<bool> {
+        let is_ours = |folder: &Folder| Ok(folder.standing()? != Standing::Replaced);
         if !self.is_contested || folder.standing()? != Standing::Sole {
-            return Ok(true);
+            return is_ours(folder);
         }
         // Only opening it anew makes NFS ask its server.
         let old = folder.state_file()?;
@@ -153,7 +154,7 @@ impl StateFile {
         }
         self.is_contested = false;
         // A full disk must not keep a job from resuming.
-        let Ok(new) = folder.replace_state(|file| self.write_both(file)) else { return Ok(true) };
+        let Ok(new) = folder.replace_state(|file| self.write_both(file)) else { return is_ours(folder) };
         self.file = new;
         // It may have been told that one more save is durable.
         if let Ok(Some(image)) = self.newer_in(&old) {

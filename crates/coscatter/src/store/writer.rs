@@ -166,7 +166,7 @@ impl Store {
         } else {
             glance(original, look).unwrap_or(Predecessor::Alive)
         };
-        self.state.is_contested = found != Predecessor::Gone;
+        self.state.is_contested |= found != Predecessor::Gone;
         found
     }
 }
@@ -269,6 +269,15 @@ mod tests {
         old.state.save(b"woken").unwrap();
         let (_, saved) = crate::store::StateFile::peek(new.folder.state_file().unwrap()).unwrap();
         assert_eq!(saved, "new", "the state was overwritten");
+    }
+
+    #[test]
+    fn a_start_that_hung_as_it_took_over_does_not_put_its_state_in_the_place_of_the_next() {
+        let folder = tempdir().unwrap();
+        let [mut hung, mut next] = on_two_machines(folder.path());
+        assert_eq!(ask(&mut next, [Save("new".into())]), ["saved"]);
+        assert!(hung.folder.replace_state(|_| Ok(())).is_err());
+        assert_eq!(ask(&mut next, [Save("newer".into())]), ["saved"]);
     }
 
     #[test]
