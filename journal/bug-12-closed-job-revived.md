@@ -42,3 +42,9 @@ the leader may have heard it and left. The model check has no close.
 
 **Tests.** `ranks_that_have_missed_the_close_hear_it_from_the_logs_of_the_next_run` failed without it. On intact stores, `a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run` now expects the close, where it expected the stop.
 In the tester's script the rank now closes and exits with 0. The script still fails, since it looks for that in another rank's output.
+
+## The store of a rank that missed the close
+
+**Found by** a tester of the fixes to the store, and **still open**. A rank that is killed in a close that goes through leaves its temporary store. The next run with that key resumes it (two ranks), or stops as *log lost* (more).
+If its log lacks the close, it is the store of a job that crashed and lost its other disks, which must resume or stop so. Not tried: to discard one whose log has the close, or to leave a mark for the others' removed stores.
+`known_issue_the_temporary_store_of_a_rank_that_missed_the_close_brings_the_job_back` is expected to fail.

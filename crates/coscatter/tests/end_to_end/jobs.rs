@@ -155,3 +155,28 @@ fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
     let refusal = World::join(Config::introduce(Ok(config), 0, 1, alone).unwrap()).err().unwrap();
     assert!(refusal.to_string().contains("COSCATTER_STORE: is needed"), "{refusal}");
 }
+
+#[test]
+#[should_panic(expected = "resumed")]
+fn known_issue_the_temporary_store_of_a_rank_that_missed_the_close_brings_the_job_back() {
+    let start = |job: &mut Job| {
+        job.all().into_iter().for_each(|rank| job.spawn(rank));
+        job.agreed(&job.all())
+    };
+    let mut job = Job::new(&[1, 1], &[("COSCATTER_STORE", "")]);
+    start(&mut job);
+    job.commit(1);
+    // A rank that is killed after its vote for the close leaves what this copy has.
+    let mut paths = std::fs::read_dir(job.setting("TMPDIR")).unwrap().map(|entry| entry.unwrap().path());
+    let store = paths.find(|it| it.is_dir() && it.to_string_lossy().ends_with("rank-1")).unwrap();
+    let left = store.with_file_name("left");
+    assert!(std::process::Command::new("cp").arg("-a").args([&store, &left]).status().unwrap().success());
+    job.close();
+    crate::harness::wait_until(|| !store.exists());
+    job.kill(&job.all());
+    std::fs::rename(left, store).unwrap();
+    assert!(
+        start(&mut job) == Got::Joined { restarted: false },
+        "the closed job was resumed, or is in the way"
+    );
+}
