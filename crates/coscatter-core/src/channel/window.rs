@@ -19,6 +19,9 @@ const GROWTH: [f64; 2] = [2.0, 8.0];
 /// A trip in time adds the step, and a late one keeps this part of what would just fit. That makes the senders' shares equal.
 const STEP_BYTES: usize = 256;
 const BACKOFF: f64 = 0.9;
+/// A wait over the first, on a way that was once in time, narrows the window at once to what would have waited for the second.
+/// A link that has slowed takes a whole round over the old window, so no later trip would. One resend by TCP takes less.
+const OVERLONG: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(125)];
 /// A slow link must take this much from each of its senders in a queue time.
 pub(super) const LEAST_BYTES: usize = 512;
 /// A host's link that carries this much is middling, or ample, and stays so for a while. An ample one drains the pacer's fixed amount in 60 ms.
@@ -78,6 +81,7 @@ impl Trip {
 pub(super) struct Window {
     pub bytes: usize,
     pub has_narrowed: bool,
+    was_in_time: bool,
     /// When the present round trip began, and the most that its frames call for.
     period: Time,
     called_for: usize,
@@ -113,8 +117,13 @@ impl Window {
         let fitting = used_bytes as f64 * allowed.div_duration_f64(waited).min(GROWTH[usize::from(is_quick)]);
         if queued <= speed.queue_time() {
             (self.bytes, self.called_for) = (self.bytes.max(fitting as usize + STEP_BYTES), usize::MAX);
+            self.was_in_time = true;
         } else {
             self.called_for = self.called_for.max((fitting * BACKOFF) as usize);
+        }
+        if queued > OVERLONG[0] && self.was_in_time {
+            let bearable = used_bytes as f64 * OVERLONG[1].div_duration_f64(queued);
+            (self.bytes, self.has_narrowed) = (self.bytes.min((bearable as usize).max(LEAST_BYTES)), true);
         }
         if trip.sent_at >= self.period {
             self.has_narrowed |= self.called_for < self.bytes;
