@@ -76,7 +76,8 @@ A tester of the windows found two regressions of 97d1f1f with real TCP. The sear
 | the same with 15 ms of jitter | 8 to 27 | 1.8 to 2.0 | 4.8 | 1.2 |
 | a kill 30 s into a round, with one link or all of 1 Mbit/s | 9.5 to 12.6 | 0.2 to 0.7 | | |
 
-The figures for real TCP are of one job each, with debug builds, at a load of 70 before and of 160 to 200 after. A first round among distant hosts still takes two to three times as long as later ones, as its windows must grow by round trips.
+The figures for real TCP are of one job each, with debug builds, at a load of 70 before and of 160 to 200 after. A first round among distant hosts still takes two to five times as long as later ones. Its windows must grow by round trips; why some take longer was not traced.
+A tester measured 2.1 to 4.8 times with real TCP, and one later job took 5.2. In the simulator 32 seeds gave 2.4 to 5.0, and four of them 4 or more: `known_issue_the_first_step_among_distant_hosts_sometimes_takes_five_times_as_long`.
 After a way has grown 100 ms longer, single rounds still took up to three times as long as others.
 
 | also tried | why not |
@@ -87,6 +88,35 @@ After a way has grown 100 ms longer, single rounds still took up to three times 
 
 The tests are `steps_stay_quick_once_every_way_has_grown_16_ms_longer` and `the_first_step_is_not_much_slower_among_distant_hosts_whose_delays_vary` (`scale/stalls.rs`), both expected failures before,
 and `a_death_is_heard_within_1_s_after_half_a_minute_on_a_full_link_of_1_mbit` (`scale/cuts.rs`). Without the fix, a like job with another seed took 9.5 s.
+
+## A link that slows in a running job
+
+A tester slowed rank 0's link among eight hosts from 40 to 1 or 2 Mbit/s. A kill was then heard after 4.7 to 7.7 s, and at 1 Mbit/s still after over 6 s in the next round.
+
+**Cause.** A window narrowed once in a round trip, by its best frame, and to no less than an eighth. But a sender's whole share left within the old window, so a round was one round trip.
+In a simulated trace a window went from 145 to 26 KB in the first slow round, and stayed there though frames waited for up to 6.6 s.
+
+**Fix.** **In part.** On a way that was once in time, a frame that has waited for over 0.5 s narrows the window at once, to what would have waited for 125 ms.
+
+| seconds until all had heard | simulator, before | after | real TCP, before | after |
+|---|---|---|---|---|
+| the second slow round, 1 Mbit/s | 5.5, 6.4 | 0.7, 0.8 | 6.2, 6.6 | 0.8, 0.9 |
+| the same, 2 Mbit/s | 1.1, 1.9 | 0.7, 0.7 | | 0.9 |
+| the first slow round, 1 Mbit/s | 12.6, 13.9 | 11.2, 11.7 | 6.6, 7.7 | 9.8 |
+| the same, 2 Mbit/s | 5.4, 6.4 | 4.4, 5.4 | 4.7 | 2.9 |
+
+Each figure is one job, and the simulator's "after" is of a draft that also narrowed ways that were never in time. With a limit of 1 s, narrowing by the usual rule, the first row was 1.5 and 1.8.
+
+**Cost.** A stall also narrows windows. After one of 1 s in the simulator, with two hosts 50 ms away, that round or the next took up to 0.5 s longer. Among near hosts it was under 0.1 s.
+
+**Still open.** In the first slow round, what the old windows allowed is in the link's queue before any acknowledgement shows the change, and no sender can take it back.
+Windows that are small enough for 1 Mbit/s would leave fast links idle.
+
+- `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` (`scale/cuts.rs`) shows the late news.
+- If that queue outlasts the timeout, a living rank is named as *unreachable*. Another tester found that with real TCP, from 1000 to 1 Mbit/s. Five of six simulated jobs failed so, from 40, 100 and 1000 Mbit/s:
+  `known_issue_a_round_fails_if_a_link_slows_from_100_to_1_mbit` (`scale/stalls.rs`). It fails with and without this fix. No cure was tried.
+
+**Test.** `a_death_is_heard_within_1_s_in_the_second_round_after_a_link_has_slowed` (`scale/cuts.rs`), which failed without the fix, with 6.4 s.
 
 ## Costs
 
