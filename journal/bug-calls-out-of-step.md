@@ -35,5 +35,7 @@ Only rounds that the program holds get a `begin` refused, and every rank has as 
   The conversions of keywords and of a box no longer replace such an exception. `test_the_exception_of_any_kind_of_handler_is_raised_even_if_it_has_uninstalled_itself` holds both.
   A tester of that got wrong sums: the first version also looked for each handler's `__call__`, which for `SIG_DFL` is that of every `Enum`, so an argument's own error made no round. That is gone, and a decorator's shared wrapper no longer counts by its code:
   `test_an_arguments_own_error_is_not_taken_for_a_handlers`. The same tester lost a signal in the second `str()` of the operation's name, which is gone too, with no test.
-  **Still open:** one that has also deleted or rebound its arguments, or has no frame. Listing the handlers before every call would find the first, and was not built.
+  The next tester got wrong sums again, from a program that calls its handler itself, or raises a handler's old exception. So a frame's code no longer counts at all, and the frames must be one chain of calls:
+  `test_an_argument_that_calls_a_handler_or_raises_its_old_exception_is_bad_input`, which fails without that. An installed handler that deletes its arguments used to be known, and now fails the round.
+  **Still open:** one that has deleted or rebound its arguments, or has no frame.
   `test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised` is expected to fail.

@@ -2,9 +2,8 @@
 
 import inspect
 import itertools
-import signal
 import traceback
-from types import CodeType, FrameType, TracebackType
+from types import FrameType, TracebackType
 
 
 class Error(Exception):
@@ -70,11 +69,21 @@ class Stopped(Error):
 
 
 def _has_handler(trace: TracebackType | None) -> bool:
-    """Whether an exception has come through one of the program's signal handlers."""
-    handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
-    # One that has deleted its arguments is known by its code. But a decorator's wrapper has the same code for any function.
-    plain = {code for code in handlers if isinstance(code, CodeType) and not code.co_flags & inspect.CO_VARARGS}
-    return any(frame.f_code in plain or _is_handling(frame) for frame, _ in traceback.walk_tb(trace))
+    """Whether an exception has just come out of a signal handler.
+
+    A wrong yes makes no round, and so puts the rank out of step. A wrong no only fails the round. So a frame's code
+    does not count: the program may call a handler itself, and a decorator gives many functions one code.
+    """
+    caller = None
+    for frame, _ in traceback.walk_tb(trace):
+        # The rest is from an earlier raise of a stored exception. A generator that has ended forgets its caller.
+        follows = caller in (None, frame, frame.f_back) or frame.f_code.co_flags & inspect.CO_GENERATOR
+        if not follows:
+            return False
+        if _is_handling(frame):
+            return True
+        caller = frame
+    return False
 
 
 def _is_handling(frame: FrameType) -> bool:
