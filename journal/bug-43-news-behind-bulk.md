@@ -60,7 +60,7 @@ With each of those that was checked, links of 2 Mbit/s still idled for over 10% 
 
 ## Distance that is taken for a queue
 
-A tester of the windows found two regressions of 97d1f1f with real TCP. The search for their cure found a third fault. **All three are fixed** (`channel/distance.rs`).
+A tester of the windows found two regressions of 97d1f1f with real TCP. The search for their cure found a third fault. **The first is fixed, and the other two in part** (`channel/distance.rs`).
 
 - **A longer way.** The outlet slowed down for any wait over 10 ms, and regained its rate after a pause only with waits under 3 ms. But a path got a new base only for a wait over 25 ms.
   Now a rank whose rate has been under 70% of its usual one for 0.2 s passes over the shortest wait of that time, for each peer. The peer's window still sees all of it, which bounds a mistake.
@@ -76,9 +76,15 @@ A tester of the windows found two regressions of 97d1f1f with real TCP. The sear
 | the same with 15 ms of jitter | 8 to 27 | 1.8 to 2.0 | 4.8 | 1.2 |
 | a kill 30 s into a round, with one link or all of 1 Mbit/s | 9.5 to 12.6 | 0.2 to 0.7 | | |
 
-The figures for real TCP are of one job each, with debug builds, at a load of 70 before and of 160 to 200 after. A first round among distant hosts still takes two to five times as long as later ones. Its windows must grow by round trips; why some take longer was not traced.
-A tester measured 2.1 to 4.8 times with real TCP, and one later job took 5.2. In the simulator 32 seeds gave 2.4 to 5.0, and four of them 4 or more: `known_issue_the_first_step_among_distant_hosts_sometimes_takes_five_times_as_long`.
+The figures for real TCP are of one job each, with debug builds, at a load of 70 before and of 160 to 200 after. A first round among distant hosts still takes two to five times as long as later ones, and sometimes over twenty. Its windows must grow by round trips.
+With real TCP and 15 ms of jitter, one tester measured 2.1 to 4.8 times. Another had 1.1 to 6.7 s for 0.55 s in 19 jobs (cc17960: 4.3 to 12.3 s), and with 40 ms of jitter 1.7 to 18.2 s for 0.8 s (cc17960: 6.0 to 7.6 s in three jobs).
+The probable cause is that a path has only one chance of a quick first base, which one varying trip spoils. In the simulator 32 seeds gave 2.4 to 5.0, and four of them 4 or more: `known_issue_the_first_step_among_distant_hosts_sometimes_takes_five_times_as_long`.
 After a way has grown 100 ms longer, single rounds still took up to three times as long as others.
+
+With more senders to one host of 1 Mbit/s, the queue still grows. With real TCP, a tester had a kill 30 s into a round heard after 8.7 to over 20 s with 8 hosts of 4 ranks (cc17960: 7.4 to over 30 s),
+2.5 to 11.5 s with 12 of 2, and once 8.2 s with 12 of 1. One job of 8 x 4 took 2.9 s after the fix of the next section. In the simulator 8 x 4 took 0.7 to 2.9 s, and 12 x 4 took 1.2 to 6.3 s.
+Each sender may always have a fragment of 512 bytes on its way, and that queue is probably taken for distance; this was not traced, and no cure was tried.
+`known_issue_a_death_is_heard_late_if_44_ranks_send_to_a_link_of_1_mbit` (`scale/cuts.rs`) shows it.
 
 | also tried | why not |
 |---|---|
@@ -112,8 +118,8 @@ Each figure is one job, and the simulator's "after" is of a draft that also narr
 **Still open.** In the first slow round, what the old windows allowed is in the link's queue before any acknowledgement shows the change, and no sender can take it back.
 Windows that are small enough for 1 Mbit/s would leave fast links idle.
 
-- `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` (`scale/cuts.rs`) shows the late news.
-- If that queue outlasts the timeout, a living rank is named as *unreachable*. Another tester found that with real TCP, from 1000 to 1 Mbit/s. Five of six simulated jobs failed so, from 40, 100 and 1000 Mbit/s:
+- `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` (`scale/cuts.rs`) shows the late news. With all links going from 100 to 4 Mbit/s, real TCP gave 3.8 to 6.5 s.
+- If that queue outlasts the timeout, a living rank is named as *unreachable*. Another tester found that with real TCP, from 1000 to 1 Mbit/s, in 5 of 5 jobs (cc17960: 3 of 3), and from 200 to 4 with a timeout of 3 s in 1 of 4. Five of six simulated jobs failed so, from 40, 100 and 1000 Mbit/s:
   `known_issue_a_round_fails_if_a_link_slows_from_100_to_1_mbit` (`scale/stalls.rs`). It fails with and without this fix. No cure was tried.
 
 **Test.** `a_death_is_heard_within_1_s_in_the_second_round_after_a_link_has_slowed` (`scale/cuts.rs`), which failed without the fix, with 6.4 s.
