@@ -108,3 +108,8 @@ A sweep of that test's four calls in steps of 4 KiB then found a callback's buff
 **Cost.** Such a fetch no longer overlaps with its writes. Not measured.
 
 **Tests.** In the core, `a_rank_without_address_space_fetches_no_faster_than_its_disk_writes` and `a_rank_gives_up_on_a_block_that_it_has_had_no_memory_for_in_a_whole_timeout`. They were not run without the fix. The tester's two scripts now pass.
+
+## Two short shortages stopped a join
+
+**Found by** a tester of the stop for a join without room: they counted as one long one. A gap of 2 s now begins a new one (`two_short_shortages_are_not_one_long_one`, which fails without that).
+**Cost.** One shortage that outlasts `COSCATTER_TIMEOUT` still stops the joining rank, where it used to wait until the join's timeout, with no word of the cause.

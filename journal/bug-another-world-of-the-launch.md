@@ -111,3 +111,10 @@ In each row, every process of the library has the same command, environment and 
 
 A name for each case tells them all apart, since it is the one thing that the user says of the world itself.
 `known_issue_a_rank_whose_script_passes_over_a_case_takes_the_next_into_the_others_first` shows the first.
+
+## Found by a tester of the second version
+
+- **A stored job in phases was lost** if its restarts had one more option, and one fell between two worlds. A restart that resumes the same store now leaves its rank the same job. Two more histories in `cases/tests.rs` fail without that.
+- **The holder of the only seed never warned** of ranks in another world, which made `a_rank_that_is_restarted_as_its_close_commits_...` fail in 3% of its runs. It now warns, and the test is unchanged.
+- **A cost:** a program whose join has failed can't try again at once with another store on that rank alone. That is just how its next case looks.
+- **A gap:** the tests that assert the warning would pass if the ranks warned and then joined.

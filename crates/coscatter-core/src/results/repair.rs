@@ -34,11 +34,14 @@ const UNWRITTEN_BYTES: usize = 5 << 18;
 /// The disk does not say when it has written a record, so such a fetch looks again after this.
 const WRITE_GAP: Duration = Duration::from_millis(10);
 
+/// A shortage that lasts is met again several times a second. After this long, it is a new one.
+const SHORTAGE_GAP: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Repair {
     /// When a fetch that waits for the disk looks again.
     pub look_at: Option<Time>,
-    /// The first and the last time that there was no memory for a block of this rank's own.
+    /// The first and the last time in this shortage that there was no memory for a block of this rank's own.
     pub lacked_memory: Option<[Time; 2]>,
     /// This rank's blocks that are on its disk, but not in memory. The first is being loaded.
     to_load: VecDeque<BlockId>,
@@ -162,6 +165,7 @@ impl Repair {
     }
 
     pub fn note_no_memory(&mut self, now: Time) {
+        self.lacked_memory.take_if(|[_, last]| now > *last + SHORTAGE_GAP);
         self.lacked_memory.get_or_insert([now; 2])[1] = now;
     }
 
@@ -371,4 +375,11 @@ impl Repair {
     pub fn end_sealing(&mut self, id: BlockId) -> bool {
         self.sealing.remove(&id)
     }
+}
+
+#[test]
+fn two_short_shortages_are_not_one_long_one() {
+    let mut repair = Repair::default();
+    [0, 1, 10, 11].into_iter().for_each(|seconds| repair.note_no_memory(Time::from_secs(seconds)));
+    assert_eq!(repair.lacked_memory, Some([10, 11].map(Time::from_secs)));
 }

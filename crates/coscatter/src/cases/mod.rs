@@ -56,10 +56,11 @@ struct Note {
     first: u32,
     /// See [`Case::is_unsure`].
     is_unsure: u32,
-    /// So no note lies on two pages, and a full disk takes all of it or nothing.
-    padding: u32,
+    /// The opposite of [`Case::is_steady`].
+    has_changed: u32,
 }
 
+// So no note lies on two pages, and a full disk takes all of it or nothing.
 const _: () = assert!(size_of::<Note>().is_power_of_two());
 
 impl Note {
@@ -92,7 +93,11 @@ impl Note {
         let (number, name, previous) =
             repeated.map_or((last.number + 1, name, last.name), |it| (it.number, it.name, it.previous));
         let is_unsure = u32::from(is_restarted || has_given_up);
-        Note { number, name, previous, first: last.first, is_unsure, ..self }
+        // A restart that resumes the same store may have one more option, and is still the same job.
+        let is_same_job =
+            self.work() == last.work() || (is_restarted && resumes && self.parts[1] == last.parts[1]);
+        let has_changed = last.has_changed | u32::from(!is_same_job);
+        Note { number, name, previous, first: last.first, is_unsure, has_changed, ..self }
     }
 
     /// What it tells the other ranks. `notes` are those of its rank in any place, but for its ancestors'.
@@ -119,7 +124,7 @@ impl Note {
         let worlds = here().filter(|it| it.stage == JOINED && it.start == self.start).count();
         let is_failure = |it: &&Note| it.stage == CALLED && it.place == self.place && it.start == self.start;
         Case {
-            is_steady: here().all(|it| it.work() == self.work()),
+            is_steady: self.has_changed == 0,
             tries: (worlds as u32, since_join.iter().filter(is_failure).count() as u32),
             number: self.number,
             command: self.work(),

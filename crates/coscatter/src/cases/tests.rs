@@ -74,6 +74,8 @@ fn ranks_in_one_case_join_whatever_their_commands() {
         ("a1 b1", "a2 b2"),
         ("worker worker", "a b"),
         ("job1:closed | job1", "job2:closed job2"),
+        ("job:joined | job-resume:closed | job-resume", "job:closed job"),
+        ("job:closed | job-resume:closed | job-resume", "job:closed job:closed job"),
         ("a1/sub1:closed b1/sub2:closed | a1/sub3", "a2/sub1:closed b2/sub2:closed a2/sub3"),
         ("a:loaded b", "a b"),
         ("a b", "a:joined b"),

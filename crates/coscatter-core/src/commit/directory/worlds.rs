@@ -43,6 +43,10 @@ pub(super) struct OtherWorld {
     waiting: Option<Box<Card>>,
 }
 
+fn cause(topic: Topic) -> String {
+    format!("the ranks that it has met are in another world: {}", topic.explain())
+}
+
 impl Directory {
     pub fn set_intent(&mut self, intent: Intent) {
         (self.world.answers, self.world.cases) = (intent.answers, Vec::from_iter(intent.case));
@@ -75,10 +79,22 @@ impl Directory {
         match post {
             // Another job has seeds of its own, where its ranks will meet.
             _ if topic == Topic::Draw => {}
-            Post::Hello { claim, .. } => self.turn_away(&claim.card, topic),
+            Post::Hello { claim, .. } => {
+                // The holder of the only seed greets nobody, and so is never told.
+                if self.epoch.is_none() {
+                    self.warn_of_other_world(topic);
+                }
+                self.turn_away(&claim.card, topic);
+            }
             _ => {}
         }
         false
+    }
+
+    fn warn_of_other_world(&mut self, topic: Topic) {
+        if !std::mem::replace(&mut self.world.has_warned, true) {
+            tracing::warn!("this rank is waiting to join, but {}", cause(topic));
+        }
     }
 
     /// A process whose job has gone may be left over, with a seed and a store that the job's next launch needs.
@@ -102,7 +118,6 @@ impl Directory {
     ///
     /// A script's next case waits too: the others will come to it, and if it stopped, its script would be a case ahead of theirs.
     pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
-        let cause = format!("the ranks that it has met are in another world: {}", topic.explain());
         self.world.has_met_launch |= topic == Topic::Launch;
         match waiting {
             Some(_) if topic == Topic::Launch && self.world.stranded_at.is_some() => {}
@@ -110,14 +125,11 @@ impl Directory {
             Some(card) if self.epoch.is_some() => self.turn_away(&card, topic),
             None if self.epoch.is_some() => {}
             _ if waiting.is_some() || topic == Topic::Command => {
-                if !self.world.has_warned {
-                    tracing::warn!("this rank is waiting to join, but {cause}");
-                }
-                self.world.has_warned = true;
+                self.warn_of_other_world(topic);
                 self.world.turned_away_at.take_if(|_| topic == Topic::Launch);
             }
             None if now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE => {
-                self.refusal = Some((Stop::CannotJoin { rank: self.card().rank, cause }, now));
+                self.refusal = Some((Stop::CannotJoin { rank: self.card().rank, cause: cause(topic) }, now));
             }
             _ => {}
         }
