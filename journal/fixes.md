@@ -146,11 +146,11 @@ Of the fixes after cc17960:
 
 | what they did | |
 |---|---|
-| broke, at first | Python's handlers, the files of `local`, calls at exit, the notes of cases, a leftover that gives way, the fence on shared file systems (twice), another folder's hung disk, a tested backup, repairs without address space, a stranger's lock, a vast layout; fork handlers, whose fix was undone |
-| attacked in vain | Fortran's `begin` and strides, freed results, `begin` behind dropped rounds, lowered limits, the holder of bug 30, spliced replies, moved stores, a missed close, spoilt stores beside. Of the earlier ones: 17, 20, 32, the sealed pool, `cp -al`, an unreadable `state`, and the orphans' handover (for answers only) |
+| broke, at first | Python's handlers (twice), the files of `local`, calls at exit, the notes of cases (twice), a leftover that gives way, the fence on shared file systems (three times), distance in the throttle, a join without room, another folder's hung disk, a tested backup, repairs without address space, a stranger's lock, a vast layout; fork handlers, whose fix was undone |
+| attacked in vain | Fortran's `begin` and strides, freed results, `begin` behind dropped rounds, lowered limits, the holder of bug 30, spliced replies, moved stores, a missed close, spoilt stores beside, the copies that a store remembers, a hung original, a close without descriptors. Of the earlier ones: 17, 20, 32, the sealed pool, `cp -al`, an unreadable `state`, and the orphans' handover (for answers only) |
 | broke, of the earlier ones | 37, 68, the throttle, heirs and tested backups, inherited variables, a lone stored world |
 | only read, or ran the first reproduction | hedged acknowledgements, sealed orphans, the forgotten heir, process titles, `status --job`, `dlclose` |
-| did not try | a changed link before `..` |
+| did not try | a changed link before `..`, a link that slows, and the last fixes to Python's handlers, the notes of cases, a join without room and the fence on shared file systems |
 
 ## Tests that were changed
 
@@ -166,6 +166,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | a few items from `pack` may be refused | its strict form is expected to fail |
 | the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
 | [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | as strict again |
+| two tests of a script's cases see the refusal's warning, and no longer look at the sums | **still laxer** |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test

@@ -53,12 +53,15 @@ It added faults in recoveries, and long reads from several threads. Each run aga
 |---|--:|--:|--:|--:|---|
 | cc17960 | 41 | 5,989 | 719 | 45,177 | hot ranges on one host |
 | 56a631f | 32 | 4,430 | 539 | 10,341 | the same; a moved store needs `COSCATTER_FENCED`; and the scripts of its three finds |
+| 945a7af | 31 | 4,544 | 593 | 16,224 | hot ranges on one host; a moved store needs `COSCATTER_FENCED` |
 
 Those finds were [wrong values in a read](bug-spliced-replies.md), and [two split outcomes](bug-tested-backup.md) with moved stores and tested backups. All three came from earlier fixes, and are fixed. The load was 70 to 180, so the 1 s of a kill was checked as 5.5 s.
+The last run was of its harness, unchanged, and left no promise unchecked. The two that it broke are known issues. Three small changes to code came after it.
 
 ## Other checks of the fixed code
 
-- **The model check** passed all 97 cases at cc17960. A case beyond those found a forgotten heir, which is fixed, and all 98 passed at f4095ce. The model has no `close` and no copies.
-- **The review's 102 reproductions** all passed at 364a7c0.
-- **New seeds of the simulator,** with gathers, patterns and grids crossed in: at 8dabf5b, 10,000 each of *hostile*, *disaster*, *blight*, *storm* and *feud* passed. *Mild*, *single*, *partition* and *aftershock* had only 1,000 each, at edfeb7b.
-  One *aftershock* seed failed there, which was [a bug](bug-70-orphans-swamp-rank-0.md), and is fixed. Recovery has had two small changes since.
+- **The model check** passed all 97 cases at cc17960. A case beyond those found a forgotten heir, which is fixed, and all 98 passed at 02bf2f2. The model has no `close` and no copies.
+- **The review's 102 reproductions** all passed at ae73173.
+- **New seeds of the simulator,** with gathers, patterns and grids crossed in: at 8dabf5b, 10,000 each of *hostile*, *disaster*, *blight*, *storm* and *feud* passed. At cc17960, 10,000 each of *mild*, *single* and *aftershock* passed.
+  One of 10,000 *partition* seeds failed there, which was [a bug](bug-45-wrong-rank-named.md#a-lost-acknowledgement-found-by-a-new-seed), and is fixed. So was [one *aftershock* seed](bug-70-orphans-swamp-rank-0.md) at edfeb7b.
+  Recovery and the store have changed since, and have had only 500 new seeds of each weather, beside those of CI.
