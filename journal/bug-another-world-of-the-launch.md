@@ -114,7 +114,9 @@ A name for each case tells them all apart, since it is the one thing that the us
 
 ## Found by a tester of the second version
 
-- **A stored job in phases was lost** if its restarts had one more option, and one fell between two worlds. A restart that resumes the same store now leaves its rank the same job. Two more histories in `cases/tests.rs` fail without that.
+- **A stored job in phases was lost** if its restarts had one more option, and one fell between two worlds. A restart that resumes an open world on the same store now leaves its rank the same job.
+  At first a restart after a close did too, and the next tester got a wrong sum: one script skipped to its next case, and another did not. `cases/tests.rs` has both histories, each of which failed before its fix.
+  So a rank whose *first* such restart falls between two worlds is still kept out, which is expected to fail.
 - **The holder of the only seed never warned** of ranks in another world, which made `a_rank_that_is_restarted_as_its_close_commits_...` fail in 3% of its runs. It now warns, and the test is unchanged.
 - **A cost:** a program whose join has failed can't try again at once with another store on that rank alone. That is just how its next case looks.
 - **A gap:** the tests that assert the warning would pass if the ranks warned and then joined.

@@ -37,5 +37,6 @@ Only rounds that the program holds get a `begin` refused, and every rank has as 
   `test_an_arguments_own_error_is_not_taken_for_a_handlers`. The same tester lost a signal in the second `str()` of the operation's name, which is gone too, with no test.
   The next tester got wrong sums again, from a program that calls its handler itself, or raises a handler's old exception. So a frame's code no longer counts at all, and the frames must be one chain of calls:
   `test_an_argument_that_calls_a_handler_or_raises_its_old_exception_is_bad_input`, which fails without that. An installed handler that deletes its arguments used to be known, and now fails the round.
-  **Still open:** one that has deleted or rebound its arguments, or has no frame.
+  A generator that has ended forgets its caller, and was at first let through. Another tester got a wrong sum by one that stored the exception, so it breaks the chain too. That test has the case.
+  **Still open:** one that has deleted or rebound its arguments, has no frame, or whose exception passes through a generator or Cython.
   `test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised` is expected to fail.

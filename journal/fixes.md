@@ -146,11 +146,11 @@ Of the fixes after cc17960:
 
 | what they did | |
 |---|---|
-| broke, at first | Python's handlers (twice), the files of `local`, calls at exit, the notes of cases (twice), a leftover that gives way, the fence on shared file systems (three times), distance in the throttle, a join without room, another folder's hung disk, a tested backup, repairs without address space, a stranger's lock, a vast layout; fork handlers, whose fix was undone |
-| attacked in vain | Fortran's `begin` and strides, freed results, `begin` behind dropped rounds, lowered limits, the holder of bug 30, spliced replies, moved stores, a missed close, spoilt stores beside, the copies that a store remembers, a hung original, a close without descriptors. Of the earlier ones: 17, 20, 32, the sealed pool, `cp -al`, an unreadable `state`, and the orphans' handover (for answers only) |
+| broke, at first | Python's handlers (three times), the files of `local`, calls at exit, the notes of cases (three times), a leftover that gives way, the fence on shared file systems (three times), distance in the throttle, a join without room, another folder's hung disk, a tested backup, repairs without address space, a stranger's lock, a vast layout; fork handlers, whose fix was undone |
+| attacked in vain | Fortran's `begin` and strides, freed results, `begin` behind dropped rounds, lowered limits, the holder of bug 30, spliced replies, moved stores, a missed close, spoilt stores beside, the copies that a store remembers, a hung original, a close without descriptors, a changed link before `..`, a link that slows, and the last fixes to the fence and to a join without room. Of the earlier ones: 17, 20, 32, the sealed pool, `cp -al`, an unreadable `state`, and the orphans' handover (for answers only) |
 | broke, of the earlier ones | 37, 68, the throttle, heirs and tested backups, inherited variables, a lone stored world |
 | only read, or ran the first reproduction | hedged acknowledgements, sealed orphans, the forgotten heir, process titles, `status --job`, `dlclose` |
-| did not try | a changed link before `..`, a link that slows, and the last fixes to Python's handlers, the notes of cases, a join without room and the fence on shared file systems |
+| did not try | the last change to Python's handlers, which only removes an exception from a rule, and that to the notes of cases, which its tester proposed |
 
 ## Tests that were changed
 

@@ -56,7 +56,7 @@ It added faults in recoveries, and long reads from several threads. Each run aga
 | 945a7af | 31 | 4,544 | 593 | 16,224 | hot ranges on one host; a moved store needs `COSCATTER_FENCED` |
 
 Those finds were [wrong values in a read](bug-spliced-replies.md), and [two split outcomes](bug-tested-backup.md) with moved stores and tested backups. All three came from earlier fixes, and are fixed. The load was 70 to 180, so the 1 s of a kill was checked as 5.5 s.
-The last run was of its harness, unchanged, and left no promise unchecked. The two that it broke are known issues. Three small changes to code came after it.
+The last run was of its harness, unchanged, and left no promise unchecked. The two that it broke are known issues. Five small changes to code came after it.
 
 ## Other checks of the fixed code
 

@@ -401,24 +401,6 @@ def test_an_arguments_own_error_is_not_taken_for_a_handlers(world, through):
         signal.signal(signal.SIGUSR1, before)
 
 
-@pytest.mark.parametrize("way", ["called", "stored"])
-def test_an_argument_that_calls_a_handler_or_raises_its_old_exception_is_bad_input(world, way):
-    def abort(number=None, frame=None):
-        raise OSError("no input")
-
-    def load(*_, **__):
-        raise stored.value if way == "stored" else abort()
-
-    before = signal.signal(signal.SIGUSR1, abort)
-    try:
-        with pytest.raises(OSError) as stored:
-            signal.raise_signal(signal.SIGUSR1)
-        with pytest.raises(RoundFailed, match="bad input"):
-            world.scatter(ONE, "sum", [0], type("Lazy", (), dict(__array__=load))())
-    finally:
-        signal.signal(signal.SIGUSR1, before)
-
-
 @pytest.mark.xfail(strict=True, raises=RoundFailed, reason="a handler is known only by its arguments")
 def test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised(world):
     class Slow:

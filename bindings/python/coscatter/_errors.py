@@ -76,9 +76,8 @@ def _has_handler(trace: TracebackType | None) -> bool:
     """
     caller = None
     for frame, _ in traceback.walk_tb(trace):
-        # The rest is from an earlier raise of a stored exception. A generator that has ended forgets its caller.
-        follows = caller in (None, frame, frame.f_back) or frame.f_code.co_flags & inspect.CO_GENERATOR
-        if not follows:
+        # The rest may be from an earlier raise of a stored exception.
+        if caller not in (None, frame, frame.f_back):
             return False
         if _is_handling(frame):
             return True

@@ -32,7 +32,7 @@ pub struct Case {
     pub is_unsure: bool,
     /// It has been in no world, and its machine may have come back without a record of the earlier cases.
     pub is_new: bool,
-    /// The rank has never had another command, but for a restart on the same store, so it can't tell a retry from its next case.
+    /// The rank has never had another command, but for a restart into an open world, so it can't tell a retry from its next case.
     pub is_steady: bool,
     /// How many worlds it has joined since its start, and how many joins have failed since the last of those.
     pub tries: (u32, u32),

@@ -93,9 +93,9 @@ impl Note {
         let (number, name, previous) =
             repeated.map_or((last.number + 1, name, last.name), |it| (it.number, it.name, it.previous));
         let is_unsure = u32::from(is_restarted || has_given_up);
-        // A restart that resumes the same store may have one more option, and is still the same job.
-        let is_same_job =
-            self.work() == last.work() || (is_restarted && resumes && self.parts[1] == last.parts[1]);
+        // A restart that resumes an open world on the same store may have one more option, and is still the same job.
+        let is_same_job = self.work() == last.work()
+            || (is_restarted && open.is_some() && resumes && self.parts[1] == last.parts[1]);
         let has_changed = last.has_changed | u32::from(!is_same_job);
         Note { number, name, previous, first: last.first, is_unsure, has_changed, ..self }
     }
