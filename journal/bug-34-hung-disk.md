@@ -13,3 +13,11 @@
 **Tests.** `a_join_ends_at_its_timeout_and_blames_the_disk`, `a_close_ends_at_its_deadline` and `a_world_is_dropped_and_its_commits_stay` in `crates/coscatter/tests/end_to_end/hung_disks.rs`. Seen to fail without the fix.
 
 **A tester of this fix found** that with the fix of bug 59 it lost data. A close that was left behind made `after-close-1` after the next join had chosen the old folder, so the launcher saw only an empty last world and deleted the commits. The join now chooses again once it has the lock (`engine/opening.rs`), for one more listing of the folder. Test: `a_world_that_joins_while_the_last_close_waits_for_the_disk_takes_the_next_folder` in `crates/coscatter-cli/tests/resuming.rs`. Seen to fail without this fix.
+
+## The last three seconds
+
+**Still open.** The disk gets 3 s beyond a deadline, and [the logs](bug-29-blocked-stderr.md) 1 s. The waits could be cut to the time that is left, and that was not done.
+A sound disk needs a moment too: a `close` that is decided just before its deadline would return before its temporary store is gone, and if the program exits then,
+[the next run revives the job](bug-12-closed-job-revived.md). That is worse than a late return. Likewise a program that exits at an error would lose the warning that explains it.
+
+**Tests.** `known_issue_a_hung_disk_holds_a_join_no_longer_than_its_timeout` in `hung_disks.rs`.

@@ -39,7 +39,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [31](bug-31-sparse-arrays-grow.md) | A sparse array took a megabyte for each hot cell | fixed |
 | [32](bug-32-many-ranks-without-root.md) | Without root, many ranks on a host called each other unreachable | fixed |
 | [33](bug-33-valgrind.md) | Every program crashed in the join under valgrind | fixed |
-| [34](bug-34-hung-disk.md) | A hung disk outlasted the join's timeout, the deadline of `close`, and a drop | fixed |
+| [34](bug-34-hung-disk.md) | A hung disk outlasted the join's timeout, the deadline of `close`, and a drop | **in part**: by up to 3 s |
 | [35](bug-35-python-threads.md) | A Python rank stayed after Ctrl-C, and a second waiter got an error | fixed |
 | [36](bug-36-blocked-sigchld.md) | A launcher that inherited a blocked SIGCHLD never ended | fixed |
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
@@ -176,6 +176,5 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 - With stores moved at every restart, three *disaster* seeds stopped as *forked* where the umpire forbids it. Two were beyond the tolerance, and the third has not been traced. So the nemesis moves no stores, and only scenes do.
 - A job that moves its stores in the very recovery that overrules a commit can stop as *log lost* within the tolerance, by reading.
 - Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.
-- A hung disk outlasts a deadline by up to 3 s, and stuck logs by 1 s, where the wait could be cut to the time that is left.
 - A leftover process whose peers have only fallen silent [turns the next launch away](bug-leftover-of-the-last-launch.md), since they may be paused.
 - Fixes with a tester's script but no test of their own: a signal in the operation's name in Python, a file that meets a busy list, two leftovers at once, and `errno` at the start of `main`.

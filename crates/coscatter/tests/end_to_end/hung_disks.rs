@@ -5,7 +5,7 @@ use crate::harness::threads::configs;
 use crate::harness::wait_until;
 use coscatter::{Config, Error, Layout, Options, Rank, Sum, World};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tempfile::tempdir;
 
 const SHORT: Duration = Duration::from_millis(300);
@@ -29,6 +29,21 @@ fn a_join_ends_at_its_timeout_and_blames_the_disk() {
     assert!(!was_outwaited() && error.contains("the disk is slow or hangs"), "{error}");
     drop(hang);
     join_again(root.path()).close().unwrap();
+}
+
+/// The join waits 3 s for any disk, so no machine is quick enough to pass.
+#[test]
+#[should_panic(expected = "long after its timeout")]
+fn known_issue_a_hung_disk_holds_a_join_no_longer_than_its_timeout() {
+    let root = tempdir().unwrap();
+    let (hang, mut config) = (Hang::under(root.path()), alone(root.path()));
+    config.join_timeout = SHORT;
+    let began = Instant::now();
+    World::join(config).unwrap_err();
+    let took = began.elapsed();
+    drop(hang);
+    join_again(root.path()).close().unwrap();
+    assert!(took < 8 * SHORT, "it returned after {took:?}, long after its timeout");
 }
 
 #[test]
