@@ -45,6 +45,17 @@ In the tester's script the rank now closes and exits with 0. The script still fa
 
 ## The store of a rank that missed the close
 
-**Found by** a tester of the fixes to the store, and **still open**. A rank that is killed in a close that goes through leaves its temporary store. The next run with that key resumes it (two ranks), or stops as *log lost* (more).
-If its log lacks the close, it is the store of a job that crashed and lost its other disks, which must resume or stop so. Not tried: to discard one whose log has the close, or to leave a mark for the others' removed stores.
-`known_issue_the_temporary_store_of_a_rank_that_missed_the_close_brings_the_job_back` is expected to fail.
+**Found by** a tester of the fixes to the store. A rank that was killed in a close that went through left its temporary store. The next run with that key resumed it (two ranks), or stopped as *log lost* (more).
+
+**Cause.** By itself it is the store of a job that has crashed and lost its other disks, which must resume or stop so. Its log need not have the close, and a close in one log need not have committed.
+
+**Fix.** A rank that closes first leaves a *tombstone* in `TMPDIR`: an empty file whose name has the history, the number of its last epoch and a tag of the key.
+Tombstones go up the tree at the next run's roll call, before anything is saved. A rank whose store is of that epoch or an earlier one removes it, and joins again within the same call.
+A store of a later epoch stays, since a run that saw no tombstone may have committed more. They have a message of their own, so other jobs' messages keep their sizes.
+
+**Cost.** Wire version 14. One empty file for each machine and run, up to 1,024 for a user, a sync of `TMPDIR` at the close and a listing at the join. Not timed.
+
+**What no fix can lift.** If no rank of the next run finds a tombstone, all that it has are the bytes of a crashed job. If that run is another program, the store is refused by its path before any roll call, and must be removed by hand.
+
+**Tests.** In `end_to_end/jobs.rs`: `the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back`, which was the expected failure, and `one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others`.
+`known_issue_a_run_that_finds_no_tombstone_resumes_a_store_that_missed_the_close` shows the limit. Neither the simulator nor the model check has tombstones.

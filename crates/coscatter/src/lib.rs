@@ -62,6 +62,7 @@ mod spare;
 mod store;
 mod temporary;
 mod threads;
+mod tombstones;
 mod user;
 mod world;
 

@@ -9,7 +9,7 @@
 //! | no store, and a key from its launcher's name for the job | in `TMPDIR`, with a random name, since that key can recur |
 //!
 //! Under the launcher each world has a folder of its own, so that the next is safe from the store of a rank that was
-//! killed between a close and the removal.
+//! killed between a close and the removal. In `TMPDIR`, [`tombstones`](crate::tombstones) see to that.
 
 use crate::config::Config;
 use crate::key::Key;
@@ -184,7 +184,7 @@ fn tally(config: &Config, key: &Key, root: &Path) -> io::Result<Option<(PathBuf,
 }
 
 /// Makes an empty file, unless there is one. A close must be noted also with no descriptor to spare.
-fn make_file(file: &Path) {
+pub(crate) fn make_file(file: &Path) {
     if standard_streams::avoid(|| File::create_new(file)).is_err() {
         let _ = mknodat(CWD, file, FileType::RegularFile, Mode::from_raw_mode(0o666), 0);
     }

@@ -86,9 +86,14 @@ impl World {
         let attempt = Attempt::begin(&config);
         config.force_simd()?;
         crate::allocator::allow_idle(settings.terms.stocked_heap_bytes());
-        let engine = engine::start(&config, settings, &logs, attempt.clone())?;
-        let patience = config.join_timeout.saturating_sub(called.elapsed());
-        let Some((first_roster, restarted)) = engine.desk.joined_within(patience)? else {
+        let start = || engine::start(&config, settings, &logs, attempt.clone());
+        let patience = || config.join_timeout.saturating_sub(called.elapsed());
+        let mut engine = start()?;
+        if engine.desk.joined_within(patience()).is_err() && engine.has_discarded() {
+            drop(engine);
+            engine = start()?;
+        }
+        let Some((first_roster, restarted)) = engine.desk.joined_within(patience())? else {
             return Err(Error::JoinTimeout { missing: engine.desk.status()?.unreachable });
         };
         attempt.iter().for_each(Attempt::note_join);

@@ -11,7 +11,9 @@ use crate::observe::wear_badge;
 use crate::store::{Found, Store};
 use crate::temporary::{self, Site};
 use crate::threads;
+use crate::tombstones::Tombstones;
 use bytes::Bytes;
+use coscatter_core::commit::Tombstone;
 use coscatter_core::model::{OtherStore, Predecessor, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
@@ -25,7 +27,7 @@ pub(super) struct Opened {
     pub site: Site,
     pub store: Store,
     pub found: Found,
-    pub beside: Vec<OtherStore>,
+    pub beside: (Vec<OtherStore>, Vec<Tombstone>),
     /// See [`Store::writers`] and [`Store::is_displaced`].
     pub writers: (Bytes, Predecessor, bool),
 }
@@ -119,7 +121,8 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
             let (own, predecessor) = store.writers(found.saved.as_deref());
             let predecessor = if config.fenced { Predecessor::Vouched } else { predecessor };
             let writers = (own, predecessor, store.is_displaced(found.saved.as_deref()));
-            return Ok(Opened { site, beside: store.look_beside(), store, found, writers });
+            let tombstones = Tombstones::of(config, key).map_or(Vec::new(), |it| it.read());
+            return Ok(Opened { site, beside: (store.look_beside(), tombstones), store, found, writers });
         }
     }
 }

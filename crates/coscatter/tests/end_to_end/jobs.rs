@@ -157,8 +157,17 @@ fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
 }
 
 #[test]
+fn the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back() {
+    run_after_a_missed_close(true);
+}
+
+#[test]
 #[should_panic(expected = "resumed")]
-fn known_issue_the_temporary_store_of_a_rank_that_missed_the_close_brings_the_job_back() {
+fn known_issue_a_run_that_finds_no_tombstone_resumes_a_store_that_missed_the_close() {
+    run_after_a_missed_close(false);
+}
+
+fn run_after_a_missed_close(has_tombstone: bool) {
     let start = |job: &mut Job| {
         job.all().into_iter().for_each(|rank| job.spawn(rank));
         job.agreed(&job.all())
@@ -175,8 +184,51 @@ fn known_issue_the_temporary_store_of_a_rank_that_missed_the_close_brings_the_jo
     crate::harness::wait_until(|| !store.exists());
     job.kill(&job.all());
     std::fs::rename(left, store).unwrap();
+    let files = std::fs::read_dir(job.setting("TMPDIR")).unwrap().flatten();
+    let lost = files.filter(|it| !has_tombstone && it.file_name().to_string_lossy().starts_with('.'));
+    lost.for_each(|it| std::fs::remove_file(it.path()).unwrap());
     assert!(
         start(&mut job) == Got::Joined { restarted: false },
         "the closed job was resumed, or is in the way"
     );
+}
+
+/// Starts each rank with a `TMPDIR` of its own, as on so many machines.
+fn start_apart(job: &mut Job) -> Got {
+    for rank in job.all() {
+        std::fs::create_dir_all(job.store(rank)).unwrap();
+        job.set("TMPDIR", job.store(rank).display().to_string());
+        job.spawn(rank);
+    }
+    job.agreed(&job.all())
+}
+
+#[test]
+fn one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others() {
+    // The last rank of the largest job is two steps from the root of the tree.
+    for (size, closed) in [(2, 0..1), (2, 1..2), (3, 0..2), (11, 10..11)] {
+        let mut job = Job::new(&vec![1; size], &[("COSCATTER_STORE", "")]);
+        start_apart(&mut job);
+        job.commit(1);
+        let missed = Vec::from_iter(job.all_but(&Vec::from_iter(closed)).iter().map(|&it| job.store(it)));
+        for machine in &missed {
+            let mut copy = std::process::Command::new("cp");
+            assert!(
+                copy.arg("-a").args([machine, &machine.with_extension("left")]).status().unwrap().success()
+            );
+        }
+        job.close();
+        job.kill(&job.all());
+        for machine in &missed {
+            std::fs::remove_dir_all(machine).unwrap();
+            std::fs::rename(machine.with_extension("left"), machine).unwrap();
+        }
+        assert_eq!(start_apart(&mut job), Got::Joined { restarted: false }, "{size} ranks");
+
+        // The tombstone is not that of this run.
+        let round = job.commit(2);
+        job.kill(&job.all());
+        assert_eq!(start_apart(&mut job), Got::Joined { restarted: true });
+        job.check_kept(round, 2);
+    }
 }

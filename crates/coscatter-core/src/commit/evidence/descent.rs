@@ -7,8 +7,10 @@
 //! It is an *outsider*, and stops before any rank has saved anything.
 
 use super::{CommitId, Epoch, Evidence, Memory, Origin};
+use crate::commit::Tombstone;
 use crate::model::{EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// All that is remembered of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -103,6 +105,13 @@ impl Evidence {
     pub fn may_be_left_over(&self, outsiders: &[Rank]) -> bool {
         !self.epochs().any(|(epoch, _)| self.has_working_log(epoch))
             && self.ranks(|it| it.running.is_some()).iter().all(|rank| !outsiders.contains(rank))
+    }
+
+    /// From the evidence of *all* ranks: those whose stores a close has missed. Running processes are dealt with first.
+    pub fn closed_stores(&self, tombstones: &BTreeSet<Tombstone>) -> Option<Vec<Rank>> {
+        let is_closed = |(history, number, _)| tombstones.iter().any(|it| it.covers(history, number));
+        Some(self.ranks(|it| it.epoch.is_some_and(is_closed)))
+            .filter(|it| !it.is_empty() && !self.is_running())
     }
 
     /// The epoch that the job goes on from.

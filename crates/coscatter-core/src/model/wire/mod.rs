@@ -4,7 +4,7 @@
 pub(crate) mod samples;
 
 /// Raise it with any change to the bytes of a message, or to what they mean.
-pub const VERSION: u8 = 13;
+pub const VERSION: u8 = 14;
 
 /// A digest of sample messages of each kind, which tests keep up to date. The handshake covers these too.
 pub const DIGESTS: &str = include_str!("digests.txt");

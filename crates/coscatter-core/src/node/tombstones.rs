@@ -1,0 +1,21 @@
+//! What a driver needs so that no run resumes a temporary store which a close has missed.
+
+use super::Node;
+use crate::commit::Tombstone;
+
+impl Node {
+    /// Says which jobs with this key are known to have closed, before the first event.
+    pub fn set_tombstones(&mut self, tombstones: Vec<Tombstone>) {
+        self.commit.set_tombstones(tombstones);
+    }
+
+    /// That of this job, once this rank has heard it close.
+    pub fn tombstone(&self) -> Option<Tombstone> {
+        self.commit.tombstone()
+    }
+
+    /// Whether it has stopped because some rank has the tombstone of its store's job. It should join again without that store.
+    pub fn has_closed_store(&self) -> bool {
+        self.commit.has_closed_store
+    }
+}
