@@ -11,3 +11,19 @@
 **Cost.** A rank that is killed by SIGTERM, SIGINT, SIGHUP or SIGQUIT is restarted 0.5 s later. A second Ctrl-C within 0.2 s is ignored.
 
 **Tests.** In `crates/coscatter-cli/tests/ending.rs`: `a_signal_to_every_process_is_one_request_and_leaves_ranks_their_grace`, `signals_that_come_together_are_one_request`, `a_program_has_its_grace_though_its_wrapper_script_dies_at_once` and `a_rank_that_dies_of_sigterm_is_not_restarted_before_the_supervisor_could_have_its_own`. `a_second_request_does_not_wait` holds what was true before. The first four failed without the fix.
+
+## A program in a process group of its own
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** With `sh -c 'timeout 1h ./app; echo done'` as the rank, one SIGTERM ended the job within 50 ms. The program was killed unasked, or as it saved.
+
+**Cause.** The supervisor signalled and awaited only the ranks' own groups. `timeout`, `setsid` and `set -m` make others.
+
+**Fix.** A request to stop goes to the groups of all descendants, and all have the grace. Siblings: so do Ctrl-Z and SIGCONT. And before a restart, the groups that the rank has left in the job's session are killed,
+so that its program does not live on beside the new one. SIGUSR1 and SIGUSR2 still go only to the ranks' groups, since they would kill `timeout` or a daemon.
+
+**Cost.** A daemon that a rank has started is now asked to end with the job, and has the grace too. Each request and each restart lists `/proc` once. Not measured.
+
+**Tests.** In `ending.rs`: `a_program_has_its_grace_also_in_a_process_group_of_its_own`, `ctrl_z_stops_a_program_in_a_process_group_of_its_own`
+and `a_restart_kills_the_program_that_its_rank_has_left_in_another_group_and_no_other_ranks`. All three failed without the fix.

@@ -113,6 +113,44 @@ fn a_program_has_its_grace_though_its_wrapper_script_dies_at_once() {
 }
 
 #[test]
+fn a_program_has_its_grace_also_in_a_process_group_of_its_own() {
+    for wrapper in ["timeout 1h", "setsid", "set -m;"] {
+        let script = format!("{wrapper} sh -c \"$0\"; exit 9");
+        let mut job = Job::start(run("-n 1 --grace 1h").args(["bash", "-c", &script, SAVER]));
+        job.line();
+        job.signal(Signal::TERM);
+        let ended = job.wait();
+        assert_eq!((ended.code, ended.stdout.as_str()), (Some(143), "[0] saved\n"), "{wrapper}");
+    }
+}
+
+#[test]
+fn ctrl_z_stops_a_program_in_a_process_group_of_its_own() {
+    let mut job =
+        Job::start(run("-n 1").args(["sh", "-c", "timeout 1h sh -c 'echo $$; exec sleep 600'; exit 9"]));
+    let program = pid(&job.line());
+    job.signal(Signal::TSTP);
+    eventually("all stop", || state(program) == Some('T') && state(job.pid()) == Some('T'));
+    job.signal(Signal::CONT);
+    eventually("the program goes on", || state(program) == Some('S'));
+    job.signal(Signal::TERM);
+    assert_eq!(job.wait().code, Some(143));
+}
+
+#[test]
+fn a_restart_kills_the_program_that_its_rank_has_left_in_another_group_and_no_other_ranks() {
+    let script = "timeout 1h sh -c 'echo $COSCATTER_RANK $0 $$; exec sleep 600' $$; exit 9";
+    let mut job = Job::start(run("-n 2 --max-restarts 1").args(["sh", "-c", script]));
+    let mut lines = [job.line(), job.line()];
+    lines.sort();
+    let [first, second] = lines.map(|line| Vec::from_iter(line.split(' ').skip(1).map(pid)));
+    kill_process(first[0], Signal::KILL).unwrap();
+    job.line();
+    eventually("its program ends", || state(first[1]).is_none());
+    assert!(state(second[1]).is_some());
+}
+
+#[test]
 fn a_second_request_does_not_wait() {
     for signal in [Signal::INT, Signal::TERM] {
         let mut job =

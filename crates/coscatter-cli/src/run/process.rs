@@ -3,16 +3,18 @@
 use crate::processes;
 use anyhow::{Context, Result};
 use nix::sys::signal::SigSet;
+use nix::unistd;
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use signal_hook::consts::{
     SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2,
 };
 use signal_hook::iterator::Signals;
+use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, iter, thread};
 
 /// The signals that ask a job to end.
 pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
@@ -87,9 +89,51 @@ impl Drop for Descendants {
     }
 }
 
-fn children() -> impl Iterator<Item = Pid> {
+fn all() -> impl Iterator<Item = Pid> {
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
-    let ours = pids.filter(|&pid| processes::parent(pid) == Some(std::process::id()));
-    ours.filter_map(|pid| Pid::from_raw(pid as i32))
+    entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+}
+
+fn parent(pid: Pid) -> Option<Pid> {
+    Pid::from_raw(processes::parent(pid.as_raw_pid() as u32)? as i32)
+}
+
+fn children() -> impl Iterator<Item = Pid> {
+    all().filter(|&pid| parent(pid) == Some(process::getpid()))
+}
+
+/// Unlike rustix's calls, these allow for the 0 of a kernel's thread.
+fn group_and_session(pid: Pid) -> Option<(Pid, Pid)> {
+    let pid = Some(unistd::Pid::from_raw(pid.as_raw_pid()));
+    Pid::from_raw(unistd::getpgid(pid).ok()?.as_raw()).zip(Pid::from_raw(unistd::getsid(pid).ok()?.as_raw()))
+}
+
+/// For a session's leader: the process groups of its descendants, other than its own and the `known` ones.
+pub fn stray_groups(known: &HashSet<Pid>) -> HashSet<Pid> {
+    // Ids can be reused between two readings, so the way up may have a circle.
+    const MOST_GENERATIONS: usize = 256;
+    let us = process::getpid();
+    let is_ours =
+        |pid| iter::successors(parent(pid), |&it| parent(it)).take(MOST_GENERATIONS).any(|it| it == us);
+    let groups = all().filter_map(|pid| Some((pid, group_and_session(pid)?.0)));
+    groups
+        .filter(|&(pid, group)| group != us && !known.contains(&group) && is_ours(pid))
+        .map(|it| it.1)
+        .collect()
+}
+
+/// For a session's leader: kills its groups, other than the `known` ones, in which a process has `variable`, as `NAME=value`.
+pub fn kill_strays_with(variable: &str, known: &HashSet<Pid>) {
+    let us = process::getpid();
+    for pid in all() {
+        let Some((group, session)) = group_and_session(pid) else { continue };
+        let has_it = |all: Vec<u8>| all.split(|&byte| byte == 0).any(|it| it == variable.as_bytes());
+        if session == us
+            && group != us
+            && !known.contains(&group)
+            && fs::read(format!("/proc/{pid}/environ")).is_ok_and(has_it)
+        {
+            let _ = process::kill_process_group(group, Signal::KILL);
+        }
+    }
 }

@@ -13,7 +13,7 @@ use rustix::process::{
     test_kill_process_group,
 };
 use signal_hook::consts::{SIGCHLD, SIGTSTP, SIGXFSZ};
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver};
@@ -105,6 +105,8 @@ struct Job<'a> {
     ends: VecDeque<End>,
     /// Groups that were asked to end and have outlived their leader, as a program outlives its wrapper script.
     headless: Vec<Pid>,
+    /// Further groups that were asked to end. A script's program has its own under `timeout`, `setsid` or `set -m`.
+    strays: HashSet<Pid>,
     superseded: Option<Superseded>,
     /// For this machine's ranks in order, as far as there are descriptors for them.
     case_logs: Vec<CaseLog>,
@@ -136,6 +138,7 @@ impl<'a> Job<'a> {
             alive: HashMap::new(),
             ends: VecDeque::new(),
             headless: Vec::new(),
+            strays: HashSet::new(),
             superseded: superseded.context("cannot make a file in memory")?,
             case_logs: (0..spare_descriptors(args).min(place.ranks.into()))
                 .map_while(|_| CaseLog::new().ok())
@@ -156,7 +159,7 @@ impl<'a> Job<'a> {
                 return self.code.unwrap_or(KILLED);
             }
         }
-        while self.groups().next().is_some() && launcher_lives() {
+        while (self.groups().next().is_some() || !self.strays.is_empty()) && launcher_lives() {
             let wake_at = self.ends.front().map(|end| end.due).or(self.deadline);
             let patience = wake_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match signals.recv_timeout(patience).ok() {
@@ -177,6 +180,7 @@ impl<'a> Job<'a> {
                 self.handle_end(end);
             }
             self.headless.retain(|&group| test_kill_process_group(group).is_ok());
+            self.strays.retain(|&group| test_kill_process_group(group).is_ok());
         }
         let running = self.groups().count();
         if running > 0 {
@@ -211,15 +215,20 @@ impl<'a> Job<'a> {
         (self.phase, self.deadline) = (phase, Instant::now().checked_add(patience));
     }
 
-    fn signal_all(&self, signal: Signal) {
-        for pid in self.groups() {
+    fn find_strays(&self) -> HashSet<Pid> {
+        process::stray_groups(&self.groups().collect())
+    }
+
+    fn signal_all(&self, signal: Signal, strays: &HashSet<Pid>) {
+        for pid in self.groups().chain(strays.iter().copied()) {
             let _ = kill_process_group(pid, signal);
         }
     }
 
     fn ask_to_end(&mut self, signal: Signal, patience: Duration) {
-        self.signal_all(signal);
-        self.signal_all(Signal::CONT); // A stopped rank could not answer.
+        self.strays = self.find_strays();
+        self.signal_all(signal, &self.strays);
+        self.signal_all(Signal::CONT, &self.strays); // A stopped rank could not answer.
         self.enter(Phase::Ending, patience);
     }
 
@@ -232,8 +241,10 @@ impl<'a> Job<'a> {
                 self.failures = MAX_FAILURES_NAMED; // The user knows why they end.
                 self.ask_to_end(signal, self.args.grace);
             }
-            Some(_) if caught == SIGTSTP => self.signal_all(Signal::STOP),
-            Some(signal) => self.signal_all(signal),
+            Some(_) if caught == SIGTSTP => self.signal_all(Signal::STOP, &self.find_strays()),
+            Some(Signal::CONT) => self.signal_all(Signal::CONT, &self.find_strays()),
+            // These would kill a `timeout` or a daemon, and mean something only to the program.
+            Some(signal) => self.signal_all(signal, &HashSet::new()),
             None => {}
         }
     }
@@ -263,6 +274,8 @@ impl<'a> Job<'a> {
         } else if restartable && restarts < limit {
             let restarts = restarts + 1;
             self.output.note(format_args!("rank {rank} ended with {status}; restart {restarts} of {limit}"));
+            // Under `timeout`, the script's program was not in the group that has been killed.
+            process::kill_strays_with(&format!("{LAUNCHED_RANK}={rank}"), &self.groups().collect());
             if self.start(Incarnation { rank, restarts }) {
                 return;
             }
