@@ -12,8 +12,7 @@ The old one already looks for its own file before each batch of writes and after
 The new one reads the old file again before and after the rename. If that has a later save, it keeps that save and stops, as it would have at a lock.
 
 The same tester showed that this failed on a disk too full for the new file. So each save now first reads the count of saves in the file, and stops if that is not its own.
-That is not atomic: on such a disk, a process that hung just between the two still overwrites its successor's state. With no lock and no room for a file, the file system offers nothing that is.
-`known_issue_with_no_lock_and_no_room_...` in `store/writer.rs` is expected to fail. A spare file that every store keeps ready for this has not been tried.
+That is not atomic: see [below](#a-full-disk).
 
 **Cost.** One `open` and a small read before each save. One more file of 128 KiB and three syncs at a start after a reboot or on another machine. Not timed.
 
@@ -36,3 +35,14 @@ Each of these tests fails without its fix, and the tester's scripts pass.
 It has saved nothing, so its successor did not know of it, and was overwritten when it woke. The job then stopped as *log lost*. Now every start gives `state` a new file, unless it has made that itself or its file system is of a local kind.
 One that hung just before it made its new file renamed that over a later start's. It now looks once more before the rename: `a_start_that_hung_as_it_took_over_...`, which fails without that.
 The first needs a network file system, so it has only the tester's script, on FUSE.
+
+## A full disk
+
+A successor with no room for a new `state` went on in the old one. A process that had hung between its look and its write then overwrote that.
+
+**Fix.** Unless its file system is of a local kind, such a successor now saves nothing. It warns, and tries again twice a second, so its join goes on once there is room. `COSCATTER_FENCED=yes` lets a store with a history do without.
+A spare file was not chosen: the old one can't be the next spare, since the hung process still has it, so a second restart would need this rule all the same.
+
+**Cost.** A job on a network or FUSE file system with under 128 KiB free does not resume by itself, even on the same machines: a start elsewhere that has saved nothing leaves no trace.
+
+**Tests.** In `store/writer.rs`, `with_no_lock_and_no_room_a_successor_saves_nothing_...` replaces the expected failure, which took the successor's save for granted. `a_successor_that_is_vouched_for_needs_no_room` guards the way out.

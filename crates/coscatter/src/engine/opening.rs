@@ -119,7 +119,12 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
             site.prepare_close();
             (store.depth, store.folder_name) = (site.depth, temporary::folder_name(config, key));
             let (own, predecessor) = store.writers(found.saved.as_deref());
-            let predecessor = if config.fenced { Predecessor::Vouched } else { predecessor };
+            let predecessor = if config.fenced {
+                store.vouch();
+                Predecessor::Vouched
+            } else {
+                predecessor
+            };
             let writers = (own, predecessor, store.is_displaced(found.saved.as_deref()));
             let tombstones = Tombstones::of(config, key).map_or(Vec::new(), |it| it.read());
             return Ok(Opened { site, beside: (store.look_beside(), tombstones), store, found, writers });

@@ -75,6 +75,8 @@ pub(super) struct StateFile {
     stays_exposed: bool,
     /// An earlier start may still run on another machine, though it has saved nothing. See [`StateFile::take_over`].
     pub is_contested: bool,
+    /// Only a new file can fence that start: other machines may share the file system, and nobody vouches that it has ended.
+    pub must_fence: bool,
 }
 
 impl StateFile {
@@ -109,6 +111,7 @@ impl StateFile {
                 is_blank: false,
                 stays_exposed: false,
                 is_contested: false,
+                must_fence: false,
             },
             saved,
         ))
@@ -152,9 +155,18 @@ impl StateFile {
         if self.newer_in(&old)?.is_some() {
             return Ok(false);
         }
+        let replaced = folder.replace_state(|file| self.write_both(file));
+        if let Err(error) = &replaced
+            && self.must_fence
+            && is_ours(folder)?
+        {
+            return Err(io::Error::other(format!(
+                "{error}, for the new `{STATE}` that shuts out an earlier start on another machine"
+            )));
+        }
         self.is_contested = false;
-        // A full disk must not keep a job from resuming.
-        let Ok(new) = folder.replace_state(|file| self.write_both(file)) else { return is_ours(folder) };
+        // Where it is only a precaution, a full disk must not keep a job from resuming.
+        let Ok(new) = replaced else { return is_ours(folder) };
         self.file = new;
         // It may have been told that one more save is durable.
         if let Ok(Some(image)) = self.newer_in(&old) {
@@ -165,7 +177,7 @@ impl StateFile {
         folder.sync().inspect_err(|_| self.needs_new_file = true).map(|()| true)
     }
 
-    /// Whether a successor has saved in this very file, as one must that has no room for a new one.
+    /// Whether a successor has saved in this very file, as one may that has no room for a new one.
     pub fn is_overtaken(&self, folder: &Folder) -> bool {
         // Opening it anew drops what this machine has cached of it.
         let anew = folder.open(STATE, OFlags::RDONLY);

@@ -156,6 +156,11 @@ impl Store {
         (encode(&own).into(), last.map_or(Predecessor::Unknown, |last| self.follow(&own, &last)))
     }
 
+    /// The user vouches that every earlier start has ended.
+    pub fn vouch(&mut self) {
+        self.state.must_fence = false;
+    }
+
     fn follow(&mut self, own: &Writer, last: &Writer) -> Predecessor {
         let (asker, asked) = (own.clone(), last.clone());
         let look = move || asker.look_for(&asked);
@@ -259,16 +264,37 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "overwritten")]
-    fn known_issue_with_no_lock_and_no_room_a_writer_that_hung_within_a_save_overwrites_its_successors() {
+    fn with_no_lock_and_no_room_a_successor_saves_nothing_that_a_writer_which_hung_within_a_save_can_overwrite()
+     {
+        for wakes_first in [false, true] {
+            let folder = tempdir().unwrap();
+            let [mut old, mut new] = on_two_machines(folder.path());
+            // As on a network file system.
+            new.state.must_fence = true;
+            let obstacle = folder.path().join(crate::store::names::REPLACEMENT);
+            fs::create_dir(&obstacle).unwrap();
+            assert!(!old.state.is_overtaken(&old.folder));
+            assert_eq!(ask(&mut new, [Save("new".into()), Save("new".into())]), ["error"; 2]);
+            fs::remove_dir(obstacle).unwrap();
+            if !wakes_first {
+                assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+            }
+            old.state.save(b"woken").unwrap();
+            assert_eq!(old.folder.check_present().is_ok(), wakes_first);
+            assert!(!wakes_first || ask(&mut new, [Save("new".into())]).is_empty());
+            let (_, saved) = crate::store::StateFile::peek(new.folder.state_file().unwrap()).unwrap();
+            assert_eq!(saved, if wakes_first { "woken" } else { "new" });
+        }
+    }
+
+    #[test]
+    fn a_successor_that_is_vouched_for_needs_no_room() {
         let folder = tempdir().unwrap();
-        let [mut old, mut new] = on_two_machines(folder.path());
+        let [_, mut new] = on_two_machines(folder.path());
+        new.state.must_fence = true;
+        new.vouch();
         fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
-        assert!(!old.state.is_overtaken(&old.folder));
         assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-        old.state.save(b"woken").unwrap();
-        let (_, saved) = crate::store::StateFile::peek(new.folder.state_file().unwrap()).unwrap();
-        assert_eq!(saved, "new", "the state was overwritten");
     }
 
     #[test]
