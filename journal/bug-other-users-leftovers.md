@@ -23,8 +23,7 @@ If that fails or does not help, as on a full disk or one without modes, the proc
 **Fix.** Beside its `flock`, a rank takes a write lock of `fcntl`'s, which a reader cannot (`store/lock.rs`). If after 5 s the state is still locked, has no such *mark*, and has a mode that lets others in,
 the rank puts a private copy in its place. It does not on a file system that shows no marks or has no modes. `/proc/locks` was not chosen: it shows neither a holder on another machine nor one whose locking process has exited.
 
-A private `state` is never taken so, even if a stranger opened it earlier: a rank of the last release has no mark either. Such a rank can be taken for a stranger only if its state has stayed readable for 5 s,
-as while it is paused. It then stops as any process does whose state has been replaced.
+A private `state` is never taken so, even if a stranger opened it earlier: see [below](#what-is-still-open).
 
 A tester of this fix had it take the stores of a running job of c5f75ab, whose states are always readable. Now only an intact state of this format is taken.
 And a stranger's zombie passed for a dying predecessor for 300 s, so the rank now tries each second. Tests: `the_lock_on_a_readable_state_of_another_format_holds` and `a_stranger_that_looks_like_a_dying_process_does_not_keep_a_rank_from_starting`.
@@ -32,3 +31,11 @@ And a stranger's zombie passed for a dying predecessor for 300 s, so the rank no
 **Cost.** Two more system calls at a start, and one more name in a store, `coscatter-takeover`, for a moment. No network file system was tried.
 
 **Tests.** In `store/tests/outsiders.rs`: `whoever_locks_a_state_that_others_could_read_does_not_keep_its_rank_from_starting`, whose first case was the expected failure, and `a_ranks_own_lock_holds_though_others_can_read_its_state`.
+
+## What is still open
+
+A stranger's lock holds in two cases. Both only keep a rank from starting, and a mistake the other way gives one store to two ranks. Three tests in `store/tests/outsiders.rs`, `known_issue_a_strangers_lock_holds_...`, are expected to fail.
+
+- **A readable state that is empty or damaged.** Taking all but those of another format was tried, and let the rank start. It was dropped: a rank of c5f75ab that is starting on such a file looks the same.
+- **A state that was made private by hand.** Nothing shows that it was ever readable, so every private state without a mark would have to be taken. That would also take one from the user's own `flock`, from a build of this format
+  that has no marks, and from a rank on another machine if the file system shares `flock` but not `fcntl`'s locks. Not tried: to take it on local file systems only.

@@ -100,7 +100,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
 | [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |
 | [After a refused upgrade, the old version was refused too](bug-refused-upgrade-leaves-a-store.md) | fixed |
-| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | fixed |
+| [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | **in part**: open for a `state` that is empty, damaged or made private by hand |
 | [Unloading the library, slow fork handlers, a vast layout on one rank, and a file left open](bug-small-leads.md) | **in part**: open for a fork handler from before the first join |
 | [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
 | [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |

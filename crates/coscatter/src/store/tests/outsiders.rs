@@ -371,6 +371,34 @@ fn the_lock_on_a_readable_state_of_another_format_holds() {
     assert_eq!(fs::metadata(path).unwrap().ino(), older.metadata().unwrap().ino());
 }
 
+/// Starts a rank on a store whose state a stranger has locked, once `then` has been done to it.
+fn start_under_a_strangers_lock(then: impl FnOnce(&Path) -> std::io::Result<()>) {
+    let folder = with_history();
+    let strangers = open_exposed(folder.path());
+    then(&folder.path().join(names::STATE)).unwrap();
+    strangers.lock().unwrap();
+    open(folder.path());
+}
+
+#[test]
+#[should_panic(expected = "another process holds its lock")]
+fn known_issue_a_strangers_lock_holds_on_a_state_that_was_made_private_by_hand() {
+    use std::os::unix::fs::PermissionsExt;
+    start_under_a_strangers_lock(|state| fs::set_permissions(state, PermissionsExt::from_mode(0o600)));
+}
+
+#[test]
+#[should_panic(expected = "another process holds its lock")]
+fn known_issue_a_strangers_lock_holds_on_a_readable_state_that_is_empty() {
+    start_under_a_strangers_lock(|state| fs::write(state, ""));
+}
+
+#[test]
+#[should_panic(expected = "another process holds its lock")]
+fn known_issue_a_strangers_lock_holds_on_a_readable_state_that_is_damaged() {
+    start_under_a_strangers_lock(|state| fs::write(state, "damaged"));
+}
+
 #[test]
 fn a_ranks_own_lock_holds_though_others_can_read_its_state() {
     let folder = with_history();
