@@ -96,6 +96,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A replaced process heard *disk* for a round that the job had failed as *restarted*](bug-late-veto.md) | the judge was wrong |
 | [The launcher deleted the store of a program that was linked with another format](bug-launcher-deletes-another-format.md) | fixed |
 | [A restart under Open MPI was refused a store's lock](bug-lock-of-a-dying-rank.md) | fixed |
+| [A launch inside a rank became one job with the outer one](bug-nested-launch.md) | fixed |
 | [*restarted* named a rank that had not restarted](bug-needless-new-name.md) | fixed |
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
 | [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |

@@ -38,6 +38,23 @@ fn each_rank_learns_its_place_and_neighbours_share_a_pretend_host() {
 }
 
 #[test]
+fn a_launch_inside_a_rank_has_its_own_seeds_and_shares_only_a_key_and_a_store_that_the_user_has_named() {
+    let show = "echo $COSCATTER_SEEDS $COSCATTER_KEY $COSCATTER_STORE";
+    let named = "COSCATTER_SEEDS=127.0.0.1:7000 COSCATTER_KEY=k COSCATTER_STORE=/nowhere";
+    let launch = |outer: &str, inner: &str| {
+        let mut command = run("-n 1 --no-labels");
+        command.envs(outer.split_whitespace().filter_map(|it| it.split_once('=')));
+        let script = format!("{show}; {inner} '{COSCATTER}' run -n 1 --no-labels -- sh -c '{show}'");
+        let shown = Job::start(command.args(["sh", "-c", &script])).wait().stdout;
+        let words = Vec::from_iter(shown.split_whitespace().map(str::to_owned));
+        ([0, 1, 2].map(|at| words[at] == words[at + 3]), words[3..].join(" "))
+    };
+    assert_eq!(launch("", "").0, [false; 3]);
+    assert_eq!(launch(named, "").0, [false, true, true]);
+    assert_eq!(launch("", named).1, "127.0.0.1:7000 k /nowhere");
+}
+
+#[test]
 fn a_machine_of_several_starts_only_its_own_ranks() {
     let script = "echo $COSCATTER_SIZE $COSCATTER_SEEDS $COSCATTER_PORTS $COSCATTER_INTERFACE";
     for (place, size) in [("--nodes 3 --node 1", 6), ("--size 5 --first-rank 2", 5)] {

@@ -407,3 +407,13 @@ fn a_ranks_subprocess_that_joins_is_refused_and_does_not_take_its_place() {
         "{ended:?}"
     );
 }
+
+#[test]
+fn a_launch_inside_a_rank_does_not_take_the_history_of_another() {
+    let temporary = tempdir().unwrap();
+    let script = r#"for END in crash close; do END=$END "$0" run -n 2 -- "$1" --exact rank --ignored --nocapture; done"#;
+    let mut command = run("-n 1");
+    command.args(["sh", "-c", script, common::COSCATTER]).arg(this_program());
+    let ended = Job::start(command.env("TMPDIR", temporary.path()).env("COSCATTER_TIMEOUT", "60s")).wait();
+    assert_eq!((ended.code, ended.stdout.matches("count 1").count()), (Some(0), 2), "{ended:?}");
+}

@@ -1,6 +1,7 @@
 //! The process that the user started. It settles what all ranks share, and stands by the supervisor.
 
 use super::args::{Args, Place};
+use super::nesting::{forget_outer_settings, note_own_settings};
 use super::port::SeedPort;
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::{TemporaryStore, given_settings};
@@ -25,6 +26,8 @@ const SAME_REQUEST: Duration = Duration::from_secs(1);
 const SAME_KEYSTROKE: Duration = Duration::from_millis(200);
 
 pub fn launch(args: &Args) -> Result<ExitCode> {
+    // SAFETY: the launcher starts no thread.
+    unsafe { forget_outer_settings() };
     let place = args.place()?;
     raise_descriptor_limit(args)?;
     // Caught before anything is made that would need cleaning up.
@@ -38,6 +41,7 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
     let store = settle_store(args, &mut supervisor)?;
+    note_own_settings(&mut supervisor, store.is_some());
     let root = store.as_ref().map(|it| it.0.clone()).or(args.store.clone());
     let root =
         std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;

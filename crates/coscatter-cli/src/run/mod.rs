@@ -11,6 +11,7 @@
 mod args;
 mod input;
 mod launcher;
+mod nesting;
 mod output;
 mod port;
 mod process;

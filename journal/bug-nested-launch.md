@@ -1,0 +1,15 @@
+# Bug: a launch inside a rank became one job with the outer one, and wrong sums committed
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A rank's script ran `coscatter run`, or an outer launch started two as an ensemble. With no fault, one job's ranks replaced the other's, and both committed 1001 where one should get 2 and the other 2000.
+
+**Cause.** The launcher took any seeds, key and store in its environment for the user's, though an outer launcher had made them.
+
+**Fix.** A launcher gives its ranks digests of the job's seeds, and of a key and a store that it has made (`run/nesting.rs`). An inner one takes those out of its environment, and makes its own. A value that a script has changed stays.
+So do a key and a store that the user has named: those mean the same to any two launches.
+
+**Cost.** Inner launchers that form one job on several machines must be given `--seeds`, and are refused without.
+
+**Tests.** `a_launch_inside_a_rank_has_its_own_seeds_and_shares_only_a_key_and_a_store_that_the_user_has_named` in `crates/coscatter-cli/tests/launcher.rs`, and
+`a_launch_inside_a_rank_does_not_take_the_history_of_another` in `resuming.rs`. Both failed without the fix.
