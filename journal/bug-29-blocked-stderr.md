@@ -28,7 +28,7 @@ and counted. A subscriber gets values as text, and on that thread. Speed was not
 **Fix.** The thread starts at the join, which fails if it cannot. Siblings: so does the thread that looks up the seeds' names, and for the closing thread see bug 23.
 The search for rank 0's address (`net/bypass.rs`) needs no thread any more: it works out a socket's name (see bug 21).
 Two threads still start after the join. A caller starts the one that drops an abandoned input, and holds nothing that the engine needs.
-The one that notes a bare world's close starts when the sockets are gone.
+The one that notes a bare world's close starts when the sockets are gone, and [takes no lock of the loader's](bug-plugins-and-the-loaders-lock.md).
 
 **Cost.** Every rank now has that thread, with its stack and malloc arena, and one more if a seed has a name. Not measured.
 

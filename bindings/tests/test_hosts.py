@@ -72,3 +72,20 @@ pages = [pages_after_use() for _ in range(300)]
 assert pages[-1] - pages[0] < 1000, pages
 """
     run(sys.executable, "-c", script, prefix / "lib/libcoscatter.so")
+
+
+def with_plugin(script):
+    plugin = build("cc", PROGRAMS / "plugin.c", options=("-shared", "-fPIC"))
+    return sys.executable, "-c", f"import _ctypes, ctypes; plugin = ctypes.CDLL('{plugin}'); {script}"
+
+
+def test_a_bare_world_that_is_closed_as_its_plugin_is_unloaded_notes_its_close():
+    script = with_plugin("plugin.join(); _ctypes.dlclose(plugin._handle)")
+    assert launch(2, "env", "COSCATTER_DURABILITY=bare", *script).count("passed") == 2
+
+
+@pytest.mark.parametrize("durability", ["bare", "stored"])
+def test_a_join_in_a_constructor_under_dlopen_ends_at_its_timeout_and_says_why(durability, tmp_path):
+    settings = ["JOINS_ON_LOAD=1", "COSCATTER_JOIN_TIMEOUT=1s", f"COSCATTER_DURABILITY={durability}"]
+    said = run("env", *settings, f"COSCATTER_STORE={tmp_path}", *with_plugin(""))
+    assert "refused" in said and "dlopen" in said

@@ -52,6 +52,7 @@ impl World {
         coscatter_core::model::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
+        crate::threads::check_that_they_start(config.join_timeout.max(engine::DISK_PATIENCE))?;
         let logs = Logs::enter(config.rank, config.log)?;
         for problem in &config.unresolved_seeds {
             tracing::warn!("{problem}, so this rank does without it");

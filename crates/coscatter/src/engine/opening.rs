@@ -52,12 +52,7 @@ pub(super) fn bare_site(config: &Config, settings: &Settings, key: &Key) -> Resu
 }
 
 pub(super) fn note_bare_close(site: Site) {
-    let (is_running, running) = sync_channel::<()>(0);
-    let _ = threads::spawn("coscatter-close", move || {
-        site.note_close();
-        drop(is_running);
-    });
-    let _ = running.recv_timeout(super::DISK_PATIENCE);
+    threads::run_aside(super::DISK_PATIENCE, move || site.note_close());
 }
 
 fn beside_the_caller<T: Send + 'static>(
