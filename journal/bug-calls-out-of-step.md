@@ -34,9 +34,13 @@ Only rounds that the program holds get a `begin` refused, and every rank has as 
   A tester of this fix found that a handler that has uninstalled itself, a `partial` or a callable object was not known for one. Now any frame is whose arguments are a number and the frame that it has interrupted.
   The conversions of keywords and of a box no longer replace such an exception. `test_the_exception_of_any_kind_of_handler_is_raised_even_if_it_has_uninstalled_itself` holds both.
   A tester of that got wrong sums: the first version also looked for each handler's `__call__`, which for `SIG_DFL` is that of every `Enum`, so an argument's own error made no round. That is gone, and a decorator's shared wrapper no longer counts by its code:
-  `test_an_arguments_own_error_is_not_taken_for_a_handlers`. The same tester lost a signal in the second `str()` of the operation's name, which is gone too, with no test.
+  `test_an_arguments_own_error_is_not_taken_for_a_handlers`. The same tester lost a signal in the second `str()` of the operation's name, which is gone too: `test_no_signal_is_lost_while_a_name_is_read` fails with it.
   The next tester got wrong sums again, from a program that calls its handler itself, or raises a handler's old exception. So a frame's code no longer counts at all, and the frames must be one chain of calls:
   `test_an_argument_that_calls_a_handler_or_raises_its_old_exception_is_bad_input`, which fails without that. An installed handler that deletes its arguments used to be known, and now fails the round.
   A generator that has ended forgets its caller, and was at first let through. Another tester got a wrong sum by one that stored the exception, so it breaks the chain too. That test has the case.
+  A tester of that found that our own search for masks in a list had a generator, so a third of the signals in such a call failed its round. It is now a loop:
+  `test_lists_are_converted_without_a_generator_which_would_hide_a_handlers_exception` fails without that.
+  `join` still lost an exception while it read a setting or the job's name, and went on with a store called `<unprintable ...>`, or with no name. A handler's is now raised, and a setting's own is a usage error:
+  `test_no_signal_is_lost_while_a_join_reads_its_settings` and `test_a_setting_that_has_no_text_is_refused` fail without that.
   **Still open:** one that has deleted or rebound its arguments, has no frame, or whose exception passes through a generator or Cython.
   `test_known_issue_the_exception_of_a_handler_that_has_left_no_trace_is_raised` is expected to fail.

@@ -1,9 +1,21 @@
-"""An argument's own error fails its round everywhere, even if it has passed through a signal handler."""
+"""An argument's own error fails its round everywhere, even if it has passed through a signal handler. A handler's is raised."""
 
+import inspect
 import signal
+import sys
 
 import coscatter
 import pytest
+
+
+@pytest.fixture
+def alarm():
+    def handler(number, frame):
+        raise OSError("time is up")
+
+    before = signal.signal(signal.SIGUSR1, handler)
+    yield lambda: signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, before)
 
 
 @pytest.mark.parametrize("way", ["called", "stored", "stored by a generator"])
@@ -28,3 +40,63 @@ def test_an_argument_that_calls_a_handler_or_raises_its_old_exception_is_bad_inp
             world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], type("Lazy", (), dict(__array__=load))())
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("call", ["scatter", "begin", "pattern", "scatter_from", "grid"])
+@pytest.mark.parametrize("nth", [1, 2])
+def test_no_signal_is_lost_while_a_name_is_read(alarm, call, nth):
+    class Name(str):
+        """`str` runs the handlers, and gives this very object. So the signal can come in any one `str` of the name."""
+
+        readings = 0
+
+        def __str__(self):
+            Name.readings += 1
+            if Name.readings == nth:
+                alarm()
+            return self
+
+    with coscatter.join(durability="bare") as world:
+        one, name, raised = coscatter.Layout.blocks(1, 1), Name("sum"), False
+        calls = dict(
+            scatter=lambda: world.scatter(one, name, [0], [1.0]),
+            begin=lambda: world.begin(one, name, [0], [1.0]).wait(),
+            pattern=lambda: world.pattern(one, [0]).scatter(name, [1.0]),
+            scatter_from=lambda: world.scatter_from(one, name, 1, lambda *_: ([0], [1.0])),
+            grid=lambda: world.grid([1, 1], [(0, 1), (0, 1)], order=Name("C")),
+        )
+        try:
+            calls[call]()
+        except OSError as error:
+            raised = str(error) == "time is up"
+        assert raised == (Name.readings >= nth)
+
+
+@pytest.mark.parametrize("place", ["a setting", "the job's name"])
+def test_no_signal_is_lost_while_a_join_reads_its_settings(alarm, place, monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    if place == "the job's name":
+        monkeypatch.setattr("coscatter._job.default_name", alarm)
+    slow = type("Slow", (), dict(__str__=lambda _: alarm()))()
+    with pytest.raises(OSError, match="time is up"):
+        coscatter.join(store=slow if place == "a setting" else "store").close()
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_a_setting_that_has_no_text_is_refused(monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(coscatter.UsageError, match="store.*ZeroDivisionError"):
+        coscatter.join(store=type("Broken", (), dict(__str__=lambda _: 1 / 0))()).close()
+
+
+def test_lists_are_converted_without_a_generator_which_would_hide_a_handlers_exception():
+    frames = []
+    with coscatter.join(durability="bare") as world:
+        grid = coscatter.Layout.even_grid((8, 8), (1, 1))
+        sys.setprofile(lambda frame, *_: frames.append(frame))
+        try:
+            world.scatter(grid, "sum", [(0, 1), [1, 0], range(2)], [1.0, 2, True])
+        finally:
+            sys.setprofile(None)
+    own = [it.f_code for it in frames if it.f_globals["__name__"].startswith("coscatter.")]
+    assert own and [it for it in own if it.co_flags & inspect.CO_GENERATOR] == []

@@ -17,8 +17,11 @@ def has_mask(given: Any) -> bool:
         return hasattr(np.asanyarray(given), "mask")
     if not is_sequence(given):
         return False
-    are_numbers = all(issubclass(kind, (int, float, complex, np.generic)) for kind in set(map(type, given)))
-    return not are_numbers and any(map(has_mask, given))
+    # No generator: the exception of a signal handler that interrupts one would pass for the argument's own.
+    for kind in set(map(type, given)):
+        if not issubclass(kind, (int, float, complex, np.generic)):
+            return any(map(has_mask, given))
+    return False
 
 
 def is_sequence(given: Any) -> bool:

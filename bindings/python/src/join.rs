@@ -1,9 +1,9 @@
 //! The way into a world.
 
-use crate::errors::{raise, usage};
+use crate::errors::{is_complaint, raise, usage};
 use crate::waiting;
 use crate::world::World;
-use coscatter::Config;
+use coscatter::{Config, Error};
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyDict};
 
@@ -20,15 +20,7 @@ pub(crate) fn join(
     settings: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<World> {
     coscatter::expect_copies();
-    let config = Config::partly_from_env().and_then(|mut config| {
-        if std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty()) {
-            config.job = default_job_name(py).unwrap_or_default();
-        }
-        for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
-            config.set(&format!("COSCATTER_{}", name.to_string().to_uppercase()), &value.to_string())?;
-        }
-        Ok(config)
-    });
+    let config = config(py, settings)?;
     let config = match comm {
         Some(comm) => introduce(config, comm)?,
         None => config.map_err(raise)?,
@@ -37,8 +29,33 @@ pub(crate) fn join(
     Ok(World::new(waiting::aside(py, || coscatter::World::join(config))?, deadline))
 }
 
-fn default_job_name(py: Python<'_>) -> Option<String> {
-    py.import("coscatter._job").ok()?.call_method0("default_name").ok()?.extract().ok()
+/// The outer error is a signal handler's, and is raised at once. The inner one is told to the ranks of a communicator.
+fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<coscatter::Result<Config>> {
+    let unless_signalled = |text: PyResult<String>| match text {
+        Err(error) if !is_complaint(py, &error) => Err(error),
+        text => Ok(text),
+    };
+    let mut config = Config::partly_from_env();
+    if let Ok(config) = &mut config
+        && std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty())
+    {
+        config.job = unless_signalled(default_job_name(py))?.unwrap_or_default();
+    }
+    // `to_string` would swallow an exception, and give "<unprintable ...>", which passes for a store or a name.
+    let text = |object: &Bound<'_, PyAny>| Ok(object.str()?.to_string_lossy().into_owned());
+    for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
+        let (name, value) = (text(&name)?, unless_signalled(text(&value))?);
+        config = config.and_then(|mut config| {
+            let value = value.map_err(|why| Error::Usage(format!("{name} cannot be read as text: {why}")))?;
+            config.set(&format!("COSCATTER_{}", name.to_uppercase()), &value)?;
+            Ok(config)
+        });
+    }
+    Ok(config)
+}
+
+fn default_job_name(py: Python<'_>) -> PyResult<String> {
+    py.import("coscatter._job")?.call_method0("default_name")?.extract()
 }
 
 /// MPI is used only here, on the caller's thread, so any threading level will do.
