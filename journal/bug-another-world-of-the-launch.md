@@ -91,7 +91,7 @@ The tester's scripts pass, and a C program that is killed before its join was ke
 | Under `mpirun`, a process with no script had no notes, and took its next case into the others' first. | It keeps them in its own memory, at the cost of a descriptor. |
 | A rank with its own arguments that was restarted between two worlds of one stored job was refused. | Numbers don't count between ranks that have never changed their commands. Nor do arguments match an earlier case from a new subfolder. |
 | After a join had timed out on all ranks, workers with one command never met their master again. | They do if they have failed as often as it has. |
-| `errno` was not 0 as `main` began. | It is put back. That has the tester's script, and no test of its own. |
+| `errno` was not 0 as `main` began. | It is put back. `test_errno_is_0_as_main_begins` fails without that. |
 
 The first three have `a_master_that_agrees_with_both_...`, `a_process_without_a_script_...` and `a_rank_that_is_restarted_between_two_worlds_...`. The fourth is in `cases/tests.rs`,
 with an expected failure for what is left of it: the cases that are lost after a death before a join.
@@ -119,4 +119,34 @@ A name for each case tells them all apart, since it is the one thing that the us
   So a rank whose *first* such restart falls between two worlds is still kept out, which is expected to fail.
 - **The holder of the only seed never warned** of ranks in another world, which made `a_rank_that_is_restarted_as_its_close_commits_...` fail in 3% of its runs. It now warns, and the test is unchanged.
 - **A cost:** a program whose join has failed can't try again at once with another store on that rank alone. That is just how its next case looks.
-- **A gap:** the tests that assert the warning would pass if the ranks warned and then joined.
+- **A gap, since closed:** the tests that assert the warning passed if the ranks warned and then joined. They now look at the sums of 2 s more, and the two `no_sum_is_wrong_up_to_the_end_of_...` at all up to the joins' timeouts.
+  With ranks made to warn and join, both of those fail, and so does `a_rank_that_dies_before_it_joins_...`.
+
+## Equal numbers for different cases
+
+**Found by** a tester of the clients. Both gave wrong sums, in scripts with one command on all ranks.
+
+| history | cause | now |
+|---|---|---|
+| A rank dies before a join. Cases later, another is restarted, runs its last case again, and meets the first one's next. | The first had counted one case too few, for good. So does a rebooted machine, and a rank that is killed in a close and skips. | Each says which number it had in its last world. Numbers that differed there show nothing (`LastWorld`). |
+| A script `a; b; a; c` begins again. Its `b` meets the others' `c`. | Its `a` counted as the third case, and so its `b` as the fourth. | After a restart into a command that recurs, a command that recurs joins another only if that one has first come as many cases ago. |
+
+Two ranks' last worlds are the same if they had one command there, or if neither has had a join fail since, which may have gone through on the other. Both rules only keep apart, so they can join no ranks that stayed apart before.
+
+**Cost.** The wire: up to 17 bytes more for each case in a post. After a restart into a command that recurs, a worker whose commands all recur no longer meets a master whose commands don't. Its notes are those of a script that has begun again.
+
+**What is left.** Ranks with commands of their own, of which one has counted too few, can't check their numbers once a join has failed: no rank knows whether they mean the same last world. That is the second row of [the table](#what-no-fix-can-lift), or a reboot in its place.
+
+**Tests.** `ranks_in_different_cases_are_kept_apart_though_one_has_counted_too_few` and `a_script_that_is_restarted_into_a_command_that_recurs_is_kept_from_later_cases` in `cases/tests.rs`,
+and `a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of_the_last_case` in `tests/worlds/cases.rs`. Each fails without its fix.
+
+## A script that is denied its notes
+
+**Still open.** Under `mpirun` and `srun`, whoever fills `/dev/shm` or takes the name of a script's notes leaves it without them. A rank that then dies before its join takes its next case into the others'.
+`known_issue_a_script_that_is_denied_its_notes_takes_its_next_case_into_the_others_first` is expected to fail. These were weighed, and none was tried:
+
+| option | why not |
+|---|---|
+| a name that can't be foreseen | Whoever can take the name can as well fill the folder. |
+| another folder | All users share `/tmp` too, `TMPDIR` and the home can hang, and a batch job often has no `/run/user`. |
+| refuse the join, or any rank with another command | It would stop every wrapped job, or every one with arguments or disks for each rank, where `/dev/shm` is full or missing. Few of those have several cases. |

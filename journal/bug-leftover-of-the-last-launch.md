@@ -12,4 +12,4 @@
 
 **Tests.** `a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch` in `crates/coscatter-cli/tests/worlds.rs`. It failed without the fix.
 
-**A tester of this fix found** that a second launch ended a job with a paused rank, which is why silence no longer counts (`a_job_with_a_paused_rank_does_not_give_way_to_another_launch`). Two leftovers took 3 s each, longer than a successor waits for its store. That has the tester's script, and no test of its own.
+**A tester of this fix found** that a second launch ended a job with a paused rank, which is why silence no longer counts (`a_job_with_a_paused_rank_does_not_give_way_to_another_launch`). Two leftovers took 3 s each, longer than a successor waits for its store. `two_leftover_processes_give_way_before_their_successors_give_up_on_their_stores` fails without the shorter wait.

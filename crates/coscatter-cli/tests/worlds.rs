@@ -162,6 +162,13 @@ fn a_script_restarts_its_rank_by_the_same_command_or_by_saying_so() {
 fn assert_kept_apart(mut job: Job, cause: &str) {
     eventually("they hear of each other", || job.stderr().contains(cause) || job.has_ended());
     assert!(job.stderr().contains(cause), "{:?}", job.wait());
+    // Ranks that warn and then join all the same have committed well within this.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_no_wrong_sum(job.end());
+}
+
+fn assert_no_wrong_sum(ended: Ended) {
+    assert!(!ended.stdout.contains("WRONG"), "two cases were summed: {ended:?}");
 }
 
 #[test]
@@ -228,12 +235,13 @@ fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_th
         let options = format!("-n 1 --nodes 3 --node {node} --max-restarts 1 {options}");
         Job::start(&mut script(&options, home.path(), at, text))
     };
-    let _others = [0, 1].map(|node| machine(node, "", "case_ 1 && case_ 10"));
+    let [owner, _other] = [0, 1].map(|node| machine(node, "", "case_ 1 && case_ 10"));
     // It leaves its folder as it was before the close, as if it had been killed after its vote.
     let text = "cd $COSCATTER_STORE; [ $COSCATTER_RESTARTS = 1 ] && { case_ 1; exit; }; \
                 case_ 1 & until [ -e ~/1:2:close:wait ]; do sleep 0.05; done; cp -a . ~/copy; rm ~/1:2:close:wait; \
                 wait; rm -r *; cp -a ~/copy/* .; kill -9 $$";
     assert_kept_apart(machine(2, "1:2:close:wait", text), "closed more or fewer worlds");
+    assert_no_wrong_sum(owner.end());
 }
 
 #[test]
@@ -281,6 +289,29 @@ fn a_leftover_process_gives_up_its_seed_and_its_store_to_the_next_launch() {
         let second = launch("2").wait();
         assert_eq!((second.code, results(&second)), (Some(0), vec!["1 right"]), "{second:?}");
     }
+}
+
+#[test]
+fn two_leftover_processes_give_way_before_their_successors_give_up_on_their_stores() {
+    let home = tempdir().unwrap();
+    let options = format!("-n 5 {}", shared(&home, 14_031));
+    let deeds =
+        |ranks: std::ops::Range<u32>, deed| Vec::from_iter(ranks.map(|it| format!("1:{it}:close:{deed}")));
+    let are_done = |deeds: &[String]| deeds.iter().all(|it| home.path().join(it).exists());
+    let (waits, deaths) = (deeds(0..5, "wait"), deeds(2..5, "die"));
+    let at = format!("{} {}", waits.join(" "), deaths.join(" "));
+    // Rank 0 takes the seed, so the new launch meets rank 1 only when rank 0 has gone.
+    let text = format!(
+        "[ $STEP = 2 -o $COSCATTER_RANK = 0 ] || sleep 1; {AS_UNDER_SRUN}; \
+         COSCATTER_STORE=$HOME/store case_ 1 || [ $STEP = 1 ]"
+    );
+    let launch = |step| Job::start(script(&options, home.path(), &at, &text).env("STEP", step));
+    let _first = launch("1");
+    eventually("all wait", || are_done(&waits));
+    waits[2..].iter().for_each(|it| std::fs::remove_file(home.path().join(it)).unwrap());
+    eventually("two are left", || are_done(&deaths));
+    let second = launch("2").wait();
+    assert_eq!((second.code, results(&second)), (Some(0), vec!["1 right"]), "{second:?}");
 }
 
 #[test]

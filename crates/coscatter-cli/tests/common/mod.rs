@@ -79,6 +79,12 @@ impl Job {
         unlabelled(line.trim_end()).to_owned()
     }
 
+    /// Kills the job if it still runs, and gives what it has printed.
+    pub fn end(mut self) -> Ended {
+        self.child.kill().unwrap();
+        self.wait()
+    }
+
     pub fn wait(mut self) -> Ended {
         let mut stdout = String::new();
         self.stdout.read_to_string(&mut stdout).unwrap();

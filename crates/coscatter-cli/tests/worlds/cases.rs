@@ -15,6 +15,24 @@ fn a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_
     }
 }
 
+/// The warning is not looked for, since ranks on a busy machine may not meet before so short a timeout.
+#[test]
+fn no_sum_is_wrong_up_to_the_end_of_a_script_whose_rank_dies_before_it_joins() {
+    let jobs = ["true", AS_UNDER_SRUN].map(|launcher| {
+        ["1:0:join:die", "1:1:join:die"].map(|at| {
+            let (home, text) = (tempdir().unwrap(), format!("{launcher}; {OWN_STORES}; true"));
+            let mut command = script("-n 3", home.path(), at, &text);
+            (Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "5s")), home)
+        })
+    });
+    for (job, _home) in jobs.into_iter().flatten() {
+        let ended = job.wait();
+        let refusals = results(&ended).iter().filter(|it| it.starts_with("1 refused")).count();
+        assert_no_wrong_sum(ended);
+        assert_eq!(refusals, 2);
+    }
+}
+
 #[test]
 fn a_rank_that_ends_before_its_first_call_does_not_take_its_next_case_into_the_others_first() {
     // On that input the program panics, with the same command line as on any other.
@@ -55,6 +73,18 @@ fn known_issue_a_rank_whose_script_passes_over_a_case_takes_the_next_into_the_ot
     assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
 }
 
+/// The link stands for another user's. A full `/dev/shm` does the same, and the next launch of scripts removes the link.
+#[test]
+#[should_panic(expected = "two cases were summed")]
+fn known_issue_a_script_that_is_denied_its_notes_takes_its_next_case_into_the_others_first() {
+    let name = "coscatter-cases-$(id -u)-$(stat -Lc %i /proc/self/ns/pid)-$$-$(cut -d' ' -f22 /proc/$$/stat)";
+    let text = format!("{AS_UNDER_SRUN}; ln -s /dev/null /dev/shm/{name}; {OWN_STORES}");
+    let home = tempdir().unwrap();
+    let mut command = script("-n 3", home.path(), "1:1:join:die", &text);
+    let mut job = Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "60s"));
+    assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
+}
+
 const LOSES_STORES: &str = "rm -rf ~/*/rank-$COSCATTER_RANK; \
     for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c $COSCATTER_RANK || exit; done";
 
@@ -70,6 +100,19 @@ fn a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into
 }
 
 #[test]
+fn no_sum_is_wrong_up_to_the_end_of_a_restarted_script_that_has_lost_its_stores() {
+    let text = format!("[ $COSCATTER_RESTARTS = 1 ] && export COSCATTER_JOIN_TIMEOUT=5s; {LOSES_STORES}");
+    for at in ["10:1:step:die", "10:0:join:die"] {
+        for text in [&text, &text.replace("$c $COSCATTER_RANK", "$c")] {
+            let (home, options) = (tempdir().unwrap(), "-n 3 --hosts 3 --max-restarts 1 --grace 0s");
+            let ended = Job::start(&mut script(options, home.path(), at, text)).wait();
+            let results = Vec::from_iter(results(&ended).into_iter().map(|it| it.split(':').next()));
+            assert_eq!(results, [Some("1 right"), Some("1 refused")], "{ended:?}");
+        }
+    }
+}
+
+#[test]
 fn a_rebooted_machine_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second() {
     let cases = [("10:2:step:die", "had another command", 14_009), ("10:2:join:die", ANOTHER_CASE, 14_010)];
     for (at, cause, port) in cases {
@@ -79,9 +122,10 @@ fn a_rebooted_machine_that_has_lost_its_stores_does_not_take_its_first_case_into
             let options = format!("-n 1 --nodes 3 --node {node} {options}");
             Job::start(&mut script(&options, home.path(), at, LOSES_STORES))
         };
-        let _survivors = [machine(0), machine(1)];
+        let [owner, _other] = [machine(0), machine(1)];
         assert_eq!(machine(2).wait().code, Some(137));
         assert_kept_apart(machine(2), cause);
+        assert_no_wrong_sum(owner.end());
     }
 }
 
@@ -94,6 +138,21 @@ fn a_restarted_script_that_skips_its_finished_cases_goes_on_with_any_disk_and_ar
         let ended = Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), at, text)).wait();
         assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right", "10 right"]), "{ended:?}");
     }
+}
+
+#[test]
+fn a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of_the_last_case() {
+    // Rank 0 gives the first case up, and is killed after the second, which it then runs again.
+    let text = "if [ $COSCATTER_RANK = 1 ]; then case_ 1 1; until [ -e ~/late ]; do sleep 0.05; done; \
+                elif [ $COSCATTER_RESTARTS = 0 ]; then COSCATTER_JOIN_TIMEOUT=1s case_ 1 1; touch ~/late; fi; \
+                case_ 10 10; [ $COSCATTER_RANK$COSCATTER_RESTARTS = 00 ] && kill -9 $$; case_ 100 100";
+    let home = tempdir().unwrap();
+    let options = format!("-n 2 --hosts 2 --max-restarts 1 --store {}", home.path().display());
+    let mut command = script(&options, home.path(), "1:1:join:die", text);
+    let mut job = Job::start(command.env("COSCATTER_DURABILITY", "bare"));
+    assert_refused(next_result(&mut job), 1, "");
+    assert_eq!(next_result(&mut job), "10 right");
+    assert_kept_apart(job, ANOTHER_CASE);
 }
 
 #[test]

@@ -42,6 +42,31 @@ pub struct Case {
     pub previous: u32,
     /// The commands that the rank has run since its last world, and that joined none.
     pub missed: Vec<u32>,
+    /// The last world that the rank has joined.
+    pub last_world: Option<LastWorld>,
+    /// How many cases ago the rank first had this command.
+    pub age: u32,
+    /// The script was restarted into a command that recurs, and this one recurs too. So it may be that earlier case again.
+    pub may_be_earlier: bool,
+}
+
+/// A world by which two ranks can check their numbers. One that has died before a join, or has lost its notes, counts too few cases.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastWorld {
+    /// The [`Case::number`] that the rank had in it.
+    pub number: u32,
+    /// A digest of the command with which the rank began that case.
+    pub command: u32,
+    /// No join has failed since. One that has may have gone through on the other ranks.
+    pub is_certain: bool,
+}
+
+impl LastWorld {
+    /// Whether both are one world, to which the two ranks have given different numbers.
+    fn is_miscounted(self, other: LastWorld) -> bool {
+        self.number != other.number
+            && (self.command == other.command || (self.is_certain && other.is_certain))
+    }
 }
 
 impl Case {
@@ -56,11 +81,14 @@ impl Case {
             || (self.is_new && other.command != other.first)
             || [self.first, self.previous].contains(&other.command);
         let have_failed_alike = self.tries == other.tries && self.tries.1 > 0;
+        let is_miscounted =
+            self.last_world.zip(other.last_world).is_some_and(|(our, its)| our.is_miscounted(its));
         // Two steady ranks are in one job, whose worlds resume each other. One is a worker, whose master has the case.
-        let is_in_step = self.number == other.number
+        let is_in_step = (self.number == other.number && !is_miscounted)
             || (self.is_steady && other.is_steady)
             || ((self.is_steady || other.is_steady) && have_failed_alike);
         (numbers_count && !is_in_step)
+            || (self.may_be_earlier && self.age != other.age)
             || has_missed(other.command)
             || (has_missed(other.loaded_as) && self.loaded_as != other.loaded_as)
     }

@@ -36,7 +36,7 @@ pub use disk::{
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use gathering::{Gathering, ValuesMut};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
-pub use intent::{Case, Intent, Origin, Topic};
+pub use intent::{Case, Intent, LastWorld, Origin, Topic};
 pub use layout::{GridError, Layout, LayoutError, Order};
 pub use ledger::{Ledger, Outcome, Record};
 pub use memory::{before_unmap, expect_copies, shield_locks};

@@ -14,7 +14,7 @@ use crate::config::{self, Config};
 use crate::key::Key;
 use crate::{intent, temporary};
 use bytemuck::{Pod, Zeroable};
-use coscatter_core::model::Case;
+use coscatter_core::model::{Case, LastWorld};
 use log::Log;
 use std::fmt::Debug;
 use std::fs::File;
@@ -123,7 +123,15 @@ impl Note {
         let here = || notes.iter().filter(|it| it.stage != LOADED && it.place == self.place);
         let worlds = here().filter(|it| it.stage == JOINED && it.start == self.start).count();
         let is_failure = |it: &&Note| it.stage == CALLED && it.place == self.place && it.start == self.start;
+        let age = |note: &Note| {
+            let least = here().filter(|it| it.name == note.name).map(|it| it.number).min();
+            note.number.saturating_sub(least.unwrap_or(note.number))
+        };
+        // A restart counts as the last case with its command, though its script may have gone back to the first.
+        let restart = here().find(|it| it.start == self.start).unwrap_or(self);
         Case {
+            age: age(self),
+            may_be_earlier: self.has_changed != 0 && age(restart) > 0 && age(self) > 0,
             is_steady: self.has_changed == 0,
             tries: (worlds as u32, since_join.iter().filter(is_failure).count() as u32),
             number: self.number,
@@ -134,6 +142,11 @@ impl Note {
             first: self.first,
             previous: self.previous,
             missed,
+            last_world: notes.iter().rfind(|it| is_world(it)).map(|it| LastWorld {
+                number: it.number,
+                command: it.name,
+                is_certain: !since_join.iter().any(|it| it.stage == CALLED && it.place == self.place),
+            }),
         }
     }
 }

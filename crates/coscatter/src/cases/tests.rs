@@ -64,6 +64,45 @@ fn ranks_in_different_cases_are_kept_apart() {
 }
 
 #[test]
+fn ranks_in_different_cases_are_kept_apart_though_one_has_counted_too_few() {
+    for (one, other) in [
+        // It has died before a join.
+        ("a:loaded b:closed c:closed d", "a b:closed c:closed | c"),
+        ("a:loaded b:closed c:closed d", "a b:closed c:closed | c c"),
+        ("a:loaded b:closed c:closed d", "a b:closed c:joined c"),
+        ("a:loaded b:loaded c:closed d:closed e", "a b c:closed d:closed | c"),
+        // Its machine has rebooted, and it has skipped to the others' case.
+        ("b:closed c:closed d", "a:closed b:closed c:closed | c"),
+        ("b1:closed c1:closed d1", "a2:closed b2:closed c2:closed | c2"),
+        // It was killed in a close that went through.
+        ("a:joined | b:closed c:closed d", "a:closed b:closed c:closed | c"),
+    ] {
+        assert!(!join_while_both_wait(one, other), "{one} and {other}");
+    }
+}
+
+#[test]
+fn a_script_that_is_restarted_into_a_command_that_recurs_is_kept_from_later_cases() {
+    let [ours, theirs] = ["job-a:closed job-b:closed job-a", "job-a2:closed job-b2:closed job-a2"];
+    for (one, other) in [
+        (format!("{ours}:closed | job-a job-b"), format!("{ours}:closed job-c")),
+        (format!("{ours}:closed | job-a job-b"), format!("{theirs}:closed job-c2")),
+        // Its first case has met their third.
+        (format!("{ours} | job-a:closed job-b"), format!("{ours}:closed job-c")),
+    ] {
+        assert!(!join_while_both_wait(&one, &other), "{one} and {other}");
+    }
+    for (one, other) in [
+        (format!("{ours}:joined | job-a:closed job-b"), format!("{theirs}:closed job-b2")),
+        (format!("{ours}:joined | job-a:closed job-c"), format!("{theirs}:closed job-c2")),
+        (format!("{ours}:closed job-b"), format!("{theirs}:closed job-c2")),
+        ("job:closed job:joined | job:closed job".into(), "a:closed b:closed c".into()),
+    ] {
+        assert!(join_while_both_wait(&one, &other), "{one} and {other}");
+    }
+}
+
+#[test]
 fn ranks_in_one_case_join_whatever_their_commands() {
     for (one, other) in [
         ("a1", "a2"),
@@ -84,6 +123,10 @@ fn ranks_in_one_case_join_whatever_their_commands() {
         ("a1:closed b1:joined | a1", "a2:closed b2 | a2"),
         ("a1:closed | b1", "a2:closed b2"),
         ("b", "a:closed b"),
+        ("a:loaded b:closed c", "a b:closed | c"),
+        ("b1:closed c1", "a2:closed b2:closed c2"),
+        ("a1:closed b1:joined c1", "a2:closed b2 c2"),
+        ("a1:closed b1:closed | a1:closed | b1", "a2:closed b2:closed | a2:closed b2"),
     ] {
         assert!(join_while_both_wait(one, other), "{one} and {other}");
     }
