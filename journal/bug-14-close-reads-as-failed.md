@@ -10,4 +10,4 @@
 
 **Cost.** A few bytes in the ledger, in format 5.
 
-**Tests.** `every_close_is_given_as_one_or_has_expired_and_never_as_a_failure` in `model/ledger/tests.rs`, and `a_close_that_went_through_is_no_failure_in_later_runs` in `end_to_end/restarts.rs`. The first failed with only one close kept; the second was not run without the fix.
+**Tests.** `every_close_is_given_as_one_or_has_expired_and_never_as_a_failure` in `model/ledger/tests.rs`, and `a_close_that_went_through_is_no_failure_in_later_runs` in `end_to_end/restarts.rs`. The first failed with only one close kept; the second fails without the fix.

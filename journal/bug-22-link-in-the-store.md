@@ -13,4 +13,4 @@ Folders are made 0700 and files 0600, and a rank's folder that is more open is m
 
 **Tests.** `a_store_that_another_user_has_prepared_is_refused_and_the_owners_files_stay_private_and_whole` and `another_user_can_neither_read_nor_lock_nor_move_a_store` in `crates/coscatter-cli/tests/shared_folders.rs`, as two ordinary users; `no_link_in_a_store_is_followed` in `crates/coscatter/src/store/tests/outsiders.rs`. Seen to fail without the fix.
 
-**Found by a tester of this fix.** In a user namespace root looks like a stranger, so a store below root's folders was refused. Folders of an unmapped owner are now passed on the way; their links, and a rank's folder of theirs, are still refused. The test is `in_a_user_namespace_the_folders_of_root_are_no_strangers`, which was not run without the fix.
+**Found by a tester of this fix.** In a user namespace root looks like a stranger, so a store below root's folders was refused. Folders of an unmapped owner are now passed on the way; their links, and a rank's folder of theirs, are still refused. The test is `in_a_user_namespace_the_folders_of_root_are_no_strangers`, which fails without the fix.

@@ -12,4 +12,4 @@ which decides whether that is cancelled. In C and Python the round stays open; i
 **Cost.** A callback can no longer wait for an earlier round.
 
 **Tests.** `a_callback_is_refused_every_call_that_waits` in `waits.py` and `a_wait_in_a_callback_is_refused_and_leaves_its_round_open` in `callbacks.c`, which fail without the fix.
-`a_wait_in_a_callback_is_refused_and_its_failure_is_not_missed` in `end_to_end/on_demand.rs` was not run without it.
+`a_wait_in_a_callback_is_refused_and_its_failure_is_not_missed` in `end_to_end/on_demand.rs` does too.

@@ -107,7 +107,7 @@ A sweep of that test's four calls in steps of 4 KiB then found a callback's buff
 
 **Cost.** Such a fetch no longer overlaps with its writes. Not measured.
 
-**Tests.** In the core, `a_rank_without_address_space_fetches_no_faster_than_its_disk_writes` and `a_rank_gives_up_on_a_block_that_it_has_had_no_memory_for_in_a_whole_timeout`. They were not run without the fix. The tester's two scripts now pass.
+**Tests.** In the core, `a_rank_without_address_space_fetches_no_faster_than_its_disk_writes` and `a_rank_gives_up_on_a_block_that_it_has_had_no_memory_for_in_a_whole_timeout`. Each fails without its fix. The tester's two scripts now pass.
 
 ## Two short shortages stopped a join
 

@@ -43,11 +43,15 @@ The order is the process's, so a world that is idle beside a busy one can still 
 
 **Fix.** A block has up to 64 files, of whole huge pages, which are mapped side by side. The files of each size keep at most half of the descriptors that are free beyond the worlds' claims and the store's reserve.
 
-A tester of that had a second `local` refused, since each part counted among the 70, and since a file that met another thread at the list was closed. Now blocks count, and a new file waits up to 50 ms for the list. The second has no test.
+A tester of that had a second `local` refused, since each part counted among the 70, and since a file that met another thread at the list was closed. Now blocks count, and a new file waits up to 50 ms for the list. `a_new_file_stays_open_though_another_thread_has_the_list` (`model/memory_file.rs`) fails without that wait.
 
 **Cost.** Each new file counts the open descriptors, which before Linux 6.2 means listing them. With none to spare, arrays are not recycled, a block has one file at most, and a round's second `local` is a plain copy. Not measured.
 
 **Still open:** a block that needs more files, or smaller ones. Each takes two of the process's mappings, and a plain copy would pass the bound.
 `test_known_issue_a_block_has_its_local_under_a_tiny_limit_on_files` is expected to fail.
+
+**Also open:** with no descriptor to spare, a round's second `local` is refused if it is over a 64th of the budget.
+A private mapping takes a descriptor of the file, and one that was closed can be opened again only with privileges (`/proc/self/map_files`). `mremap` makes only shared mappings.
+To keep the descriptor would take it from the store, and a plain copy would pass the bound. `test_known_issue_a_round_has_a_second_local_with_no_descriptor_to_spare` is expected to fail.
 
 **Tests.** `bindings/tests/test_python_files.py`. They fail without the fix.

@@ -12,13 +12,14 @@ Reports of refused dials keep their short wait, since a kill must be heard withi
 
 **Cost.** Two new messages. A stall of 0.6 s costs a report up the tree and five pings, at most 16 at a time; not measured under load. If the early word is held up by a cut, the silence is heard that much later.
 
-**Tests.** `a_short_pause_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/scenes.rs`), seen to fail without the fix, and `a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/absences.rs`), not run without it.
+**Tests.** `a_short_pause_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/scenes.rs`), seen to fail without the fix, and `a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger_side_named` (`scale/absences.rs`).
+The second passed with the voters' wait put back to 0.6 s: among its 14 ranks only partitions of 1.925 to 2 s show the bug, and it had none of those. It now also runs with 8 ranks, and fails so.
 
 **A tester of this fix** found that a pause of the silent host's parent was added to the time in which it was named: up to 20 s, where 12 are promised. A voter that finds a doubted rank late
 now pings its children too. `a_silent_host_is_named_in_time_though_its_parent_pauses_meanwhile` (`scale/absences.rs`) failed before that.
 That left it on the bound, or past it if the parent paused later. So a host's first rank is now also watched by the ranks with which it shares copies. They ping it after 0.5 s without a frame, and tell the voters directly.
 That costs up to four pings a second for each idle host, and in a bare job two more links. A ring of hosts would have done too, but needs links that no round does.
-`a_silent_host_is_named_within_12_s_whenever_an_ancestor_pauses` (`scale/absences.rs`) stages it; it was not run without the fix.
+`a_silent_host_is_named_within_12_s_whenever_an_ancestor_pauses` (`scale/absences.rs`) stages it, and takes 12.35 s without the fix.
 
 ## A lost acknowledgement, found by a new seed
 

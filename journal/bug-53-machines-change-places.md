@@ -14,7 +14,7 @@ The job does not use the folders itself: a process would have to hold several ra
 
 **Tests.** `a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resumes_in_the_old_order` in `crates/coscatter/tests/end_to_end/resuming.rs`. Seen to fail without the fix. `stores_that_a_job_has_done_without_since_do_not_stop_it` guards the fix.
 
-**Found by a tester of this fix.** A copy keeps its store's id, so old copies won over the newer stores beside them. An unlocked store of a later epoch now stops the job whatever its id. The test is `old_copies_do_not_win_over_the_newer_stores_beside_them`, which was not run without the fix.
+**Found by a tester of this fix.** A copy keeps its store's id, so old copies won over the newer stores beside them. An unlocked store of a later epoch now stops the job whatever its id. The test is `old_copies_do_not_win_over_the_newer_stores_beside_them`, which fails if neither this rule nor that for the same epoch, below, holds. The latter alone passes it too.
 
 **A tester of this fix found**, as did one of the new format, that stores of an earlier format counted as none, so an upgraded job whose machines had changed places started from nothing. Such a store's epoch can't be read, so it stops a job that has no other history. Test: `a_job_does_not_start_from_nothing_beside_its_stores_of_an_earlier_format` in `crates/coscatter/tests/end_to_end/formats.rs`. Seen to fail without this fix.
 

@@ -13,4 +13,4 @@ An owner encodes the block from its memory (`results/rewrite.rs`), and a rank th
 
 **Tests.** `blocks_that_are_deleted_under_a_running_rank_are_stored_again_even_if_only_memory_has_them` and `a_rank_that_waits_in_a_round_stores_its_deleted_block_again_for_a_partner_that_needs_it_first` in `crates/coscatter/tests/end_to_end/outsiders.rs`; `a_block_whose_file_is_deleted_cut_or_swapped_is_reported_and_one_that_is_put_back_is_not` in `crates/coscatter/src/store/tests/outsiders.rs`. Seen to fail without the fix.
 
-**Found by a tester of this fix.** Nothing was stored again while a rank waited in a round, and no round follows a `close`. An owner now writes its blocks also while it waits for slow callers. A `close` looks for the files, and writes them once more before it returns. Copies are made again at the next start. The tests are `a_close_stores_deleted_blocks_again_from_memory` and `a_rank_that_waits_for_a_slow_caller_stores_its_deleted_block_again`, which were not run without the fix.
+**Found by a tester of this fix.** Nothing was stored again while a rank waited in a round, and no round follows a `close`. An owner now writes its blocks also while it waits for slow callers. A `close` looks for the files, and writes them once more before it returns. Copies are made again at the next start. The tests are `a_close_stores_deleted_blocks_again_from_memory` and `a_rank_that_waits_for_a_slow_caller_stores_its_deleted_block_again`, each of which fails without its part of the fix.

@@ -19,7 +19,8 @@ Rank 0 then used 19% of a core and 14 MiB, in one run at a load near 60.
 
 **Cost.** A new post and a new field. A restarted rank 0 or seed needs one more round trip.
 
-**Tests.** `orphans_post_nothing_that_the_seed_has_already` and `a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them` (`scale/absences.rs`). Neither was run without the fix.
+**Tests.** `orphans_post_nothing_that_the_seed_has_already` and `a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them` (`scale/absences.rs`). The first fails if orphans post all claims again.
+The second only guards against posting too little, and passes even if nobody asks for the claims. `a_rank_0_that_restarts_as_the_only_seed_among_hosts_of_one_rank_asks_for_the_roster` fails then.
 
 ## A regression of the new hop
 

@@ -11,5 +11,5 @@ Now only a callback's failure counts as given, and only to a caller whose own ca
 
 **Cost.** None seen.
 
-**Tests.** `a_failure_behind_an_interruption_is_given_by_the_next_call` in `waits.py`, which fails without the fix. `a_failure_that_a_panic_would_hide_is_given_by_the_next_call` in `end_to_end/on_demand.rs` was not run without it.
-For bad input: `a_panic_does_not_hide_another_ranks_bad_input_and_panics_on_all_ranks_cancel_nothing` and `bad_input_behind_an_interruption_is_given_by_the_next_call`, in the same files. The first fails without the fix, and the second was not run without it.
+**Tests.** `a_failure_behind_an_interruption_is_given_by_the_next_call` in `waits.py`, which fails without the fix. `a_failure_that_a_panic_would_hide_is_given_by_the_next_call` in `end_to_end/on_demand.rs` does too.
+For bad input: `a_panic_does_not_hide_another_ranks_bad_input_and_panics_on_all_ranks_cancel_nothing` and `bad_input_behind_an_interruption_is_given_by_the_next_call`, in the same files. Both fail without the fix.

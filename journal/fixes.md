@@ -45,7 +45,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part**: `local` is refused under a tiny `ulimit -f` |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part**: `local` is refused under a tiny `ulimit -f`, and a round's second with no descriptor to spare |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
@@ -120,7 +120,8 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The launcher restarted a superseded rank, which then fought its replacement](bug-superseded-rank-restarted.md) | fixed |
 | [The throttle panicked before any round trip had been measured](bug-throttle-overflow.md) | fixed |
 | [Two jobs that shared a key file and a range of ports merged](bug-two-jobs-with-one-key-merge.md) | fixed |
-| [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: no fix can lift the rest |
+| [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: a script can be denied its notes, and no fix can lift the rest |
+| [A plugin's join hung in `dlopen`, and its close was not noted in `dlclose`](bug-plugins-and-the-loaders-lock.md) | fixed |
 | [One leftover process turned the job's next launch away](bug-leftover-of-the-last-launch.md) | fixed |
 | [`coscatter status --job` showed another job that had the same key](bug-status-of-another-job.md) | fixed |
 | [A wrapper that was called like a launcher split a job into worlds of one](bug-wrapper-called-like-a-launcher.md) | fixed |
@@ -167,7 +168,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | a few items from `pack` may be refused | its strict form is expected to fail |
 | the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
 | [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | as strict again |
-| two tests of a script's cases see the refusal's warning, and no longer look at the sums | **still laxer** |
+| two tests of a script's cases see the refusal's warning, and no longer look at the sums | as strict again: two more run those scripts to their end |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
@@ -178,4 +179,3 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 - A job that moves its stores in the very recovery that overrules a commit can stop as *log lost* within the tolerance, by reading.
 - Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.
 - A leftover process whose peers have only fallen silent [turns the next launch away](bug-leftover-of-the-last-launch.md), since they may be paused.
-- Fixes with a tester's script but no test of their own: a signal in the operation's name in Python, a file that meets a busy list, two leftovers at once, and `errno` at the start of `main`.

@@ -32,6 +32,10 @@ def test_a_program_without_mpi_starts_under_mpirun(mpi):
     assert (ranks_heard(output), digests(output)) == ([0, 1, 2, 3], [exact_digest()])
 
 
+def test_errno_is_0_as_main_begins(mpi):
+    assert re.findall(r"errno (\d+)", mpi.run(2, build("cc", PROGRAMS / "errno.c"))) == ["0", "0"]
+
+
 def test_two_jobs_of_one_user_do_not_meet(mpi):
     job = f"{mpi.launcher} -n 3 {deposit()}"
     assert digests(run("sh", "-c", f"{job} & {job} && wait $!")) == [exact_digest()] * 2

@@ -65,3 +65,23 @@ def test_every_kept_round_has_a_second_local_though_its_block_has_many_files():
             assert [world.open(commit, grid).local[1] for commit in world.kept()] == 4 * [1]
     """
     run(sys.executable, "-c", script)
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="a copy-on-write mapping takes a descriptor, and none was kept")
+def test_known_issue_a_round_has_a_second_local_with_no_descriptor_to_spare():
+    script = """if True:
+        import coscatter, os, resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+        with coscatter.join(budget="32MiB", durability="bare") as world:
+            while (last := os.dup(1)) < 255:
+                pass
+            os.close(last)
+            grid = coscatter.Layout.blocks(600_000, 1)
+            assert world.scatter(grid, "sum", [0], [0], fill=1).local[1] == 1
+            try:
+                assert world.open(world.last_committed(), grid).local[1] == 1
+            except coscatter.NoMemory:
+                print("refused")
+    """
+    if "refused" in (said := run(sys.executable, "-c", script)):
+        raise MemoryError(said)

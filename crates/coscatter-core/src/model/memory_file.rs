@@ -232,3 +232,21 @@ fn a_file_is_closed_though_its_array_goes_while_another_thread_has_the_list() {
     let is_closed = |_| (std::thread::sleep(std::time::Duration::from_millis(1)), kept.strong_count() == 0).1;
     assert!((0..10_000).any(is_closed));
 }
+
+#[test]
+fn a_new_file_stays_open_though_another_thread_has_the_list() {
+    let is_kept = |_| {
+        let (list, before) = (OPEN_FILES[1].lock().unwrap(), FILES[1].load(SeqCst));
+        let pages = || std::ptr::slice_from_raw_parts_mut(std::ptr::null_mut(), 4096);
+        let maker = std::thread::spawn(move || MemoryFile::new(pages(), u64::MAX).unwrap().0);
+        // A file is counted just before it is listed.
+        while FILES[1].load(SeqCst) == before && !maker.is_finished() {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        drop(list);
+        maker.join().unwrap().descriptor().is_some()
+    };
+    // The wait has a bound, which a busy machine can make one try outlast.
+    assert!((0..20).any(is_kept));
+}

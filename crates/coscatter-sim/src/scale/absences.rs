@@ -172,6 +172,17 @@ fn known_issue_each_host_that_has_lost_its_first_rank_makes_a_new_link_to_rank_0
     assert!(links < dead.len() / 2, "{links} links off the rails");
 }
 
+/// With several ranks a host, the few claims in each post of the orphans' siblings are enough.
+#[test]
+fn a_rank_0_that_restarts_as_the_only_seed_among_hosts_of_one_rank_asks_for_the_roster() {
+    let mut trial = job(&Vec::from_iter(0..128), 0);
+    trial.job.kill(0);
+    trial.pass(ms(1000));
+    restart(&mut trial.job, 0, Fate::Intact, false);
+    let took = trial.until("the join", |job| job.processes[128].caller.has_joined).unwrap();
+    assert!(took < ms(5000), "{took:?}");
+}
+
 #[test]
 fn a_rank_0_that_restarts_among_many_orphans_as_the_only_seed_learns_the_roster_from_them() {
     let (mut trial, dead) = orphaned();
@@ -216,11 +227,12 @@ fn a_kill_of_every_eighth_host_of_256_is_heard_within_1_s() {
     assert!(took < ms(1000), "{took:?}");
 }
 
-/// The cut-off side has missed rank 6, which is no voter, since long before its pause.
+/// The cut-off side has missed rank 6 since long before its pause. Among 14 ranks it is no voter.
 #[test]
 fn a_pause_of_almost_the_timeout_as_a_partition_heals_gets_no_rank_of_the_larger_side_named() {
-    for lasts in (0..12).map(|nth| ms(600 + 300 * nth)) {
-        let mut trial = job(&Vec::from_iter((0..14).map(|rank| rank / 2)), 0);
+    // Among 14 ranks, only partitions of about 2 s had the paused rank named. Among 8, half of these did.
+    for (ranks, lasts) in (0..12).flat_map(|nth| [8, 14].map(|it| (it, ms(600 + 300 * nth)))) {
+        let mut trial = job(&Vec::from_iter((0..ranks).map(|rank| rank / 2)), 0);
         let cut = trial.sever(&[0], &[1, 2, 3, 4, 5, 6]);
         trial.call();
         trial.pass(lasts);
