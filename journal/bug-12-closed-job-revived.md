@@ -49,13 +49,16 @@ In the tester's script the rank now closes and exits with 0. The script still fa
 
 **Cause.** By itself it is the store of a job that has crashed and lost its other disks, which must resume or stop so. Its log need not have the close, and a close in one log need not have committed.
 
-**Fix.** A rank that closes first leaves a *tombstone* in `TMPDIR`: an empty file whose name has the history, the number of its last epoch and a tag of the key.
-Tombstones go up the tree at the next run's roll call, before anything is saved. A rank whose store is of that epoch or an earlier one removes it, and joins again within the same call.
-A store of a later epoch stays, since a run that saw no tombstone may have committed more. They have a message of their own, so other jobs' messages keep their sizes.
+**Fix.** A rank that closes first leaves a *tombstone* in `TMPDIR`: an empty file whose name has the id of the epoch that closed, and a tag of the key.
+Tombstones go up the tree at the next run's roll call, before anything is saved. A rank whose store's last epoch is that very one renames it to `*.closed-*`, and joins again within the same call.
+Not if all ranks have such stores, which are then a backup. Tombstones have a message of their own, so other jobs' messages keep their sizes.
+
+**A tester of this fix lost data by it.** Its first form deleted every store of that history whose epoch had no greater number. But numbers don't order two lines of one history, as after the test of a backup, or a run on a leftover.
+Now only the id counts, and nothing is deleted. `a_tombstone_is_in_the_way_of_no_whole_backup_and_of_no_store_of_an_earlier_epoch` guards that.
 
 **Cost.** Wire version 14. One empty file for each machine and run, up to 1,024 for a user, a sync of `TMPDIR` at the close and a listing at the join. Not timed.
 
-**What no fix can lift.** If no rank of the next run finds a tombstone, all that it has are the bytes of a crashed job. If that run is another program, the store is refused by its path before any roll call, and must be removed by hand.
+**What no fix can lift.** If no rank of the next run finds a tombstone, all that it has are the bytes of a crashed job. So it is with a store that the job left behind in an earlier epoch: the job may have gone on there, and the close have been a copy's. If that run is another program, the store is refused by its path before any roll call, and must be removed by hand.
 
 **Tests.** In `end_to_end/jobs.rs`: `the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back`, which was the expected failure, and `one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others`.
 `known_issue_a_run_that_finds_no_tombstone_resumes_a_store_that_missed_the_close` shows the limit. Neither the simulator nor the model check has tombstones.

@@ -10,7 +10,7 @@ use coscatter_core::model::EpochId;
 use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const PREFIX: &str = ".coscatter-closed-";
 /// How many of a user's stay in one folder, whatever their keys.
@@ -32,8 +32,8 @@ impl Tombstones {
         is_needed.then(|| Tombstones { folder: std::env::temp_dir(), key: key.clone(), size: config.size })
     }
 
-    fn name(&self, Tombstone { history, number }: Tombstone) -> String {
-        let epoch = format!("{:016x}-{number:x}", history.0);
+    fn name(&self, Tombstone(epoch): Tombstone) -> String {
+        let epoch = format!("{:016x}", epoch.0);
         let tag = self.key.tag(&[b"tombstone", format!("{epoch} of {}", self.size).as_bytes()]);
         format!("{PREFIX}{epoch}-{}", &tag.to_hex()[..24])
     }
@@ -63,16 +63,30 @@ impl Tombstones {
     }
 }
 
+/// Moves a store that a close has missed out of the way. Call it with the store's lock held.
+///
+/// It is not deleted, since it may be a backup that the user has put there.
+pub(crate) fn set_aside(store: &Path) {
+    let aside = store.with_extension(format!("closed-{}", &Key::new_secret()[..8]));
+    let (store_name, aside_name) = (store.display(), aside.display());
+    match fs::rename(store, &aside) {
+        Ok(()) => tracing::warn!(
+            "this rank's store was of a job that has closed, and can be removed: it is now {aside_name}"
+        ),
+        Err(error) => tracing::warn!("cannot move away {store_name}, whose job has closed: {error}"),
+    }
+}
+
 fn parse(name: &str) -> Option<Tombstone> {
-    let mut numbers = name.strip_prefix(PREFIX)?.split('-').map(|it| u64::from_str_radix(it, 16).ok());
-    Some(Tombstone { history: EpochId(numbers.next()??), number: numbers.next()?? })
+    let (epoch, _) = name.strip_prefix(PREFIX)?.split_once('-')?;
+    u64::from_str_radix(epoch, 16).ok().map(|id| Tombstone(EpochId(id)))
 }
 
 #[test]
 fn only_tombstones_of_the_key_and_size_count_and_they_do_not_pile_up() {
     let (folder, key) = (tempfile::tempdir().unwrap(), Key::random());
     let of = |key: &Key, size| Tombstones { folder: folder.path().into(), key: key.clone(), size };
-    let (tombstone, other) = (|number| Tombstone { history: EpochId(7), number }, of(&Key::random(), 2));
+    let (tombstone, other) = (|number| Tombstone(EpochId(number)), of(&Key::random(), 2));
     for number in 0..MOST_KEPT as u64 {
         let file = File::create(folder.path().join(other.name(tombstone(number)))).unwrap();
         file.set_modified(std::time::UNIX_EPOCH).unwrap();

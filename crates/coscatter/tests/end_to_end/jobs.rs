@@ -5,6 +5,7 @@ use crate::harness::processes::Job;
 use crate::harness::rank::Got;
 use crate::harness::threads::each;
 use coscatter::{Config, Layout, Sum, World};
+use std::path::Path;
 use std::sync::{Arc, Barrier, Mutex};
 use tempfile::tempdir;
 use tracing::{Event, Level, Metadata, Subscriber, span};
@@ -203,6 +204,37 @@ fn start_apart(job: &mut Job) -> Got {
     job.agreed(&job.all())
 }
 
+fn back_up(machine: &Path) {
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args([machine, &machine.with_extension("left")]).status().unwrap().success());
+}
+
+/// Puts the backup's store beside whatever tombstones the machine has.
+fn restore(machine: &Path) {
+    for entry in std::fs::read_dir(machine.with_extension("left")).unwrap().flatten() {
+        std::fs::rename(entry.path(), machine.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn a_tombstone_is_in_the_way_of_no_whole_backup_and_of_no_store_of_an_earlier_epoch() {
+    for (backed_up, restarts) in [(0..3, false), (0..2, true)] {
+        let mut job = Job::new(&[1, 1, 1], &[("COSCATTER_STORE", "")]);
+        start_apart(&mut job);
+        let round = job.commit(1);
+        backed_up.clone().for_each(|rank| back_up(&job.store(rank)));
+        if restarts {
+            job.kill(&job.all());
+            start_apart(&mut job);
+        }
+        job.close();
+        job.kill(&job.all());
+        backed_up.for_each(|rank| restore(&job.store(rank)));
+        assert_eq!(start_apart(&mut job), Got::Joined { restarted: true });
+        job.check_kept(round, 1);
+    }
+}
+
 #[test]
 fn one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others() {
     // The last rank of the largest job is two steps from the root of the tree.
@@ -211,19 +243,15 @@ fn one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_othe
         start_apart(&mut job);
         job.commit(1);
         let missed = Vec::from_iter(job.all_but(&Vec::from_iter(closed)).iter().map(|&it| job.store(it)));
-        for machine in &missed {
-            let mut copy = std::process::Command::new("cp");
-            assert!(
-                copy.arg("-a").args([machine, &machine.with_extension("left")]).status().unwrap().success()
-            );
-        }
+        missed.iter().for_each(|machine| back_up(machine));
         job.close();
         job.kill(&job.all());
-        for machine in &missed {
-            std::fs::remove_dir_all(machine).unwrap();
-            std::fs::rename(machine.with_extension("left"), machine).unwrap();
-        }
+        missed.iter().for_each(|machine| restore(machine));
         assert_eq!(start_apart(&mut job), Got::Joined { restarted: false }, "{size} ranks");
+        for machine in &missed {
+            let mut paths = std::fs::read_dir(machine).unwrap().map(|entry| entry.unwrap().path());
+            assert!(paths.any(|it| it.to_string_lossy().contains(".closed-") && it.join("state").exists()));
+        }
 
         // The tombstone is not that of this run.
         let round = job.commit(2);

@@ -108,10 +108,11 @@ impl Evidence {
     }
 
     /// From the evidence of *all* ranks: those whose stores a close has missed. Running processes are dealt with first.
+    ///
+    /// A rank that has closed has no store. So if all have one, they are a backup, or no caller has heard of the close.
     pub fn closed_stores(&self, tombstones: &BTreeSet<Tombstone>) -> Option<Vec<Rank>> {
-        let is_closed = |(history, number, _)| tombstones.iter().any(|it| it.covers(history, number));
-        Some(self.ranks(|it| it.epoch.is_some_and(is_closed)))
-            .filter(|it| !it.is_empty() && !self.is_running())
+        let ranks = self.ranks(|it| it.epoch.is_some_and(|(.., id)| tombstones.contains(&Tombstone(id))));
+        ((1..self.count(|_| true)).contains(&ranks.len()) && !self.is_running()).then_some(ranks)
     }
 
     /// The epoch that the job goes on from.
