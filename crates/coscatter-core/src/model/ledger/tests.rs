@@ -46,6 +46,18 @@ fn a_rank_that_sleeps_through_many_failures_still_hears_of_the_restart_among_the
     assert_eq!(ledger.outcome(Round(10)), Some(restart));
 }
 
+#[test]
+fn the_reason_of_the_last_restart_is_kept_beside_those_of_the_last_24_runs() {
+    let restart = Outcome::Failed(Fault::Restarted { ranks: vec![Rank(1)] });
+    let mut ledger = Ledger::default();
+    for _ in 0..3 {
+        let first = ledger.decided().0 + 1;
+        ledger = after(&ledger, [restart.clone()].into_iter().chain((0..24).map(failure)));
+        assert_eq!(ledger.outcome(Round(first)), Some(restart.clone()));
+        assert_eq!((ledger.outcome(Round(first + 1)), ledger.reasons.len()), (Some(failure(0)), 25));
+    }
+}
+
 /// A rank that goes back alone has its step summed with the others' later one.
 #[test]
 fn users_are_sent_back_to_a_checkpoint_only_for_faults_that_all_ranks_hear() {
