@@ -67,7 +67,7 @@ If the job has committed nothing since the backup, and most voters are on it, th
 and `voters_on_a_tested_backup_of_the_running_epoch_fail_no_round_that_their_hung_predecessors_can_commit`. All three failed without these fixes.
 
 The simulator was also run once with every restart, or every third, marked as a move: 1,000 seeds each of *disaster*, *storm*, *blight* and *feud*, in both ways. No answer was wrong.
-Three seeds of *disaster* stopped as *forked*, where the umpire expects *log lost* or a job that goes on. In the two that were traced, two of three disks were old, and the one sound store had moved, which is just how a host on a tested backup looks. So the nemesis moves no stores.
+Three seeds of *disaster* stopped as *forked*, where the umpire expects *log lost* or a job that goes on. In the two that were traced, two of three disks were old, and the one sound store had moved, which is just how a host on a tested backup looks. See [below](#stores-that-move-at-every-restart) for the rest.
 
 ## A backup that had been tested four times
 
@@ -75,6 +75,30 @@ Three seeds of *disaster* stopped as *forked*, where the umpire expects *log los
 A store now keeps one for each of the 64 ancestors that an epoch records. Beyond those nothing shows descent at all, as for [any store](bug-01-woken-predecessor.md) that has missed so many.
 
 **Cost.** About 12 bytes in each save and each distinct account for each move, up to 800 or so. **Test.** `a_backup_is_known_for_one_after_as_many_tests_as_an_epoch_has_ancestors` failed without it.
+
+## Stores that move at every restart
+
+`cargo xtask sim --moves` has every restart, or every third, find its store moved. Of the first 20,000 seeds of *disaster*, 90 stopped as *forked* against the umpire. All were beyond the tolerance of the log.
+The earlier seed that had not been traced could not be run again. But in 7 of these no old disk explained a fork, so that they might pass for a stop within it. Tracing those led to two bugs.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A job had moved, and most voters had lost their `state`. It named its one sound store as *forked*, and advised moving that away. | The labels of the others' blocks showed the epoch before the move. So the last epoch passed for a test's, and gave way to one that lacked its last commit. | If both epochs have lost most of their voters, the job stops as *log lost*, and names those of the later one (`mistaken_for_a_test`). |
+| A job crashed as it logged a commit, and was backed up. The test gave that commit. One of three hosts was restored, and the job stopped as *forked*, within the tolerance. Found by reading. | A commit counted only if some store had heard it, though the job was about to adopt the log that had it. | With no rank running and no witness, the log's last commit counts too (`keeps`). The job then adopts that log, or stops. |
+
+26 of the 90 still stop as *forked*, each after most voters' disks were lost and some were old. The store that has moved and committed is then just like [a backup that was tested with a grid](#what-no-fix-can-lift). The umpire allows that, with `--moves` alone.
+
+**Cost.** None measured. No format changed, nor the wire.
+
+**Tests.** In `moves.rs`: `a_job_that_has_moved_and_lost_the_states_of_most_voters_names_those_and_not_its_sound_store` and `a_host_is_restored_from_a_backup_that_was_made_and_tested_after_a_crash_in_a_round`. Both failed without the fixes.
+
+## A job that moves as it overrules a commit
+
+This is run 2 [below](#what-no-fix-can-lift), and is now staged: `known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_just_moved`. It takes half of the voters on old disks. With fewer, or after one more scatter, the job goes on:
+`a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters_or_after_a_scatter`. So it does once the old disks are emptied: `a_job_that_has_stopped_for_an_overruled_commit_goes_on_without_the_old_disks`.
+
+**Tried.** The epoch that overruled the commit names the spares' stores for those voters, where a test of a whole backup names their own. Counting a voter's log only in the second case let this job go on.
+But one host's backup can be tested beside empty stores, and the job then dropped a commit that callers had been given: `a_backup_of_one_host_that_was_tested_beside_empty_stores_drops_no_commit` failed. So the stop stays.
 
 ## What no fix can lift
 
@@ -89,4 +113,5 @@ A stop is no answer where run 2 is everyday use. If A's stores show no sign of a
 `known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit`. If A has a later scatter, the advice to empty it would destroy that in run 2. And if B has logged only failures, a stop would save nothing but their reasons.
 Nor does the job stop if the test was killed before it had logged anything, and B has promised that number in a recovery of its own: that is a recovery which was cut short.
 
-A test that commits, as `World::grid` does, has given that commit to a caller. Its stores are those of a job that was moved and went on, while the other hosts were restored to before that. To go on would drop a commit in silence, so they stop as *forked*, like the stores of any other run.
+A test that commits, as `World::grid` does, has given that commit to a caller. Its stores are those of a job that was moved and went on, while the other hosts were restored to before that. To go on would drop a commit in silence, so they stop as *forked*, like the stores of any other run:
+`known_issue_a_host_on_a_backup_that_was_tested_with_a_grid_stops_the_job`. So it is if the test has finished a round that was open at the backup, and the job has failed that round, has it in no other log, or is running with it still open.

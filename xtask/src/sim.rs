@@ -35,6 +35,7 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --gathers", 30 * cores),
         format!("--seeds={} --gathers --weather=blight", 5 * cores),
         format!("--seeds={} --gathers --weather=disaster", 5 * cores),
+        format!("--seeds={} --moves --weather=disaster", 10 * cores),
         format!("--seeds={} --patterns", 10 * cores),
         format!("--seeds={} --patterns --gathers --grids", 5 * cores),
         format!("--seeds={} --patterns --beyond-budget", cores.div_ceil(4).max(3)),

@@ -59,6 +59,9 @@ struct Args {
     /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
     #[arg(long)]
     out_of_step: bool,
+    /// Has all restarts, or every third, find that their stores have been moved
+    #[arg(long)]
+    moves: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -117,6 +120,7 @@ fn seeds(args: &Args) -> ExitCode {
         patterns,
         on_demand: args.on_demand,
         out_of_step: args.out_of_step,
+        moves: args.moves,
         planted: None,
         trace,
     };

@@ -63,6 +63,8 @@ pub struct Options {
     pub on_demand: bool,
     /// Whether, while a fault lasts, one caller retries alone and the others rest, lag or read. No seed chooses this itself.
     pub out_of_step: bool,
+    /// Whether restarts find that their stores have been moved: all, or every third. No seed chooses this itself.
+    pub moves: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
     /// Whether to print all that happens: 1 for faults and answers, 2 for frames too.
@@ -139,6 +141,8 @@ pub struct Scenario {
     pub more_operations: bool,
     pub has_patterns: bool,
     pub on_demand: bool,
+    /// One in so many restarts finds that its store has been moved.
+    pub moves: Option<usize>,
     pub planted: Option<Bug>,
 }
 
@@ -185,6 +189,7 @@ impl Scenario {
             more_operations: options.more_operations,
             has_patterns: options.patterns,
             on_demand: options.on_demand,
+            moves: options.moves.then_some(if seed.is_multiple_of(2) { 1 } else { 3 }),
             planted: options.planted,
             places,
             seeds,

@@ -122,6 +122,10 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
             restart(job, pid, fate, true);
             Ok(None)
         }
+        // Beside most voters' old disks, stores that have moved and committed are just like a tested backup's.
+        Stop::Forked { .. } if job.scenario.moves.is_some() && job.judge.losses.may_roll_back() => {
+            Ok(Some(Ending::LogLost))
+        }
         Stop::MayHaveClosed { .. } if process.had_cause => Ok(Some(Ending::Closed)),
         Stop::Superseded { .. } if twin.is_some() => {
             twin.into_iter().for_each(|twin| job.kill(twin));

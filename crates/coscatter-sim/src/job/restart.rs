@@ -44,6 +44,7 @@ pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
     if job.forger.is_some() && rng.one_in(3) {
         disk.image.saved = disk.image.saved.map(|saved| mangle::mutate(rng, &saved));
     }
+    disk.is_displaced = job.scenario.moves.is_some_and(|every| job.processes.len().is_multiple_of(every));
     job.judge.losses.placed(&Topology::new(places));
     job.start(rank, machine, disk);
     if fate != Fate::Intact || !stored {

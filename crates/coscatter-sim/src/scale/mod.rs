@@ -71,6 +71,7 @@ fn idle(places: Vec<usize>, policy: Policy, budget_bytes: u64) -> Scenario {
         grids: false,
         more_operations: false,
         on_demand: false,
+        moves: None,
         planted: None,
         places,
     }

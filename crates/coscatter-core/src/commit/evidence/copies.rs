@@ -6,7 +6,7 @@
 use super::descent::{Account, Branch};
 use super::{CommitId, Epoch, Evidence, Fence, Memory};
 use crate::commit::charter::MAX_ANCESTORS;
-use crate::model::{EpochId, Rank, Round};
+use crate::model::{Card, EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
 
 /// One for each epoch that the last records, and for itself. Each test of a backup can add one, and the first shows the fork.
@@ -82,6 +82,26 @@ impl Evidence {
                 || is_half(self.voters_of(epoch, runs_apart))
                 || has_missed_outcomes
                 || self.missed_commit(epoch).is_some_and(|(_, holders)| is_half(holders)))
+    }
+
+    /// From the evidence of *all* ranks: the loss of the log, if an epoch that passes for a test's is the job's own.
+    ///
+    /// The labels of a store that has lost its state show an earlier epoch, as the stores of a job with a tested backup
+    /// do. But then that epoch has lost most of its voters too, and the stores that have the later one are not to blame.
+    pub fn mistaken_for_a_test(&self, cards: &[Card]) -> Option<Stop> {
+        let most_lost = |(epoch, branch): (&Epoch, &Branch)| {
+            let lost = self.lost_voters(epoch, &branch.memory, cards);
+            (lost.len() > epoch.voters.len() / 2).then_some(lost)
+        };
+        let chosen = self.choose().filter(|&it| !self.is_running() && most_lost(it).is_some())?.0;
+        let is_aside = |&(epoch, branch): &(&Epoch, &Branch)| {
+            epoch.number > chosen.number
+                && epoch.descends_from(chosen.id)
+                && self.was_founded_on_copies(epoch, branch)
+        };
+        let last = self.epochs().filter(is_aside).max_by_key(|(it, _)| (it.number, it.id))?;
+        let voters = most_lost(last)?.iter().map(|rank| rank.0).collect();
+        Some(Stop::LogLost { round: last.1.memory.heard.decided().next(), voters })
     }
 
     /// Whether no commit of `epoch` is dropped in silence if the job goes on from another: that has it too, or a store

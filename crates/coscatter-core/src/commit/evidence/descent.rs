@@ -164,11 +164,21 @@ impl Evidence {
         self.count(|it| it.promised >= epoch.number) > self.count(|_| true) / 2
     }
 
+    /// Whether a job that goes on from `branch` has `commit`.
+    ///
+    /// With nobody running and no witness, it adopts the log or stops. A test of a backup has adopted the same log, and
+    /// may have given its last commit, which no store of the job has heard.
+    fn keeps(&self, Branch { memory, witness }: &Branch, commit: CommitId) -> bool {
+        let logged = memory.epoch.as_ref().and_then(|it| CommitId::last_in(&memory.tail.ledger, it.history));
+        memory.has(commit) || (logged == Some(commit) && witness.is_none() && !self.is_running())
+    }
+
     /// From the evidence of *all* ranks: those that cannot go on from the chosen epoch, and why.
     pub fn outsiders(&self) -> Option<(Vec<Rank>, Stop)> {
         let (epoch, branch) = self.choose()?;
-        if let Some(commit) = self.accounts.iter().filter_map(|(it, _)| it.lacking_in(branch)).max() {
-            let ranks = self.ranks(|it| it.lacking_in(branch).is_some());
+        let lacking = |it: &Account| it.given.iter().copied().find(|&commit| !self.keeps(branch, commit));
+        if let Some(commit) = self.accounts.iter().filter_map(|(it, _)| lacking(it)).max() {
+            let ranks = self.ranks(|it| lacking(it).is_some());
             return Some((ranks.clone(), Stop::Forked { ranks, round: commit.round }));
         }
         // Their callers have heard of failures that the job lacks. A process that has missed the epoch has been

@@ -104,21 +104,23 @@ pub(super) fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
 }
 
 fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
-    run_on_copies(trial, backup, commits, |copy| copy.lock.place = 1)
+    run_on_copies(trial, backup, commits, |copy, _| copy.lock.place = 1)
 }
 
-/// Each store shows that it is a copy as `mark` has it.
-fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: fn(&mut Disk)) -> Vec<Image> {
+/// How the store of a rank shows that it is a copy.
+type Mark = fn(&mut Disk, usize);
+
+fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
     run_in(job(&trial.job.scenario.places, 0), backup, commits, mark)
 }
 
-fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: fn(&mut Disk)) -> Vec<Image> {
+fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
     test.power_off();
     test.roll_back();
     for (rank, image) in backup.iter().enumerate() {
         let mut copy = Disk::of(image.clone());
         copy.predecessor = Predecessor::Vouched;
-        mark(&mut copy);
+        mark(&mut copy, rank);
         test.job.start(Rank(rank as u32), test.job.scenario.places[rank], copy);
     }
     join_all(&mut test);
@@ -291,7 +293,7 @@ fn a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_c
 
 /// Of two hosts, only the first hears a round commit before both crash. It is restored from a backup that was made before
 /// the round or while it `is_open`, and tested. Gives the stop of each such run, or none if the job has gone on with the commit.
-fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: fn(&mut Disk)) -> Vec<Option<Stop>> {
+fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: Mark) -> Vec<Option<Stop>> {
     let run = |delay: Duration| {
         let mut trial = job(&[0, 0, 1, 1], 0);
         trial.pass(ms(100));
@@ -344,22 +346,33 @@ fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: fn(&mut Dis
 #[test]
 fn a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made() {
     for (is_gather, is_open) in [(true, false), (false, true)] {
-        for stop in restore_the_host_that_heard(is_gather, is_open, |copy| copy.lock.place = 1) {
+        for stop in restore_the_host_that_heard(is_gather, is_open, |copy, _| copy.lock.place = 1) {
             assert_eq!(stop, Some(Stop::LogLost { round: Round(2), voters: vec![0, 1] }));
         }
     }
 }
 
 #[test]
+fn a_backup_of_one_host_that_was_tested_beside_empty_stores_drops_no_commit() {
+    let empty_the_second = |copy: &mut Disk, rank| match rank {
+        0 | 1 => copy.lock.place = 1,
+        _ => *copy = Disk::of(Image { id: rank as u64, ..Image::default() }),
+    };
+    for (is_gather, is_open) in [(true, false), (false, true)] {
+        restore_the_host_that_heard(is_gather, is_open, empty_the_second);
+    }
+}
+
+#[test]
 fn a_snapshot_that_was_tested_on_its_own_machine_drops_no_commit() {
-    restore_the_host_that_heard(false, false, |copy| copy.is_displaced = true);
+    restore_the_host_that_heard(false, false, |copy, _| copy.is_displaced = true);
 }
 
 /// The same disks are left by a job that has moved and failed that round, and whose other host is back on old ones.
 #[test]
 #[should_panic(expected = "the loss of one host stops the job")]
 fn known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job() {
-    let stops = restore_the_host_that_heard(true, false, |copy| copy.lock.place = 1);
+    let stops = restore_the_host_that_heard(true, false, |copy, _| copy.lock.place = 1);
     assert!(stops.iter().all(Option::is_none), "the loss of one host stops the job");
 }
 
@@ -367,7 +380,29 @@ fn known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job() {
 #[test]
 #[should_panic(expected = "promise 4: round 2 was Committed")]
 fn known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit() {
-    restore_the_host_that_heard(false, false, |_| {});
+    restore_the_host_that_heard(false, false, |_, _| {});
+}
+
+/// The same disks are left by a job that has moved and made its grid, and whose other hosts are back on old ones.
+#[test]
+#[should_panic(expected = "the loss of one host stops the job: Some(Forked { ranks: [Rank(4), Rank(5)]")]
+fn known_issue_a_host_on_a_backup_that_was_tested_with_a_grid_stops_the_job() {
+    let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
+    trial.pass(ms(100));
+    let mut test = job(&trial.job.scenario.places, 0);
+    // `World::grid` is a gather. The round before it fails for the restart.
+    let gathers = Scenario { gather_percent: 100, ..Scenario::clone(&test.job.scenario) };
+    test.job.judge.prescribe(Round(3), Shape::of(&gathers, Round(3)));
+    let tested = run_in(test, &images(&trial), 1, |copy, _| copy.lock.place = 1);
+    assert!(matches!(tested[4].given, Some((Round(3), Outcome::Gathered(_)))));
+    trial.commit_among(&trial.newest());
+    trial.job.habits.rest_after = Some(Round(0));
+    let stores = trial.power_off();
+    trial.start_all_on(&stores[..4]);
+    (4..6).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+    trial.pass(ms(5000));
+    let stop = trial.stop_of(trial.job.newest(Rank(0)));
+    assert!(stop.is_none(), "the loss of one host stops the job: {stop:?}");
 }
 
 #[test]
@@ -380,7 +415,7 @@ fn a_backup_is_known_for_one_after_as_many_tests_as_an_epoch_has_ancestors() {
             let mut test = job(&trial.job.scenario.places, 0);
             // Or all tests would draw the same id for their epochs.
             test.job.agenda.rng.seed(nth);
-            run_in(test, &backup, 0, |copy| copy.is_displaced = true)
+            run_in(test, &backup, 0, |copy, _| copy.is_displaced = true)
         };
         let tested = (0..tests).fold(images(&trial), test);
         let stores = trial.power_off();

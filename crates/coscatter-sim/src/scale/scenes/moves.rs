@@ -16,6 +16,8 @@ enum Past {
     Renumbered,
     /// It has stayed, but one voter is restored from a backup that was never started, just as the round fails.
     Restored,
+    /// It moves in the very recovery that fails the round.
+    Moving,
 }
 
 fn start_at(trial: &mut Trial, rank: usize, image: &Image, place: u64, is_displaced: bool) {
@@ -31,6 +33,17 @@ fn has_logged(image: &Image, round: Round) -> bool {
 /// Only the first host logs a commit, as all crash. A spare stands in for it, the round fails, and `more` commit. At the
 /// next start that host has its own disks again.
 fn bring_back_an_overruled_commit(places: &[usize], past: Past, more: usize) {
+    let (trial, commit) = start_with_an_overruled_commit(places, past, more);
+    let found = (trial.stop_of(trial.job.newest(Rank(0))), last_commit(&trial));
+    assert_eq!(found, (None, commit), "{places:?}, {past:?}, with {more} more commit(s)");
+}
+
+/// Gives the job's last commit too.
+fn start_with_an_overruled_commit(
+    places: &[usize],
+    past: Past,
+    more: usize,
+) -> (Trial, Option<(Round, Outcome)>) {
     let (mut trial, place) = (job(places, 0), u64::from(past == Past::Moved));
     let is_first = |rank: usize| places[rank] == 0;
     for (rank, image) in trial.power_off().iter().enumerate() {
@@ -53,6 +66,7 @@ fn bring_back_an_overruled_commit(places: &[usize], past: Past, more: usize) {
     trial.job.habits.rest_after = Some(Round(0));
     let own = trial.power_off();
     assert!(has_logged(&own[0], round));
+    let place = place + u64::from(past == Past::Moving);
     for (rank, image) in crashed.iter().enumerate() {
         match rank {
             _ if is_first(rank) => _ = trial.start_afresh(rank as u32, 0),
@@ -75,8 +89,7 @@ fn bring_back_an_overruled_commit(places: &[usize], past: Past, more: usize) {
         }
     }
     trial.pass(ms(5000));
-    let found = (trial.stop_of(trial.job.newest(Rank(0))), last_commit(&trial));
-    assert_eq!(found, (None, commit), "{places:?}, {past:?}, with {more} more commit(s)");
+    (trial, commit)
 }
 
 #[test]
@@ -92,6 +105,79 @@ fn a_job_that_has_once_moved_takes_no_later_epoch_of_its_own_for_a_tested_backup
 fn one_restored_voter_among_originals_does_not_make_an_epoch_that_of_a_tested_backup() {
     for places in [&[0, 1, 2, 3][..], &[0, 1, 2, 3, 4]] {
         [0, 4].into_iter().for_each(|more| bring_back_an_overruled_commit(places, Past::Restored, more));
+    }
+}
+
+#[test]
+fn a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters_or_after_a_scatter() {
+    for places in [&[0, 1, 2][..], &[0, 1, 2, 3], &[0, 0, 1, 1, 2, 2], &[0, 1, 2, 3, 4]] {
+        [0, 1].into_iter().for_each(|more| bring_back_an_overruled_commit(places, Past::Moving, more));
+    }
+    for places in [&[0, 1][..], &[0, 0, 1, 1]] {
+        bring_back_an_overruled_commit(places, Past::Moving, 1);
+    }
+}
+
+#[test]
+fn a_job_that_has_stopped_for_an_overruled_commit_goes_on_without_the_old_disks() {
+    let (mut trial, commit) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, 0);
+    let stores = trial.power_off();
+    (0..2).for_each(|rank| _ = trial.start_afresh(rank, 0));
+    (2..4).for_each(|rank| start_at(&mut trial, rank, &stores[rank], 1, false));
+    join_all(&mut trial);
+    assert_eq!(last_commit(&trial), commit);
+}
+
+/// The same disks are left if that commit was decided, and the second host is restored from a backup that was tested alone.
+#[test]
+#[should_panic(expected = "the old disks of one host stop the job: Some(LogLost")]
+fn known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_just_moved() {
+    let (trial, _) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, 0);
+    let stop = trial.stop_of(trial.job.newest(Rank(0)));
+    assert!(stop.is_none(), "the old disks of one host stop the job: {stop:?}");
+}
+
+#[test]
+fn a_job_that_has_moved_and_lost_the_states_of_most_voters_names_those_and_not_its_sound_store() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.commit_among(&trial.newest());
+    trial.job.habits.rest_after = Some(Round(0));
+    for (rank, image) in trial.power_off().iter().enumerate() {
+        start_at(&mut trial, rank, image, 0, true);
+    }
+    join_all(&mut trial);
+    // The labels of their blocks are from before the last commit, as are the stores of a job that has not been tested.
+    let mut stores = trial.power_off();
+    for (rank, image) in stores[..2].iter_mut().enumerate() {
+        (image.id, image.saved, image.given) = (rank as u64, None, None);
+        trial.job.lose_disk(Rank(rank as u32), false);
+    }
+    assert_eq!(trial.refuse(&stores), Stop::LogLost { round: Round(4), voters: vec![0, 1] });
+}
+
+/// The test finishes the round that the crash has left open, as the job must.
+#[test]
+fn a_host_is_restored_from_a_backup_that_was_made_and_tested_after_a_crash_in_a_round() {
+    for (places, gather_percent) in
+        [&[0, 1, 2][..], &[0, 0, 1, 1, 2, 2]].into_iter().flat_map(|it| [(it, 0), (it, 100)])
+    {
+        let mut trial = job(places, 0);
+        trial.pass(ms(100));
+        let scenario = Scenario { gather_percent, ..Scenario::clone(&trial.job.scenario) };
+        trial.job.judge.prescribe(Round(2), Shape::of(&scenario, Round(2)));
+        let round = trial.call();
+        while !has_logged(&images(&trial)[0], round) {
+            trial.advance().unwrap();
+        }
+        trial.job.habits.rest_after = Some(Round(0));
+        let (stores, first) = (trial.power_off(), places.iter().position(|&it| it == 2).unwrap());
+        let tested = test_the_backup(&trial, &stores);
+        assert_eq!(tested[first].given.as_ref().map(|it| it.0), Some(round));
+        trial.start_all_on(&stores[..first]);
+        (first..places.len()).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), tested[first].given);
+        trial.commit_among(&trial.newest());
     }
 }
 
