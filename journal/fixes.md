@@ -122,7 +122,8 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [Two jobs that shared a key file and a range of ports merged](bug-two-jobs-with-one-key-merge.md) | fixed |
 | [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: a script can be denied its notes, and no fix can lift the rest |
 | [A plugin's join hung in `dlopen`, and its close was not noted in `dlclose`](bug-plugins-and-the-loaders-lock.md) | fixed |
-| [One leftover process turned the job's next launch away](bug-leftover-of-the-last-launch.md) | fixed |
+| [One leftover process turned the job's next launch away](bug-leftover-of-the-last-launch.md) | fixed, up to a limit |
+| [After a restart, a lagging rank heard *forgotten* one run of failures too soon](bug-restart-costs-a-reason.md) | fixed |
 | [`coscatter status --job` showed another job that had the same key](bug-status-of-another-job.md) | fixed |
 | [A wrapper that was called like a launcher split a job into worlds of one](bug-wrapper-called-like-a-launcher.md) | fixed |
 | [A lone rank committed as stored, and no restart found it](bug-stored-world-of-one.md) | **in part**: open for an assignment to the field |
@@ -175,7 +176,4 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
-- With stores moved at every restart, three *disaster* seeds stopped as *forked* where the umpire forbids it. Two were beyond the tolerance, and the third has not been traced. So the nemesis moves no stores, and only scenes do.
-- A job that moves its stores in the very recovery that overrules a commit can stop as *log lost* within the tolerance, by reading.
 - Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.
-- A leftover process whose peers have only fallen silent [turns the next launch away](bug-leftover-of-the-last-launch.md), since they may be paused.
