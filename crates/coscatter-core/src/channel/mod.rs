@@ -287,6 +287,7 @@ impl Channels {
 
     fn accept(&mut self, now: Time, neighbour: Rank, header: &Header, payload: Bytes) -> Option<Bytes> {
         let (from, is_far) = (header.from.0, self.is_far(header.from.0));
+        self.allow_for_queue(now, header);
         // A hedged frame comes by several ways, and any of them may lead back no longer. So each gets its acknowledgement.
         if header.kind == Kind::Control && self.peers.get(&from)?.came_by != header.way {
             self.acknowledge(from);

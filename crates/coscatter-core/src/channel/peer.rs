@@ -376,6 +376,11 @@ impl Peer {
         }
     }
 
+    /// Its host's link holds frames for so long, so its silence begins that much later.
+    pub fn allow_for(&mut self, now: Time, wait: Duration) {
+        self.seen_at = self.seen_at.max(self.quiet_since.map(|since| now.min(since + wait)));
+    }
+
     pub fn paced_bytes(&self) -> usize {
         let sent = self.streams.iter().flat_map(|stream| &stream.unacked).map(|frame| frame.paced);
         sent.sum::<usize>() + self.backlog.held_bytes()

@@ -1,6 +1,7 @@
 //! Which peers don't answer, and the silences that are not their fault.
 
 use super::Channels;
+use super::frame::{Header, Kind, Way};
 use super::peer::{Health, Peer};
 use crate::model::{Incarnation, Rank, Time};
 use std::collections::BTreeSet;
@@ -8,6 +9,8 @@ use std::time::Duration;
 
 /// How late a rank is when the voters are asked to ping it. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
 pub(crate) const PING_WAIT: Duration = Duration::from_millis(600);
+/// A frame that takes longer has met a queue that the throttle did not foresee. A header can't tell of a much longer absence.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 
 impl Channels {
     pub fn health(&self, now: Time, rank: Rank) -> Health {
@@ -80,6 +83,33 @@ impl Channels {
             self.suspects.remove(&rank);
         } else {
             self.reprieve(now, (now + self.patience.reprieve).saturating_sub(self.patience.silence));
+        }
+    }
+
+    /// Takes in the header of a frame, before its channel drops what it acknowledges.
+    ///
+    /// A link that suddenly slows may need more than the timeout for what it has been given, and pings wait behind that. Frames
+    /// keep coming from its host meanwhile, ever later, so all ranks there get as much more time as those have waited.
+    /// A host that goes silent is named a timeout after its last frame, and a rank that hangs is named later by the wait at most.
+    pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header) {
+        let from = header.from.0;
+        let (Some(roster), Some(peer)) = (&self.roster, self.peers.get(&from)) else { return };
+        let acknowledged = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]).last());
+        let sent_at = acknowledged.into_iter().flatten().map(|frame| frame.timing.at).max();
+        let mut wait = now.saturating_sub(sent_at.unwrap_or(now));
+        // Only bulk counts, since that stops if its sender hears nothing. Probes would go on, and clocks drift.
+        if header.kind == Kind::Bulk {
+            let back_ms = (now.as_millis() as u32).wrapping_sub(header.clock_ms);
+            wait = wait.max(peer.backlog.path.rise(1, back_ms));
+        }
+        let was_absent = header.absence + self.throttle.absence.before(now) >= LONG_WAIT;
+        if wait <= LONG_WAIT || was_absent || header.way != Way::Usual || !self.is_far(from) {
+            return;
+        }
+        let topology = roster.topology();
+        for rank in topology.members(topology.host(from)).iter().filter(|rank| !self.suspects.contains(rank))
+        {
+            self.peers.entry(*rank).and_modify(|peer| peer.allow_for(now, wait));
         }
     }
 

@@ -185,6 +185,12 @@ impl Path {
         *least = least.wrapping_add_signed((took_ms.wrapping_sub(*least) as i32).min(0));
     }
 
+    /// How much longer a frame has taken on one `way` than the quickest, by the same clocks.
+    pub fn rise(&self, way: usize, took_ms: u32) -> Duration {
+        let Some(least) = self.least_ms[way] else { return Duration::ZERO };
+        Duration::from_millis((took_ms.wrapping_sub(least) as i32).max(0) as u64)
+    }
+
     /// The round trip if neither way were slower than it has ever been.
     pub fn least_trip(&self) -> Option<Duration> {
         Some(Duration::from_millis((self.least_ms[0]?.wrapping_add(self.least_ms[1]?) as i32).max(0) as u64))
