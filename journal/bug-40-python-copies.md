@@ -53,5 +53,6 @@ A tester of that had a second `local` refused, since each part counted among the
 **Also open:** with no descriptor to spare, a round's second `local` is refused if it is over a 64th of the budget.
 A private mapping takes a descriptor of the file, and one that was closed can be opened again only with privileges (`/proc/self/map_files`). `mremap` makes only shared mappings.
 To keep the descriptor would take it from the store, and a plain copy would pass the bound. `test_known_issue_a_round_has_a_second_local_with_no_descriptor_to_spare` is expected to fail.
+So is `test_known_issue_a_block_has_its_local_while_over_8000_others_are_held`. A higher bound on files would only move that limit, up to where the kernel refuses the engine its own mappings.
 
 **Tests.** `bindings/tests/test_python_files.py`. They fail without the fix.

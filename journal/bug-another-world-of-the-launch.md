@@ -149,4 +149,4 @@ and `a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_
 |---|---|
 | a name that can't be foreseen | Whoever can take the name can as well fill the folder. |
 | another folder | All users share `/tmp` too, `TMPDIR` and the home can hang, and a batch job often has no `/run/user`. |
-| refuse the join, or any rank with another command | It would stop every wrapped job, or every one with arguments or disks for each rank, where `/dev/shm` is full or missing. Few of those have several cases. |
+| refuse the join, or any rank with another command | It would stop every wrapped job, or every one with arguments or disks for each rank, where `/dev/shm` is full or missing. Few of those have several cases. Nor would it lift this: the process that was denied its note has died before any join, and if the folder has room again, the next can't know of it. |

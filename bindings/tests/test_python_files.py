@@ -85,3 +85,19 @@ def test_known_issue_a_round_has_a_second_local_with_no_descriptor_to_spare():
     """
     if "refused" in (said := run(sys.executable, "-c", script)):
         raise MemoryError(said)
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="each file takes two of the process's mappings")
+def test_known_issue_a_block_has_its_local_while_over_8000_others_are_held():
+    script = """if True:
+        import coscatter
+        with coscatter.join(budget="32MiB", durability="bare") as world:
+            local = lambda cells: world.scatter(coscatter.Layout.blocks(cells, 1), "sum", [0], [0], fill=1).local
+            held = [local(512) for _ in range(8200)]
+            try:
+                assert local(200_000)[1] == 1
+            except coscatter.NoMemory:
+                print("refused")
+    """
+    if "refused" in (said := run(sys.executable, "-c", script)):
+        raise MemoryError(said)
