@@ -13,3 +13,6 @@ So do a key and a store that the user has named: those mean the same to any two 
 
 **Tests.** `a_launch_inside_a_rank_has_its_own_seeds_and_shares_only_a_key_and_a_store_that_the_user_has_named` in `crates/coscatter-cli/tests/launcher.rs`, and
 `a_launch_inside_a_rank_does_not_take_the_history_of_another` in `resuming.rs`. Both failed without the fix.
+
+**A tester of this fix found** that after the printed command, which gives the default store as `--store`, an inner launch still took it, and its close removed the outer job's rounds. That store now counts as the launch's own too.
+`a_launch_inside_a_rank_does_not_take_the_default_store_that_the_outer_one_resumes` (`launcher.rs`) fails without that.

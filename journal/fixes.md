@@ -45,7 +45,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [37](bug-37-errors-in-c-and-fortran.md) | Fortran could not reopen a complex sum and aborted on a null communicator, and C panicked in `atexit` | fixed |
 | [38](bug-38-waiting-records.md) | Waiting records took a merger past its memory bound | fixed |
 | [39](bug-39-concurrent-reads.md) | Threads that read at once passed the bound, and starved each other | fixed |
-| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part**: `local` is refused under a tiny `ulimit -f`, and a round's second with no descriptor to spare |
+| [40](bug-40-python-copies.md) | Python's copies passed the memory bound | **in part**: `local` is refused under a tiny `ulimit -f`, beyond 8,000 held ones, and a round's second with no descriptor to spare |
 | [41](bug-41-lower-keep.md) | Resuming with a lower `COSCATTER_KEEP` passed the memory bound | fixed |
 | [42](bug-42-small-budgets.md) | Budgets up to 24 MiB passed the memory bound | fixed |
 | [43](bug-43-news-behind-bulk.md) | On full, slow links a kill was heard after up to a minute, and a living rank was named | **in part** |
@@ -97,6 +97,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The launcher deleted the store of a program that was linked with another format](bug-launcher-deletes-another-format.md) | fixed |
 | [A restart under Open MPI was refused a store's lock](bug-lock-of-a-dying-rank.md) | fixed |
 | [A launch inside a rank became one job with the outer one](bug-nested-launch.md) | fixed |
+| [Four small bugs of the launcher and the report](bug-small-finds-in-the-launcher.md) | fixed |
 | [*restarted* named a rank that had not restarted](bug-needless-new-name.md) | fixed |
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |
 | [One machine counted as several hosts, so its disk took committed rounds with it](bug-one-machine-as-several-hosts.md) | fixed |

@@ -138,6 +138,21 @@ fn ctrl_z_stops_a_program_in_a_process_group_of_its_own() {
 }
 
 #[test]
+fn a_restart_kills_the_program_that_its_rank_has_left_in_another_session_and_no_rank_of_an_inner_launch() {
+    // Rank 1's program is rank 0 too, of a launch of its own.
+    let script = r#"if [ $COSCATTER_RANK = 0 ]; then way="setsid -w"; else way="$0 run -n 1 --no-labels --"; fi
+        $way sh -c 'echo $1 $0 $$; exec sleep 600' $$ $COSCATTER_RANK; exit 9"#;
+    let mut job = Job::start(run("-n 2 --max-restarts 1").args(["sh", "-c", script, COSCATTER]));
+    let mut lines = [job.line(), job.line()];
+    lines.sort();
+    let [first, second] = lines.map(|line| Vec::from_iter(line.split(' ').skip(1).map(pid)));
+    kill_process(first[0], Signal::KILL).unwrap();
+    job.line();
+    eventually("its program ends", || state(first[1]).is_none());
+    assert!(state(second[1]).is_some());
+}
+
+#[test]
 fn a_restart_kills_the_program_that_its_rank_has_left_in_another_group_and_no_other_ranks() {
     let script = "timeout 1h sh -c 'echo $COSCATTER_RANK $0 $$; exec sleep 600' $$; exit 9";
     let mut job = Job::start(run("-n 2 --max-restarts 1").args(["sh", "-c", script]));

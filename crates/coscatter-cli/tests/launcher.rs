@@ -38,6 +38,16 @@ fn each_rank_learns_its_place_and_neighbours_share_a_pretend_host() {
 }
 
 #[test]
+fn a_launch_inside_a_rank_does_not_take_the_default_store_that_the_outer_one_resumes() {
+    let store = tempfile::tempdir().unwrap();
+    let mut command = run(&format!("-n 1 --no-labels --store {}", store.path().display()));
+    command.env(coscatter::observe::TEMPORARY_STORE, store.path());
+    command.args([COSCATTER, "run", "-n", "1", "--no-labels", "--", "printenv", "COSCATTER_STORE"]);
+    let ended = Job::start(&mut command).wait();
+    assert!(ended.code == Some(0) && std::path::Path::new(ended.stdout.trim()) != store.path(), "{ended:?}");
+}
+
+#[test]
 fn a_launch_inside_a_rank_has_its_own_seeds_and_shares_only_a_key_and_a_store_that_the_user_has_named() {
     let show = "echo $COSCATTER_SEEDS $COSCATTER_KEY $COSCATTER_STORE";
     let named = "COSCATTER_SEEDS=127.0.0.1:7000 COSCATTER_KEY=k COSCATTER_STORE=/nowhere";

@@ -264,6 +264,23 @@ fn of_two_jobs_that_share_a_key_only_the_latest_is_shown() {
 }
 
 #[test]
+fn the_earlier_launches_of_a_job_are_shown_though_each_had_another_key() {
+    let (folder, _) = record("-n 2 --hosts 2", "", STORM);
+    let whole = page(folder.path(), &[]);
+    // A later launch resumes the job, and makes no round.
+    for file in files(folder.path()) {
+        let text = fs::read_to_string(&file).unwrap();
+        let place = text.lines().find(|it| it.starts_with(r#"{"place""#)).unwrap();
+        let name = format!("other{}0.jsonl", file.file_stem().unwrap().display());
+        fs::write(folder.path().join(name), format!("{place}\n")).unwrap();
+    }
+    let counted = |page: &str| {
+        page.split_once(" rounds committed").unwrap().0.rsplit([' ', '>']).next().unwrap().to_owned()
+    };
+    assert_eq!(counted(&page(folder.path(), &[])), counted(&whole));
+}
+
+#[test]
 fn the_rounds_that_a_restore_has_undone_are_not_counted() {
     let (folder, _) = record("-n 2 --hosts 2", "", STORM);
     let counted = || page(folder.path(), &[]).split_once(" rounds committed").unwrap().0.to_owned();

@@ -277,6 +277,32 @@ fn a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare
 }
 
 #[test]
+fn a_close_in_an_earlier_launch_with_the_same_key_does_not_keep_a_restarted_rank_out() {
+    let folder = tempdir().unwrap();
+    let launch = |options: &str, script: &str| {
+        let mut command = run(&format!("-n 1 {options} --store {}", folder.path().display()));
+        let script = format!("rank() {{ END=$1 \"$0\" --exact rank --ignored --nocapture; }}; {script}");
+        command.args(["sh", "-c", &script]).arg(this_program());
+        Job::start(command.env(TEMPORARY_STORE, folder.path()).env("COSCATTER_KEY", "k")).wait()
+    };
+    assert_eq!(counts(&launch("", "rank close; rank crash").stdout), ["1", "1"]);
+    let resumed = launch("--max-restarts 1", "rank crash; kill -9 $$");
+    assert_eq!(counts(&resumed.stdout), ["2", "3"], "{resumed:?}");
+}
+
+#[test]
+fn the_printed_command_resumes_a_job_during_which_the_launcher_was_installed_anew() {
+    let folder = tempdir().unwrap();
+    // By another process: a file that this one has open for writing could not be run while other tests fork.
+    let script = r#"install "$0" coscatter; exec ./coscatter run -n 1 -- sh -c \
+        'cd $HOME; [ $END = close ] || install "$0" coscatter; "$1" --exact rank --ignored --nocapture' "$0" "$1""#;
+    let mut command = Command::new("sh");
+    command.args(["-c", &script.replace("$HOME", folder.path().to_str().unwrap()), common::COSCATTER]);
+    command.arg(this_program()).current_dir(&folder).env("TMPDIR", folder.path()).env("END", "crash");
+    resume(&Job::start(&mut command).wait().stderr);
+}
+
+#[test]
 fn the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open() {
     let temporary = tempdir().unwrap();
     let mut command = run("-n 1 --max-restarts 1");

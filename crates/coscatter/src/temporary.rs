@@ -151,7 +151,9 @@ pub(crate) fn folder_name(config: &Config, key: &Key) -> FolderName {
 ///
 /// A restarted program begins with its first world, and would take its part in that for its part in a later one.
 fn witnesses(config: &Config, key: &Key, root: &Path, closes: u64) -> Vec<PathBuf> {
-    let launch = format!("close-{closes}-by-{}", &key.tag(&[b"close"]).to_hex()[..16]);
+    // A key that the user has named serves many launches.
+    let ours = config.start.as_ref().filter(|it| it.place.is_some()).map_or("", |it| &it.launch);
+    let launch = format!("close-{closes}-by-{}", &key.tag(&[b"close", ours.as_bytes()]).to_hex()[..16]);
     let start = (restarts(config) > 0).then(|| format!("{launch}-{}-{}", config.rank, restarts(config)));
     [Some(launch), start].into_iter().flatten().map(|name| root.join(name)).collect()
 }

@@ -29,11 +29,10 @@ impl Recording {
         let (_, latest, _) = all.last().cloned().with_context(|| {
             format!("{} holds no recording; run the job with COSCATTER_RECORD set to it", folder.display())
         })?;
-        let (ours, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(_, job, _)| *job == latest);
-        let with_key = ours.len();
-        let files = of_latest_history(ours.into_iter().map(|(_, _, path)| path))?;
+        let count = all.len();
+        let files = of_latest_history(all.into_iter().map(|(_, job, path)| (path, job == latest)))?;
         let undone = undone_rounds(&files);
-        Ok(Recording { other_files: others.len() + with_key - files.len(), files, undone, rounds })
+        Ok(Recording { other_files: count - files.len(), files, undone, rounds })
     }
 
     /// Shows each line with the place of its rank, and counts those that make no sense, as a crash leaves them.
@@ -74,17 +73,24 @@ impl Recording {
     }
 }
 
-/// Jobs that share a key differ in their histories. `paths` are in the order of their starts.
+/// Jobs that share a key differ in their histories, and the launches of one job can differ in their keys.
+/// `paths` are in the order of their starts, each with whether it has the latest key.
 ///
 /// A bare job begins a new history when it loses its log, and the file of a rank that lives through that has both.
-fn of_latest_history(paths: impl Iterator<Item = PathBuf>) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for path in paths {
-        let histories = histories(&path).with_context(|| format!("cannot read {}", path.display()))?;
+fn of_latest_history(paths: impl Iterator<Item = (PathBuf, bool)>) -> Result<Vec<PathBuf>> {
+    let (mut files, mut ours, mut known) = (Vec::new(), BTreeSet::new(), 0);
+    for (path, has_key) in paths {
+        let histories = match histories(&path) {
+            read if has_key => read.with_context(|| format!("cannot read {}", path.display()))?,
+            // A rank that knows no history yet writes 0.
+            Ok(histories) if histories.first().is_some_and(|it| it.0 != 0) => histories,
+            _ => continue,
+        };
+        if has_key && !histories.is_empty() {
+            ours = histories.clone();
+        }
         files.push((path, histories));
     }
-    let latest = files.iter().map(|(_, histories)| histories).rfind(|it| !it.is_empty());
-    let (mut ours, mut known) = (latest.cloned().unwrap_or_default(), 0);
     while ours.len() > known {
         known = ours.len();
         for (_, histories) in &files {
@@ -122,14 +128,15 @@ fn first_commit(path: &Path) -> Option<(Place, u64)> {
     None
 }
 
-fn histories(path: &Path) -> std::io::Result<BTreeSet<u64>> {
+/// Each with its job's size, which never changes.
+fn histories(path: &Path) -> std::io::Result<BTreeSet<(u64, u32)>> {
     let mut histories = BTreeSet::new();
     for bytes in BufReader::new(File::open(path)?).split(b'\n') {
         let bytes = bytes?;
         if bytes.starts_with(b"{\"place\"")
             && let Ok(Line::Place(place)) = serde_json::from_slice(&bytes)
         {
-            histories.insert(place.history);
+            histories.insert((place.history, place.size));
         }
     }
     Ok(histories)

@@ -41,7 +41,10 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
     let store = settle_store(args, &mut supervisor)?;
-    note_own_settings(&mut supervisor, store.is_some());
+    // The printed command gives the default store as an option, and it is this launch's own all the same.
+    let is_resumed =
+        args.store.as_ref().is_some_and(|it| env::var_os(TEMPORARY_STORE).is_some_and(|own| own == *it));
+    note_own_settings(&mut supervisor, store.is_some() || is_resumed);
     let root = store.as_ref().map(|it| it.0.clone()).or(args.store.clone());
     let root =
         std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;

@@ -108,13 +108,15 @@ fn group_and_session(pid: Pid) -> Option<(Pid, Pid)> {
     Pid::from_raw(unistd::getpgid(pid).ok()?.as_raw()).zip(Pid::from_raw(unistd::getsid(pid).ok()?.as_raw()))
 }
 
-/// For a session's leader: the process groups of its descendants, other than its own and the `known` ones.
-pub fn stray_groups(known: &HashSet<Pid>) -> HashSet<Pid> {
+fn is_ours(pid: Pid) -> bool {
     // Ids can be reused between two readings, so the way up may have a circle.
     const MOST_GENERATIONS: usize = 256;
+    iter::successors(parent(pid), |&it| parent(it)).take(MOST_GENERATIONS).any(|it| it == process::getpid())
+}
+
+/// For a session's leader: the process groups of its descendants, other than its own and the `known` ones.
+pub fn stray_groups(known: &HashSet<Pid>) -> HashSet<Pid> {
     let us = process::getpid();
-    let is_ours =
-        |pid| iter::successors(parent(pid), |&it| parent(it)).take(MOST_GENERATIONS).any(|it| it == us);
     let groups = all().filter_map(|pid| Some((pid, group_and_session(pid)?.0)));
     groups
         .filter(|&(pid, group)| group != us && !known.contains(&group) && is_ours(pid))
@@ -122,16 +124,21 @@ pub fn stray_groups(known: &HashSet<Pid>) -> HashSet<Pid> {
         .collect()
 }
 
-/// For a session's leader: kills its groups, other than the `known` ones, in which a process has `variable`, as `NAME=value`.
-pub fn kill_strays_with(variable: &str, known: &HashSet<Pid>) {
+/// For a session's leader: kills its descendants' groups, other than the `known` ones, in which a process has `variable`, as `NAME=value`.
+///
+/// In another session it must also have our own `launch`, since the ranks of an inner launch have the same numbers as ours.
+pub fn kill_strays_with(variable: &str, launch: &[u8], known: &HashSet<Pid>) {
     let us = process::getpid();
     for pid in all() {
         let Some((group, session)) = group_and_session(pid) else { continue };
-        let has_it = |all: Vec<u8>| all.split(|&byte| byte == 0).any(|it| it == variable.as_bytes());
-        if session == us
-            && group != us
+        let has_them = |all: Vec<u8>| {
+            let has = |entry: &[u8]| all.split(|&byte| byte == 0).any(|it| it == entry);
+            has(variable.as_bytes()) && (session == us || has(launch))
+        };
+        if group != us
             && !known.contains(&group)
-            && fs::read(format!("/proc/{pid}/environ")).is_ok_and(has_it)
+            && (session == us || is_ours(pid))
+            && fs::read(format!("/proc/{pid}/environ")).is_ok_and(has_them)
         {
             let _ = process::kill_process_group(group, Signal::KILL);
         }

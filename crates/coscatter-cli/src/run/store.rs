@@ -3,8 +3,9 @@
 use anyhow::{Context, Result};
 use coscatter::observe::TEMPORARY_STORE;
 use std::env;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, Permissions};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -73,6 +74,9 @@ fn resume_command(store: &Path, given: &[String], arguments: impl Iterator<Item 
     let settings = settings.chain([(TEMPORARY_STORE, store.into())]);
     let settings = settings.map(|(name, value)| format!("{name}={}", quoted(value)));
     let program = env::current_exe().map_or("coscatter".into(), OsString::from);
+    // The kernel says so of a program that has been installed anew since it started.
+    let replaced = program.as_bytes().strip_suffix(b" (deleted)").map(|it| OsStr::from_bytes(it).to_owned());
+    let program = replaced.unwrap_or(program);
     let words = [program, "run".into(), "--store".into(), store.into()].into_iter().chain(arguments);
     Vec::from_iter(["env".to_owned()].into_iter().chain(settings).chain(words.map(quoted))).join(" ")
 }

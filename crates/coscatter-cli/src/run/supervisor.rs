@@ -7,7 +7,7 @@ use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use coscatter::observe::{CaseLog, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded};
+use coscatter::observe::{CaseLog, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded};
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
     test_kill_process_group,
@@ -275,7 +275,9 @@ impl<'a> Job<'a> {
             let restarts = restarts + 1;
             self.output.note(format_args!("rank {rank} ended with {status}; restart {restarts} of {limit}"));
             // Under `timeout`, the script's program was not in the group that has been killed.
-            process::kill_strays_with(&format!("{LAUNCHED_RANK}={rank}"), &self.groups().collect());
+            let launch = env::var_os(LAUNCH).unwrap_or_default();
+            let launch = [LAUNCH.as_bytes(), b"=", launch.as_encoded_bytes()].concat();
+            process::kill_strays_with(&format!("{LAUNCHED_RANK}={rank}"), &launch, &self.groups().collect());
             if self.start(Incarnation { rank, restarts }) {
                 return;
             }

@@ -15,7 +15,7 @@ pub(crate) use ancestry::{ancestors_below_launcher, script_of_rank, started_at};
 pub(crate) use program::program;
 pub(crate) use seeds::MovedSeeds;
 pub(crate) use start::launchers_store;
-pub use start::{LAUNCHERS_RESTARTS, launch_variable};
+pub use start::{LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::close_on_fork::CloseOnFork;
 use crate::error::{Error, Result};

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-const VARIABLE: &str = "LAUNCH_OF_COSCATTER";
+/// The name of the [`launch_variable`].
+pub const LAUNCH: &str = "LAUNCH_OF_COSCATTER";
 
 /// How often `coscatter run` has restarted the rank. A rank's script may raise `COSCATTER_RESTARTS` beyond that.
 pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
@@ -14,12 +15,12 @@ pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
 pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
     let mut value = OsString::from(format!("{} {size} ", &crate::Key::new_secret()[..16]));
     value.push(store);
-    (VARIABLE, value)
+    (LAUNCH, value)
 }
 
 /// The store that `coscatter run` gave, if it has started this process.
 pub(crate) fn launchers_store() -> Option<PathBuf> {
-    let value = std::env::var_os(VARIABLE)?;
+    let value = std::env::var_os(LAUNCH)?;
     Some(OsStr::from_bytes(value.as_bytes().splitn(3, |&byte| byte == b' ').nth(2)?).into())
 }
 
@@ -43,7 +44,7 @@ impl Start {
     /// Gives nothing unless `coscatter run` has started this rank.
     pub(super) fn by_ours<'a>(variable: impl Fn(&str) -> Option<&'a OsString>) -> Option<Start> {
         let rank = variable(super::LAUNCHED_RANK)?.to_str()?.parse().ok()?;
-        let mut words = variable(VARIABLE)?.as_bytes().splitn(3, |&byte| byte == b' ').map(OsStr::from_bytes);
+        let mut words = variable(LAUNCH)?.as_bytes().splitn(3, |&byte| byte == b' ').map(OsStr::from_bytes);
         let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
         let store = std::path::absolute(words.next()?).ok();
         let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());

@@ -11,7 +11,7 @@ mod recorder;
 mod superseded;
 
 pub use crate::cases::CaseLog;
-pub use crate::config::{LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
+pub use crate::config::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
 pub use crate::net::{ask, ranks_here};
 pub use crate::temporary::{TEMPORARY_STORE, holds_unclosed_job};
 pub use badge::{Job, jobs_here};

@@ -1,0 +1,14 @@
+# Four small bugs of the launcher and the report
+
+**Found by** a tester of the operator's tools. None lost a round.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| If `coscatter` was installed anew while a job ran, the printed command began with `coscatter (deleted)`. | The kernel calls a replaced program so. | That ending is dropped. | `the_printed_command_resumes_a_job_during_which_the_launcher_was_installed_anew` |
+| A program under `setsid` outlived a restart of its rank, and kept its store's lock. | Only the job's own session was searched. | All descendants are. In another session a process must be of this very launch, so the ranks of an inner one are spared. | `a_restart_kills_the_program_that_its_rank_has_left_in_another_session_and_no_rank_of_an_inner_launch` |
+| With `--key-file`, a job that was resumed in its second world could restart no rank. | A close was known to be this launch's by the key alone. | The launcher's own name for the launch counts too. | `a_close_in_an_earlier_launch_with_the_same_key_does_not_keep_a_restarted_rank_out` |
+| `coscatter report` left out a resumed job's earlier launches. | Files were parted by key first, and each launch makes its own. | A file with another key counts if it has the job's history. | `the_earlier_launches_of_a_job_are_shown_though_each_had_another_key` |
+
+**Cost.** A daemon that a rank has started is killed when that rank is restarted. The report reads the files of earlier jobs once, for their histories. Not measured.
+
+**Tests.** They are in `crates/coscatter-cli/tests/`, and each failed without its fix.
