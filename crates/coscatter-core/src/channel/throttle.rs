@@ -135,7 +135,7 @@ pub(super) struct Throttle {
     served: u64,
     /// How many peers have held messages.
     waiting: usize,
-    /// Lagging peers whose windows are full, and when they may have room.
+    /// Peers that lag and whose windows are full, or whose links are crowded, and when they may have room.
     resting: BTreeSet<(Time, Rank)>,
     /// When a peer that was running has last acknowledged bulk, and how long the last frame waited in queues.
     prompt_at: Time,
@@ -228,7 +228,7 @@ impl Throttle {
                 backlog.arrived = backlog.arrived.wrapping_add(u32::from(!frame.has_more));
             }
             if let Some(to_peer) = in_flight.filter(|_| !is_first || took <= QUEUE_TIME / 8) {
-                let trip = Trip { sent_at, excess, delay, absence };
+                let trip = Trip { sent_at, excess, delay, absence, rise: backlog.path.rise(0, out_ms) };
                 backlog.judge(now, trip, to_peer, self.outlet.has_been_clear);
                 self.judge(now, header, trip, place, &mut backlog.discount);
             }
@@ -318,7 +318,9 @@ impl Channels {
     fn take_turn(&mut self, now: Time, to: Rank) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         peer.backlog.has_turn = false;
-        if peer.used_bytes(now) < peer.backlog.window.bytes {
+        if now < peer.backlog.window.rests_until {
+            self.throttle.resting.insert((peer.backlog.window.rests_until, to));
+        } else if peer.used_bytes(now) < peer.backlog.window.bytes {
             self.send_fragment(now, to);
         } else if peer.excused(now) + LAG < peer.backlog.lag()
             && !self.throttle.resting.iter().any(|&(_, rank)| rank == to)

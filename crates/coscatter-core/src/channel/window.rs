@@ -24,6 +24,13 @@ const BACKOFF: f64 = 0.9;
 const OVERLONG: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(125)];
 /// A slow link must take this much from each of its senders in a queue time.
 pub(super) const LEAST_BYTES: usize = 512;
+/// From many senders even that is too much. So after a wait over this, they rest for a multiple of the excess between fragments,
+/// much as Swift paces a window of under one packet (Kumar and others, 2020).
+const CROWDED: Duration = Duration::from_millis(100);
+const REST_FACTOR: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(1);
+/// One such wait may have been a stall, so it takes a second within this time.
+const CROWDED_LASTS: Duration = Duration::from_secs(10);
 /// A host's link that carries this much is middling, or ample, and stays so for a while. An ample one drains the pacer's fixed amount in 60 ms.
 const BYTES_PER_S: [f64; 2] = [1.5e6, 12.5e6];
 const SPEED_LASTS: Duration = Duration::from_millis(500);
@@ -67,6 +74,8 @@ pub(super) struct Trip {
     pub excess: Duration,
     pub delay: Duration,
     pub absence: Duration,
+    /// How much longer its way out was than the quickest to the same peer. A base may be a nearer peer's.
+    pub rise: Duration,
 }
 
 impl Trip {
@@ -85,6 +94,9 @@ pub(super) struct Window {
     /// When the present round trip began, and the most that its frames call for.
     period: Time,
     called_for: usize,
+    /// Until when the last long wait is remembered, and until when nothing may be sent.
+    crowded_until: Time,
+    pub rests_until: Time,
 }
 
 impl Window {
@@ -130,6 +142,19 @@ impl Window {
             let least_bytes = (LEAST_BYTES as f64 / windows).ceil() as usize;
             self.bytes = self.called_for.clamp(self.bytes / 8, self.bytes).max(least_bytes);
             (self.period, self.called_for) = (now, 0);
+            if speed == Speed::Slow {
+                self.rest(now, queued.min(trip.rise.saturating_sub(trip.absence)));
+            }
+        }
+    }
+
+    /// Holds back after a round trip with such a `wait`, if the window can narrow no further.
+    fn rest(&mut self, now: Time, wait: Duration) {
+        if wait > CROWDED {
+            if now < self.crowded_until && self.bytes <= LEAST_BYTES {
+                self.rests_until = now + ((wait - CROWDED) * REST_FACTOR).min(LONGEST_REST);
+            }
+            self.crowded_until = now + CROWDED_LASTS;
         }
     }
 }
