@@ -81,10 +81,9 @@ With real TCP and 15 ms of jitter, one tester measured 2.1 to 4.8 times. Another
 The probable cause is that a path has only one chance of a quick first base, which one varying trip spoils. In the simulator 32 seeds gave 2.4 to 5.0, and four of them 4 or more: `known_issue_the_first_step_among_distant_hosts_sometimes_takes_five_times_as_long`.
 After a way has grown 100 ms longer, single rounds still took up to three times as long as others.
 
-With more senders to one host of 1 Mbit/s, the queue still grows. With real TCP, a tester had a kill 30 s into a round heard after 8.7 to over 20 s with 8 hosts of 4 ranks (cc17960: 7.4 to over 30 s),
+With more senders to one host of 1 Mbit/s, the queue still grew. With real TCP, a tester had a kill 30 s into a round heard after 8.7 to over 20 s with 8 hosts of 4 ranks (cc17960: 7.4 to over 30 s),
 2.5 to 11.5 s with 12 of 2, and once 8.2 s with 12 of 1. One job of 8 x 4 took 2.9 s after the fix of the next section. In the simulator 8 x 4 took 0.7 to 2.9 s, and 12 x 4 took 1.2 to 6.3 s.
-Each sender may always have a fragment of 512 bytes on its way, and that queue is probably taken for distance; this was not traced, and no cure was tried.
-`known_issue_a_death_is_heard_late_if_44_ranks_send_to_a_link_of_1_mbit` (`scale/cuts.rs`) shows it.
+That is [fixed in part](#many-senders-to-one-slow-host) since.
 
 | also tried | why not |
 |---|---|
@@ -119,10 +118,79 @@ Each figure is one job, and the simulator's "after" is of a draft that also narr
 Windows that are small enough for 1 Mbit/s would leave fast links idle.
 
 - `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` (`scale/cuts.rs`) shows the late news. With all links going from 100 to 4 Mbit/s, real TCP gave 3.8 to 6.5 s.
-- If that queue outlasts the timeout, a living rank is named as *unreachable*. Another tester found that with real TCP, from 1000 to 1 Mbit/s, in 5 of 5 jobs (cc17960: 3 of 3), and from 200 to 4 with a timeout of 3 s in 1 of 4. Five of six simulated jobs failed so, from 40, 100 and 1000 Mbit/s:
-  `known_issue_a_round_fails_if_a_link_slows_from_100_to_1_mbit` (`scale/stalls.rs`). It fails with and without this fix. No cure was tried.
+- If that queue outlasts the timeout, a living rank is named as *unreachable*. Another tester found that with real TCP, from 1000 to 1 Mbit/s, in 5 of 5 jobs (cc17960: 3 of 3), and from 200 to 4 with a timeout of 3 s in 1 of 4. Five of six simulated jobs failed so, from 40, 100 and 1000 Mbit/s.
+  That is [fixed in part](#a-living-rank-behind-a-long-queue) since.
 
 **Test.** `a_death_is_heard_within_1_s_in_the_second_round_after_a_link_has_slowed` (`scale/cuts.rs`), which failed without the fix, with 6.4 s.
+
+## A living rank behind a long queue
+
+**Cause.** Only an answer counted as a sign of life, and both a ping and its answer waited behind the bulk of a link that had slowed. Older frames kept coming from that host all the while.
+
+**Fix.** **In part.** If bulk or an acknowledgement comes over 1 s late, and no absent process explains that, the silence of every rank of that host begins so much later, but not in the future (`channel/silence.rs`).
+It takes the whole host, since the voters may get nothing from a rank whose neighbour is busy sending. With only the sender excused, 7 of the 24 simulated jobs below still failed.
+
+| jobs that failed, with one link slowed to 1 Mbit/s | before | after |
+|---|---|---|
+| simulator: 4 to 12 hosts, from 40, 100 and 1000 Mbit/s | 13 of 24 | 0 of 24 |
+| real TCP: 4 or 6 hosts of two ranks, from 100 or 1000 Mbit/s, at a load of 10 to 145 | 6 of 13 | 4 of 26 |
+
+The real jobs were not paired, and their queues varied from 0.1 to 2 MB. Before, jobs failed with 0.6 MB in the queue. The four that failed after had over 1 MB, which takes about the timeout to drain.
+
+**Cost.** Behind such a queue a hung rank is named later, by the wait at most. A host that loses its power is named a timeout after its last frame has arrived: 15.9 s after the loss in one simulated job.
+A cut is still named within the timeout plus 2 s. The wire is unchanged.
+
+**Still open.** A whole timeout can pass in which most voters get nothing from that host, and then no rule of theirs can tell it from a cut.
+`known_issue_a_round_with_a_timeout_of_3_s_fails_if_a_link_slows_from_100_to_1_mbit` shows it. With the default timeout, all eight simulated jobs failed whose link slowed to 0.25 Mbit/s.
+
+With real TCP, most of the host's connections were given up after 5 s, and no new one was made until the queue had drained.
+We tried to keep a connection for as long as bytes came in on it. More stayed open, but 4 of 11 jobs still failed, so that was left out.
+Probably TCP's own acknowledgements wait in the same queue, so that the host can send nothing new. A sign of life would then need datagrams.
+
+**Tests**, in `scale/stalls.rs`: `a_round_commits_if_a_link_slows_from_100_to_1_mbit`, an expected failure before.
+`a_rank_that_hangs_behind_a_link_that_has_slowed_is_still_named` and `a_host_whose_link_slows_and_is_then_cut_is_named_within_the_timeout_and_2_s` bound the cost, and were not run without the fix.
+
+## Many senders to one slow host
+
+**Cause.** Each pair of ranks could always have a fragment of 512 bytes on its way, and 44 ranks that send to four make 0.8 s of those at 1 Mbit/s. That queue was then taken for distance.
+With no later bases allowed, the longest queue seen in 16 simulated jobs fell from 8.3 to 2.4 s, but kills still took up to 1.9 s.
+
+**Fix.** **In part.** A sender whose window can narrow no further, and whose frames have twice waited for over 100 ms, rests between fragments: for four times the excess, and 1 s at most (`channel/window.rs`).
+The wait counts from the quickest trip to that same peer, so a host that was always distant causes no rests.
+
+| seconds until all had heard, with rank 0's link of 1 Mbit/s | before | after |
+|---|---|---|
+| simulator, 12 x 4, 20 s into the round | 5.3 | under 1 |
+| real TCP, 8 x 4, 30 s into the round, at a load of 35 to 65 | 3.3, 5.5, 6.6, 10.3 | 0.4, 0.5, 0.7, 0.8, 0.8, 0.8, 2.6, 4.6 |
+
+| also tried, with real TCP | why not |
+|---|---|
+| Rests only after two long waits in a row | 0.7 to 11.5 s. The queue swings, so a short wait often comes between. |
+| Rests only on a way that was once in time | 1.5 to 5.1 s with 8 x 4. |
+| Rests on any way, by the wait over its base | 0.5 to 2.0 s, but a first round with a host 200 ms away was too slow for its test. |
+| Slower growth of a window after a rest | 1.4 to 9.2 s with 8 x 4, on top of the second row. |
+| Rests of up to 2 s | No better: 0.6 to 5.3 s. Lossy rounds took 46% longer in the simulator, and one of the hundred seeds without resends had some. |
+
+**Cost.** TCP's repeats look like such waits. In the simulator, rounds on links of 0.8 Mbit/s that lose one packet in six take 27 s, where they took 21 (800 seeds, of which none had resends, and one before).
+With real TCP and no loss, rounds of 8 x 3 ranks with one link of 1 Mbit/s took 10.8 to 12.8 s, and 11.0 to 12.2 s before. Large jobs were not timed.
+
+**Still open.** Senders rest only once the queue is long, so it swings, and some jobs keep one of over a second. Why those do was not traced.
+`known_issue_a_death_is_sometimes_heard_late_if_44_ranks_send_to_a_link_of_1_mbit` shows a kill that is heard after 1.3 s.
+
+**Test.** `a_death_is_heard_within_1_s_after_44_ranks_have_sent_to_a_link_of_1_mbit_for_20_s` (`scale/cuts.rs`), an expected failure before. It has little margin: drafts of the fix gave 1.4 and 1.5 s.
+
+## Attempts at the rest, which failed
+
+| against | tried | what it gave |
+|---|---|---|
+| a kill in the round in which a link slows (5.4 s in its test) | No bulk for a peer whose oldest frame is 60 ms overdue | 1.5 s. The tests of a host with a slow link and of a first step among distant hosts fail. |
+| | No window over 16 KB | 1.6 s. The test of a distant host fails. |
+| the first round among distant hosts (at worst 4.9 times a later one in 32 seeds, with 15 ms of jitter) | More chances of a first base: after a trip in time, after a different one, or with a wider spread | Still 4.9. So `has_varied` is not the cause there. |
+| | A sender's link counts as clear if a larger burst has waited longer in proportion | 3.2, and the expected failure passes. But real TCP gave 1.1 to 5.1 s for 1.2 to 4.6, and with 40 ms of jitter 2.5 to 8.3 s for 1.5 to 10.4 (seven jobs each). |
+| | A first base whether or not that link has been clear | 3.2. Real TCP gave 1.2 to 2.7 s, but with 40 ms of jitter 1.8 to over 20 s. |
+| | The outlet passes over 15 ms of each wait | 2.9, but 5.1 with 40 ms of jitter, where it was 4.8. Every slow link's queue would be longer. |
+| idle links at 2 Mbit/s (the worst for 85 ticks to 351 busy ones, where 7 are allowed) | A queue time of 100 ms for slow peers | Five of seven links idle for under 3%, but the worst for 121 ticks. |
+| | The two changes of the first rows | 78 and 68 ticks. |
 
 ## Costs
 
