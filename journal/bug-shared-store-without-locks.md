@@ -43,6 +43,10 @@ A successor with no room for a new `state` went on in the old one. A process tha
 **Fix.** Unless its file system is of a local kind, such a successor now saves nothing. It warns, and tries again twice a second, so its join goes on once there is room. `COSCATTER_FENCED=yes` lets a store with a history do without.
 A spare file was not chosen: the old one can't be the next spare, since the hung process still has it, so a second restart would need this rule all the same.
 
-**Cost.** A job on a network or FUSE file system with under 128 KiB free does not resume by itself, even on the same machines: a start elsewhere that has saved nothing leaves no trace.
+**A tester of this fix found** that it kept a job from resuming at its quota even on the same machines. Now a successor needs no room if it sees that the last writer is gone.
+A start in between that has saved nothing would go unseen, so its new `state` is a byte longer until its first save: `a_successor_on_the_last_writers_machine_needs_no_room_unless_...`.
+
+**Cost.** A job on a network or FUSE file system with under 128 KiB free does not resume by itself on other machines, or after a reboot. The warning names the setting. No rank can tell its dead processes from hung ones there.
+`known_issue_a_successor_on_another_machine_does_not_resume_...` is expected to fail. A spare file could spare the first such restart the wait, and was not tried.
 
 **Tests.** In `store/writer.rs`, `with_no_lock_and_no_room_a_successor_saves_nothing_...` replaces the expected failure, which took the successor's save for granted. `a_successor_that_is_vouched_for_needs_no_room` guards the way out.

@@ -87,7 +87,7 @@ impl Store {
             let (mut state, saved) = StateFile::open(folder.state_file()?, random()?)?;
             // Damaged bytes must stay until they have been set aside.
             state.is_contested = folder.may_be_open_elsewhere() && !state.is_damaged();
-            state.must_fence = folder.may_be_open_elsewhere();
+            state.is_on_network = folder.may_be_open_elsewhere();
             let (files, blocks) = Files::open(&folder, random()?)?;
             let quarantine = Quarantine::open(&folder, random()?)?;
             let has_damaged = claim.has_damaged(&folder)

@@ -1,4 +1,4 @@
-//! The store's id and the saved state, in one file of two slots that never changes its size.
+//! The store's id and the saved state, in one file of two slots that never needs more room.
 //!
 //! A save overwrites one slot in place and syncs it, so it needs no free space, and a torn write
 //! leaves the other slot whole. Then it is repeated in the other slot, without a sync, so that
@@ -18,6 +18,7 @@ use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 
 const HEADER_BYTES: usize = 24;
+const NEWLY_TAKEN_BYTES: u64 = 2 * SLOT_BYTES as u64 + 1;
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Slot<'a> {
@@ -75,8 +76,13 @@ pub(super) struct StateFile {
     stays_exposed: bool,
     /// An earlier start may still run on another machine, though it has saved nothing. See [`StateFile::take_over`].
     pub is_contested: bool,
-    /// Only a new file can fence that start: other machines may share the file system, and nobody vouches that it has ended.
-    pub must_fence: bool,
+    /// Other machines may share the file system.
+    pub is_on_network: bool,
+    /// Every earlier start is known to have ended, so a disk with no room can do without a new file.
+    pub is_uncontended: bool,
+    /// A start has made this file on such a file system, and has saved nothing yet, so the state does not name it. The file
+    /// is a byte longer meanwhile.
+    pub is_newly_taken: bool,
 }
 
 impl StateFile {
@@ -99,6 +105,7 @@ impl StateFile {
         let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: &[] }));
         let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(slot.state));
         let (id, saves, image) = (slot.id, slot.saves, slot.encode());
+        let is_newly_taken = file.metadata()?.len() == NEWLY_TAKEN_BYTES;
         Ok((
             StateFile {
                 file,
@@ -111,7 +118,9 @@ impl StateFile {
                 is_blank: false,
                 stays_exposed: false,
                 is_contested: false,
-                must_fence: false,
+                is_on_network: false,
+                is_uncontended: false,
+                is_newly_taken,
             },
             saved,
         ))
@@ -155,14 +164,16 @@ impl StateFile {
         if self.newer_in(&old)?.is_some() {
             return Ok(false);
         }
+        let was_newly_taken = std::mem::replace(&mut self.is_newly_taken, self.is_on_network);
         let replaced = folder.replace_state(|file| self.write_both(file));
-        if let Err(error) = &replaced
-            && self.must_fence
-            && is_ours(folder)?
-        {
-            return Err(io::Error::other(format!(
-                "{error}, for the new `{STATE}` that shuts out an earlier start on another machine"
-            )));
+        if let Err(error) = &replaced {
+            self.is_newly_taken = was_newly_taken;
+            if self.is_on_network && !self.is_uncontended && is_ours(folder)? {
+                let hint = if self.is_new() { "" } else { " (if that has ended, set COSCATTER_FENCED=yes)" };
+                return Err(io::Error::other(format!(
+                    "{error}, for the new `{STATE}` that shuts out an earlier start on another machine{hint}"
+                )));
+            }
         }
         self.is_contested = false;
         // Where it is only a precaution, a full disk must not keep a job from resuming.
@@ -273,6 +284,9 @@ impl StateFile {
 
     fn write_both(&self, file: &File) -> io::Result<()> {
         keep_in_place(file);
+        if self.is_newly_taken {
+            file.set_len(NEWLY_TAKEN_BYTES)?;
+        }
         let mut image = self.image.clone();
         image.resize(SLOT_BYTES, 0);
         for at in [1 - self.spare, self.spare] {
@@ -298,6 +312,9 @@ impl StateFile {
         // The save is durable whether or not its repeat can be written.
         let _ = self.file.write_all_at(&image, (self.spare * SLOT_BYTES) as u64);
         self.image = image;
+        if std::mem::take(&mut self.is_newly_taken) {
+            let _ = self.file.set_len(2 * SLOT_BYTES as u64);
+        }
         Ok(())
     }
 }

@@ -158,7 +158,7 @@ impl Store {
 
     /// The user vouches that every earlier start has ended.
     pub fn vouch(&mut self) {
-        self.state.must_fence = false;
+        self.state.is_uncontended = true;
     }
 
     fn follow(&mut self, own: &Writer, last: &Writer) -> Predecessor {
@@ -172,6 +172,7 @@ impl Store {
             glance(original, look).unwrap_or(Predecessor::Alive)
         };
         self.state.is_contested |= found != Predecessor::Gone;
+        self.state.is_uncontended = found == Predecessor::Gone && !self.state.is_newly_taken;
         found
     }
 }
@@ -270,7 +271,7 @@ mod tests {
             let folder = tempdir().unwrap();
             let [mut old, mut new] = on_two_machines(folder.path());
             // As on a network file system.
-            new.state.must_fence = true;
+            new.state.is_on_network = true;
             let obstacle = folder.path().join(crate::store::names::REPLACEMENT);
             fs::create_dir(&obstacle).unwrap();
             assert!(!old.state.is_overtaken(&old.folder));
@@ -288,10 +289,38 @@ mod tests {
     }
 
     #[test]
+    fn a_successor_on_the_last_writers_machine_needs_no_room_unless_another_start_has_yet_to_save() {
+        for has_saved in [true, false] {
+            let folder = tempdir().unwrap();
+            let [_, mut between] = on_two_machines(folder.path());
+            between.state.is_on_network = true;
+            between.prepare().unwrap();
+            assert!(!has_saved || ask(&mut between, [Save("between".into())]) == ["saved"]);
+            between.folder.unlock();
+            let mut new = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
+            (new.state.is_on_network, new.state.is_contested) = (true, true);
+            let own = Writer::own(new.folder.directory()).unwrap();
+            assert_eq!(new.follow(&own, &own), Predecessor::Gone);
+            fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
+            assert_eq!(ask(&mut new, [Save("new".into())]), [if has_saved { "saved" } else { "error" }]);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits for room")]
+    fn known_issue_a_successor_on_another_machine_does_not_resume_on_a_full_network_file_system() {
+        let folder = tempdir().unwrap();
+        let [_, mut new] = on_two_machines(folder.path());
+        new.state.is_on_network = true;
+        fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
+        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"], "it waits for room");
+    }
+
+    #[test]
     fn a_successor_that_is_vouched_for_needs_no_room() {
         let folder = tempdir().unwrap();
         let [_, mut new] = on_two_machines(folder.path());
-        new.state.must_fence = true;
+        new.state.is_on_network = true;
         new.vouch();
         fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
         assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
