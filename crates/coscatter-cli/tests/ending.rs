@@ -125,6 +125,59 @@ fn a_program_has_its_grace_also_in_a_process_group_of_its_own() {
 }
 
 #[test]
+fn ctrl_c_reaches_the_command_of_a_shell_that_waits_for_it_in_another_process_group() {
+    let saver = SAVER.replace("TERM", "INT");
+    for wrapper in ["timeout 1h", "setsid -w"] {
+        let script = format!("{wrapper} sh -c \"$0\"; exit 9");
+        let mut job = Job::start(run("-n 1 --grace 1h").args(["bash", "-c", &script, &saver]));
+        job.line();
+        job.signal(Signal::INT);
+        assert_eq!(job.wait().stdout, "[0] saved\n", "{wrapper}");
+    }
+}
+
+#[test]
+fn a_request_is_left_to_a_wrapper_that_passes_it_on() {
+    // The first signal ends the wait, and any other the save.
+    let program =
+        "trap 'trap - INT TERM; sleep 1; echo saved; exit' INT TERM; echo up; while :; do sleep 0.01; done";
+    let script = "trap 'sleep 0.5; kill $!; wait $!' TERM; setsid \"$@\" & wait";
+    let launcher = [COSCATTER, "run", "-n", "1", "--grace", "1h", "--no-labels", "--"];
+    for (wrapper, signal) in
+        [(&["sh", "-c", script, "sh"][..], Signal::TERM), (&launcher, Signal::TERM), (&launcher, Signal::INT)]
+    {
+        let mut job = Job::start(run("-n 1 --grace 1h").args(wrapper).args(["sh", "-c", program]));
+        job.line();
+        job.signal(signal);
+        assert_eq!(job.wait().stdout, "[0] saved\n", "{wrapper:?} {signal:?}");
+    }
+}
+
+#[test]
+fn a_timeout_that_would_repeat_the_request_does_not_get_it() {
+    // Its repeats come so soon that they may merge, so a shell stands in for it.
+    let folder = tempfile::tempdir().unwrap();
+    let timeout = folder.path().join("timeout");
+    std::os::unix::fs::symlink("/bin/sh", &timeout).unwrap();
+    let script = "trap 'echo repeated' TERM; sh -c \"$0\"; exit 9";
+    let mut job = Job::start(run("-n 1 --grace 1h").arg(timeout).args(["-c", script, SAVER]));
+    job.line();
+    job.signal(Signal::TERM);
+    assert_eq!(job.wait().stdout, "[0] saved\n");
+}
+
+#[test]
+fn a_daemon_is_asked_to_end_only_after_the_ranks() {
+    let daemon = "trap 'echo daemon; exit' TERM; echo up; while :; do sleep 0.01; done";
+    let script = "(setsid sh -c \"$1\" &); exec sh -c \"$0\"";
+    let mut job = Job::start(run("-n 1 --grace 1h").args(["sh", "-c", script, SAVER, daemon]));
+    job.line();
+    job.line();
+    job.signal(Signal::TERM);
+    assert_eq!(job.wait().stdout, "[0] saved\n[0] daemon\n");
+}
+
+#[test]
 fn ctrl_z_stops_a_program_in_a_process_group_of_its_own() {
     let mut job =
         Job::start(run("-n 1").args(["sh", "-c", "timeout 1h sh -c 'echo $$; exec sleep 600'; exit 9"]));

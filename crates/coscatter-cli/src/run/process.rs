@@ -10,7 +10,7 @@ use signal_hook::consts::{
     SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2,
 };
 use signal_hook::iterator::Signals;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::Duration;
@@ -122,6 +122,57 @@ pub fn stray_groups(known: &HashSet<Pid>) -> HashSet<Pid> {
         .filter(|&(pid, group)| group != us && !known.contains(&group) && is_ours(pid))
         .map(|it| it.1)
         .collect()
+}
+
+/// Signals the processes of `groups`, but for a `timeout` beside its command: that would send the command two more.
+pub fn signal_once(groups: &HashSet<Pid>, signal: Signal) {
+    let members = all().filter_map(|pid| Some((pid, group_and_session(pid)?.0)));
+    let members: HashMap<Pid, Pid> = members.filter(|(_, group)| groups.contains(group)).collect();
+    let is_timeout = |pid: &Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"timeout\n");
+    let parents = members.keys().filter_map(|&pid| parent(pid)).filter(|it| members.contains_key(it));
+    let timeouts: HashSet<Pid> = parents.filter(is_timeout).collect();
+    let timed: HashSet<Pid> = timeouts.iter().map(|it| members[it]).collect();
+    for &group in groups.difference(&timed) {
+        let _ = process::kill_process_group(group, signal);
+    }
+    for (&pid, _) in members.iter().filter(|(pid, group)| timed.contains(group) && !timeouts.contains(pid)) {
+        let _ = process::kill_process(pid, signal);
+    }
+}
+
+/// For a session's leader: the process groups of its children, other than its own.
+pub fn orphaned_groups() -> HashSet<Pid> {
+    let groups = children().filter_map(|pid| Some(group_and_session(pid)?.0));
+    groups
+        .filter(|&group| group != process::getpid() && process::test_kill_process_group(group).is_ok())
+        .collect()
+}
+
+/// The further process groups of the commands that shells in `groups` have started, and so on downwards.
+pub fn groups_of_commands(groups: &HashSet<Pid>) -> HashSet<Pid> {
+    const SHELLS: [&str; 9] = ["ash", "bash", "busybox", "csh", "dash", "ksh", "sh", "tcsh", "zsh"];
+    let is_shell = |pid: Pid| {
+        fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|path| SHELLS.iter().any(|it| path.ends_with(it)))
+    };
+    let group = |pid| Some(group_and_session(pid)?.0);
+    let steps: Vec<(Pid, Pid)> = all()
+        .filter_map(|pid| {
+            let parent = parent(pid)?;
+            Some((group(parent)?, group(pid)?)).filter(|(from, to)| from != to && is_shell(parent))
+        })
+        .collect();
+    let mut reached = groups.clone();
+    loop {
+        let before = reached.len();
+        for (from, to) in &steps {
+            if reached.contains(from) {
+                reached.insert(*to);
+            }
+        }
+        if reached.len() == before {
+            return &reached - groups;
+        }
+    }
 }
 
 /// For a session's leader: kills its descendants' groups, other than the `known` ones, in which a process has `variable`, as `NAME=value`.

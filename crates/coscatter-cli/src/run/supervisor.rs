@@ -92,7 +92,7 @@ enum Phase {
     /// A rank is gone for good. The others have time to hear of it and to say so.
     Grace,
     /// The ranks have been asked to end, and will be killed at the deadline.
-    Ending,
+    Ending(Signal),
 }
 
 struct Job<'a> {
@@ -159,7 +159,7 @@ impl<'a> Job<'a> {
                 return self.code.unwrap_or(KILLED);
             }
         }
-        while (self.groups().next().is_some() || !self.strays.is_empty()) && launcher_lives() {
+        while self.has_groups() && launcher_lives() {
             let wake_at = self.ends.front().map(|end| end.due).or(self.deadline);
             let patience = wake_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match signals.recv_timeout(patience).ok() {
@@ -168,25 +168,33 @@ impl<'a> Job<'a> {
                 Some(HURRY) => break,
                 Some(signal) => self.pass_on(signal),
                 None if !self.ends.is_empty() => {}
-                None if self.phase == Phase::Ending => break,
+                None if self.is_ending() => break,
                 None => {
                     self.output.note(format_args!("ending the {} rank(s) still running", self.alive.len()));
                     self.ask_to_end(Signal::TERM, LAST_WORDS);
                 }
             }
-            while let Some(end) =
-                self.ends.pop_front_if(|end| self.phase == Phase::Ending || end.due <= Instant::now())
-            {
+            let is_ending = self.is_ending();
+            while let Some(end) = self.ends.pop_front_if(|end| is_ending || end.due <= Instant::now()) {
                 self.handle_end(end);
             }
             self.headless.retain(|&group| test_kill_process_group(group).is_ok());
             self.strays.retain(|&group| test_kill_process_group(group).is_ok());
+            // Not sooner: a program that saves may need its daemons, and a wrapper may still pass the request on.
+            if let Phase::Ending(signal) = self.phase
+                && !self.has_groups()
+            {
+                self.strays = process::orphaned_groups();
+                self.ask(signal);
+            }
         }
         let running = self.groups().count();
         if running > 0 {
             self.output.note(format_args!("killing the {running} rank(s) still running"));
             self.code.get_or_insert(KILLED);
-        } else if self.phase != Phase::Ending {
+        } else if !self.strays.is_empty() {
+            self.output.note(format_args!("killing the programs that the ranks have left running"));
+        } else if !self.is_ending() {
             // A rank's own `> >(tee log)` ends a moment after the rank, and has its last output until then.
             let began = Instant::now();
             while process::has_children() && launcher_lives() && began.elapsed() < LAST_WORDS {
@@ -199,6 +207,14 @@ impl<'a> Job<'a> {
     /// The process groups of the ranks that are not done with.
     fn groups(&self) -> impl Iterator<Item = Pid> {
         self.alive.keys().chain(self.ends.iter().map(|end| &end.pid)).chain(&self.headless).copied()
+    }
+
+    fn has_groups(&self) -> bool {
+        self.groups().next().is_some() || !self.strays.is_empty()
+    }
+
+    fn is_ending(&self) -> bool {
+        matches!(self.phase, Phase::Ending(_))
     }
 
     fn reap(&mut self) {
@@ -225,11 +241,19 @@ impl<'a> Job<'a> {
         }
     }
 
-    fn ask_to_end(&mut self, signal: Signal, patience: Duration) {
-        self.strays = self.find_strays();
-        self.signal_all(signal, &self.strays);
+    fn ask(&self, signal: Signal) {
+        process::signal_once(&self.groups().chain(self.strays.iter().copied()).collect(), signal);
         self.signal_all(Signal::CONT, &self.strays); // A stopped rank could not answer.
-        self.enter(Phase::Ending, patience);
+    }
+
+    /// A wrapper that outlives the signal, as a launcher does, passes it on itself, and a second would break off a save.
+    fn ask_to_end(&mut self, signal: Signal, patience: Duration) {
+        // But a shell outlives SIGINT only to wait for its command, which it takes to have had the signal too.
+        if signal == Signal::INT {
+            self.strays.extend(process::groups_of_commands(&self.groups().collect()));
+        }
+        self.ask(signal);
+        self.enter(Phase::Ending(signal), patience);
     }
 
     fn pass_on(&mut self, caught: i32) {
@@ -250,7 +274,7 @@ impl<'a> Job<'a> {
     }
 
     fn handle_end(&mut self, End { pid, incarnation: Incarnation { rank, restarts }, status, .. }: End) {
-        if self.phase == Phase::Ending {
+        if self.is_ending() {
             self.headless.push(pid);
         } else if !status.success() {
             // If the rank was a wrapper script, its program must not live on as the rank.
@@ -281,7 +305,7 @@ impl<'a> Job<'a> {
             if self.start(Incarnation { rank, restarts }) {
                 return;
             }
-        } else if self.phase != Phase::Ending && self.failures < MAX_FAILURES_NAMED {
+        } else if !self.is_ending() && self.failures < MAX_FAILURES_NAMED {
             let spent = if restartable { format!(", and --max-restarts is {limit}") } else { String::new() };
             self.output.note(format_args!("rank {rank} ended with {status}{spent}"));
             self.failures += 1;
