@@ -40,7 +40,7 @@ It added 29 staged scenes for the promises that had not been checked, and unread
 | e4c4987 | 26 | 3,760 | 470 | 12,056 | hot ranges on one or two hosts; and the scene of the moved store did not end |
 
 In the last run, one host's only writer gave a rank 7.8 times the mean to merge, and on two hosts one had 2.7 times. [settings.md](../docs/settings.md) gives that limit and its reason: the owner must store each value anyway.
-The moved store's scene gives no `COSCATTER_FENCED`, so its survivors wait. Four small changes to code came after e4c4987, so the check is to be repeated on the last.
+The moved store's scene gives no `COSCATTER_FENCED`, so its survivors wait.
 
 All other promises held in those records. Checked only in part: memory (no socket buffers), hot spots (mergers, not links), the 24 runs of failures, the corners of promise 11, `madvise`, and a communicator's key.
 Nine jobs are left out: four for faults of the harness, three that lowered a running rank's `ulimit -n`, which was a bug, and two that lacked `COSCATTER_FENCED`.
@@ -57,6 +57,16 @@ It added faults in recoveries, and long reads from several threads. Each run aga
 
 Those finds were [wrong values in a read](bug-spliced-replies.md), and [two split outcomes](bug-tested-backup.md) with moved stores and tested backups. All three came from earlier fixes, and are fixed. The load was 70 to 180, so the 1 s of a kill was checked as 5.5 s.
 The last run was of its harness, unchanged, and left no promise unchecked. The two that it broke are known issues. Five small changes to code came after it.
+
+## A fifth tester
+
+| commit | jobs under load | processes | faults | rounds compared | scenes |
+|---|--:|--:|--:|--:|--:|
+| 3f7f3f5 | 66 | 14,610 | 1,685 | 81,992 | 44 |
+| 9f8f3ef | 38 | 5,255 | 652 | 20,560 | 45 |
+
+Neither showed a wrong value, a lost commit or a split outcome. Beside known issues, one promise was broken: [a restart cost a reason](bug-restart-costs-a-reason.md), which is fixed.
+A short run of 11 jobs at afc9ede had stalled once. That was traced to the harness's own switching of a fault.
 
 ## Other checks of the fixed code
 
