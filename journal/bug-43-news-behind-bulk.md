@@ -137,7 +137,7 @@ It takes the whole host, since the voters may get nothing from a rank whose neig
 
 The real jobs were not paired, and their queues varied from 0.1 to 2 MB. Before, jobs failed with 0.6 MB in the queue. The four that failed after had over 1 MB, which takes about the timeout to drain.
 
-**Cost.** Behind such a queue a hung rank is named later, by the wait at most. A host that loses its power is named a timeout after its last frame has arrived: 15.9 s after the loss in one simulated job.
+**Cost.** It breaks another promise: [a silent host is named late](#a-silent-host-behind-a-long-queue). One rank that hangs behind such a queue is named later too, by the wait at most: after 21.7 s in its test.
 A cut is still named within the timeout plus 2 s. The wire is unchanged.
 
 **Still open.** A whole timeout can pass in which most voters get nothing from that host, and then no rule of theirs can tell it from a cut.
@@ -149,6 +149,34 @@ Probably TCP's own acknowledgements wait in the same queue, so that the host can
 
 **Tests**, in `scale/stalls.rs`: `a_round_commits_if_a_link_slows_from_100_to_1_mbit`, an expected failure before.
 `a_rank_that_hangs_behind_a_link_that_has_slowed_is_still_named` and `a_host_whose_link_slows_and_is_then_cut_is_named_within_the_timeout_and_2_s` bound the cost, and were not run without the fix.
+
+## A silent host behind a long queue
+
+**Open.** It is a regression of the fix above, whose author found it with a test of a power loss: the host was named after 15.9 s, where 12 s are promised.
+That test was then changed to a cut, which passes, and the guarantees were given an exception. A review found both. The test is back with its limit, and the breach is listed as one.
+
+**Cause.** What a host sent before it fell silent keeps arriving from the queue, and excuses it as it would a living one.
+
+**Tried.** Each header has its sender's clock, so a late frame can be made to show only that its host lived when it was sent. That keeps the 12 s, but loses most of the cure.
+The healthy jobs have 4, 6, 8 or 12 hosts of two ranks, and the link of host 0 or 1 slows from 40, 100 or 1000 Mbit/s to 1. The power is lost at ten moments, 0.2 to 16 s into that round, in three of those jobs.
+
+| in the simulator, a late frame excuses its host | healthy jobs that failed, of 24 | the latest name after a power loss |
+|---|---|---|
+| not at all, as before the fix | 16 | 10.9 s |
+| up to when it was sent | 13 | 10.9 s |
+| up to 0.8 s after that, and its acknowledgements count only from then too | 12 | 11.1 s |
+| up to 1.3 s after it was sent, which is about all that the promise has to spare | 11 | 11.6 s |
+| up to its arrival, **as it is** | 0 | 18.8 s |
+
+A host that hangs was named after 16.0 to 19.8 s, at four moments of one job. Longer queues would make both later still. None of this was measured with real TCP.
+
+**Why both promises can't hold behind every queue.** In five of the healthy jobs that were traced, frames waited for 14 to 16 s on one way, to the slow host or from it.
+If its frames wait for over 12 s, all that the others get in the 12 s after a power loss is what they would have got from a living host. They must name both or neither.
+Only a shorter queue would help, and [the attempts at that](#attempts-at-the-rest-which-failed) failed.
+
+**Why the fix stays.** A silent host's round fails either way, and only some seconds later. Without the fix, a slowed link alone fails a round that could have committed, and names a healthy host, which someone may then restart.
+
+**Tests**, in `scale/stalls.rs`: `known_issue_a_host_whose_link_slows_and_that_then_loses_its_power_is_named_late` and `known_issue_a_host_whose_link_slows_and_that_then_hangs_is_named_late`.
 
 ## Many senders to one slow host
 
@@ -177,7 +205,8 @@ With real TCP and no loss, rounds of 8 x 3 ranks with one link of 1 Mbit/s took 
 **Still open.** Senders rest only once the queue is long, so it swings, and some jobs keep one of over a second. Why those do was not traced.
 `known_issue_a_death_is_sometimes_heard_late_if_44_ranks_send_to_a_link_of_1_mbit` shows a kill that is heard after 1.3 s.
 
-**Test.** `a_death_is_heard_within_1_s_after_44_ranks_have_sent_to_a_link_of_1_mbit_for_20_s` (`scale/cuts.rs`), an expected failure before. It has little margin: drafts of the fix gave 1.4 and 1.5 s.
+**Test.** `a_death_is_heard_within_1_s_after_44_ranks_have_sent_to_a_link_of_1_mbit_for_20_s` (`scale/cuts.rs`), an expected failure before. It has little margin: it takes 977 ms, and drafts of the fix gave 1.4 and 1.5 s.
+That is simulated time, and was the same to the millisecond in twelve runs on a loaded machine. So only a change to the code can make it fail.
 
 ## Attempts at the rest, which failed
 

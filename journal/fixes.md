@@ -171,6 +171,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | the sweep's refusal is read from any rank's warnings | so it stays: that join now waits, and times out |
 | [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | as strict again |
 | two tests of a script's cases see the refusal's warning, and no longer look at the sums | as strict again: two more run those scripts to their end |
+| a power loss behind a slowed link [had become a cut](bug-43-news-behind-bulk.md#a-silent-host-behind-a-long-queue) | as strict again, and expected to fail |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test

@@ -90,7 +90,8 @@ impl Channels {
     ///
     /// A link that suddenly slows may need more than the timeout for what it has been given, and pings wait behind that. Frames
     /// keep coming from its host meanwhile, ever later, so all ranks there get as much more time as those have waited.
-    /// A host that goes silent is named a timeout after its last frame, and a rank that hangs is named later by the wait at most.
+    /// A rank that hangs is named later by the wait at most. A host that goes silent is named a timeout after its last frame,
+    /// which is later than promised (bug 43). Counting from when frames were sent would keep that promise, but fail living hosts.
     pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header) {
         let from = header.from.0;
         let (Some(roster), Some(peer)) = (&self.roster, self.peers.get(&from)) else { return };
