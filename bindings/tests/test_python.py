@@ -167,3 +167,20 @@ def test_a_program_from_standard_input_or_a_notebook_resumes_only_when_told_to(t
 def test_the_stubs_match_the_module_and_the_example():
     run(sys.executable, "-m", "mypy.stubtest", "coscatter")
     run(sys.executable, "-m", "mypy", "--strict", DEPOSIT / "deposit.py")
+
+
+def test_a_refusal_is_a_round_whatever_its_reason():
+    script = """if True:
+        import coscatter, pytest
+        class Mute:
+            def __str__(self):
+                raise ValueError("no words")
+        reasons = {"no particles": OSError("no particles"), "bad name": "bad name \\udcff", "no words": Mute(), "None": None}
+        with coscatter.join(durability="bare", deadline="60s") as world:
+            scatter = lambda: world.scatter(coscatter.Layout.blocks(2, 2), "sum", [0], [1.0])
+            for text, why in reasons.items():
+                with pytest.raises(coscatter.RoundFailed, match=text):
+                    world.refuse(why) if world.rank else scatter()
+            assert scatter().round == 5
+    """
+    launch(2, sys.executable, "-c", script)

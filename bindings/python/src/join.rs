@@ -12,6 +12,8 @@ use pyo3::types::{PyByteArray, PyBytes, PyDict};
 ///
 /// Keywords override the environment's settings: `durability="bare"` is COSCATTER_DURABILITY=bare.
 /// One that is None counts as not given.
+///
+/// After Ctrl-C the join goes on in the background. If it succeeds this rank leaves at once, which to the others is a crash.
 #[pyfunction]
 #[pyo3(signature = (comm = None, **settings))]
 pub(crate) fn join(

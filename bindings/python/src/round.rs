@@ -21,7 +21,7 @@ pub(crate) struct Call<'a, 'py> {
 }
 
 /// The keyword arguments that rounds have in common, as unchecked. A call that lacks one has `None` for it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Keywords<'a, 'py> {
     pub tag: Option<Argument<'a, 'py>>,
     pub fill: Option<Argument<'a, 'py>>,

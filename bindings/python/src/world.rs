@@ -230,8 +230,12 @@ impl World {
     }
 
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.
-    fn refuse(&self, py: Python<'_>, why: String) -> PyResult<()> {
+    /// They are told `str(why)`.
+    fn refuse(&self, py: Python<'_>, why: Argument) -> PyResult<()> {
         let world = self.joined()?;
+        // Were pyo3 to refuse the argument, it would leave the other ranks waiting.
+        let why = why.str().map(|text| text.to_string_lossy().into_owned());
+        let why = self.unless_refused(py, Keywords::default(), why)?;
         waiting::blocking(py, move || Err(world.refuse(&why)))
     }
 

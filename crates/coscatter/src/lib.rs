@@ -48,6 +48,7 @@ mod intent;
 mod introduction;
 mod item;
 mod key;
+mod loader;
 mod logs;
 mod net;
 pub mod observe;

@@ -54,6 +54,7 @@ impl World {
         let mut config = config.completed()?;
         crate::threads::check_that_they_start(config.join_timeout.max(engine::DISK_PATIENCE))?;
         let logs = Logs::enter(config.rank, config.log)?;
+        crate::loader::stay_loaded();
         for problem in &config.unresolved_seeds {
             tracing::warn!("{problem}, so this rank does without it");
         }

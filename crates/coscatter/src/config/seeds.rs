@@ -41,7 +41,9 @@ impl MovedSeeds {
         let Some((names, known)) = named else { return Ok(None) };
         let lookup = Arc::<Monitor<Lookup>>::default();
         let its = lookup.clone();
-        let thread = threads::spawn("coscatter-seeds", move || look_up(&names, &its))?;
+        let thread = crate::loader::spawn_and_await("coscatter-seeds", threads::STACK_BYTES, move || {
+            look_up(&names, &its)
+        })?;
         Ok(Some(MovedSeeds { known, lookup, thread: Some(thread), due: Instant::now() + LOOKUP_GAP }))
     }
 

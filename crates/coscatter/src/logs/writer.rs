@@ -109,7 +109,7 @@ impl Writer {
     pub fn new(rank: usize) -> Result<Writer> {
         let shared = Arc::<Shared>::default();
         let its = shared.clone();
-        let thread = threads::spawn_with_stack("coscatter-log", STACK_BYTES, move || its.run(rank))?;
+        let thread = crate::loader::spawn_and_await("coscatter-log", STACK_BYTES, move || its.run(rank))?;
         Ok(Writer { process: std::process::id(), shared, thread: Some(thread) })
     }
 

@@ -45,7 +45,7 @@ impl Recorder {
     pub fn start(path: PathBuf) -> Result<Recorder> {
         let shared = Arc::new(Shared::default());
         let (recorder, subscriber) = (Recorder(shared.clone()), logs::current());
-        threads::spawn("coscatter-record", move || {
+        crate::loader::spawn_and_await("coscatter-record", threads::STACK_BYTES, move || {
             if let Err(error) = shared.write_to(&path, SPARED_DISK_BYTES) {
                 let _logs = Logs::share(subscriber);
                 tracing::warn!("cannot record to {}: {error}; the job goes on unrecorded", path.display());

@@ -66,7 +66,7 @@ impl Store {
         });
         let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
         let (is_running, running) = channel();
-        let thread = threads::spawn("coscatter-store", move || {
+        let thread = crate::loader::spawn_and_await("coscatter-store", threads::STACK_BYTES, move || {
             let _logs = Logs::share(subscriber);
             if let Err(error) = threads::contain(|| its.run(&inbox)).flatten() {
                 (its.report)(Err(error));

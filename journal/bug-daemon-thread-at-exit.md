@@ -1,0 +1,19 @@
+# A Python daemon thread that was in a call aborted its program at the end
+
+**Found by** a tester of the clients. **Open.**
+
+**How it showed.** A daemon thread called `stats`, `read` of a list or `scatter_from` in a loop while the main thread ended, also after a clean `close`. The process died of SIGABRT, in up to 9 of 10 runs. No value was wrong.
+
+**Cause.** An interpreter that is ending stops such a thread with `pthread_exit` when it next asks for the GIL. If it is running Python code beneath one of our calls, that unwinds through Rust, which aborts.
+PyO3 parks the thread where it takes the GIL itself, but not where Python code does.
+
+**Fix.** None. These were weighed, and not tried:
+
+| | why not |
+|---|---|
+| park the thread in a cleanup handler round each call into Python | there are dozens, and any conversion or released reference can run Python code too |
+| an `atexit` handler that waits for other threads' calls, and bars new ones | a call can last for ever, and a later handler may need those threads |
+
+Python 3.14, and late releases of 3.13, are documented to park such a thread themselves. That was not run here.
+
+**Tests.** `test_known_issue_a_daemon_thread_that_is_in_a_call_lets_its_program_end` in `bindings/tests/test_unloading.py`, which is expected to fail on older Pythons.
