@@ -58,7 +58,13 @@ Now only the id counts, and nothing is deleted. `a_tombstone_is_in_the_way_of_no
 
 **Cost.** Wire version 14. One empty file for each machine and run, up to 1,024 for a user, a sync of `TMPDIR` at the close and a listing at the join. Not timed.
 
-**What no fix can lift.** If no rank of the next run finds a tombstone, all that it has are the bytes of a crashed job. So it is with a store that the job left behind in an earlier epoch: the job may have gone on there, and the close have been a copy's. If that run is another program, the store is refused by its path before any roll call, and must be removed by hand.
+**Still open**, from a tester of the second form. No fix was tried, and none has a test of its own. Nothing is deleted.
+
+- A backup of the epoch that closed is set aside if some hosts are restored empty, or if its first start is killed as it saves the new epoch. The job then starts from nothing, or its rounds read as *lost*. Rename the folders back, and remove the tombstones.
+- The closed job is resumed if no rank got to remove its store, as when the sync of `TMPDIR` hangs. It stops as *log lost* if the rank had not saved the epoch that closed, or after 16 more runs.
+- The store still stops a run whose machines have changed places, or that is another program, and a rank that restarts on it into a running job.
+
+**What no fix can lift.** If no rank of the next run finds a tombstone, all that it has are the bytes of a crashed job. So it is with a store that the job left behind in an earlier epoch: the job may have gone on there, and the close have been a copy's.
 
 **Tests.** In `end_to_end/jobs.rs`: `the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back`, which was the expected failure, and `one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others`.
 `known_issue_a_run_that_finds_no_tombstone_resumes_a_store_that_missed_the_close` shows the limit. Neither the simulator nor the model check has tombstones.
