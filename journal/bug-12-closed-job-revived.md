@@ -51,20 +51,45 @@ In the tester's script the rank now closes and exits with 0. The script still fa
 
 **Fix.** A rank that closes first leaves a *tombstone* in `TMPDIR`: an empty file whose name has the id of the epoch that closed, and a tag of the key.
 Tombstones go up the tree at the next run's roll call, before anything is saved. A rank whose store's last epoch is that very one renames it to `*.closed-*`, and joins again within the same call.
-Not if all ranks have such stores, which are then a backup. Tombstones have a message of their own, so other jobs' messages keep their sizes.
+[Not if it may be a backup](#backups-were-set-aside). Tombstones have a message of their own, so other jobs' messages keep their sizes.
 
 **A tester of this fix lost data by it.** Its first form deleted every store of that history whose epoch had no greater number. But numbers don't order two lines of one history, as after the test of a backup, or a run on a leftover.
-Now only the id counts, and nothing is deleted. `a_tombstone_is_in_the_way_of_no_whole_backup_and_of_no_store_of_an_earlier_epoch` guards that.
+Now only the id counts, and nothing is deleted. `a_tombstone_is_in_the_way_of_no_store_of_an_earlier_epoch` guards that.
 
 **Cost.** Wire version 14. One empty file for each machine and run, up to 1,024 for a user, a sync of `TMPDIR` at the close and a listing at the join. Not timed.
 
-**Still open**, from a tester of the second form. No fix was tried, and none has a test of its own. Nothing is deleted.
+**Tests.** In `end_to_end/tombstones.rs`: `the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back`, which was the expected failure, and `one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others`.
+Neither the simulator nor the model check has tombstones.
 
-- A backup of the epoch that closed is set aside if some hosts are restored empty, or if its first start is killed as it saves the new epoch. The job then starts from nothing, or its rounds read as *lost*. Rename the folders back, and remove the tombstones.
-- The closed job is resumed if no rank got to remove its store, as when the sync of `TMPDIR` hangs. It stops as *log lost* if the rank had not saved the epoch that closed, or after 16 more runs.
-- The store still stops a run whose machines have changed places, or that is another program, and a rank that restarts on it into a running job.
+## Backups were set aside
 
-**What no fix can lift.** If no rank of the next run finds a tombstone, all that it has are the bytes of a crashed job. So it is with a store that the job left behind in an earlier epoch: the job may have gone on there, and the close have been a copy's.
+**Found by** a tester of the second form. A backup of the epoch that closed was set aside if one host was restored empty, and the job started from nothing. If it was restored whole, and its first start was killed as it saved the new epoch,
+some stores were set aside, and rounds read as *lost*. And the closed job was resumed if no rank had got to remove its store, as when the sync of `TMPDIR` hangs.
 
-**Tests.** In `end_to_end/jobs.rs`: `the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back`, which was the expected failure, and `one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others`.
-`known_issue_a_run_that_finds_no_tombstone_resumes_a_store_that_missed_the_close` shows the limit. Neither the simulator nor the model check has tombstones.
+**Cause.** The roll call guessed from the number of stores whether they were a backup. Any number can be either.
+
+**Fix.** No store whose last epoch has a tombstone is resumed, however many there are. It is set aside only if it is surely what the close has missed: the very folder that saved its state, by device, inode and birth time,
+under the same boot, and with no promise of a later epoch. Otherwise its rank stops before anything is saved, and names the store, the tombstone and both ways out.
+A tombstone no longer excuses a store beside a rank's own, since a backup whose machines had changed places started from nothing too.
+
+**Cost.** A backup of a closed job's temporary stores resumes only once the tombstone is deleted; a whole one used to resume at once. After a reboot, or without birth times, a store that missed the close must be removed by hand.
+Ranks without such a store wait for those that have stopped, until their join times out.
+
+**Tests.** These failed without the fix: `a_closed_job_is_not_resumed_though_no_rank_got_to_remove_its_store`, and the three that begin with `a_backup_`. The older tests staged a missed close by a copy, and now keep the very folder.
+The half of one that had a whole backup resume beside its tombstone now expects the stop, and then the same results.
+
+## What stays open
+
+Each has a test that begins with `known_issue_`, in `end_to_end/tombstones.rs` or, for the reboot, in `store/writer.rs`. Nothing is deleted in any.
+
+| the store that missed the close | then | why |
+|---|---|---|
+| No rank finds its tombstone. | resumed, or *log lost* | It has the bytes of a crashed job. No fix can lift that. |
+| It is of an earlier epoch. | the same | The job may have gone on there, and the close have been a copy's. The first form lost data by this. |
+| It is met after 16 more runs. | the same | A roll call carries only so many. Asking for the stores' own epochs would take another step, and was not tried. |
+| Its machine has rebooted. | its rank stops | The machine may have been restored from a snapshot. |
+| The machines have changed places. | the run stops | Only its own rank opens it, and can tell it from a backup. |
+| The next run is another program. | its rank stops | It is refused before any roll call. |
+| A rank of a running job restarts on it. | that rank stops as *forked* | Tombstones count only while no rank is running. |
+
+A volume that is rolled back to a snapshot, with no reboot and under its old device number, has the very folder. If another machine has the tombstone, that store is set aside, with a warning: nothing tells it from one that missed the close.

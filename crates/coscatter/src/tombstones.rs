@@ -44,6 +44,16 @@ impl Tombstones {
         let _ = File::open(&self.folder).and_then(|folder| folder.sync_all());
     }
 
+    /// Why a rank stops whose `store` has this tombstone, and may have been put there on purpose.
+    pub fn explain(&self, store: &Path, tombstone: Tombstone) -> String {
+        format!(
+            "its store {} is of a job that has closed, and may be a backup. To begin afresh, move it away. To resume \
+             it, end all ranks, delete the file {} from TMPDIR on every machine, and start them again",
+            store.display(),
+            self.name(tombstone),
+        )
+    }
+
     /// The latest ones. It removes the oldest of this user's, if there are too many.
     pub fn read(&self) -> Vec<Tombstone> {
         let user = rustix::process::geteuid().as_raw();
@@ -65,7 +75,7 @@ impl Tombstones {
 
 /// Moves a store that a close has missed out of the way. Call it with the store's lock held.
 ///
-/// It is not deleted, since it may be a backup that the user has put there.
+/// It is not deleted, since its volume may have been rolled back on purpose.
 pub(crate) fn set_aside(store: &Path) {
     let aside = store.with_extension(format!("closed-{}", &Key::new_secret()[..8]));
     let (store_name, aside_name) = (store.display(), aside.display());

@@ -64,10 +64,7 @@ impl Commit {
                 let is_newer =
                     !store.is_locked && (has_more || last.is_some_and(|last| its.number > last.number));
                 let is_other = card.store != store.id && !self.was_only_tried(&its, &memory.heard);
-                (is_other || is_newer)
-                    && its.size as usize == cards.len()
-                    && is_wanted(&its)
-                    && !self.knows_closed(&its)
+                (is_other || is_newer) && its.size as usize == cards.len() && is_wanted(&its)
             })
         };
         self.name_stores(is_passed_over)

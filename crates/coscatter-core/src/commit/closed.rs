@@ -1,9 +1,9 @@
 //! Temporary stores that a close has missed, since their ranks were killed in it.
 //!
 //! By itself such a store looks like that of a job which has crashed and lost its other disks. So the ranks that did close
-//! leave a tombstone, and the next run reports those at its roll call. The ranks with such stores then start over without them.
+//! leave a tombstone, and the next run reports those at its roll call. The ranks with such stores then stop. Their driver
+//! starts them over without those, unless they may be a backup.
 
-use super::evidence::Epoch;
 use super::{Commit, Output};
 use crate::model::{EpochId, Stop};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,15 @@ use serde::{Deserialize, Serialize};
 /// It says nothing of the epochs before or after it: a run on a copy or a leftover may have gone on from any of those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tombstone(pub EpochId);
+
+/// A store whose last epoch has closed.
+#[derive(Clone, Copy, Debug)]
+pub struct ClosedStore {
+    /// That of its epoch.
+    pub tombstone: Tombstone,
+    /// It has promised a later epoch, so some start may have gone on from it.
+    pub has_promised: bool,
+}
 
 impl Commit {
     pub fn set_tombstones(&mut self, tombstones: Vec<Tombstone>) {
@@ -24,12 +33,11 @@ impl Commit {
         self.council.as_ref().filter(|_| self.is_closed()).map(|council| Tombstone(council.epoch()))
     }
 
-    pub(super) fn knows_closed(&self, epoch: &Epoch) -> bool {
-        self.tombstones.contains(&Tombstone(epoch.id))
-    }
-
     pub(super) fn give_up_store(&mut self) {
-        self.has_closed_store = true;
+        self.closed_store = self.memory.epoch.as_ref().map(|epoch| ClosedStore {
+            tombstone: Tombstone(epoch.id),
+            has_promised: self.memory.promised > epoch.number,
+        });
         let cause = "its store is left over from a job that has closed; move it away".to_owned();
         self.out.push_back(Output::Stopped(Stop::CannotJoin { rank: self.settings.rank, cause }));
     }

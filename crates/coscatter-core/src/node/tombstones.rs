@@ -1,7 +1,7 @@
 //! What a driver needs so that no run resumes a temporary store which a close has missed.
 
 use super::Node;
-use crate::commit::Tombstone;
+use crate::commit::{ClosedStore, Tombstone};
 
 impl Node {
     /// Says which jobs with this key are known to have closed, before the first event.
@@ -14,8 +14,8 @@ impl Node {
         self.commit.tombstone()
     }
 
-    /// Whether it has stopped because some rank has the tombstone of its store's job. It should join again without that store.
-    pub fn has_closed_store(&self) -> bool {
-        self.commit.has_closed_store
+    /// Its store, if it has stopped because some rank has the tombstone of that store's job.
+    pub fn closed_store(&self) -> Option<ClosedStore> {
+        self.commit.closed_store
     }
 }

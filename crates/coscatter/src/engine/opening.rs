@@ -27,7 +27,8 @@ pub(super) struct Opened {
     pub site: Site,
     pub store: Store,
     pub found: Found,
-    pub beside: (Vec<OtherStore>, Vec<Tombstone>),
+    /// With the tombstones, and [`Store::is_original`].
+    pub beside: (Vec<OtherStore>, Vec<Tombstone>, bool),
     /// See [`Store::writers`] and [`Store::is_displaced`].
     pub writers: (Bytes, Predecessor, bool),
 }
@@ -122,7 +123,8 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
             };
             let writers = (own, predecessor, store.is_displaced(found.saved.as_deref()));
             let tombstones = Tombstones::of(config, key).map_or(Vec::new(), |it| it.read());
-            return Ok(Opened { site, beside: (store.look_beside(), tombstones), store, found, writers });
+            let beside = (store.look_beside(), tombstones, store.is_original(found.saved.as_deref()));
+            return Ok(Opened { site, beside, store, found, writers });
         }
     }
 }

@@ -5,7 +5,6 @@ use crate::harness::processes::Job;
 use crate::harness::rank::Got;
 use crate::harness::threads::each;
 use coscatter::{Config, Layout, Sum, World};
-use std::path::Path;
 use std::sync::{Arc, Barrier, Mutex};
 use tempfile::tempdir;
 use tracing::{Event, Level, Metadata, Subscriber, span};
@@ -155,108 +154,4 @@ fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
     let alone = |mine: &[u8], all: &mut [u8]| std::io::Write::write_all(&mut &mut *all, mine);
     let refusal = World::join(Config::introduce(Ok(config), 0, 1, alone).unwrap()).err().unwrap();
     assert!(refusal.to_string().contains("COSCATTER_STORE: is needed"), "{refusal}");
-}
-
-#[test]
-fn the_temporary_store_of_a_rank_that_missed_the_close_does_not_bring_the_job_back() {
-    run_after_a_missed_close(true);
-}
-
-#[test]
-#[should_panic(expected = "resumed")]
-fn known_issue_a_run_that_finds_no_tombstone_resumes_a_store_that_missed_the_close() {
-    run_after_a_missed_close(false);
-}
-
-fn run_after_a_missed_close(has_tombstone: bool) {
-    let start = |job: &mut Job| {
-        job.all().into_iter().for_each(|rank| job.spawn(rank));
-        job.agreed(&job.all())
-    };
-    let mut job = Job::new(&[1, 1], &[("COSCATTER_STORE", "")]);
-    start(&mut job);
-    job.commit(1);
-    // A rank that is killed after its vote for the close leaves what this copy has.
-    let mut paths = std::fs::read_dir(job.setting("TMPDIR")).unwrap().map(|entry| entry.unwrap().path());
-    let store = paths.find(|it| it.is_dir() && it.to_string_lossy().ends_with("rank-1")).unwrap();
-    let left = store.with_file_name("left");
-    assert!(std::process::Command::new("cp").arg("-a").args([&store, &left]).status().unwrap().success());
-    job.close();
-    crate::harness::wait_until(|| !store.exists());
-    job.kill(&job.all());
-    std::fs::rename(left, store).unwrap();
-    let files = std::fs::read_dir(job.setting("TMPDIR")).unwrap().flatten();
-    let lost = files.filter(|it| !has_tombstone && it.file_name().to_string_lossy().starts_with('.'));
-    lost.for_each(|it| std::fs::remove_file(it.path()).unwrap());
-    assert!(
-        start(&mut job) == Got::Joined { restarted: false },
-        "the closed job was resumed, or is in the way"
-    );
-}
-
-/// Starts each rank with a `TMPDIR` of its own, as on so many machines.
-fn start_apart(job: &mut Job) -> Got {
-    for rank in job.all() {
-        std::fs::create_dir_all(job.store(rank)).unwrap();
-        job.set("TMPDIR", job.store(rank).display().to_string());
-        job.spawn(rank);
-    }
-    job.agreed(&job.all())
-}
-
-fn back_up(machine: &Path) {
-    let mut copy = std::process::Command::new("cp");
-    assert!(copy.arg("-a").args([machine, &machine.with_extension("left")]).status().unwrap().success());
-}
-
-/// Puts the backup's store beside whatever tombstones the machine has.
-fn restore(machine: &Path) {
-    for entry in std::fs::read_dir(machine.with_extension("left")).unwrap().flatten() {
-        std::fs::rename(entry.path(), machine.join(entry.file_name())).unwrap();
-    }
-}
-
-#[test]
-fn a_tombstone_is_in_the_way_of_no_whole_backup_and_of_no_store_of_an_earlier_epoch() {
-    for (backed_up, restarts) in [(0..3, false), (0..2, true)] {
-        let mut job = Job::new(&[1, 1, 1], &[("COSCATTER_STORE", "")]);
-        start_apart(&mut job);
-        let round = job.commit(1);
-        backed_up.clone().for_each(|rank| back_up(&job.store(rank)));
-        if restarts {
-            job.kill(&job.all());
-            start_apart(&mut job);
-        }
-        job.close();
-        job.kill(&job.all());
-        backed_up.for_each(|rank| restore(&job.store(rank)));
-        assert_eq!(start_apart(&mut job), Got::Joined { restarted: true });
-        job.check_kept(round, 1);
-    }
-}
-
-#[test]
-fn one_machine_that_saw_the_close_keeps_the_next_run_from_the_stores_on_all_others() {
-    // The last rank of the largest job is two steps from the root of the tree.
-    for (size, closed) in [(2, 0..1), (2, 1..2), (3, 0..2), (11, 10..11)] {
-        let mut job = Job::new(&vec![1; size], &[("COSCATTER_STORE", "")]);
-        start_apart(&mut job);
-        job.commit(1);
-        let missed = Vec::from_iter(job.all_but(&Vec::from_iter(closed)).iter().map(|&it| job.store(it)));
-        missed.iter().for_each(|machine| back_up(machine));
-        job.close();
-        job.kill(&job.all());
-        missed.iter().for_each(|machine| restore(machine));
-        assert_eq!(start_apart(&mut job), Got::Joined { restarted: false }, "{size} ranks");
-        for machine in &missed {
-            let mut paths = std::fs::read_dir(machine).unwrap().map(|entry| entry.unwrap().path());
-            assert!(paths.any(|it| it.to_string_lossy().contains(".closed-") && it.join("state").exists()));
-        }
-
-        // The tombstone is not that of this run.
-        let round = job.commit(2);
-        job.kill(&job.all());
-        assert_eq!(start_apart(&mut job), Got::Joined { restarted: true });
-        job.check_kept(round, 2);
-    }
 }

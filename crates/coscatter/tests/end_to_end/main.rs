@@ -32,3 +32,4 @@ mod sparse;
 mod statistics;
 mod succession;
 mod taken_seeds;
+mod tombstones;

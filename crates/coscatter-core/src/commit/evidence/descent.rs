@@ -107,12 +107,10 @@ impl Evidence {
             && self.ranks(|it| it.running.is_some()).iter().all(|rank| !outsiders.contains(rank))
     }
 
-    /// From the evidence of *all* ranks: those whose stores a close has missed. Running processes are dealt with first.
-    ///
-    /// A rank that has closed has no store. So if all have one, they are a backup, or no caller has heard of the close.
+    /// From the evidence of *all* ranks: those whose last epoch has closed. Running processes are dealt with first.
     pub fn closed_stores(&self, tombstones: &BTreeSet<Tombstone>) -> Option<Vec<Rank>> {
         let ranks = self.ranks(|it| it.epoch.is_some_and(|(.., id)| tombstones.contains(&Tombstone(id))));
-        ((1..self.count(|_| true)).contains(&ranks.len()) && !self.is_running()).then_some(ranks)
+        (!ranks.is_empty() && !self.is_running()).then_some(ranks)
     }
 
     /// The epoch that the job goes on from.
