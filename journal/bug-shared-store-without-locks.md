@@ -36,6 +36,12 @@ It has saved nothing, so its successor did not know of it, and was overwritten w
 One that hung just before it made its new file renamed that over a later start's. It now looks once more before the rename: `a_start_that_hung_as_it_took_over_...`, which fails without that.
 The first needs a network file system, so it has only the tester's script, on FUSE.
 
+## A damaged state, found by reading
+
+A successor that found `state` damaged mended it in place, so as not to lose the damaged bytes, and so fenced nobody. The old process woke, was told that its save was durable, and had overwritten the successor's.
+Now the bytes are set aside first, and the file is then taken over like any other. That needs another 128 KiB for a moment.
+`a_writer_on_another_machine_is_fenced_though_its_successor_found_the_state_damaged` failed without it. It was not tried with a whole job.
+
 ## A full disk
 
 A successor with no room for a new `state` went on in the old one. A process that had hung between its look and its write then overwrote that.

@@ -17,7 +17,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [09](bug-09-fortran-assumed-size.md) | Fortran dropped the writes of `cells(*)`, and an empty temporary failed every round | fixed |
 | [10](bug-10-derived-keys-recur.md) | A requeued Slurm job, or a second MPICH run, took another run's results | fixed |
 | [11](bug-11-stale-store.md) | The store of an earlier run stopped a running job, or replaced its history | fixed |
-| [12](bug-12-closed-job-revived.md) | The next run revived a job that had closed, and their writes were summed | **in part**: open where the next run finds no tombstone, and in some rarer cases |
+| [12](bug-12-closed-job-revived.md) | The next run revived a job that had closed, and their writes were summed | **in part**: open where the next run has no tombstone for the store, which can also stop a run. A backup is no longer set aside |
 | [13](bug-13-outcome-of-a-cancelled-call.md) | `outcome` gave another call's commit for a cancelled call in doubt | fixed |
 | [14](bug-14-close-reads-as-failed.md) | A `close` that went through read as failed after a restart | fixed |
 | [15](bug-15-weak-checksum.md) | Two changes cancelled in the passes' checksum | fixed |

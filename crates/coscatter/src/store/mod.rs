@@ -126,6 +126,7 @@ impl Store {
         let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
             return self.state.fill(&mut self.folder);
         };
+        state.contest_if_damaged(folder, quarantine)?;
         if !state.take_over(folder)? {
             return Err(io::Error::other(*self.ousted_by.insert(OVERTAKEN)));
         }

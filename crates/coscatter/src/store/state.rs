@@ -240,12 +240,26 @@ impl StateFile {
     ///
     /// Damaged bytes are set aside first. This must succeed before the first save.
     pub fn mend(&mut self, folder: &mut Folder, quarantine: &mut Quarantine) -> io::Result<()> {
+        self.set_aside(folder, quarantine)?;
+        self.secure(folder)?;
+        self.write_both(&self.file)
+    }
+
+    /// A damaged file names no writer, but may have one. Its bytes are set aside, so that it can be taken over.
+    pub fn contest_if_damaged(&mut self, folder: &Folder, quarantine: &mut Quarantine) -> io::Result<()> {
+        if self.is_damaged() && self.is_on_network {
+            self.set_aside(folder, quarantine)?;
+            self.is_contested = true;
+        }
+        Ok(())
+    }
+
+    fn set_aside(&mut self, folder: &Folder, quarantine: &mut Quarantine) -> io::Result<()> {
         if self.is_damaged() {
             quarantine.copy(folder, STATE, &self.damaged)?;
             self.damaged = Vec::new();
         }
-        self.secure(folder)?;
-        self.write_both(&self.file)
+        Ok(())
     }
 
     /// Empties a new file again, now that the disk has been seen to take it. A join that fails then leaves no header

@@ -334,6 +334,22 @@ mod tests {
     }
 
     #[test]
+    fn a_writer_on_another_machine_is_fenced_though_its_successor_found_the_state_damaged() {
+        let folder = tempdir().unwrap();
+        let [mut old, _] = on_two_machines(folder.path());
+        assert_eq!(ask(&mut old, [Save("older".into())]), ["saved"]);
+        fs::write(folder.path().join(STATE), "damaged").unwrap();
+        let mut new = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
+        new.state.is_on_network = true;
+        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+        assert_ne!(ask(&mut old, [Save("woken".into())]), ["saved"]);
+        drop((old, new));
+        assert_eq!(open(folder.path()).1.saved, Some("new".into()));
+        let mut files = fs::read_dir(&folder).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+        assert!(files.any(|it| it == b"damaged"));
+    }
+
+    #[test]
     fn a_successor_that_is_vouched_for_needs_no_room() {
         let folder = tempdir().unwrap();
         let [_, mut new] = on_two_machines(folder.path());
