@@ -6,6 +6,7 @@ mod harness;
 
 mod address_space;
 mod answers;
+mod backups;
 mod bad_input;
 mod crashes;
 mod disks;

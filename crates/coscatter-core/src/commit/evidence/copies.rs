@@ -130,30 +130,46 @@ impl Evidence {
         })
     }
 
-    /// A scatter or a gather that `epoch` lacks, and that a voter has logged on a store which was not there when it began.
+    /// Whether any store that has `epoch` may have been copied just where that leaves the line of `other`.
+    ///
+    /// This is too little to set `epoch` aside, but enough for a doubt.
+    fn may_have_forked_on_a_copy(&self, epoch: &Epoch, other: &Epoch) -> bool {
+        let fork = epoch.lineage().find(|&id| other.descends_from(id));
+        let is_copy = |origin: &Origin| match fork {
+            Some(id) => id != epoch.id && origin.copied_in(id).is_some(),
+            None => {
+                epoch.history == other.history && epoch.has_forgotten_ancestors() && !origin.copied.is_empty()
+            }
+        };
+        self.accounts.iter().any(|(it, _)| it.has(epoch) && is_copy(&it.origin))
+    }
+
+    /// A scatter or a gather that `epoch` lacks, and that a voter has in the log of another epoch.
     ///
     /// If the stores that have `epoch` are copies, and few enough to be old disks, their originals may have decided it.
-    fn overruled_commit(&self, epoch: &Epoch, branch: &Branch) -> Option<Round> {
-        // A recovery that was cut short as it stored its epoch leaves sound stores behind too.
-        let was_absent = |it: &Account| branch.memory.tail.position > (0, 0) || !it.may_have_founded(epoch);
+    fn overruled_commit(&self, epoch: &Epoch) -> Option<Round> {
         let are_few = self.voters_of(epoch, |it| it.has(epoch)).len() <= epoch.voters.len() / 2;
         let commits = self.epochs().filter_map(|(other, Branch { memory, .. })| {
             let commit =
                 CommitId::last_in(&memory.tail.ledger, other.history).filter(|&it| !epoch.may_have(it))?;
-            let holders =
-                self.voters_of(epoch, |it| it.has(other) && it.logged >= commit.round && was_absent(it));
-            (self.forked_on_copies(epoch, other).is_some() && !holders.is_empty()).then_some(commit.round)
+            let holders = self.voters_of(epoch, |it| it.has(other) && it.logged >= commit.round);
+            (self.may_have_forked_on_a_copy(epoch, other) && !holders.is_empty()).then_some(commit.round)
         });
         commits.max().filter(|_| are_few)
     }
 
-    /// A commit of either kind, if the job would go on from `epoch` with no scatter of its own, and the voters whose stores
-    /// hide its outcome. The logs that have it don't show that it was decided, and the stores that voted may have been the rest.
-    pub(super) fn commit_in_doubt(&self, epoch: &Epoch) -> Option<(Round, Vec<Rank>)> {
-        let (_, branch) = self.epochs().find(|(it, _)| it.id == epoch.id)?;
-        let round =
-            self.missed_commit(epoch).map(|(round, _)| round).max(self.overruled_commit(epoch, branch))?;
-        (branch.witness.is_none() && branch.memory.tail.ledger.kept().iter().all(|it| it.round < round))
-            .then(|| (round, self.voters_of(epoch, |it| it.has(epoch))))
+    /// Why the job cannot go on from `epoch`, if that would drop a commit of either kind which callers may have been given.
+    ///
+    /// The logs that have it don't show that it was decided, and the stores that voted may have been the rest.
+    pub(super) fn commit_in_doubt(&self, epoch: &Epoch) -> Option<Stop> {
+        let (_, branch) = self.epochs().find(|(it, branch)| it.id == epoch.id && branch.witness.is_none())?;
+        let overruled = self.overruled_commit(epoch);
+        let round = self.missed_commit(epoch).map(|(round, _)| round).max(overruled)?;
+        let ranks = self.ranks(|it| it.has(epoch));
+        match branch.memory.tail.ledger.kept().last().filter(|own| own.round >= round) {
+            // Empty stores for those ranks would cost a scatter too, so the error must name that.
+            Some(own) => overruled.map(|_| Stop::Forked { ranks, round: own.round }),
+            None => Some(Stop::LogLost { round, voters: ranks.iter().map(|rank| rank.0).collect() }),
+        }
     }
 }

@@ -103,18 +103,18 @@ pub(super) fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
     run_on_the_backup(trial, backup, 0)
 }
 
-fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
+pub(super) fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
     run_on_copies(trial, backup, commits, |copy, _| copy.lock.place = 1)
 }
 
 /// How the store of a rank shows that it is a copy.
-type Mark = fn(&mut Disk, usize);
+pub(super) type Mark = fn(&mut Disk, usize);
 
-fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
+pub(super) fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
     run_in(job(&trial.job.scenario.places, 0), backup, commits, mark)
 }
 
-fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
+pub(super) fn start_on_copies(test: &mut Trial, backup: &[Image], mark: Mark) {
     test.power_off();
     test.roll_back();
     for (rank, image) in backup.iter().enumerate() {
@@ -123,6 +123,10 @@ fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<
         mark(&mut copy, rank);
         test.job.start(Rank(rank as u32), test.job.scenario.places[rank], copy);
     }
+}
+
+pub(super) fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
+    start_on_copies(&mut test, backup, mark);
     join_all(&mut test);
     (0..commits).for_each(|_| _ = test.commit_among(&test.newest()));
     test.power_off()
@@ -294,6 +298,15 @@ fn a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_c
 /// Of two hosts, only the first hears a round commit before both crash. It is restored from a backup that was made before
 /// the round or while it `is_open`, and tested. Gives the stop of each such run, or none if the job has gone on with the commit.
 fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: Mark) -> Vec<Option<Stop>> {
+    restore_after(is_gather, is_open, |trial, backup, _| run_on_copies(trial, backup, 0, mark))
+}
+
+/// The same after any `test`, which is given the backup and the crashed stores, and gives what it has made of the first.
+pub(super) fn restore_after(
+    is_gather: bool,
+    is_open: bool,
+    test: impl Fn(&mut Trial, &[Image], &mut [Image]) -> Vec<Image>,
+) -> Vec<Option<Stop>> {
     let run = |delay: Duration| {
         let mut trial = job(&[0, 0, 1, 1], 0);
         trial.pass(ms(100));
@@ -320,7 +333,7 @@ fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: Mark) -> Ve
         }
         trial.job.habits.rest_after = Some(Round(0));
         (0..2).for_each(|pid| trial.job.kill(pid));
-        let tested = run_on_copies(&trial, &backup, 0, mark);
+        let tested = test(&mut trial, &backup, &mut stores);
         let start = |trial: &mut Trial, is_restored: bool| {
             for (rank, image) in tested[..2].iter().enumerate() {
                 if is_restored {

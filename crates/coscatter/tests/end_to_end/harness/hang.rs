@@ -1,13 +1,20 @@
 //! A disk that hangs, for ranks that are threads. This program's own `fdatasync` takes the place of the C library's.
 
+use std::fs::File;
+use std::mem::ManuallyDrop;
+use std::os::fd::FromRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Condvar, Mutex};
+use std::sync::{Condvar, Mutex, OnceLock};
 
 static HUNG: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 static CHANGED: Condvar = Condvar::new();
 /// Spares other tests the lock, which a forked child could find taken.
 static COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// If set, a folder that gets a numbered copy of the saved state at each of its syncs: what a power loss could leave.
+pub static SAVES: OnceLock<PathBuf> = OnceLock::new();
 
 /// Until this is dropped, syncs of the files under a path don't return.
 pub struct Hang(PathBuf);
@@ -31,6 +38,17 @@ impl Drop for Hang {
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: libc::c_int) -> libc::c_int {
+    if let Some(folder) = SAVES.get()
+        && let Ok(path) = std::fs::read_link(format!("/proc/self/fd/{file}"))
+        && path.ends_with("state")
+    {
+        // Not by its path: closing a second descriptor would give up the rank's lock.
+        // SAFETY: the caller keeps it open during this call, and it is not closed here.
+        let state = ManuallyDrop::new(unsafe { File::from_raw_fd(file) });
+        let mut bytes = vec![0; state.metadata().unwrap().len() as usize];
+        state.read_exact_at(&mut bytes, 0).unwrap();
+        std::fs::write(folder.join(folder.read_dir().unwrap().count().to_string()), bytes).unwrap();
+    }
     if COUNT.load(SeqCst) > 0
         && let Ok(path) = std::fs::read_link(format!("/proc/self/fd/{file}"))
     {

@@ -26,6 +26,8 @@ pub const SPARE_MIB: &str = "END_TO_END_SPARE_MIB";
 pub const ORDINARY_USERS_FILES: &str = "END_TO_END_FILES";
 /// Set to the number of files that a rank opens for itself once it has joined.
 pub const OWN_FILES: &str = "END_TO_END_OWN_FILES";
+/// Set to the folder for [`super::hang::SAVES`].
+pub const SAVES: &str = "END_TO_END_SAVES";
 /// The cells of each block.
 pub const BLOCK: u64 = 30_000;
 const WRITES: usize = 60_000;
@@ -144,6 +146,7 @@ fn main() {
         return;
     }
     super::clock::set();
+    std::env::var_os(SAVES).into_iter().for_each(|folder| super::hang::SAVES.set(folder.into()).unwrap());
     std::env::var(ORDINARY_USERS_FILES).into_iter().for_each(|files| become_ordinary(files.parse().ok()));
     let line = UnixStream::from(io::stdin().as_fd().try_clone_to_owned().unwrap());
     let join = || Config::from_env().and_then(World::join);
