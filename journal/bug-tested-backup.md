@@ -60,7 +60,7 @@ With real processes the snapshot's script passes. The two others get *log lost*,
 | A job whose stores had once been moved, or whose machines had been renamed, committed a round that had failed, or stopped for good, when one old disk came back. So did one with a single restored voter. | Any copy in any earlier epoch, of any one store, passed for the mark of a test. | One rule for all of the above: an epoch was founded on copies only if *every* store that has it was copied in *the very epoch where its line leaves the other's* (`forked_on_copies`). |
 | Most voters hung, and were started on a tested backup. The survivor heard the open round fail, and they woke and committed it. | The test's epoch descends from the running one, which excused its stores, and had reset their fences. | A store that was copied in the running epoch has no such excuse. It counts as lost, so the job stops as *log lost*. |
 
-**Cost.** A test is no longer recognised if a restored store was empty in it, or was backed up in another epoch than the rest. Its stores then pass for those of a real restart.
+**Cost.** A test is no longer recognised if a restored store was empty in it, or was backed up in another epoch than the rest. Its stores then pass for those of a real restart, but see [below](#five-more-tests-that-dropped-a-commit).
 If the job has committed nothing since the backup, and most voters are on it, the job goes on from the test. Nothing then fences hung originals: the test was started on the user's word that there were none.
 
 **Tests.** In `scale/scenes/moves.rs`: `a_job_that_has_once_moved_takes_no_later_epoch_of_its_own_for_a_tested_backup`, in 30 cases, `one_restored_voter_among_originals_does_not_make_an_epoch_that_of_a_tested_backup`
@@ -94,11 +94,38 @@ The earlier seed that had not been traced could not be run again. But in 7 of th
 
 ## A job that moves as it overrules a commit
 
-This is run 2 [below](#what-no-fix-can-lift), and is now staged: `known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_just_moved`. It takes half of the voters on old disks. With fewer, or after one more scatter, the job goes on:
-`a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters_or_after_a_scatter`. So it does once the old disks are emptied: `a_job_that_has_stopped_for_an_overruled_commit_goes_on_without_the_old_disks`.
+This is run 2 [below](#what-no-fix-can-lift), and is now staged: `known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_just_moved`. It takes half of the voters on old disks. With fewer, the job goes on:
+`a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters`. So it does once the old disks are emptied: `a_job_that_has_stopped_for_an_overruled_commit_goes_on_without_the_old_disks`.
 
 **Tried.** The epoch that overruled the commit names the spares' stores for those voters, where a test of a whole backup names their own. Counting a voter's log only in the second case let this job go on.
 But one host's backup can be tested beside empty stores, and the job then dropped a commit that callers had been given: `a_backup_of_one_host_that_was_tested_beside_empty_stores_drops_no_commit` failed. So the stop stays.
+
+## Five more tests that dropped a commit
+
+**Found by** a reviewer, who held the limits in the guarantees against the rule that no commit is dropped in silence. In each, one of two hosts is restored, and the other has logged the last commit, but not heard it.
+
+| the test | cause | fix |
+|---|---|---|
+| made a scatter | The job did not stop, since *log lost* advises emptying the stores that have that scatter. | It stops as *forked*, which names the scatter (`commit_in_doubt`). |
+| was killed as it joined | The other host had promised that number in a recovery of its own, and passed for present. | A promise no longer excuses an epoch that lacks a logged commit. |
+| lacked a store | Not every store of its epoch was a copy. | One is enough to stop (`may_have_forked_on_a_copy`). To set an epoch aside still takes all. |
+| was one of over 64 | Its epoch no longer recorded where it had left the job's line. | A copy in any epoch then counts. |
+| began on backups of two epochs | The earlier stores were copies in another epoch than that of the fork. | A copy that skips the parent of its next epoch is noted as a copy in that parent too (`Origin::note_next`). |
+
+**Cost.** The stop [above](#a-job-that-moves-as-it-overrules-a-commit) is wider. It comes also if only one store has moved, and after later scatters:
+`known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_moved_and_made_a_scatter`, which was a passing case of `a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters`.
+By reading, it can also come with no disk lost: if a later leader has overruled a commit on at most half of the disks, and just those move, store the next epoch and are killed before the rest have. Empty stores for the named ranks then lose nothing.
+A job none of whose stores was ever copied or moved meets none of these rules. No format changed, nor the wire.
+
+**Tests.** One for each row in `scale/scenes/doubts.rs`, and with real processes `a_host_on_a_backup_that_was_tested_with_a_scatter_does_not_drop_a_gather_that_the_other_has_only_logged`. All failed without the fixes.
+
+## What can still drop a commit
+
+The stop needs a sign that the restored stores are copies, and that their epoch lacks the commit. Three tests leave none. Each has an expected failure.
+
+- It ran on a snapshot under the name, at the path and on the device of its original: `known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit`. The disks are those of any job that has overruled a commit and has one host on old ones, which must go on.
+- All stores of the restored host were empty as it began: `known_issue_a_backup_that_lacked_the_restored_host_when_it_was_tested_can_drop_a_commit`. They are like a spare's. Only the other host's stores in the test knew that they were copies. An epoch could record that of its founders, in a new format. That has not been tried.
+- It was one of over 64 in a row, and those before the last 64 committed that round or a later one: `known_issue_a_backup_that_was_tested_65_times_with_commits_can_drop_a_commit`. A commit from before all recorded ancestors has [the benefit of the doubt](bug-01-woken-predecessor.md), or every store that is so old would stop its job. More ancestors would only move the bound.
 
 ## What no fix can lift
 
@@ -110,8 +137,7 @@ Hosts A and B have half of the voters each, and B has logged round r. Two runs l
 Each is within the tolerance, and each needs the other outcome. So the job can only stop, and the loss of one host costs a start: `known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job`.
 
 A stop is no answer where run 2 is everyday use. If A's stores show no sign of a copy, run 2 is any job with one old disk, and must go on. That is a snapshot which was tested under the name, at the path and on the device of its original:
-`known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit`. If A has a later scatter, the advice to empty it would destroy that in run 2. And if B has logged only failures, a stop would save nothing but their reasons.
-Nor does the job stop if the test was killed before it had logged anything, and B has promised that number in a recovery of its own: that is a recovery which was cut short.
+`known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit`. And if B has logged only failures, a stop would save nothing but their reasons.
 
 A test that commits, as `World::grid` does, has given that commit to a caller. Its stores are those of a job that was moved and went on, while the other hosts were restored to before that. To go on would drop a commit in silence, so they stop as *forked*, like the stores of any other run:
 `known_issue_a_host_on_a_backup_that_was_tested_with_a_grid_stops_the_job`. So it is if the test has finished a round that was open at the backup, and the job has failed that round, has it in no other log, or is running with it still open.

@@ -27,8 +27,22 @@ impl Origin {
         let Some(epoch) = &memory.epoch else { return };
         let decided = memory.heard.decided().max(memory.tail.ledger.decided());
         let reached = labels.iter().map(|label| label.heard.decided().next()).fold(decided, Round::max);
-        self.copied.retain(|&(id, _)| id != epoch.id);
-        self.copied.insert(0, (epoch.id, reached));
+        self.note(epoch.id, reached);
+    }
+
+    /// The store goes from `memory` to the epoch `next`. A copy that skips the parent of that was a copy in the parent too.
+    pub fn note_next(&mut self, memory: &Memory, next: &Epoch) {
+        let own = memory.epoch.as_ref().filter(|own| own.id != next.id && next.descends_from(own.id));
+        if let Some((reached, parent)) =
+            own.and_then(|own| self.copied_in(own.id)).zip(next.ancestors.first())
+        {
+            self.note(parent.id, reached);
+        }
+    }
+
+    fn note(&mut self, epoch: EpochId, reached: Round) {
+        self.copied.retain(|&(id, _)| id != epoch);
+        self.copied.insert(0, (epoch, reached));
         self.copied.truncate(MOST_COPIES);
     }
 

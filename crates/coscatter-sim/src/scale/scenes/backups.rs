@@ -307,12 +307,24 @@ pub(super) fn restore_after(
     is_open: bool,
     test: impl Fn(&mut Trial, &[Image], &mut [Image]) -> Vec<Image>,
 ) -> Vec<Option<Stop>> {
+    restore_in(|| job(&[0, 0, 1, 1], 0), is_gather, is_open, test)
+}
+
+/// The same in the job that `begin` gives.
+pub(super) fn restore_in(
+    begin: impl Fn() -> Trial,
+    is_gather: bool,
+    is_open: bool,
+    test: impl Fn(&mut Trial, &[Image], &mut [Image]) -> Vec<Image>,
+) -> Vec<Option<Stop>> {
     let run = |delay: Duration| {
-        let mut trial = job(&[0, 0, 1, 1], 0);
+        let mut trial = begin();
         trial.pass(ms(100));
+        let pids = trial.newest();
+        let next = trial.job.processes[pids[0]].caller.ledger.decided().next();
         let scenario =
             Scenario { gather_percent: 100 * u64::from(is_gather), ..Scenario::clone(&trial.job.scenario) };
-        trial.job.judge.prescribe(Round(2), Shape::of(&scenario, Round(2)));
+        trial.job.judge.prescribe(next, Shape::of(&scenario, next));
         let (mut backup, round) = (images(&trial), trial.call());
         let has_block = |image: &Image| image.sealed.keys().any(|id| id.round == round);
         while is_open && !backup[..2].iter().all(has_block) {
@@ -321,18 +333,18 @@ pub(super) fn restore_after(
         }
         trial.pass_time(delay).unwrap();
         let mut stores = images(&trial);
-        (2..4).for_each(|pid| trial.job.kill(pid));
+        pids[2..].iter().for_each(|&pid| trial.job.kill(pid));
         trial.pass(ms(100));
         let has_heard = |pid: Pid| trial.job.processes[pid].caller.ledger.last_commit() == round;
         let has_saved = |it: &Image| {
             decode_prefix::<Memory>(it.saved.as_ref().unwrap()).unwrap().0.heard.decided() >= round
         };
         stores[2..].clone_from_slice(&images(&trial)[2..]);
-        if !has_heard(0) || stores[2..].iter().any(has_saved) {
+        if !has_heard(pids[0]) || stores[2..].iter().any(has_saved) {
             return None;
         }
         trial.job.habits.rest_after = Some(Round(0));
-        (0..2).for_each(|pid| trial.job.kill(pid));
+        pids[..2].iter().for_each(|&pid| trial.job.kill(pid));
         let tested = test(&mut trial, &backup, &mut stores);
         let start = |trial: &mut Trial, is_restored: bool| {
             for (rank, image) in tested[..2].iter().enumerate() {

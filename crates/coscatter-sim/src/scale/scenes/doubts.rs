@@ -1,6 +1,8 @@
 //! A last commit that only a lost host had heard, when that host is restored from a backup whose test has left odd traces.
 
-use super::backups::{images, restore_after, run_in, run_on_copies, run_on_the_backup, start_on_copies};
+use super::backups::{
+    images, join_all, restore_after, restore_in, run_in, run_on_copies, run_on_the_backup, start_on_copies,
+};
 use super::forks::forked;
 use super::*;
 use crate::disk::Image;
@@ -80,6 +82,29 @@ fn a_backup_that_lacked_a_store_when_it_was_tested_drops_no_commit() {
     assert_log_lost(restore_after(false, false, |trial, backup, _| {
         run_on_copies(trial, backup, 0, lose_one)
     }));
+}
+
+#[test]
+fn hosts_that_were_backed_up_in_two_epochs_and_tested_together_drop_no_commit() {
+    let earlier = job(&[0, 0, 1, 1], 0).power_off();
+    let restart = || {
+        let mut trial = job(&[0, 0, 1, 1], 0);
+        let stores = trial.power_off();
+        trial.start_all_on(&stores);
+        join_all(&mut trial);
+        trial
+    };
+    let test = |trial: &mut Trial, backup: &[Image], _: &mut [Image]| {
+        let mut test = job(&trial.job.scenario.places, 0);
+        // Or it would draw the id of the job's epoch.
+        test.job.agenda.rng.seed(1);
+        run_in(test, &[&earlier[..2], &backup[2..]].concat(), 0, |copy, _| copy.lock.place = 1)
+    };
+    for is_gather in [false, true] {
+        for stop in restore_in(restart, is_gather, false, test).into_iter().flatten() {
+            assert_eq!(stop, Stop::LogLost { round: Round(3), voters: vec![0, 1] });
+        }
+    }
 }
 
 /// The same disks are left by a job that has gone on from that commit for 65 epochs, and has one host on old ones.
