@@ -22,13 +22,13 @@ impl Commit {
     pub(super) fn answer_newcomer(&mut self, mail: &Mail) {
         let Some(council) = &self.council else { return };
         let is_leaving = self.is_leaving();
-        self.directory.give_way_to_launch(mail.now, |has_heir| {
+        self.directory.give_way_to_launch(mail.now, || {
             let epoch = &council.charter.epoch;
             let missed = council.missed(mail).into_iter().filter(|&it| epoch.has_voter(it)).count();
             // A rank that is only silent may be paused, and its job goes on when it wakes.
             let healths = mail.channels.suspects().iter().map(|&it| mail.channels.health(mail.now, it));
             // Only a voter hears from the voters.
-            healths.min().is_some_and(|it| it == Health::Gone || has_heir)
+            healths.min() == Some(Health::Gone)
                 && if epoch.has_voter(mail.me) {
                     2 * missed >= epoch.voters.len()
                 } else {

@@ -31,9 +31,6 @@ pub(in crate::commit) struct World {
     has_warned: bool,
     /// The last post has shown another launch with this key at this rank's seeds.
     has_met_launch: bool,
-    /// Its sender is waiting to join, on the store of another rank of this job. And until when the last such post counts.
-    has_met_heir: bool,
-    has_heir_until: Time,
     /// Since when this rank has been found without its job, at each such meeting.
     stranded_at: Option<Time>,
 }
@@ -87,9 +84,6 @@ impl Directory {
                 if self.epoch.is_none() {
                     self.warn_of_other_world(topic);
                 }
-                if !claim.has_joined_outside(&[]) {
-                    self.note_heir(&claim.card, topic);
-                }
                 self.turn_away(&claim.card, topic);
             }
             _ => {}
@@ -103,22 +97,10 @@ impl Directory {
         }
     }
 
-    fn note_heir(&mut self, card: &Card, topic: Topic) {
-        let has_store = self.epoch.is_some()
-            && self.seats.get(&card.rank).is_some_and(|seat| seat.card().store == card.store);
-        self.world.has_met_heir |= topic == Topic::Launch && has_store;
-    }
-
     /// A process whose job has gone may be left over, with a seed and a store that the job's next launch needs.
-    ///
-    /// `is_stranded` is told whether that launch has a store of this job. A paused rank would still hold its lock.
-    pub fn give_way_to_launch(&mut self, now: Time, is_stranded: impl FnOnce(bool) -> bool) {
-        if std::mem::take(&mut self.world.has_met_heir) {
-            self.world.has_heir_until = now + PATIENCE;
-        }
+    pub fn give_way_to_launch(&mut self, now: Time, is_stranded: impl FnOnce() -> bool) {
         if std::mem::take(&mut self.world.has_met_launch) {
-            let is_stranded = is_stranded(now < self.world.has_heir_until);
-            self.world.stranded_at = is_stranded.then(|| self.world.stranded_at.unwrap_or(now));
+            self.world.stranded_at = is_stranded().then(|| self.world.stranded_at.unwrap_or(now));
             self.is_superseded |= self.world.stranded_at.is_some_and(|at| now >= at + SECOND_LOOK);
         }
     }
@@ -137,7 +119,6 @@ impl Directory {
     /// A script's next case waits too: the others will come to it, and if it stopped, its script would be a case ahead of theirs.
     pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
         self.world.has_met_launch |= topic == Topic::Launch;
-        waiting.iter().for_each(|card| self.note_heir(card, topic));
         match waiting {
             Some(_) if topic == Topic::Launch && self.world.stranded_at.is_some() => {}
             Some(_) if self.epoch.is_some() && topic == Topic::Case => {}

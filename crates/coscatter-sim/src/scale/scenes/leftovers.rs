@@ -37,11 +37,39 @@ fn launch_beside(left: usize, seeds: &[usize], shared: bool) -> (Trial, Option<S
     (trial, stop)
 }
 
+/// The second launch has the store of a rank that is dead, and perhaps copies of those of the paused ones.
 #[test]
-fn a_leftover_gives_way_to_a_launch_that_has_the_stores_of_its_silent_peers() {
+fn a_second_launch_on_the_jobs_stores_does_not_end_a_job_with_paused_ranks() {
+    for launched in [1..2, 1..4] {
+        let scenario = Scenario::clone(&job(&[0, 1, 2, 3], 0).job.scenario);
+        let mut trial = Trial::start(Scenario { seeds: vec![0], ..scenario }).unwrap();
+        trial.commit_among(&trial.newest());
+        trial.job.habits.rest_after = Some(Round(0));
+        (0..4).for_each(|pid| launch_as(&mut trial, pid, 1));
+        let stores = backups::images(&trial);
+        trial.job.kill(1);
+        (2..4).for_each(|pid| trial.job.set_paused(pid, true));
+        trial.pass(ms(10_000));
+        for rank in launched {
+            let pid = trial.start_on(rank, &stores[rank]);
+            launch_as(&mut trial, pid, 2);
+        }
+        trial.pass(ms(2500));
+        assert_eq!(trial.stop_of(0), None);
+    }
+}
+
+/// To the leftover this is the scene above.
+#[test]
+#[should_panic(expected = "the leftover has not given way")]
+fn known_issue_a_leftover_whose_peers_are_only_silent_turns_a_launch_on_their_stores_away() {
     for (left, seeds) in (0..4).flat_map(|left| [(left, vec![left]), (left, vec![(left + 1) % 4, 4])]) {
         let (mut trial, stop) = launch_beside(left, &seeds, true);
-        assert_eq!(stop, Some(Stop::Superseded { rank: Rank(left as u32) }), "with seeds on {seeds:?}");
+        assert_eq!(
+            stop,
+            Some(Stop::Superseded { rank: Rank(left as u32) }),
+            "the leftover has not given way: {seeds:?}"
+        );
         let commit = trial.last_commit(left);
         trial.job.kill(left);
         restart(&mut trial.job, left, Fate::Intact, false);
