@@ -16,3 +16,16 @@ So do a key and a store that the user has named: those mean the same to any two 
 
 **A tester of this fix found** that after the printed command, which gives the default store as `--store`, an inner launch still took it, and its close removed the outer job's rounds. That store now counts as the launch's own too.
 `a_launch_inside_a_rank_does_not_take_the_default_store_that_the_outer_one_resumes` (`launcher.rs`) fails without that.
+
+## The default stores of inner launches
+
+**Found by** a tester of the operator's tools.
+
+| how it showed | cause | fix | test, in `resuming.rs` |
+|---|---|---|---|
+| A script gave its job a subfolder of the default store. An inner launch then resumed that job, and its close removed the rounds. | Only the exact folder was forgotten. | So is any `COSCATTER_STORE` that lies in it. | `a_launch_inside_a_rank_leaves_the_job_in_the_ranks_subfolder_of_the_default_store` |
+| When the outer launch was killed, or its grace ended, an inner default store stayed, and no command was printed. The first fix caused this. | The inner launcher and its supervisor are killed 5 ms apart. | An inner launcher leaves a locked note in the outermost default store. That launch removes the stores of the notes that are left, or prints their commands. | `the_default_store_of_an_inner_launch_that_is_killed_is_removed_or_its_command_is_printed` |
+
+Both failed without their fixes. An inner store inside the outer one would need no note, but the outer launch would then print its own command, which does not resume the inner job.
+
+**Cost.** An inner launch resumes from a subfolder of the default store only with `--store`. An inner command may be printed twice.

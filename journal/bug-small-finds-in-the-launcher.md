@@ -12,3 +12,16 @@
 **Cost.** A daemon that a rank has started is killed when that rank is restarted. The report reads the files of earlier jobs once, for their histories. Not measured.
 
 **Tests.** They are in `crates/coscatter-cli/tests/`, and each failed without its fix.
+
+## A test of a backup wiped later rounds from the report
+
+**Found by** a tester of the operator's tools, in the last fix above. The report gave 9 rounds for a job of 28.
+
+**Cause.** The test has the job's history, so it was taken for a restore.
+
+**Fix.** A start of a rank is left out if the next one's first round follows an earlier start's last round more closely than its own.
+While the test is the latest launch, nothing tells it from a restore, and the report shows it as one.
+
+**Cost.** The report parses each file once more. Not measured.
+
+**Test.** `a_test_of_a_backup_undoes_no_round_and_adds_none` in `report.rs`, which failed without the fix.

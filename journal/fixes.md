@@ -98,6 +98,8 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The launcher deleted the store of a program that was linked with another format](bug-launcher-deletes-another-format.md) | fixed |
 | [A restart under Open MPI was refused a store's lock](bug-lock-of-a-dying-rank.md) | fixed |
 | [A launch inside a rank became one job with the outer one](bug-nested-launch.md) | fixed |
+| [An inner launch deleted a job in a subfolder of the default store, or leaked its own store](bug-nested-launch.md#the-default-stores-of-inner-launches) | fixed |
+| [A test of a backup wiped later rounds from the report](bug-small-finds-in-the-launcher.md#a-test-of-a-backup-wiped-later-rounds-from-the-report) | fixed |
 | [Four small bugs of the launcher and the report](bug-small-finds-in-the-launcher.md) | fixed |
 | [*restarted* named a rank that had not restarted](bug-needless-new-name.md) | fixed |
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |

@@ -303,6 +303,35 @@ fn the_rounds_that_a_restore_has_undone_are_not_counted() {
 }
 
 #[test]
+fn a_test_of_a_backup_undoes_no_round_and_adds_none() {
+    let (recorded, _) = record("-n 2 --hosts 2", "", STORM);
+    // Each launch is its key, and its first and last round.
+    let counted = |launches: &[(&str, u64, u64)]| {
+        let folder = TempDir::new().unwrap();
+        for (rank, file) in files(recorded.path()).into_iter().enumerate() {
+            let text = fs::read_to_string(&file).unwrap();
+            let find = |start| text.lines().rfind(|it| it.starts_with(start)).unwrap();
+            let (place, mut line) = (find(r#"{"place""#), find(r#"{"committed""#).parse::<Value>().unwrap());
+            for (start, &(key, first, last)) in launches.iter().enumerate() {
+                let mut text = format!("{place}\n");
+                for round in first..=last {
+                    (line["committed"]["round"], line["committed"]["epoch"]) = (round.into(), start.into());
+                    text += &format!("{line}\n");
+                }
+                fs::write(folder.path().join(format!("{key}.{rank}.{start}.jsonl")), text).unwrap();
+            }
+        }
+        let page = page(folder.path(), &[]);
+        page.split_once(" rounds committed").unwrap().0.rsplit([' ', '>']).next().unwrap().to_owned()
+    };
+    assert_eq!(counted(&[("job", 1, 3), ("job", 4, 23), ("test", 4, 4), ("job", 24, 28)]), "28");
+    assert_eq!(counted(&[("a", 1, 23), ("test", 4, 4), ("again", 6, 9), ("b", 25, 28)]), "27");
+    assert_eq!(counted(&[("a", 1, 10), ("test", 6, 30), ("b", 11, 12)]), "12");
+    // A real restore, after which round 7 failed.
+    assert_eq!(counted(&[("a", 1, 23), ("b", 4, 6), ("c", 8, 9)]), "8");
+}
+
+#[test]
 fn a_host_name_cannot_send_escape_codes_to_the_terminal() {
     let (folder, _) = record("-n 2 --hosts 2", "", STORM);
     for file in files(folder.path()) {

@@ -443,3 +443,39 @@ fn a_launch_inside_a_rank_does_not_take_the_history_of_another() {
     let ended = Job::start(command.env("TMPDIR", temporary.path()).env("COSCATTER_TIMEOUT", "60s")).wait();
     assert_eq!((ended.code, ended.stdout.matches("count 1").count()), (Some(0), 2), "{ended:?}");
 }
+
+#[test]
+fn a_launch_inside_a_rank_leaves_the_job_in_the_ranks_subfolder_of_the_default_store() {
+    let script =
+        r#"export COSCATTER_STORE=$COSCATTER_STORE/case; END=crash "$@"; END=close "$0" run -n 1 -- "$@""#;
+    let mut command = run("-n 1");
+    command.args(["sh", "-c", script, common::COSCATTER]).arg(this_program());
+    let ended = Job::start(command.args(["--exact", "rank", "--ignored", "--nocapture"])).wait();
+    assert_eq!(counts(&ended.stdout), ["1", "1"], "{ended:?}");
+    assert!(ended.stderr.contains("To resume"), "{ended:?}");
+}
+
+#[test]
+fn the_default_store_of_an_inner_launch_that_is_killed_is_removed_or_its_command_is_printed() {
+    for (depth, work) in [(1, "true"), (2, "true"), (1, r#"END=crash "$@""#), (2, r#"END=crash "$@""#)] {
+        let temporary = tempdir().unwrap();
+        // The innermost supervisor is stopped, so that it is always too late to clean up.
+        let script = format!(r#"[ "$END" ] && exec "$@"; {work}; kill -STOP $PPID; >"$0"; exec sleep 600"#);
+        let ready = temporary.path().join("ready");
+        let mut command = run("-n 1");
+        command.args([common::COSCATTER, "run", "-n", "1", "--"].repeat(depth));
+        command.args(["sh", "-c", &script]).arg(&ready).arg(this_program());
+        command.args(["--exact", "rank", "--ignored", "--nocapture"]).env("TMPDIR", temporary.path());
+        let job = Job::start(&mut command);
+        eventually("the rank is ready", || std::fs::remove_file(&ready).is_ok());
+        let ended = job.end();
+        if work == "true" {
+            assert!(is_empty(temporary.path()), "{ended:?}");
+        } else {
+            // A supervisor in between may have had the time to say it too.
+            resume(common::unlabelled(
+                ended.stderr.lines().rfind(|it| it.contains(" run --store ")).unwrap(),
+            ));
+        }
+    }
+}

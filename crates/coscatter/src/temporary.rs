@@ -202,13 +202,15 @@ fn set_length(file: &Path, bytes: u64) {
 
 /// Whether the store is one that outlives a close.
 pub(crate) fn names_store(config: &Config) -> bool {
-    let is_inside = |store: &Path, folder: &Path| {
-        let stays_inside = |rest: &Path| rest.components().all(|it| it != Component::ParentDir);
-        store.strip_prefix(folder).is_ok_and(stays_inside)
-            && !store.ancestors().take_while(|it| *it != folder).any(Path::is_symlink)
-    };
     let launchers = config.temporary_folder.as_deref();
-    config.store.as_deref().is_some_and(|store| !launchers.is_some_and(|folder| is_inside(store, folder)))
+    config.store.as_deref().is_some_and(|store| !launchers.is_some_and(|folder| is_temporary(store, folder)))
+}
+
+/// Whether `store` really lies in `folder`, which is the [`TEMPORARY_STORE`].
+pub fn is_temporary(store: &Path, folder: &Path) -> bool {
+    let stays_inside = |rest: &Path| rest.components().all(|it| it != Component::ParentDir);
+    store.strip_prefix(folder).is_ok_and(stays_inside)
+        && !store.ancestors().take_while(|it| *it != folder).any(Path::is_symlink)
 }
 
 fn world(root: &Path, closes: u64) -> PathBuf {

@@ -102,30 +102,65 @@ fn of_latest_history(paths: impl Iterator<Item = (PathBuf, bool)>) -> Result<Vec
     Ok(files.into_iter().filter(|(_, histories)| histories.is_subset(&ours)).map(|(path, _)| path).collect())
 }
 
-/// A rank commits a round twice only if the job has gone back to a backup. `files` are in the order of their starts.
+/// A rank commits a round twice only if the job has gone back to a backup, or a backup was tested.
+/// `files` are in the order of their starts.
 fn undone_rounds(files: &[PathBuf]) -> Vec<BTreeMap<u64, u64>> {
-    let mut later: BTreeMap<u32, BTreeMap<u64, u64>> = BTreeMap::new();
-    let mut undone = Vec::from_iter(files.iter().rev().map(|path| {
-        let Some((place, first)) = first_commit(path) else { return BTreeMap::new() };
-        let its = later.entry(place.rank.0).or_default();
-        let undone = its.clone();
-        its.entry(place.history).and_modify(|least| *least = first.min(*least)).or_insert(first);
-        undone
-    }));
-    undone.reverse();
+    let mut starts: BTreeMap<u32, Vec<(usize, Commits)>> = BTreeMap::new();
+    for (at, (rank, commits)) in files.iter().enumerate().filter_map(|(at, path)| Some((at, commits(path)?)))
+    {
+        starts.entry(rank).or_default().push((at, commits));
+    }
+    let mut undone = vec![BTreeMap::new(); files.len()];
+    for mut earlier in starts.into_values() {
+        let mut later: BTreeMap<u64, u64> = BTreeMap::new();
+        while let Some((at, its)) = earlier.pop() {
+            undone[at] = later.clone();
+            let next = later.get(&its.history).copied();
+            if next.is_some_and(|next| earlier.iter().any(|(_, other)| other.leads_to(next, &its))) {
+                // The job went on from an earlier start, so this one was a test.
+                undone[at].insert(its.history, 0);
+            } else {
+                later.insert(its.history, next.map_or(its.first, |next| next.min(its.first)));
+            }
+        }
+    }
     undone
 }
 
-fn first_commit(path: &Path) -> Option<(Place, u64)> {
-    let mut place = None;
+/// The first and the last round that a start of a rank committed in its first history.
+struct Commits {
+    history: u64,
+    first: u64,
+    last: u64,
+}
+
+impl Commits {
+    /// Whether round `next` follows these rather than `rival`. Gathers and failed rounds leave gaps.
+    fn leads_to(&self, next: u64, rival: &Commits) -> bool {
+        let is_closer =
+            if rival.last < next { rival.last < self.last } else { self.last.saturating_add(1) == next };
+        self.history == rival.history && self.last < next && is_closer
+    }
+}
+
+/// With the file's rank.
+fn commits(path: &Path) -> Option<(u32, Commits)> {
+    let (mut place, mut found) = (None::<Place>, None);
     for bytes in BufReader::new(File::open(path).ok()?).split(b'\n') {
-        match serde_json::from_slice(&bytes.ok()?) {
-            Ok(Line::Place(new)) => place = Some(new),
-            Ok(Line::Committed(part)) => return Some((place?, part.round.0)),
+        match (serde_json::from_slice(&bytes.ok()?), &place) {
+            (Ok(Line::Place(new)), _) => place = Some(new),
+            (Ok(Line::Committed(part)), Some(Place { rank, history, .. })) => {
+                let (history, round) = (*history, part.round.0);
+                let (_, commits) =
+                    found.get_or_insert((rank.0, Commits { history, first: round, last: round }));
+                if commits.history == history {
+                    commits.last = round;
+                }
+            }
             _ => {}
         }
     }
-    None
+    found
 }
 
 /// Each with its job's size, which never changes.

@@ -1,7 +1,7 @@
 //! The process that the user started. It settles what all ranks share, and stands by the supervisor.
 
 use super::args::{Args, Place};
-use super::nesting::{forget_outer_settings, note_own_settings};
+use super::nesting::{self, OUTERMOST, forget_outer_settings, note_own_settings};
 use super::port::SeedPort;
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::{TemporaryStore, given_settings};
@@ -50,6 +50,16 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
         std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;
     supervisor.envs([launch_variable(place.size, &root)]);
     supervisor.args(env::args_os().skip(2));
+    let outermost = nesting::outermost_store();
+    let is_outermost = outermost.is_none() && (store.is_some() || is_resumed);
+    supervisor.envs(is_outermost.then_some((OUTERMOST, &root)));
+    let _note = outermost.zip(store.as_ref()).and_then(|(outermost, store)| {
+        nesting::leave_note(
+            &outermost,
+            store,
+            &store.how_to_resume(&given_settings(), env::args_os().skip(2)),
+        )
+    });
 
     // Declared last, so that all processes are gone before their store and port are.
     let descendants = Descendants::adopt()?;
@@ -61,6 +71,9 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     } else {
         drop(descendants);
         crate::complain(format_args!("the supervisor ended with {status}, so the ranks were killed"));
+        if is_outermost {
+            nesting::clean_up_inner_stores(&root).into_iter().for_each(crate::complain);
+        }
         if let Some(advice) = store.and_then(|store| store.advice(&given_settings(), env::args_os().skip(2)))
         {
             crate::complain(advice);

@@ -27,24 +27,26 @@ impl TemporaryStore {
         Ok(TemporaryStore(folder.keep()))
     }
 
-    fn is_kept(&self) -> bool {
+    pub fn is_kept(&self) -> bool {
         coscatter::observe::holds_unclosed_job(&self.0)
     }
 
     /// If the store stays, how to resume. `arguments` are those that followed `coscatter run`.
     pub fn advice(&self, given: &[String], arguments: impl Iterator<Item = OsString>) -> Option<String> {
-        self.is_kept().then(|| {
-            let (folder, command) = (self.0.display(), resume_command(&self.0, given, arguments));
-            let key = if given.iter().any(|name| name == KEY) {
-                format!(", with {KEY} as before")
-            } else {
-                String::new()
-            };
-            format!(
-                "the job did not close, so its results stay in {folder} until you remove it. \
+        self.is_kept().then(|| self.how_to_resume(given, arguments))
+    }
+
+    pub fn how_to_resume(&self, given: &[String], arguments: impl Iterator<Item = OsString>) -> String {
+        let (folder, command) = (self.0.display(), resume_command(&self.0, given, arguments));
+        let key = if given.iter().any(|name| name == KEY) {
+            format!(", with {KEY} as before")
+        } else {
+            String::new()
+        };
+        format!(
+            "the job did not close, so its results stay in {folder} until you remove it. \
                  To resume{key}:\n  {command}"
-            )
-        })
+        )
     }
 }
 

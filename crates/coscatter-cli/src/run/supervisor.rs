@@ -3,6 +3,7 @@
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::input::Input;
 use super::launcher::spare_descriptors;
+use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
@@ -43,6 +44,11 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     let code = job.run(&signals, launcher_lives);
     let was_asked_to_stop = job.is_asked_to_stop;
     drop(descendants);
+    if let Some(ours) =
+        outermost_store().filter(|it| env::var_os("COSCATTER_STORE").is_some_and(|store| store == *it))
+    {
+        clean_up_inner_stores(&ours).into_iter().for_each(|advice| output.note(advice));
+    }
     if let Some(store) = args.temporary.clone().map(TemporaryStore) {
         let arguments = env::args_os().skip_while(|word| *word != store.0).skip(1);
         store.advice(&args.given, arguments).into_iter().for_each(|advice| output.note(advice));
