@@ -131,22 +131,48 @@ A name for each case tells them all apart, since it is the one thing that the us
 | A rank dies before a join. Cases later, another is restarted, runs its last case again, and meets the first one's next. | The first had counted one case too few, for good. So does a rebooted machine, and a rank that is killed in a close and skips. | Each says which number it had in its last world. Numbers that differed there show nothing (`LastWorld`). |
 | A script `a; b; a; c` begins again. Its `b` meets the others' `c`. | Its `a` counted as the third case, and so its `b` as the fourth. | After a restart into a command that recurs, a command that recurs joins another only if that one has first come as many cases ago. |
 
-Two ranks' last worlds are the same if they had one command there, or if neither has had a join fail since, which may have gone through on the other. Both rules only keep apart, so they can join no ranks that stayed apart before.
+Two ranks' last worlds are the same if they had one command there, or if neither has had a join fail since which may have gone through on the other. Both rules only keep apart, so they can join no ranks that stayed apart before.
 
 **Cost.** The wire: up to 17 bytes more for each case in a post. After a restart into a command that recurs, a worker whose commands all recur no longer meets a master whose commands don't. Its notes are those of a script that has begun again.
 
-**What is left.** Ranks with commands of their own, of which one has counted too few, can't check their numbers once a join has failed: no rank knows whether they mean the same last world. That is the second row of [the table](#what-no-fix-can-lift), or a reboot in its place.
+**Since then.** Ranks with commands of their own could not check their numbers once a join had failed, and gave a wrong sum. But a failed join can't have gone through on a rank that has *closed* its last world, since a close takes all ranks.
+So each now says that too, in one more byte. `ranks_with_their_own_commands_check_their_numbers_by_a_closed_world_...` in `tests/worlds/cases.rs` had a wrong sum without it.
+
+**What is left.** Each has an expected failure.
+
+| history | looks like | test |
+|---|---|---|
+| A wrong sum. Ranks have commands of their own, and one has counted too few. After a crash one runs that case again, while the other fails to join the next, and tries once more. | Both have counted right, and the failed join has gone through on the first. | `known_issue_ranks_with_their_own_commands_that_have_miscounted_...` in `tests/worlds/cases.rs` |
+| A refusal: the worker and the master above. | The worker's script has begun again. | `known_issue_a_worker_that_is_restarted_into_a_command_that_recurs_...` in `cases/tests.rs` |
 
 **Tests.** `ranks_in_different_cases_are_kept_apart_though_one_has_counted_too_few` and `a_script_that_is_restarted_into_a_command_that_recurs_is_kept_from_later_cases` in `cases/tests.rs`,
 and `a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of_the_last_case` in `tests/worlds/cases.rs`. Each fails without its fix.
 
 ## A script that is denied its notes
 
-**Still open.** Under `mpirun` and `srun`, whoever fills `/dev/shm` or takes the name of a script's notes leaves it without them. A rank that then dies before its join takes its next case into the others'.
-`known_issue_a_script_that_is_denied_its_notes_takes_its_next_case_into_the_others_first` is expected to fail. These were weighed, and none was tried:
+**How it showed.** Under `mpirun` and `srun`, whoever filled `/dev/shm` or took the name of a script's notes left it without them. A rank that then died before its join took its next case into the others', and wrong sums committed.
+
+**Cause.** A process without notes said nothing of its case, and so joined anybody. Nor could the next process know that a note was missing, if the folder had room again.
+
+**Fix.** A process that can't write a note leaves a mark on the script's own process: the digests of its command, or that there have been several (`cases/lost.rs`). The mark is the soft `RLIMIT_LOCKS`,
+which Linux has ignored since 2.4.25. No other user can set it, it needs no room, and it ends with the script. While all commands since the first lost note are one, a process is a first case or a retry, and says so as any other.
+After that it joins only ranks with the same command (`Case::has_lost_notes`). So does one that can't leave the mark, or can't read notes that are there.
 
 | option | why not |
 |---|---|
 | a name that can't be foreseen | Whoever can take the name can as well fill the folder. |
-| another folder | All users share `/tmp` too, `TMPDIR` and the home can hang, and a batch job often has no `/run/user`. |
-| refuse the join, or any rank with another command | It would stop every wrapped job, or every one with arguments or disks for each rank, where `/dev/shm` is full or missing. Few of those have several cases. Nor would it lift this: the process that was denied its note has died before any join, and if the folder has room again, the next can't know of it. |
+| another folder | All users share `/tmp` too, with Open MPI's folders in it. `TMPDIR` and the home can hang, and a batch job often has no `/run/user`. |
+| System V's memory, or a message queue | Their numbers are limited for the whole machine. |
+| the user's key ring | It holds 20,000 bytes for all of a user's ranks, and containers bar it. |
+| without a mark, refuse any rank with another command | A stranger could stop every wrapped job with arguments or disks for each rank. And the next process can't know of a lost note, if the folder has room again. |
+
+**Cost.** A byte for each case in a post, and under those launchers a call of `prlimit` for each note. Time was not measured. `ulimit -x` shows a vast number in a marked script and its later children.
+Where notes are denied, some jobs that ran now wait until the join's timeout, and say why:
+
+- ranks with commands of their own, once the script has run two commands that load the library. A tool or a driver counts, as does the marked script of an outer launch;
+- the same from the first command, if the script can't be marked: it is another user's, or has a hard `ulimit -x`;
+- a command that runs again after it has closed a bare or temporary world, if only some ranks are denied.
+
+**Tests.** In `tests/worlds/cases.rs`: `a_script_that_is_denied_its_notes_does_not_take_its_next_case_into_the_others_first`, which was the expected failure, and fails without the fix.
+`a_script_that_is_denied_its_notes_runs_one_case_...` guards against refusing too much, and `known_issue_ranks_with_their_own_commands_that_are_denied_their_notes_...` shows the first cost.
+By hand, under Open MPI and MPICH, with a `/dev/shm` whose blocks or inodes another user had used up: a wrong sum before the fix and none after, and one case with arguments for each rank ran.

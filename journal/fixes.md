@@ -127,7 +127,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [The launcher restarted a superseded rank, which then fought its replacement](bug-superseded-rank-restarted.md) | fixed |
 | [The throttle panicked before any round trip had been measured](bug-throttle-overflow.md) | fixed |
 | [Two jobs that shared a key file and a range of ports merged](bug-two-jobs-with-one-key-merge.md) | fixed |
-| [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: a script can be denied its notes, and no fix can lift the rest |
+| [A rank joined another world of its launch, and wrong sums committed](bug-another-world-of-the-launch.md) | **in part**: no fix can lift the rest |
 | [A plugin's join hung in `dlopen`, and its close was not noted in `dlclose`](bug-plugins-and-the-loaders-lock.md) | fixed |
 | [One leftover process turned the job's next launch away](bug-leftover-of-the-last-launch.md) | fixed, up to a limit |
 | [After a restart, a lagging rank heard *forgotten* one run of failures too soon](bug-restart-costs-a-reason.md) | fixed |

@@ -73,16 +73,60 @@ fn known_issue_a_rank_whose_script_passes_over_a_case_takes_the_next_into_the_ot
     assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
 }
 
-/// The link stands for another user's. A full `/dev/shm` does the same, and the next launch of scripts removes the link.
-#[test]
-#[should_panic(expected = "two cases were summed")]
-fn known_issue_a_script_that_is_denied_its_notes_takes_its_next_case_into_the_others_first() {
+/// Begins a script under `srun`, whose notes are at `$NOTES`. The next launch of scripts removes what is left there.
+fn with_notes(text: &str) -> String {
     let name = "coscatter-cases-$(id -u)-$(stat -Lc %i /proc/self/ns/pid)-$$-$(cut -d' ' -f22 /proc/$$/stat)";
-    let text = format!("{AS_UNDER_SRUN}; ln -s /dev/null /dev/shm/{name}; {OWN_STORES}");
+    format!("RANK=$COSCATTER_RANK; {AS_UNDER_SRUN}; NOTES=/dev/shm/{name}; {text}")
+}
+
+/// The link stands for another user's. A full `/dev/shm` does the same.
+const DENY: &str = "ln -s /dev/null $NOTES";
+
+#[test]
+fn a_script_that_is_denied_its_notes_does_not_take_its_next_case_into_the_others_first() {
+    let for_a_while = OWN_STORES.replace("; done", "; rm $NOTES; done");
+    for text in [
+        format!("{DENY}; {OWN_STORES}"),
+        format!("{DENY}; {for_a_while}"),
+        format!("[ $RANK = 1 ] || {DENY}; {OWN_STORES}"),
+        // It can't be marked either.
+        format!("{DENY}; prlimit --pid $$ --locks=100; {OWN_STORES}"),
+        // Its file gets a second name.
+        OWN_STORES.replace("; done", "; ln $NOTES $NOTES-$c; done"),
+    ] {
+        let home = tempdir().unwrap();
+        let mut command = script("-n 3", home.path(), "1:1:join:die", &with_notes(&text));
+        assert_kept_apart(Job::start(&mut command), ANOTHER_CASE);
+    }
+}
+
+#[test]
+fn a_script_that_is_denied_its_notes_runs_one_case_with_any_arguments_or_several_with_the_same() {
+    let retried = "for try in 1 2; do COSCATTER_STORE=$HOME/$RANK case_ 1 $RANK && break; done";
+    for (text, at, right) in [
+        (retried, "", &["1 right"][..]),
+        (retried, "1:1:join:die", &["1 right"]),
+        (retried, "1:1:step:die", &["1 right"]),
+        (OWN_STORES, "", &["1 right", "10 right"]),
+    ] {
+        for who in ["true", "[ $RANK = 1 ]"] {
+            let (home, text) = (tempdir().unwrap(), with_notes(&format!("{who} && {DENY}; {text}")));
+            let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), at, &text)).wait();
+            assert_eq!((ended.code, &*results(&ended)), (Some(0), right), "{ended:?}");
+        }
+    }
+}
+
+/// The same mark is left if one rank has died in a case that the others still wait in.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_ranks_with_their_own_commands_that_are_denied_their_notes_are_kept_from_their_second_case() {
+    let text = with_notes(&format!("{DENY}; {}", OWN_STORES.replace("case_ $c", "case_ $c $RANK")));
     let home = tempdir().unwrap();
-    let mut command = script("-n 3", home.path(), "1:1:join:die", &text);
-    let mut job = Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "60s"));
-    assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
+    let mut job = Job::start(&mut script("-n 3", home.path(), "", &text));
+    assert_eq!(next_result(&mut job), "1 right");
+    eventually("they hear of each other", || job.stderr().contains(ANOTHER_CASE) || job.has_ended());
+    assert!(!job.stderr().contains(ANOTHER_CASE), "they wait for each other");
 }
 
 const LOSES_STORES: &str = "rm -rf ~/*/rank-$COSCATTER_RANK; \
@@ -153,6 +197,36 @@ fn a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of
     assert_refused(next_result(&mut job), 1, "");
     assert_eq!(next_result(&mut job), "10 right");
     assert_kept_apart(job, ANOTHER_CASE);
+}
+
+/// Each rank has commands of its own, and rank 1 has no notes of the second case, as after a reboot. After the `third`,
+/// rank 0 is restarted and runs it again. Rank 1 fails to join the fourth, and tries once more.
+fn miscounted(home: &Path, at: &str, third: &str) -> Job {
+    let text = format!(
+        "R=$COSCATTER_RANK; late() {{ until [ -e ~/$1 ]; do sleep 0.05; done; }}; \
+         if [ $COSCATTER_RESTARTS = 1 ]; then late fourth; case_ 100 c$R; exit; fi; \
+         case_ 1 a$R; (if [ $R = 1 ]; then unset CASES_OF_COSCATTER_RANK; fi; case_ 10 b$R); \
+         INPUT=100 \"$0\" --exact rank --ignored --nocapture c$R & {third}; wait; touch ~/third-$R; \
+         [ $R = 0 ] && kill -9 $$; late third-0; \
+         (export COSCATTER_JOIN_TIMEOUT=1s; case_ 1000 d$R); touch ~/fourth; case_ 1000 d$R"
+    );
+    let options = format!("-n 2 --hosts 2 --max-restarts 1 --store {}", home.display());
+    Job::start(script(&options, home, at, &text).env("COSCATTER_DURABILITY", "bare"))
+}
+
+#[test]
+fn ranks_with_their_own_commands_check_their_numbers_by_a_closed_world_though_a_join_has_failed_since() {
+    let home = tempdir().unwrap();
+    assert_kept_apart(miscounted(home.path(), "", "true"), ANOTHER_CASE);
+    assert!(home.path().join("fourth").exists());
+}
+
+/// The same notes are left if rank 1 has counted right, and its failed join has gone through on rank 0.
+#[test]
+#[should_panic(expected = "two cases were summed")]
+fn known_issue_ranks_with_their_own_commands_that_have_miscounted_join_after_a_crash_and_a_failed_join() {
+    let (home, third) = (tempdir().unwrap(), "late 100:0:close:wait; late 100:1:close:wait; kill -9 $!");
+    assert_no_wrong_sum(miscounted(home.path(), "100:0:close:wait 100:1:close:wait", third).wait());
 }
 
 #[test]

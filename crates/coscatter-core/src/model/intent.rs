@@ -48,6 +48,8 @@ pub struct Case {
     pub age: u32,
     /// The script was restarted into a command that recurs, and this one recurs too. So it may be that earlier case again.
     pub may_be_earlier: bool,
+    /// The script has run another command, of which it could keep no notes. So only the same command shows the same case.
+    pub has_lost_notes: bool,
 }
 
 /// A world by which two ranks can check their numbers. One that has died before a join, or has lost its notes, counts too few cases.
@@ -59,13 +61,17 @@ pub struct LastWorld {
     pub command: u32,
     /// No join has failed since. One that has may have gone through on the other ranks.
     pub is_certain: bool,
+    /// The rank has closed it, so every rank had joined it.
+    pub is_closed: bool,
 }
 
 impl LastWorld {
     /// Whether both are one world, to which the two ranks have given different numbers.
     fn is_miscounted(self, other: LastWorld) -> bool {
+        let may_have_missed = |one: LastWorld, world: LastWorld| !one.is_certain && !world.is_closed;
         self.number != other.number
-            && (self.command == other.command || (self.is_certain && other.is_certain))
+            && (self.command == other.command
+                || !(may_have_missed(self, other) || may_have_missed(other, self)))
     }
 }
 
@@ -87,7 +93,8 @@ impl Case {
         let is_in_step = (self.number == other.number && !is_miscounted)
             || (self.is_steady && other.is_steady)
             || ((self.is_steady || other.is_steady) && have_failed_alike);
-        (numbers_count && !is_in_step)
+        self.has_lost_notes
+            || (numbers_count && !is_in_step)
             || (self.may_be_earlier && self.age != other.age)
             || has_missed(other.command)
             || (has_missed(other.loaded_as) && self.loaded_as != other.loaded_as)
@@ -145,7 +152,8 @@ impl Topic {
             Topic::Case => {
                 "their scripts have come to another case than this rank's, since one has failed or been restarted. A \
                  restarted script must skip the cases that are finished. One that tries a case again with another \
-                 command must raise COSCATTER_RESTARTS"
+                 command must raise COSCATTER_RESTARTS. Under mpirun and srun, a script may also have had no room for \
+                 its notes in /dev/shm"
             }
             Topic::Name(_) => "they run this program under another COSCATTER_JOB",
             Topic::Command => {

@@ -4,6 +4,7 @@
 //! Other launchers hold none, so the script that they started has one in `/dev/shm`. A later script removes it.
 
 use super::Note;
+use super::lost::Lost;
 use crate::config::{script_of_rank, started_at};
 use coscatter_core::model::standard_streams;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -44,7 +45,7 @@ impl CaseLog {
 #[derive(Clone)]
 pub(super) enum Log {
     Launchers(PathBuf),
-    Scripts(PathBuf),
+    Scripts(PathBuf, libc::pid_t),
     Own(PathBuf),
 }
 
@@ -66,8 +67,9 @@ impl Log {
         let prefix = format!("{NAME}-{}-{namespace}-", geteuid().as_raw());
         let name = |pid: &str| Some(format!("{prefix}{pid}-{}", started_at(pid)?));
         let path = Path::new(FOLDER).join(name(&script)?);
-        if !path.exists() && script != std::process::id().to_string() {
-            for other in fs::read_dir(FOLDER).ok()?.flatten() {
+        let is_child = script != std::process::id().to_string();
+        if is_child && !path.exists() {
+            for other in fs::read_dir(FOLDER).into_iter().flatten().flatten() {
                 let its_name = other.file_name().to_string_lossy().into_owned();
                 if let Some((pid, _)) = its_name.strip_prefix(&prefix).and_then(|it| it.split_once('-'))
                     && name(pid).as_ref() != Some(&its_name)
@@ -79,13 +81,14 @@ impl Log {
                 File::options().write(true).create_new(true).mode(0o600).open(&path)
             });
         }
-        path.exists().then_some(Log::Scripts(path))
+        let pid = script.parse().ok()?;
+        (is_child || path.exists() || Lost::of(pid) != Lost::NOTHING).then_some(Log::Scripts(path, pid))
     }
 
     pub fn open(&self) -> Option<(File, u64)> {
         let (path, flags) = match self {
             Log::Launchers(path) | Log::Own(path) => (path, 0),
-            Log::Scripts(path) => (path, libc::O_NOFOLLOW | libc::O_NONBLOCK),
+            Log::Scripts(path, _) => (path, libc::O_NOFOLLOW | libc::O_NONBLOCK),
         };
         let open = || File::options().read(true).append(true).custom_flags(flags).open(path);
         let file = standard_streams::avoid(open).ok()?;
@@ -108,8 +111,19 @@ impl Log {
         Some(notes)
     }
 
-    pub fn append(&self, note: Note) -> Option<()> {
-        append(&self.open()?.0, note)
+    /// Whether it has notes, though they may be out of reach: another user can make a link to its file.
+    pub fn has_notes(&self) -> bool {
+        let (Log::Launchers(path) | Log::Scripts(path, _) | Log::Own(path)) = self;
+        fs::symlink_metadata(path)
+            .is_ok_and(|it| it.is_file() && it.uid() == geteuid().as_raw() && it.len() > 0)
+    }
+
+    /// `file` is the log, if it could be opened. Gives nothing if no trace of the note is left.
+    pub fn append(&self, file: Option<&File>, note: Note) -> Option<Lost> {
+        let written = file.and_then(|file| append(file, note));
+        let &Log::Scripts(_, script) = self else { return written.map(|()| Lost::NOTHING) };
+        let lost = Lost::of(script);
+        Some(if written.is_some() && lost == Lost::NOTHING { lost } else { lost.add(&note, script) })
     }
 }
 
@@ -118,7 +132,7 @@ fn in_memory(path: PathBuf) -> Option<PathBuf> {
     fs::read_link(&path).ok()?.to_string_lossy().starts_with(&format!("/memfd:{NAME}")).then_some(path)
 }
 
-pub(super) fn append(mut file: &File, note: Note) -> Option<()> {
+fn append(mut file: &File, note: Note) -> Option<()> {
     let bytes = file.metadata().ok()?.len();
     // A write beyond `ulimit -f` would kill the process.
     let has_room = getrlimit(Resource::Fsize).current.is_none_or(|limit| bytes + NOTE_BYTES <= limit);

@@ -5,6 +5,7 @@
 //! the ranks that are joining too, and its [`Origin`](coscatter_core::model::Origin) to a world that runs.
 
 mod log;
+mod lost;
 #[cfg(test)]
 mod tests;
 
@@ -130,6 +131,7 @@ impl Note {
         // A restart counts as the last case with its command, though its script may have gone back to the first.
         let restart = here().find(|it| it.start == self.start).unwrap_or(self);
         Case {
+            has_lost_notes: false,
             age: age(self),
             may_be_earlier: self.has_changed != 0 && age(restart) > 0 && age(self) > 0,
             is_steady: self.has_changed == 0,
@@ -145,6 +147,7 @@ impl Note {
             last_world: notes.iter().rfind(|it| is_world(it)).map(|it| LastWorld {
                 number: it.number,
                 command: it.name,
+                is_closed: it.stage == CLOSED,
                 is_certain: !since_join.iter().any(|it| it.stage == CALLED && it.place == self.place),
             }),
         }
@@ -156,7 +159,7 @@ impl Note {
 pub(crate) struct Attempt {
     log: Log,
     /// The log stays open, since there may be no descriptor to spare at the close.
-    file: Arc<File>,
+    file: Option<Arc<File>>,
     note: Note,
     pub case: Case,
 }
@@ -169,7 +172,9 @@ impl Attempt {
             Some(_) => Log::of_our_launcher().filter(|_| temporary::is_whole_launch(config)),
             None => Log::of_script().or_else(Log::of_process),
         }?;
-        let mut notes = log.read()?;
+        let notes = log.read();
+        let has_unread_notes = notes.is_none() && log.has_notes();
+        let mut notes = notes.or_else(|| matches!(log, Log::Scripts(..)).then(Vec::new))?;
         // A driver that has loaded the library and started this process has not failed.
         let drivers =
             Vec::from_iter(config::ancestors_below_launcher().filter_map(|pid| pid.parse::<u32>().ok()));
@@ -190,10 +195,13 @@ impl Attempt {
         };
         let earlier = Vec::from_iter(notes.iter().filter(|it| it.stage != LOADED && it.place == note.place));
         let note = note.after(&earlier, intent::resumes(config), has_subfolder);
-        let file = Arc::new(log.open()?.0);
-        log::append(&file, note)?;
+        let file = log.open().map(|it| Arc::new(it.0));
+        let lost = log.append(file.as_deref(), note)?;
         // Only our launcher's ranks come back on a new machine, and a subfolder of its store shows their case.
-        Some(Attempt { case: note.case(&notes, start.place.is_some() && !has_subfolder), log, file, note })
+        let mut case = note.case(&notes, start.place.is_some() && !has_subfolder);
+        case.has_lost_notes = has_unread_notes || lost.hides_a_case();
+        case.loaded_as = lost.loaded_as().unwrap_or(case.loaded_as);
+        Some(Attempt { case, log, file, note })
     }
 
     /// Digests of the script's first case and of this one, which are the same after any restart.
@@ -204,11 +212,11 @@ impl Attempt {
     }
 
     pub fn note_join(&self) {
-        log::append(&self.file, Note { stage: JOINED, ..self.note });
+        self.log.append(self.file.as_deref(), Note { stage: JOINED, ..self.note });
     }
 
     pub fn note_close(&self) {
-        log::append(&self.file, Note { stage: CLOSED, ..self.note });
+        self.log.append(self.file.as_deref(), Note { stage: CLOSED, ..self.note });
     }
 }
 
@@ -228,7 +236,7 @@ extern "C" fn note_load() {
         let launchers = config::launchers_store();
         let log = if launchers.is_some() { Log::of_our_launcher() } else { Log::of_script() }?;
         let own = std::env::var("COSCATTER_STORE").ok().filter(|it| !it.is_empty());
-        log.append(Note {
+        let note = Note {
             stage: LOADED,
             pid: std::process::id(),
             rank,
@@ -239,7 +247,8 @@ extern "C" fn note_load() {
                 launchers.as_deref(),
             ))),
             ..Note::default()
-        })
+        };
+        log.append(log.open().as_ref().map(|it| &it.0), note)
     };
     // C promises a program that `errno` is 0 as it begins.
     let errno = nix::errno::Errno::last_raw();

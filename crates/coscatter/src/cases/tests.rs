@@ -74,6 +74,8 @@ fn ranks_in_different_cases_are_kept_apart_though_one_has_counted_too_few() {
         // Its machine has rebooted, and it has skipped to the others' case.
         ("b:closed c:closed d", "a:closed b:closed c:closed | c"),
         ("b1:closed c1:closed d1", "a2:closed b2:closed c2:closed | c2"),
+        ("b1:closed c1:closed d1 d1", "a2:closed b2:closed c2:closed | c2"),
+        ("b1:closed c1:closed d1", "a2:closed b2:closed c2:closed | c2 c2"),
         // It was killed in a close that went through.
         ("a:joined | b:closed c:closed d", "a:closed b:closed c:closed | c"),
     ] {
@@ -126,6 +128,8 @@ fn ranks_in_one_case_join_whatever_their_commands() {
         ("a:loaded b:closed c", "a b:closed | c"),
         ("b1:closed c1", "a2:closed b2:closed c2"),
         ("a1:closed b1:joined c1", "a2:closed b2 c2"),
+        ("a1:closed b1:joined c1 c1", "a2:closed b2 c2"),
+        ("a1:closed b1:closed c1", "a2:closed b2 | b2:closed c2 c2"),
         ("a1:closed b1:closed | a1:closed | b1", "a2:closed b2:closed | a2:closed b2"),
     ] {
         assert!(join_while_both_wait(one, other), "{one} and {other}");
@@ -168,4 +172,12 @@ fn known_issue_a_rank_with_its_own_command_that_died_before_its_join_is_kept_fro
 fn known_issue_a_rank_that_is_twice_restarted_between_worlds_with_one_more_option_is_kept_from_the_next() {
     let (restarted, others) = ("job:closed | job-resume:closed | job-resume", "job:closed job:closed job");
     assert!(join_while_both_wait(restarted, others), "they wait for each other");
+}
+
+/// The same notes are left if the worker's script has begun again, and its `job-b` is the second case.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_a_worker_that_is_restarted_into_a_command_that_recurs_is_kept_from_its_masters_next_case() {
+    let worker = "job-a:closed job-b:closed job-a:joined | job-a:closed job-b";
+    assert!(join_while_both_wait(worker, "a:closed b:closed c:closed d"), "they wait for each other");
 }
