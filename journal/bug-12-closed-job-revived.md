@@ -65,6 +65,7 @@ Neither the simulator nor the model check has tombstones.
 
 **Found by** a tester of the second form. A backup of the epoch that closed was set aside if one host was restored empty, and the job started from nothing. If it was restored whole, and its first start was killed as it saved the new epoch,
 some stores were set aside, and rounds read as *lost*. And the closed job was resumed if no rank had got to remove its store, as when the sync of `TMPDIR` hangs.
+The checker of the promises reached *lost* by crashes alone: all ranks were killed in the close, and the run that resumed them as it saved its epoch.
 
 **Cause.** The roll call guessed from the number of stores whether they were a backup. Any number can be either.
 

@@ -46,11 +46,14 @@ Now the bytes are set aside first, and the file is then taken over like any othe
 
 A successor with no room for a new `state` went on in the old one. A process that had hung between its look and its write then overwrote that.
 
-**Fix.** Unless its file system is of a local kind, such a successor now saves nothing. It warns, and tries again twice a second, so its join goes on once there is room. `COSCATTER_FENCED=yes` lets a store with a history do without.
+**Fix.** Unless its file system is of a local kind, such a successor now saves nothing. It warns, and tries again twice a second, so its join goes on once there is room. `COSCATTER_FENCED=yes` lets it do without.
 A spare file was not chosen: the old one can't be the next spare, since the hung process still has it, so a second restart would need this rule all the same.
 
 **A tester of this fix found** that it kept a job from resuming at its quota even on the same machines. Now a successor needs no room if it sees that the last writer is gone.
 A start in between that has saved nothing would go unseen, so its new `state` is a byte longer until its first save: `a_successor_on_the_last_writers_machine_needs_no_room_unless_...`.
+
+**A tester of the operator's tools found** that a store without a history, as a join that timed out leaves, failed the next join at once, even with `COSCATTER_FENCED=yes`: it fenced as it was opened.
+If that fails, it now tries again at its first write, like any other. `a_store_without_a_history_also_waits_for_room_...` failed without that. Such a store names no writer, so it waits on the same machine too.
 
 **Cost.** A job on a network or FUSE file system with under 128 KiB free does not resume by itself on other machines, or after a reboot. The warning names the setting. No rank can tell its dead processes from hung ones there.
 `known_issue_a_successor_on_another_machine_does_not_resume_...` is expected to fail. A spare file could spare the first such restart the wait, and was not tried.

@@ -109,8 +109,11 @@ impl Store {
             if store.claim.has_history {
                 store.state.sync(&store.folder)?;
             } else {
-                store.prepare()?;
-                store.state.leave_blank()?;
+                match store.prepare() {
+                    // It has no room to fence an earlier start, so it tries again at its first write, like any other.
+                    Err(_) if store.state.is_contested && store.ousted_by.is_none() => {}
+                    prepared => prepared.and_then(|()| store.state.leave_blank())?,
+                }
             }
             io::Result::Ok((store, found))
         };

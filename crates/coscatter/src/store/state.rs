@@ -169,9 +169,9 @@ impl StateFile {
         if let Err(error) = &replaced {
             self.is_newly_taken = was_newly_taken;
             if self.is_on_network && !self.is_uncontended && is_ours(folder)? {
-                let hint = if self.is_new() { "" } else { " (if that has ended, set COSCATTER_FENCED=yes)" };
                 return Err(io::Error::other(format!(
-                    "{error}, for the new `{STATE}` that shuts out an earlier start on another machine{hint}"
+                    "{error}, for the new `{STATE}` that shuts out an earlier start on another machine \
+                     (if that has ended, set COSCATTER_FENCED=yes)"
                 )));
             }
         }

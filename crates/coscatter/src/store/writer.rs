@@ -198,7 +198,7 @@ impl Store {
 mod tests {
     use super::*;
     use crate::store::Place;
-    use crate::store::tests::{HANGS, ask, block, id, open};
+    use crate::store::tests::{HANGS, ON_NETWORK, ask, block, id, open};
     use coscatter_core::model::DiskRequest::{Load, Remove, Save};
     use tempfile::tempdir;
 
@@ -339,14 +339,38 @@ mod tests {
         let [mut old, _] = on_two_machines(folder.path());
         assert_eq!(ask(&mut old, [Save("older".into())]), ["saved"]);
         fs::write(folder.path().join(STATE), "damaged").unwrap();
+        fs::write(folder.path().join(ON_NETWORK), "").unwrap();
         let mut new = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
-        new.state.is_on_network = true;
         assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
         assert_ne!(ask(&mut old, [Save("woken".into())]), ["saved"]);
         drop((old, new));
         assert_eq!(open(folder.path()).1.saved, Some("new".into()));
         let mut files = fs::read_dir(&folder).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
         assert!(files.any(|it| it == b"damaged"));
+    }
+
+    #[test]
+    fn a_store_without_a_history_also_waits_for_room_to_fence_unless_it_is_vouched_for() {
+        for is_vouched_for in [false, true] {
+            let folder = tempdir().unwrap();
+            let open = || Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
+            let mut first = open();
+            first.folder.unlock();
+            fs::write(folder.path().join(ON_NETWORK), "").unwrap();
+            let obstacle = folder.path().join(crate::store::names::REPLACEMENT);
+            fs::create_dir(&obstacle).unwrap();
+            let mut second = open();
+            if is_vouched_for {
+                second.vouch();
+            } else {
+                assert_eq!(ask(&mut second, [Save("second".into())]), ["error"]);
+                fs::remove_dir(obstacle).unwrap();
+            }
+            assert_eq!(ask(&mut second, [Save("second".into())]), ["saved"]);
+            assert_ne!(ask(&mut first, [Save("woken".into())]), ["saved"]);
+            let (_, saved) = crate::store::StateFile::peek(second.folder.state_file().unwrap()).unwrap();
+            assert_eq!(saved, "second");
+        }
     }
 
     #[test]

@@ -287,6 +287,9 @@ fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouche
 /// In a folder with a file of this name, no other opens for a minute.
 pub(super) const HANGS: &str = "hangs";
 
+/// A folder with a file of this name passes for one on a network file system.
+pub(super) const ON_NETWORK: &str = "on-network";
+
 /// Lets the store follow the link of [`fail_reads`], and no other.
 pub(super) fn let_reads_fail(directory: &fs::File, name: &str, flags: OFlags) -> OFlags {
     if rustix::fs::statat(directory, HANGS, rustix::fs::AtFlags::empty()).is_ok() {
