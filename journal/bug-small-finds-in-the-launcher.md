@@ -25,3 +25,11 @@ While the test is the latest launch, nothing tells it from a restore, and the re
 **Cost.** The report parses each file once more. Not measured.
 
 **Test.** `a_test_of_a_backup_undoes_no_round_and_adds_none` in `report.rs`, which failed without the fix.
+
+## A paused world hid the others from `status --job`
+
+**Found by** a tester of the operator's tools. With two worlds under one launcher and one paused, the exit code was 1, and the other might not be shown.
+
+**Cause.** The first error ended the command. **Fix.** It is printed, and the next world is asked. **Cost.** Each paused world takes a `--timeout`.
+
+**Test.** `a_world_that_is_paused_does_not_hide_the_others_under_its_launcher` in `status/main.rs`, which failed without the fix.

@@ -100,6 +100,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A launch inside a rank became one job with the outer one](bug-nested-launch.md) | fixed |
 | [An inner launch deleted a job in a subfolder of the default store, or leaked its own store](bug-nested-launch.md#the-default-stores-of-inner-launches) | fixed |
 | [A test of a backup wiped later rounds from the report](bug-small-finds-in-the-launcher.md#a-test-of-a-backup-wiped-later-rounds-from-the-report) | fixed |
+| [A paused world hid the others from `status --job`](bug-small-finds-in-the-launcher.md#a-paused-world-hid-the-others-from-status---job) | fixed |
 | [Four small bugs of the launcher and the report](bug-small-finds-in-the-launcher.md) | fixed |
 | [*restarted* named a rank that had not restarted](bug-needless-new-name.md) | fixed |
 | [A rank answered no `status` until its store was verified](bug-no-status-while-verifying.md) | fixed |

@@ -6,11 +6,10 @@ mod inquiry;
 use crate::processes;
 use crate::units::{printable, some};
 use anyhow::{Context, Result, bail};
-use coscatter::observe::{self, Job};
+use coscatter::observe::{self, Job, Overview};
 use coscatter::{Config, Key};
 use finding::Finding;
 use std::io::Write;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -48,8 +47,10 @@ pub fn show(args: &Args) -> Result<ExitCode> {
         if args.addresses.is_none() {
             config.seeds.extend(observe::ranks_here(&key));
         }
-        return show_one(args, &key, &config.seeds).map(|()| ExitCode::SUCCESS);
+        let overview = inquiry::first_answer(&config.seeds, &key, args.timeout)?;
+        return show_one(args, &key, overview).map(|()| ExitCode::SUCCESS);
     }
+    let mut code = ExitCode::FAILURE;
     // An MPI program can have a world for each of its communicators.
     for job in choose(args.job)? {
         let addresses = if args.addresses.is_some() {
@@ -57,13 +58,18 @@ pub fn show(args: &Args) -> Result<ExitCode> {
         } else {
             [job.seeds.clone(), job.ranks()].concat()
         };
-        show_one(args, &job.key, &addresses)?;
+        match inquiry::first_answer(&addresses, &job.key, args.timeout) {
+            Ok(overview) => {
+                show_one(args, &job.key, overview)?;
+                code = ExitCode::SUCCESS;
+            }
+            Err(error) => crate::complain(format_args!("{error:#}")),
+        }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(code)
 }
 
-fn show_one(args: &Args, key: &Key, addresses: &[SocketAddr]) -> Result<()> {
-    let overview = inquiry::first_answer(addresses, key, args.timeout)?;
+fn show_one(args: &Args, key: &Key, overview: Overview) -> Result<()> {
     let holder = inquiry::founding_holder(&overview, key, args.timeout);
     let finding = Finding::new(overview, holder);
     let text = if args.json { serde_json::to_string(&finding)? + "\n" } else { finding.to_string() };

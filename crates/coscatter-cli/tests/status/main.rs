@@ -299,3 +299,24 @@ fn a_job_that_is_paused_is_not_answered_for_by_another_with_its_key() {
     let asked = paused.status(&["--timeout=2s"]);
     assert!(!asked.status.success() && asked.stdout.is_empty(), "{asked:?}");
 }
+
+#[test]
+fn a_world_that_is_paused_does_not_hide_the_others_under_its_launcher() {
+    let folder = TempDir::new().unwrap();
+    let script = r#"export SCRIPT=$SCRIPT/$COSCATTER_RANK; mkdir $SCRIPT; printf 0 >$SCRIPT/step; exec "$@""#;
+    let mut command = common::run("-n 2");
+    command.args(["sh", "-c", script, "sh", COSCATTER, "run", "-n", "1", "--"]);
+    command.arg(std::env::current_exe().unwrap()).args(["rank::program", "--exact", "--ignored"]);
+    let job = Job::start(command.env("SCRIPT", folder.path()).env("CELLS", "64"));
+    let shows = |worlds| {
+        let asked = status(&["--job", &job.pid().to_string(), "--json", "--timeout=2s"]);
+        asked.status.success() && asked.stdout.iter().filter(|&&byte| byte == b'\n').count() == worlds
+    };
+    for world in ["0", "1"] {
+        eventually("both are shown", || shows(2));
+        let rank = pid(&fs::read_to_string(folder.path().join(world).join("pid-0")).unwrap());
+        kill_process(rank, Signal::STOP).unwrap();
+        eventually("the other is shown", || shows(1));
+        kill_process(rank, Signal::CONT).unwrap();
+    }
+}
