@@ -106,6 +106,7 @@ In each row, every process of the library has the same command, environment and 
 | Each rank has a command of its own. Rank 1 is loaded as `app 1 b`, dies before its join, and runs `app 10 b`. The others run `app 1 a`. | One job, before which rank 1 runs a tool that uses the library and joins nothing. The tool may fail, or be killed. |
 | Cases differ only in their environment or input files, and rank 1 goes on from one that it has not closed. | A restart by `until app; do ...; done`, which may set a variable or write a file between its tries. |
 | Each rank has a command of its own. One tries its first case again, while another has failed as often and gone on. | Workers with one command for all cases, and their master. |
+| Each rank has a command of its own. One fails after its `close` and repeats that case, while the others go on. | The same. |
 | A restarted script changes both its arguments and its store, and does not skip. | The same script, which does skip, and restarts with an option on a new disk (promise 9). |
 | There is no launcher. | A rank that is started by hand may be its first process, or its next. |
 
@@ -147,6 +148,26 @@ So each now says that too, in one more byte. `ranks_with_their_own_commands_chec
 
 **Tests.** `ranks_in_different_cases_are_kept_apart_though_one_has_counted_too_few` and `a_script_that_is_restarted_into_a_command_that_recurs_is_kept_from_later_cases` in `cases/tests.rs`,
 and `a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of_the_last_case` in `tests/worlds/cases.rs`. Each fails without its fix.
+
+## A script that goes back
+
+**Found by** a tester of the clients. Each gave wrong sums after one fault.
+
+| history | cause | now |
+|---|---|---|
+| A script repeats a failed case, and the rank had failed after its `close`. Or it runs each case twice, and the second run passes for a retry. | The same command after a close counts as the next case, so the numbers agree. | Ranks that had one command in their last world stay apart if one has that again, or the other's first, and the other has not. |
+| A script `a; b; a; c` is restarted in `b`. Its `a` meets the others' second, and its `b` their `c`. | Having joined, it was no longer unsure. | Ranks that had one command and two numbers in their last world need one command. |
+| A join fails before its note, for a bad setting or want of a thread. | The note came after those checks. | It comes first. |
+| A program loads the library by `dlopen`, and each case has its own `COSCATTER_JOB`. | Its input passed for a script, so each case was another program, and names were not compared. | A name that is set is also compared under the executable's name, unless that is a known interpreter. `python -mpkg` is one program too. |
+
+The first two rules are `Case::has_parted_from`. They spare a rank that has just been restarted, which may have one more option. All only keep apart.
+
+**Cost.** The wire: up to 11 bytes more for each case in a post, and 20 for a plugin's name. And a job with no fault can be refused: all ranks run one command, and in the next world only some change it.
+Its notes are those of the first row, so this is a refusal in place of a guess. A note of each process's exit code might tell them apart; that was not tried.
+Where ranks have commands of their own, the first row stays wrong, since its notes are those of a worker and its master. Each of the two has an expected failure at the end of `cases/tests.rs`.
+
+**Tests.** `ranks_that_had_one_command_are_kept_apart_if_one_goes_back_or_has_counted_otherwise` in `cases/tests.rs`; `a_script_that_repeats_a_case_after_its_close_...` and `a_rank_whose_join_fails_at_once_...` in `tests/worlds/cases.rs`;
+`test_cases_of_other_names_stay_apart_in_a_program_that_loads_the_library_as_a_plugin` in `test_hosts.py`. Each failed without its fix.
 
 ## A script that is denied its notes
 

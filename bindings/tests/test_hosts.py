@@ -16,6 +16,11 @@ def test_hosts(case, ranks):
     assert launch(ranks, hosts(), case).count("passed") == ranks
 
 
+def test_a_coroutine_keeps_to_its_stack_where_the_threads_own_has_no_limit():
+    script = 'ulimit -s $(ulimit -H -s); exec "$0" a_coroutine_keeps_to_its_stack'
+    assert launch(3, "env", "COSCATTER_DURABILITY=bare", "sh", "-c", script, hosts()).count("passed") == 3
+
+
 @pytest.mark.parametrize(
     "case", ["a_block_is_unmapped_by_way_of_the_c_library", "a_signal_handler_does_not_stop_the_engine"]
 )
@@ -89,3 +94,14 @@ def test_a_join_in_a_constructor_under_dlopen_ends_at_its_timeout_and_says_why(d
     settings = ["JOINS_ON_LOAD=1", "COSCATTER_JOIN_TIMEOUT=1s", f"COSCATTER_DURABILITY={durability}"]
     said = run("env", *settings, f"COSCATTER_STORE={tmp_path}", *with_plugin(""))
     assert "refused" in said and "dlopen" in said
+
+
+def test_cases_of_other_names_stay_apart_in_a_program_that_loads_the_library_as_a_plugin(tmp_path):
+    source = tmp_path / "plugin_host.c"
+    call = '((void (*)(void))dlsym(dlopen(words[1], RTLD_NOW), "join"))()'
+    source.write_text(f"#include <dlfcn.h>\nint main(int count, char **words) {{ {call}; return count - 3; }}\n")
+    run("cc", source, "-o", tmp_path / "host", "-ldl")
+    plugin = build("cc", PROGRAMS / "plugin.c", options=("-shared", "-fPIC"))
+    script = 'cd "$0"; cp "$1" $COSCATTER_RANK.so; COSCATTER_JOB=case$COSCATTER_RANK ./host ./$COSCATTER_RANK.so input'
+    said = launch(2, "env", "COSCATTER_JOIN_TIMEOUT=3s", "sh", "-c", script, tmp_path, plugin)
+    assert said.count("refused") == 2

@@ -6,6 +6,7 @@
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 static void rounds_commit(void) {
@@ -30,6 +31,38 @@ static void a_small_stack_is_enough(void) {
     size_t least = sysconf(_SC_THREAD_STACK_MIN);
     EXPECT(!pthread_attr_setstacksize(&attributes, least > 32 << 10 ? least : 32 << 10));
     EXPECT(!pthread_create(&thread, &attributes, in_a_thread, NULL) && !pthread_join(thread, NULL));
+}
+
+static coscatter_world *coroutines_world;
+static void brief_rounds(void) {
+    coscatter_layout *layout;
+    uint64_t cells[] = {0};
+    double values[] = {1};
+    OK(coscatter_layout_blocks(coroutines_world, 100, 1, &layout));
+    for (int round = 0; round < 200; round++) {
+        coscatter_result *result;
+        OK(coscatter_scatter(coroutines_world, layout, COSCATTER_SUM, ALL(cells), ALL(values), NULL, &result));
+        coscatter_result_free(result);
+    }
+    coscatter_layout_free(layout);
+}
+
+/* The stack is from a part of the heap that is younger than the first round. Only a caller that drives uses half of it. */
+static void a_coroutine_keeps_to_its_stack(void) {
+    enum { BYTES = 32 << 10 };
+    static ucontext_t back, coroutine;
+    static char *volatile memory;
+    OK(coscatter_join(NULL, &coroutines_world));
+    brief_rounds();
+    for (int n = 0; n < 100; n++) memory = malloc(2 * BYTES);
+    memset(memory, 0x5a, 2 * BYTES);
+    getcontext(&coroutine);
+    coroutine.uc_stack = (stack_t){.ss_sp = memory + BYTES, .ss_size = BYTES};
+    coroutine.uc_link = &back;
+    makecontext(&coroutine, brief_rounds, 0);
+    swapcontext(&back, &coroutine);
+    for (int n = 0; n < BYTES + BYTES / 2; n++) EXPECT(memory[n] == 0x5a);
+    OK(coscatter_close(coroutines_world));
 }
 
 /* As the hooks of an MPI library do, this hears of each munmap that goes through the C library. */
@@ -118,6 +151,7 @@ int main(int argc, char **argv) {
     EXPECT(argc == 2);
     CASE(rounds_commit)
     CASE(a_small_stack_is_enough)
+    CASE(a_coroutine_keeps_to_its_stack)
     CASE(a_block_is_unmapped_by_way_of_the_c_library)
     CASE(a_signal_handler_does_not_stop_the_engine)
     CASE(a_full_stderr_holds_up_no_round)

@@ -22,7 +22,10 @@ const STEPS: u64 = 3;
 fn rank() {
     let Ok(inputs) = std::env::var("INPUT") else { return };
     for input in inputs.split(',').map(|it| it.parse().unwrap()) {
-        let config = Config::from_env().unwrap();
+        let mut config = Config::from_env().unwrap();
+        if std::env::var_os("NO_BUDGET").is_some() {
+            config.budget_bytes = 0;
+        }
         at(input, config.rank, "join");
         let world = World::join(config).unwrap_or_else(|error| {
             println!("\ncase: {input} refused: {error}");

@@ -68,6 +68,8 @@ pub(crate) fn of(config: &Config, key: &Key, closes: Option<u64>, attempt: Optio
             (is_known || config.job_is_set).then(|| digest(key, &config.job)),
         ),
     ];
+    let executable = crate::config::executable().filter(|_| config.job_is_set);
+    let set_name = executable.map(|it| (Topic::Name(digest(key, it)), Some(digest(key, &config.job))));
     let short = |digest: u64| *digest.to_le_bytes().first_chunk().expect("it has 8 bytes");
     let store = store.as_ref().map(|it| Vec::from_iter(it.components()));
     let command = (Vec::from_iter(std::env::args_os()), std::env::current_dir().ok(), store);
@@ -77,7 +79,11 @@ pub(crate) fn of(config: &Config, key: &Key, closes: Option<u64>, attempt: Optio
     };
     Intent {
         case: attempt.map(|it| it.case.clone()),
-        answers: answers.into_iter().filter_map(|(topic, answer)| Some((topic, answer?))).collect(),
+        answers: answers
+            .into_iter()
+            .chain(set_name)
+            .filter_map(|(topic, answer)| Some((topic, answer?)))
+            .collect(),
         origin: Origin { start: short(script), command: short(command), ..origin },
     }
 }

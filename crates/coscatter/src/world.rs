@@ -52,21 +52,24 @@ impl World {
         coscatter_core::model::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let mut config = config.completed()?;
+        // A Rust program can still choose between `introduce` and here.
+        let is_bare_unasked = config.is_bare_by_default && !config.has_chosen_storage();
+        if is_bare_unasked {
+            config.durability = Durability::Bare;
+        }
+        let ancestor = crate::observe::ancestor_in_place_of(&config);
+        let attempt = ancestor.is_none().then(|| Attempt::begin(&config)).flatten();
         crate::threads::check_that_they_start(config.join_timeout.max(engine::DISK_PATIENCE))?;
         let logs = Logs::enter(config.rank, config.log)?;
         crate::loader::stay_loaded();
         for problem in &config.unresolved_seeds {
             tracing::warn!("{problem}, so this rank does without it");
         }
-        // A Rust program can still choose between `introduce` and here.
-        if config.is_bare_by_default && !config.has_chosen_storage() {
-            config.durability = Durability::Bare;
-            if config.rank == 0 {
-                tracing::warn!(
-                    "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
-                     them, or COSCATTER_DURABILITY=bare to do without this warning"
-                );
-            }
+        if is_bare_unasked && config.rank == 0 {
+            tracing::warn!(
+                "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
+                 them, or COSCATTER_DURABILITY=bare to do without this warning"
+            );
         }
         // Alone and under a random key, a store could serve neither another rank nor a later start.
         if config.size == 1 && config.key.is_none() && config.store.is_none() {
@@ -78,14 +81,13 @@ impl World {
             config.durability = Durability::Bare;
         }
         let settings = config.settings()?;
-        if let Some(pid) = crate::observe::ancestor_in_place_of(&config) {
+        if let Some(pid) = ancestor {
             let problem = format!(
                 "is inherited from process {pid}, which is running as that rank, and would be shut out; start a \
                  rank's own subprocesses without its launcher's variables"
             );
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
-        let attempt = Attempt::begin(&config);
         config.force_simd()?;
         crate::allocator::allow_idle(settings.terms.stocked_heap_bytes());
         let start = || engine::start(&config, settings, &logs, attempt.clone());

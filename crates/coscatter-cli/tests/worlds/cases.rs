@@ -56,6 +56,16 @@ fn a_rank_whose_join_has_timed_out_does_not_take_its_next_case_into_the_others_f
 }
 
 #[test]
+fn a_rank_whose_join_fails_at_once_does_not_take_its_next_case_into_the_others_first() {
+    let text = "([ $COSCATTER_RANK = 1 ] && export NO_BUDGET=1; case_ 1 first-$COSCATTER_RANK); \
+                case_ 10 second-$COSCATTER_RANK";
+    let home = tempdir().unwrap();
+    let mut job = Job::start(&mut script("-n 3", home.path(), "", text));
+    assert_refused(next_result(&mut job), 1, "COSCATTER_BUDGET");
+    assert_kept_apart(job, ANOTHER_CASE);
+}
+
+#[test]
 fn ranks_that_have_all_given_up_a_case_join_in_the_next_whatever_their_arguments() {
     let text = "COSCATTER_STORE=/dev/null case_ 1 first-$COSCATTER_RANK; case_ 10 second-$COSCATTER_RANK";
     let home = tempdir().unwrap();
@@ -227,6 +237,18 @@ fn ranks_with_their_own_commands_check_their_numbers_by_a_closed_world_though_a_
 fn known_issue_ranks_with_their_own_commands_that_have_miscounted_join_after_a_crash_and_a_failed_join() {
     let (home, third) = (tempdir().unwrap(), "late 100:0:close:wait; late 100:1:close:wait; kill -9 $!");
     assert_no_wrong_sum(miscounted(home.path(), "100:0:close:wait 100:1:close:wait", third).wait());
+}
+
+#[test]
+fn a_script_that_repeats_a_case_after_its_close_does_not_join_the_others_next() {
+    let text = "for c in 1 10; do case_ $c $c || case_ $c $c; done";
+    for launcher in ["true", AS_UNDER_SRUN] {
+        let home = tempdir().unwrap();
+        let mut job =
+            Job::start(&mut script("-n 3", home.path(), "1:1:end:die", &format!("{launcher}; {text}")));
+        assert_eq!(next_result(&mut job), "1 right");
+        assert_kept_apart(job, ANOTHER_CASE);
+    }
 }
 
 #[test]

@@ -25,8 +25,10 @@ pub struct Case {
     /// How many cases of this script come before it.
     pub number: u32,
     /// A digest of the command line, the working folder and the store.
+    pub line: u32,
+    /// The same, plus the number of worlds that it has closed, unless each resumes the last.
     pub command: u32,
-    /// The same when the process was loaded. A program can change the last two before it joins.
+    /// The `line` when the process was loaded. A program can change the last two before it joins.
     pub loaded_as: u32,
     /// The rank has given up a join or been restarted, so it does not come from a world that all were in.
     pub is_unsure: bool,
@@ -59,6 +61,10 @@ pub struct LastWorld {
     pub number: u32,
     /// A digest of the command with which the rank began that case.
     pub command: u32,
+    /// The [`Case::line`] of the process that was in it.
+    pub line: u32,
+    /// The rank has been restarted since, so it may have one more option.
+    pub is_restarted: bool,
     /// No join has failed since. One that has may have gone through on the other ranks.
     pub is_certain: bool,
     /// The rank has closed it, so every rank had joined it.
@@ -98,6 +104,20 @@ impl Case {
             || (self.may_be_earlier && self.age != other.age)
             || has_missed(other.command)
             || (has_missed(other.loaded_as) && self.loaded_as != other.loaded_as)
+            || self.has_parted_from(other)
+    }
+
+    /// Whether the two had one command line, and the other has gone back or had counted otherwise.
+    ///
+    /// A script that repeats a failed case counts it as its next, if the failure came after the close.
+    fn has_parted_from(&self, other: &Case) -> bool {
+        let Some((our, its)) = self.last_world.zip(other.last_world) else { return false };
+        let has_gone_back = [our.line, self.first].contains(&other.line);
+        let is_miscounted = our.number != its.number && !its.is_restarted;
+        our.line == its.line
+            && self.line != other.line
+            && !our.is_restarted
+            && (has_gone_back || is_miscounted)
     }
 }
 

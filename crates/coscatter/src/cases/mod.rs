@@ -137,6 +137,7 @@ impl Note {
             is_steady: self.has_changed == 0,
             tries: (worlds as u32, since_join.iter().filter(is_failure).count() as u32),
             number: self.number,
+            line: self.command,
             command: self.work(),
             loaded_as: loaded.unwrap_or(self).command,
             is_unsure: self.is_unsure != 0,
@@ -148,6 +149,8 @@ impl Note {
                 number: it.number,
                 command: it.name,
                 is_closed: it.stage == CLOSED,
+                line: it.command,
+                is_restarted: (it.start, it.restarts) != (self.start, self.restarts),
                 is_certain: !since_join.iter().any(|it| it.stage == CALLED && it.place == self.place),
             }),
         }

@@ -105,6 +105,34 @@ fn a_script_that_is_restarted_into_a_command_that_recurs_is_kept_from_later_case
 }
 
 #[test]
+fn ranks_that_had_one_command_are_kept_apart_if_one_goes_back_or_has_counted_otherwise() {
+    for (one, other) in [
+        // A script repeats a case that failed in its close or after it, or begins again.
+        ("a:closed a", "a:closed b"),
+        ("a:closed +a", "a:closed b"),
+        ("a:joined a a", "a:closed b b"),
+        ("job-a:closed job-a", "job-a:closed job-b"),
+        ("a:closed b:closed a", "a:closed b:closed c"),
+        // Each case is run twice, and the second run has passed for a retry.
+        ("a:joined a:closed b", "a:closed a"),
+        // A command recurs, and has met its other turn.
+        ("job-a:closed job-b:closed | job-a:closed job-b", "job-a:closed job-b:closed job-a:closed job-c"),
+        ("a b a:closed c", "a:closed b"),
+    ] {
+        assert!(!join_while_both_wait(one, other), "{one} and {other}");
+    }
+    for (one, other) in [
+        ("a:closed b1", "a:closed b2"),
+        ("a:closed worker:closed a:closed worker", "a:closed b:closed a:closed c"),
+        ("job:closed | job-resume", "job:closed job"),
+        ("job:joined | job-resume:closed job-resume", "job:closed job"),
+        ("a:joined +again", "a:joined a"),
+    ] {
+        assert!(join_while_both_wait(one, other), "{one} and {other}");
+    }
+}
+
+#[test]
 fn ranks_in_one_case_join_whatever_their_commands() {
     for (one, other) in [
         ("a1", "a2"),
@@ -180,4 +208,18 @@ fn known_issue_a_rank_that_is_twice_restarted_between_worlds_with_one_more_optio
 fn known_issue_a_worker_that_is_restarted_into_a_command_that_recurs_is_kept_from_its_masters_next_case() {
     let worker = "job-a:closed job-b:closed job-a:joined | job-a:closed job-b";
     assert!(join_while_both_wait(worker, "a:closed b:closed c:closed d"), "they wait for each other");
+}
+
+/// The same notes are left by a worker, whose master has come to its next case.
+#[test]
+#[should_panic(expected = "two cases are summed")]
+fn known_issue_a_rank_with_its_own_command_that_repeats_a_closed_case_joins_the_others_next() {
+    assert!(!join_while_both_wait("a1:closed a1", "a2:closed b2"), "two cases are summed");
+}
+
+/// The same notes are left if the first rank has failed after its close, and repeats that case.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_ranks_that_had_one_command_are_kept_apart_if_only_some_change_it() {
+    assert!(join_while_both_wait("a:closed a", "a:closed a-and-dump"), "they wait for each other");
 }

@@ -12,7 +12,7 @@ mod text;
 
 pub use ancestry::LAUNCHED_RANK;
 pub(crate) use ancestry::{ancestors_below_launcher, script_of_rank, started_at};
-pub(crate) use program::program;
+pub(crate) use program::{executable, program};
 pub(crate) use seeds::MovedSeeds;
 pub(crate) use start::launchers_store;
 pub use start::{LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
