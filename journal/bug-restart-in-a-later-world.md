@@ -16,3 +16,16 @@ A tester of this fix lost commits by it: a bare world's close passed for that of
 Bare worlds now count their closes in a subfolder of their own. `the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open` failed before that.
 
 This fix was local to one launcher's folder, and a rebooted machine got past it. Ranks now [compare their counts](bug-another-world-of-the-launch.md).
+
+## A witness that is not found
+
+**Found by** a tester of the operator's tools. A restarted script's first case resumed a later one, and its close deleted that one's rounds.
+
+**Cause.** The empty file was the only guard. It was not found if each case had a key of its own, if `TMPDIR` had been purged by age, or if there had been no room for it.
+
+**Fix.** Under the launcher its name no longer depends on the key. And the launcher tells its ranks, in their environment, which worlds of its folder followed a close when it started. Any other follows a close of this launch.
+
+**Cost.** A script with a key for each case that skips the finished ones is now refused like any other, until it gives each a subfolder. The launcher lists a folder that it resumes.
+If that has over 1,024 subfolders with closed worlds, the file is again the only guard.
+
+**Test.** `a_restarted_rank_is_kept_out_of_a_later_world_under_another_key_and_after_a_purge` in `resuming.rs` failed without the fix.

@@ -277,6 +277,22 @@ fn a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare
 }
 
 #[test]
+fn a_restarted_rank_is_kept_out_of_a_later_world_under_another_key_and_after_a_purge() {
+    let purge = "rm $COSCATTER_STORE/close*";
+    for (first, between) in [("COSCATTER_KEY=1", "export COSCATTER_KEY=2"), ("", purge)] {
+        let temporary = tempdir().unwrap();
+        let script = format!(
+            "rank() {{ \"$0\" --exact rank --ignored --nocapture; }}; END=close {first} rank || exit 5; \
+             {between}; END=close rank; {between}; END=crash rank; kill -9 $$"
+        );
+        let mut command = run("-n 1 --max-restarts 1");
+        command.args(["sh", "-c", &script]).arg(this_program());
+        let ended = Job::start(command.env("TMPDIR", temporary.path())).wait();
+        assert_eq!((ended.code, counts(&ended.stdout)), (Some(5), vec!["1"; 3]), "{between}: {ended:?}");
+    }
+}
+
+#[test]
 fn a_close_in_an_earlier_launch_with_the_same_key_does_not_keep_a_restarted_rank_out() {
     let folder = tempdir().unwrap();
     let launch = |options: &str, script: &str| {

@@ -26,6 +26,9 @@ use std::path::{Component, Path, PathBuf};
 /// It does not begin as a setting does, since older versions of the library refuse a setting that they don't know.
 pub const TEMPORARY_STORE: &str = "TEMPORARY_COSCATTER_STORE";
 
+/// The variable in which `coscatter run` gives the [`earlier_closes`] of that folder.
+pub const EARLIER_CLOSES: &str = "EARLIER_CLOSES_OF_COSCATTER";
+
 const AFTER_CLOSE: &str = "after-close-";
 const BEFORE_CLOSE: &str = "before-close-";
 
@@ -82,7 +85,7 @@ impl Site {
             return Ok(lone(Place::Given(folder), depth));
         }
         if let [launch, start] = &witnesses(config, key, root, closes)[..]
-            && launch.exists()
+            && (launch.exists() || (closes > 0 && is_new(config, &world(root, closes))))
             && !start.exists()
         {
             return Err(io::Error::other(
@@ -151,11 +154,39 @@ pub(crate) fn folder_name(config: &Config, key: &Key) -> FolderName {
 ///
 /// A restarted program begins with its first world, and would take its part in that for its part in a later one.
 fn witnesses(config: &Config, key: &Key, root: &Path, closes: u64) -> Vec<PathBuf> {
-    // A key that the user has named serves many launches.
-    let ours = config.start.as_ref().filter(|it| it.place.is_some()).map_or("", |it| &it.launch);
-    let launch = format!("close-{closes}-by-{}", &key.tag(&[b"close", ours.as_bytes()]).to_hex()[..16]);
+    // A key that the user has named may serve many launches, or only one case of a launch.
+    let ours = config.start.as_ref().filter(|it| it.place.is_some());
+    let whose = ours.map_or_else(|| key.tag(&[b"close", b""]), |it| blake3::hash(it.launch.as_bytes()));
+    let launch = format!("close-{closes}-by-{}", &whose.to_hex()[..16]);
     let start = (restarts(config) > 0).then(|| format!("{launch}-{}-{}", config.rank, restarts(config)));
     [Some(launch), start].into_iter().flatten().map(|name| root.join(name)).collect()
+}
+
+/// Digests of the worlds in a launcher's `folder` that follow a close, as it starts. Any other follows a close of its own.
+///
+/// A witness shows that too, but can be purged, or find no room. Gives nothing if the list is unsure or too long to pass on.
+pub fn earlier_closes(folder: &Path) -> Option<String> {
+    const MOST_WORLDS: usize = 1024;
+    let (mut unseen, mut digests) = (vec![folder.to_owned()], Vec::new());
+    while let Some(root) = unseen.pop() {
+        let (worlds, inner): (Vec<_>, Vec<_>) =
+            subfolders(&root).ok()?.into_iter().partition(|it| closes_before(it).is_some());
+        digests.extend(worlds.iter().max_by_key(|it| closes_before(it)).and_then(|it| digest_in(folder, it)));
+        unseen.extend(inner);
+    }
+    (digests.len() <= MOST_WORLDS).then(|| format!("[{}]", digests.join(" ")))
+}
+
+fn digest_in(folder: &Path, world: &Path) -> Option<String> {
+    let rest = PathBuf::from_iter(world.strip_prefix(folder).ok()?.components());
+    Some(blake3::hash(rest.as_os_str().as_encoded_bytes()).to_hex()[..16].to_owned())
+}
+
+/// Whether the launcher says that `world` was not there when it started.
+fn is_new(config: &Config, world: &Path) -> bool {
+    let Some(start) = &config.start else { return false };
+    let digest = start.store.as_ref().and_then(|folder| digest_in(folder, world));
+    start.earlier_closes.as_ref().zip(digest).is_some_and(|(earlier, digest)| !earlier.contains(&digest))
 }
 
 /// Only a restart by the launcher takes a rank's script back to its first world.

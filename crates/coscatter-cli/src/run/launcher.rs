@@ -7,7 +7,7 @@ use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::{TemporaryStore, given_settings};
 use anyhow::{Context, Result, ensure};
 use coscatter::Key;
-use coscatter::observe::{TEMPORARY_STORE, launch_variable};
+use coscatter::observe::{self, EARLIER_CLOSES, TEMPORARY_STORE, earlier_closes, launch_variable};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTSTP};
 use signal_hook::iterator::Signals;
@@ -49,6 +49,10 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     let root =
         std::path::absolute(root.or(env::var_os("COSCATTER_STORE").map(Into::into)).unwrap_or_default())?;
     supervisor.envs([launch_variable(place.size, &root)]);
+    let is_temporary =
+        env::var_os(TEMPORARY_STORE).is_some_and(|it| observe::is_temporary(&root, it.as_ref()));
+    let closes = (store.is_some() || is_temporary).then(|| earlier_closes(&root)).flatten();
+    supervisor.env_remove(EARLIER_CLOSES).envs(closes.map(|it| (EARLIER_CLOSES, it)));
     supervisor.args(env::args_os().skip(2));
     let outermost = nesting::outermost_store();
     let is_outermost = outermost.is_none() && (store.is_some() || is_resumed);

@@ -34,6 +34,8 @@ pub(crate) struct Start {
     pub restarts: Option<u32>,
     /// The store that it gave.
     pub store: Option<PathBuf>,
+    /// See [`earlier_closes`](crate::temporary::earlier_closes).
+    pub earlier_closes: Option<String>,
     /// The name that `mpirun` or `srun` has for the job, if all ranks get the same.
     pub name: Option<String>,
     /// The seeds that were drawn from that.
@@ -48,6 +50,8 @@ impl Start {
         let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
         let store = std::path::absolute(words.next()?).ok();
         let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
-        Some(Start { launch, place: Some((rank, size)), restarts, store, ..Start::default() })
+        let earlier_closes =
+            variable(crate::temporary::EARLIER_CLOSES).and_then(|it| Some(it.to_str()?.to_owned()));
+        Some(Start { launch, place: Some((rank, size)), restarts, store, earlier_closes, ..Start::default() })
     }
 }

@@ -13,7 +13,9 @@ mod superseded;
 pub use crate::cases::CaseLog;
 pub use crate::config::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
 pub use crate::net::{ask, ranks_here};
-pub use crate::temporary::{TEMPORARY_STORE, holds_unclosed_job, is_temporary};
+pub use crate::temporary::{
+    EARLIER_CLOSES, TEMPORARY_STORE, earlier_closes, holds_unclosed_job, is_temporary,
+};
 pub use badge::{Job, jobs_here};
 pub(crate) use badge::{ancestor_in_place_of, wear as wear_badge};
 pub use coscatter_core::model::{Busy, Finish, Limit, Straggler, before_unmap};
