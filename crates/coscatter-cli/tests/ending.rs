@@ -125,15 +125,39 @@ fn a_program_has_its_grace_also_in_a_process_group_of_its_own() {
 }
 
 #[test]
-fn ctrl_c_reaches_the_command_of_a_shell_that_waits_for_it_in_another_process_group() {
-    let saver = SAVER.replace("TERM", "INT");
-    for wrapper in ["timeout 1h", "setsid -w"] {
-        let script = format!("{wrapper} sh -c \"$0\"; exit 9");
+fn a_request_reaches_a_command_under_timeout_though_its_shell_only_waits_for_it() {
+    for (trap, name, signal) in [("", "INT", Signal::INT), ("trap : TERM;", "TERM", Signal::TERM)] {
+        let (script, saver) =
+            (format!("{trap} timeout 1h sh -c \"$0\"; exit 9"), SAVER.replace("TERM", name));
         let mut job = Job::start(run("-n 1 --grace 1h").args(["bash", "-c", &script, &saver]));
         job.line();
-        job.signal(Signal::INT);
-        assert_eq!(job.wait().stdout, "[0] saved\n", "{wrapper}");
+        job.signal(signal);
+        assert_eq!(job.wait().stdout, "[0] saved\n", "{name}");
     }
+}
+
+#[test]
+fn a_script_under_timeout_does_not_run_its_next_command_after_a_request() {
+    let script = "sh -c 'echo up; exec sleep 600'; echo next";
+    for _ in 0..5 {
+        let mut job = Job::start(run("-n 64 --grace 1h").args(["timeout", "1h", "sh", "-c", script]));
+        (0..64).for_each(|_| _ = job.line());
+        job.signal(Signal::TERM);
+        assert_eq!(job.wait().stdout, "");
+    }
+}
+
+#[test]
+fn a_script_with_job_control_does_not_run_its_next_command_after_ctrl_z() {
+    let script = "set -m; sh -c 'echo $$; exec sleep 600'; echo next";
+    let mut job = Job::start(run("-n 8").args(["bash", "-c", script]));
+    let programs = [(); 8].map(|()| pid(&job.line()));
+    job.signal(Signal::TSTP);
+    eventually("all stop", || programs.iter().chain([&job.pid()]).all(|&it| state(it) == Some('T')));
+    job.signal(Signal::CONT);
+    eventually("all go on", || programs.iter().all(|&it| state(it) != Some('T')));
+    job.signal(Signal::TERM);
+    assert_eq!(job.wait().stdout, "");
 }
 
 #[test]
@@ -141,11 +165,10 @@ fn a_request_is_left_to_a_wrapper_that_passes_it_on() {
     // The first signal ends the wait, and any other the save.
     let program =
         "trap 'trap - INT TERM; sleep 1; echo saved; exit' INT TERM; echo up; while :; do sleep 0.01; done";
-    let script = "trap 'sleep 0.5; kill $!; wait $!' TERM; setsid \"$@\" & wait";
+    let script = "trap 'sleep 0.5; kill $!; wait $!' INT TERM; setsid env --default-signal \"$@\" & wait";
     let launcher = [COSCATTER, "run", "-n", "1", "--grace", "1h", "--no-labels", "--"];
-    for (wrapper, signal) in
-        [(&["sh", "-c", script, "sh"][..], Signal::TERM), (&launcher, Signal::TERM), (&launcher, Signal::INT)]
-    {
+    let wrappers = [&["sh", "-c", script, "sh"][..], &launcher];
+    for (wrapper, signal) in wrappers.into_iter().flat_map(|it| [(it, Signal::TERM), (it, Signal::INT)]) {
         let mut job = Job::start(run("-n 1 --grace 1h").args(wrapper).args(["sh", "-c", program]));
         job.line();
         job.signal(signal);
@@ -169,12 +192,15 @@ fn a_timeout_that_would_repeat_the_request_does_not_get_it() {
 #[test]
 fn a_daemon_is_asked_to_end_only_after_the_ranks() {
     let daemon = "trap 'echo daemon; exit' TERM; echo up; while :; do sleep 0.01; done";
-    let script = "(setsid sh -c \"$1\" &); exec sh -c \"$0\"";
-    let mut job = Job::start(run("-n 1 --grace 1h").args(["sh", "-c", script, SAVER, daemon]));
-    job.line();
-    job.line();
-    job.signal(Signal::TERM);
-    assert_eq!(job.wait().stdout, "[0] saved\n[0] daemon\n");
+    let script = "setsid sh -c \"$1\" & exec sh -c \"$0\"";
+    for (name, signal) in [("TERM", Signal::TERM), ("INT", Signal::INT)] {
+        let saver = SAVER.replace("TERM", name);
+        let mut job = Job::start(run("-n 1 --grace 1h").args(["sh", "-c", script, &saver, daemon]));
+        job.line();
+        job.line();
+        job.signal(signal);
+        assert_eq!(job.wait().stdout, "[0] saved\n[0] daemon\n", "{name}");
+    }
 }
 
 #[test]

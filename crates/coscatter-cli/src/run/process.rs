@@ -11,9 +11,10 @@ use signal_hook::consts::{
 };
 use signal_hook::iterator::Signals;
 use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 
 /// The signals that ask a job to end.
@@ -25,8 +26,7 @@ pub const HURRY: i32 = SIGALRM;
 /// Catches the signals that are passed on to the ranks, SIGCHLD, and `more`. Call it before any thread starts.
 pub fn catch_signals(more: &[i32]) -> Result<Signals> {
     // Under nohup, SIGHUP stays ignored all the way down to the ranks.
-    let ignored = processes::field("self", "SigIgn:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
-    let nohup = ignored.is_some_and(|mask| mask & (1 << (SIGHUP - 1)) != 0);
+    let nohup = ignores("self", SIGHUP);
     let ending = ENDING.into_iter().filter(|&signal| !(nohup && signal == SIGHUP));
     let others = [SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGCHLD].into_iter().chain(more.iter().copied());
     let caught: Vec<i32> = ending.chain(others).collect();
@@ -108,71 +108,103 @@ fn group_and_session(pid: Pid) -> Option<(Pid, Pid)> {
     Pid::from_raw(unistd::getpgid(pid).ok()?.as_raw()).zip(Pid::from_raw(unistd::getsid(pid).ok()?.as_raw()))
 }
 
-fn is_ours(pid: Pid) -> bool {
+/// How many generations it is below this process.
+fn depth(pid: Pid) -> Option<usize> {
     // Ids can be reused between two readings, so the way up may have a circle.
     const MOST_GENERATIONS: usize = 256;
-    iter::successors(parent(pid), |&it| parent(it)).take(MOST_GENERATIONS).any(|it| it == process::getpid())
+    iter::successors(parent(pid), |&it| parent(it))
+        .take(MOST_GENERATIONS)
+        .position(|it| it == process::getpid())
 }
 
-/// For a session's leader: the process groups of its descendants, other than its own and the `known` ones.
-pub fn stray_groups(known: &HashSet<Pid>) -> HashSet<Pid> {
-    let us = process::getpid();
-    let groups = all().filter_map(|pid| Some((pid, group_and_session(pid)?.0)));
-    groups
-        .filter(|&(pid, group)| group != us && !known.contains(&group) && is_ours(pid))
-        .map(|it| it.1)
-        .collect()
+fn is_timeout(pid: Pid) -> bool {
+    fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"timeout\n")
+}
+
+/// `process` is an id, or `self`.
+fn ignores(process: impl Display, signal: i32) -> bool {
+    let ignored = processes::field(process, "SigIgn:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
+    ignored.is_some_and(|mask| mask & (1 << (signal - 1)) != 0)
+}
+
+/// For a session's leader: its descendants' groups, other than its own and the `known` ones, each with its topmost process.
+///
+/// Parents come before their children.
+fn stray_groups(known: &HashSet<Pid>) -> Vec<(Pid, Pid)> {
+    let groups = all().filter_map(|pid| Some((group_and_session(pid)?.0, pid)));
+    let strays = groups.filter(|(group, _)| *group != process::getpid() && !known.contains(group));
+    let mut strays = Vec::from_iter(strays.filter_map(|(group, pid)| Some((depth(pid)?, group, pid))));
+    strays.sort_by_key(|it| it.0);
+    let mut seen = HashSet::new();
+    strays.into_iter().filter(|it| seen.insert(it.1)).map(|(_, group, pid)| (group, pid)).collect()
+}
+
+/// Stops the `ranks`' groups and all below them. A shell with job control must not see its command stop: it would run the next.
+pub fn stop_all(ranks: &HashSet<Pid>) {
+    const PATIENCE: Duration = Duration::from_secs(1);
+    ranks.iter().for_each(|&group| _ = process::kill_process_group(group, Signal::STOP));
+    let runs = |pid: Pid| processes::field(pid, "State:").is_some_and(|it| !it.starts_with(['T', 't', 'Z']));
+    let began = Instant::now();
+    for (group, top) in stray_groups(ranks) {
+        while parent(top).is_some_and(|it| it != process::getpid() && runs(it)) && began.elapsed() < PATIENCE
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let _ = process::kill_process_group(group, Signal::STOP);
+    }
+}
+
+/// Undoes [`stop_all`], from the bottom up.
+pub fn continue_all(ranks: &HashSet<Pid>) {
+    let strays = stray_groups(ranks).into_iter().rev().map(|(group, _)| group);
+    strays
+        .chain(ranks.iter().copied())
+        .for_each(|group| _ = process::kill_process_group(group, Signal::CONT));
 }
 
 /// Signals the processes of `groups`, but for a `timeout` beside its command: that would send the command two more.
 pub fn signal_once(groups: &HashSet<Pid>, signal: Signal) {
     let members = all().filter_map(|pid| Some((pid, group_and_session(pid)?.0)));
     let members: HashMap<Pid, Pid> = members.filter(|(_, group)| groups.contains(group)).collect();
-    let is_timeout = |pid: &Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"timeout\n");
     let parents = members.keys().filter_map(|&pid| parent(pid)).filter(|it| members.contains_key(it));
-    let timeouts: HashSet<Pid> = parents.filter(is_timeout).collect();
+    let timeouts: HashSet<Pid> = parents.filter(|&it| is_timeout(it)).collect();
     let timed: HashSet<Pid> = timeouts.iter().map(|it| members[it]).collect();
-    for &group in groups.difference(&timed) {
-        let _ = process::kill_process_group(group, signal);
-    }
-    for (&pid, _) in members.iter().filter(|(pid, group)| timed.contains(group) && !timeouts.contains(pid)) {
-        let _ = process::kill_process(pid, signal);
-    }
+    let singly = members.iter().filter(|(pid, group)| timed.contains(group) && !timeouts.contains(pid));
+    let mut singly = Vec::from_iter(singly.map(|(&pid, _)| pid));
+    // A script must have the signal before its command dies of it, or it would run the next.
+    singly.sort_by_cached_key(|&pid| depth(pid));
+    groups.difference(&timed).for_each(|&group| _ = process::kill_process_group(group, signal));
+    singly.into_iter().for_each(|pid| _ = process::kill_process(pid, signal));
 }
 
-/// For a session's leader: the process groups of its children, other than its own.
-pub fn orphaned_groups() -> HashSet<Pid> {
-    let groups = children().filter_map(|pid| Some(group_and_session(pid)?.0));
-    groups
-        .filter(|&group| group != process::getpid() && process::test_kill_process_group(group).is_ok())
-        .collect()
+/// For a session's leader: sends `signal` to its children's groups, or SIGTERM to those that ignore it, and gives the groups.
+pub fn ask_orphans(signal: Signal) -> HashSet<Pid> {
+    let orphans = children().filter_map(|pid| Some((group_and_session(pid)?.0, pid)));
+    let orphans: HashMap<Pid, Pid> = orphans
+        .filter(|&(group, _)| group != process::getpid() && process::test_kill_process_group(group).is_ok())
+        .collect();
+    // A shell's `&` has a command ignore SIGINT.
+    let (deaf, others): (HashSet<Pid>, HashSet<Pid>) =
+        orphans.keys().partition(|group| ignores(orphans[group], signal.as_raw()));
+    signal_once(&others, signal);
+    signal_once(&deaf, Signal::TERM);
+    &deaf | &others
 }
 
-/// The further process groups of the commands that shells in `groups` have started, and so on downwards.
-pub fn groups_of_commands(groups: &HashSet<Pid>) -> HashSet<Pid> {
+/// The groups of each `timeout` that a shell in `groups` has started, and so on downwards.
+pub fn timed_commands(groups: &HashSet<Pid>) -> HashSet<Pid> {
     const SHELLS: [&str; 9] = ["ash", "bash", "busybox", "csh", "dash", "ksh", "sh", "tcsh", "zsh"];
-    let is_shell = |pid: Pid| {
+    let is_shell = |pid: &Pid| {
         fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|path| SHELLS.iter().any(|it| path.ends_with(it)))
     };
-    let group = |pid| Some(group_and_session(pid)?.0);
-    let steps: Vec<(Pid, Pid)> = all()
-        .filter_map(|pid| {
-            let parent = parent(pid)?;
-            Some((group(parent)?, group(pid)?)).filter(|(from, to)| from != to && is_shell(parent))
-        })
-        .collect();
     let mut reached = groups.clone();
-    loop {
-        let before = reached.len();
-        for (from, to) in &steps {
-            if reached.contains(from) {
-                reached.insert(*to);
-            }
-        }
-        if reached.len() == before {
-            return &reached - groups;
+    for (group, top) in stray_groups(groups) {
+        let shells_group = parent(top).filter(is_shell).and_then(group_and_session);
+        if is_timeout(top) && shells_group.is_some_and(|it| reached.contains(&it.0)) {
+            reached.insert(group);
         }
     }
+    &reached - groups
 }
 
 /// For a session's leader: kills its descendants' groups, other than the `known` ones, in which a process has `variable`, as `NAME=value`.
@@ -188,7 +220,7 @@ pub fn kill_strays_with(variable: &str, launch: &[u8], known: &HashSet<Pid>) {
         };
         if group != us
             && !known.contains(&group)
-            && (session == us || is_ours(pid))
+            && (session == us || depth(pid).is_some())
             && fs::read(format!("/proc/{pid}/environ")).is_ok_and(has_them)
         {
             let _ = process::kill_process_group(group, Signal::KILL);

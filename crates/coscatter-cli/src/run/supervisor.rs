@@ -190,8 +190,8 @@ impl<'a> Job<'a> {
             if let Phase::Ending(signal) = self.phase
                 && !self.has_groups()
             {
-                self.strays = process::orphaned_groups();
-                self.ask(signal);
+                self.strays = process::ask_orphans(signal);
+                process::continue_all(&self.strays);
             }
         }
         let running = self.groups().count();
@@ -237,28 +237,13 @@ impl<'a> Job<'a> {
         (self.phase, self.deadline) = (phase, Instant::now().checked_add(patience));
     }
 
-    fn find_strays(&self) -> HashSet<Pid> {
-        process::stray_groups(&self.groups().collect())
-    }
-
-    fn signal_all(&self, signal: Signal, strays: &HashSet<Pid>) {
-        for pid in self.groups().chain(strays.iter().copied()) {
-            let _ = kill_process_group(pid, signal);
-        }
-    }
-
-    fn ask(&self, signal: Signal) {
-        process::signal_once(&self.groups().chain(self.strays.iter().copied()).collect(), signal);
-        self.signal_all(Signal::CONT, &self.strays); // A stopped rank could not answer.
-    }
-
     /// A wrapper that outlives the signal, as a launcher does, passes it on itself, and a second would break off a save.
     fn ask_to_end(&mut self, signal: Signal, patience: Duration) {
-        // But a shell outlives SIGINT only to wait for its command, which it takes to have had the signal too.
-        if signal == Signal::INT {
-            self.strays.extend(process::groups_of_commands(&self.groups().collect()));
-        }
-        self.ask(signal);
+        let ranks: HashSet<Pid> = self.groups().collect();
+        // But a script does not know that `timeout` has left its group, and would only wait for it.
+        self.strays.extend(process::timed_commands(&ranks));
+        process::signal_once(&(&ranks | &self.strays), signal);
+        process::continue_all(&ranks); // A stopped rank could not answer.
         self.enter(Phase::Ending(signal), patience);
     }
 
@@ -271,10 +256,10 @@ impl<'a> Job<'a> {
                 self.failures = MAX_FAILURES_NAMED; // The user knows why they end.
                 self.ask_to_end(signal, self.args.grace);
             }
-            Some(_) if caught == SIGTSTP => self.signal_all(Signal::STOP, &self.find_strays()),
-            Some(Signal::CONT) => self.signal_all(Signal::CONT, &self.find_strays()),
+            Some(_) if caught == SIGTSTP => process::stop_all(&self.groups().collect()),
+            Some(Signal::CONT) => process::continue_all(&self.groups().collect()),
             // These would kill a `timeout` or a daemon, and mean something only to the program.
-            Some(signal) => self.signal_all(signal, &HashSet::new()),
+            Some(signal) => self.groups().for_each(|group| _ = kill_process_group(group, signal)),
             None => {}
         }
     }
