@@ -110,6 +110,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [Unloading the library, slow fork handlers, a vast layout on one rank, and a file left open](bug-small-leads.md) | **in part**: open for a fork handler from before the first join |
 | [A plugin that was unloaded hung its host, or leaked until the host aborted](bug-unloaded-plugins.md) | **in part**: open for a static plugin that never joins |
 | [A Python daemon thread that was in a call aborted its program at the end](bug-daemon-thread-at-exit.md) | **open** |
+| [A store was named after a path's `repr`, and two faults where no thread can start](bug-paths-and-threads.md) | fixed, but for a handler's exception beside a bad argument |
 | [Python's `refuse` raised on one rank alone](bug-refusal-refused.md) | fixed |
 | [`coscatter report` panicked on a closed pipe](bug-report-on-a-closed-pipe.md) | fixed |
 | [A restarted rank joined its program's second world as if it were the first](bug-restart-in-a-later-world.md) | fixed |

@@ -105,3 +105,16 @@ def test_cases_of_other_names_stay_apart_in_a_program_that_loads_the_library_as_
     script = 'cd "$0"; cp "$1" $COSCATTER_RANK.so; COSCATTER_JOB=case$COSCATTER_RANK ./host ./$COSCATTER_RANK.so input'
     said = launch(2, "env", "COSCATTER_JOIN_TIMEOUT=3s", "sh", "-c", script, tmp_path, plugin)
     assert said.count("refused") == 2
+
+
+def threadless():
+    return build("cc", PROGRAMS / "threadless.c", options=("-rdynamic",))
+
+
+def test_a_bare_close_with_no_thread_to_spare_is_noted_for_the_scripts_next_case():
+    script = ["sh", "-c", '"$0" close && "$0" close', threadless()]
+    assert launch(2, "env", "COSCATTER_DURABILITY=bare", "COSCATTER_JOIN_TIMEOUT=60s", *script).count("passed") == 4
+
+
+def test_a_join_whose_first_thread_only_just_fits_gives_an_error():
+    assert "passed" in run(threadless(), "join")

@@ -184,3 +184,14 @@ def test_a_refusal_is_a_round_whatever_its_reason():
             assert scatter().round == 5
     """
     launch(2, sys.executable, "-c", script)
+
+
+def test_a_store_may_be_any_path_and_one_that_is_no_text_is_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    folder = type("Folder", (), dict(__fspath__=lambda _: "store"))
+    for rounds, store in enumerate([folder(), folder(), b"store", "store"], 1):
+        with coscatter.join(store=store) as world:
+            assert world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1]).round >= rounds
+        assert [it.name for it in tmp_path.iterdir()] == ["store"]
+    with pytest.raises(coscatter.UsageError, match="store cannot be read as text"):
+        coscatter.join(store="store\udcff").close()

@@ -100,3 +100,10 @@ def test_lists_are_converted_without_a_generator_which_would_hide_a_handlers_exc
             sys.setprofile(None)
     own = [it.f_code for it in frames if it.f_globals["__name__"].startswith("coscatter.")]
     assert own and [it for it in own if it.co_flags & inspect.CO_GENERATOR] == []
+
+
+@pytest.mark.xfail(strict=True, raises=coscatter.RoundFailed, reason="the argument's own error is raised in its place")
+def test_known_issue_no_signal_is_lost_while_a_bad_argument_is_refused(alarm, monkeypatch):
+    monkeypatch.setattr("coscatter._errors._has_handler", lambda _: alarm())
+    with coscatter.join(durability="bare") as world, pytest.raises(OSError, match="time is up"):
+        world.scatter(coscatter.Layout.blocks(1, 1), "no such operation", [0], [1.0])

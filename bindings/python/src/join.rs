@@ -43,10 +43,9 @@ fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<cosc
     {
         config.job = unless_signalled(default_job_name(py))?.unwrap_or_default();
     }
-    // `to_string` would swallow an exception, and give "<unprintable ...>", which passes for a store or a name.
-    let text = |object: &Bound<'_, PyAny>| Ok(object.str()?.to_string_lossy().into_owned());
     for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
-        let (name, value) = (text(&name)?, unless_signalled(text(&value))?);
+        let name = name.str()?.to_string_lossy().into_owned();
+        let value = unless_signalled(text(&name, value))?;
         config = config.and_then(|mut config| {
             let value = value.map_err(|why| Error::Usage(format!("{name} cannot be read as text: {why}")))?;
             config.set(&format!("COSCATTER_{}", name.to_uppercase()), &value)?;
@@ -54,6 +53,15 @@ fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<cosc
         });
     }
     Ok(config)
+}
+
+/// Never a stand-in, such as a `repr` or the "<unprintable ...>" of `to_string`, which would pass for a store or a name.
+fn text(name: &str, value: Bound<'_, PyAny>) -> PyResult<String> {
+    // The `repr` of a key's bytes is as good a key, and they need not be text.
+    let is_path = value.get_type().hasattr("__fspath__")?
+        || (value.is_instance_of::<PyBytes>() && !name.eq_ignore_ascii_case("key"));
+    let value = if is_path { value.py().import("os")?.call_method1("fsdecode", (value,))? } else { value };
+    Ok(value.str()?.to_cow()?.into_owned())
 }
 
 fn default_job_name(py: Python<'_>) -> PyResult<String> {
