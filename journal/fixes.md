@@ -85,6 +85,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [A hung host whose stores were copied committed a round that the job had failed](bug-copied-voter-stores.md) | fixed, up to a limit |
 | [One host that was restored from a tested backup dropped a commit, or stopped the job](bug-tested-backup.md) | fixed, up to a limit |
 | [So did one whose test had made a scatter, was cut short, was not of one whole backup, or was one of over 64](bug-tested-backup.md#five-more-tests-that-dropped-a-commit) | fixed, but for [three kinds of test](bug-tested-backup.md#what-can-still-drop-a-commit) |
+| [A read crawled, and ended as *unavailable*, while the reader's relay was dead](bug-acknowledgements-by-a-dead-relay.md) | fixed |
 | [A replaced process that woke in an epoch which nobody else had stored stopped the job](bug-forgotten-heir.md) | fixed |
 | [A close under a lowered `ulimit -n` left its temporary store to the next job](bug-close-without-descriptors.md) | fixed |
 | [Three calls put their rank out of step with the others](bug-calls-out-of-step.md) | **in part** |

@@ -444,7 +444,11 @@ impl Channels {
 
     fn acknowledge(&mut self, rank: Rank) {
         if let Some(peer) = self.peers.get(&rank).filter(|peer| peer.ack_at.is_some()) {
-            self.emit(rank, peer.came_by, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
+            // The usual way back has another relay. If we have left it, it may be cut though the peer's frames arrive.
+            let own = (peer.came_by == Way::Usual && peer.way != Way::Usual).then_some(peer.way);
+            for way in [peer.came_by].into_iter().chain(own) {
+                self.emit(rank, way, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
+            }
         }
     }
 

@@ -225,7 +225,12 @@ fn a_rank_killed_in_a_founding_fails_round_after_round_until_it_is_back() {
         // Before that, rounds may have failed for the first death and for its restart.
         let named = Fault::Unreachable { rank: Rank(victim as u32) };
         assert!((0..4).any(|_| job.fail(&survivors, 3) == named));
-        let again = job.fail(&survivors, 3);
+        let mut again = job.fail(&survivors, 3);
+        // If the victim had promised before it died, rank 1 gets in once the disk is mended, and that may be just now.
+        if again == (Fault::Restarted { ranks: vec![Rank(1)] }) {
+            again = job.fail(&survivors, 3);
+            assert_eq!(again, named);
+        }
         assert!([named, Fault::Unreachable { rank: Rank(1) }].contains(&again), "{again:?}");
         job.check_read(&survivors, Round(2), 2);
 
