@@ -59,3 +59,22 @@ If that fails, it now tries again at its first write, like any other. `a_store_w
 `known_issue_a_successor_on_another_machine_does_not_resume_...` is expected to fail. A spare file could spare the first such restart the wait, and was not tried.
 
 **Tests.** In `store/writer.rs`, `with_no_lock_and_no_room_a_successor_saves_nothing_...` replaces the expected failure, which took the successor's save for granted. `a_successor_that_is_vouched_for_needs_no_room` guards the way out.
+
+## Two races in the takeover, found by a tester of the operator's tools
+
+**The second look read the page cache.** The old process saved between its successor's first look and its rename. The successor saw nothing of that, and committed those rounds again with other values.
+It also took a failed read for no later save. Now each look drops the cache first. After a failed read it saves nothing and tries again, unless the last writer is seen to be gone or `COSCATTER_FENCED=yes`.
+
+**Two starts at once shared the name of their new file.** One renamed the other's, and saved a whole run into its own, which was deleted. The job then stopped as *log lost*.
+Now the name has a random stamp. A process makes its file, then removes all others, then looks whether `state` is still its own, and renames. So at most one of two gets through.
+
+**Cost.** A listing of the folder for each replaced file, and up to 256 KiB read from the disk at a takeover. Not timed. Where a file that has been renamed over can never be read, a restart on another machine needs `COSCATTER_FENCED=yes`.
+
+**Tests.** In `store/tests/takeovers.rs`, `a_successor_that_cannot_read_the_old_state_again_...` and `of_two_starts_at_once_...` fail without the fixes.
+The cache needs two mounts, so it has only the tester's scripts, on FUSE. None of this was tried on NFS or Lustre.
+
+### What stays open
+
+The new `state` lacks a save that the old process made between the first look and the rename, until the successor has copied it. If the successor ends before that, or can't write the copy,
+or a third start takes over first, that save is lost. `known_issue_a_successor_that_ends_just_after_its_rename_...` is expected to fail.
+A second name for the old file, which every start would read, might close this. It changes the store's format, and was not tried.

@@ -4,7 +4,7 @@
 pub(super) const STATE: &str = "state";
 /// The job's name, and whether it has closed.
 pub(super) const JOB: &str = "job";
-/// A file that is being written to take another's place.
+/// A file that is being written to take another's place. A stamp follows, except in earlier versions.
 pub(super) const REPLACEMENT: &str = "coscatter-replacement";
 /// A copy of the state that is to take the place of one which a stranger has locked.
 pub(super) const TAKEOVER: &str = "coscatter-takeover";
@@ -30,6 +30,10 @@ pub(super) fn is_block(name: &str) -> bool {
     stem(name) == Some(BLOCK)
 }
 
+pub(super) fn is_replacement(name: &str) -> bool {
+    stem(name).unwrap_or(name) == REPLACEMENT
+}
+
 /// Whether a rank reads this file at its start.
 pub(super) fn is_in_use(name: &str) -> bool {
     [STATE, JOB].contains(&name) || is_block(name)
@@ -42,7 +46,8 @@ pub(super) fn is_set_aside(name: &str, prefix: &str) -> bool {
 
 pub(super) fn is_ours(name: &str) -> bool {
     is_in_use(name)
-        || [REPLACEMENT, TAKEOVER].contains(&name)
+        || is_replacement(name)
+        || name == TAKEOVER
         || is_set_aside(name, DAMAGED)
         || is_set_aside(name, ORPHANED)
 }

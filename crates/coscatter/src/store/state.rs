@@ -76,6 +76,8 @@ pub(super) struct StateFile {
     stays_exposed: bool,
     /// An earlier start may still run on another machine, though it has saved nothing. See [`StateFile::take_over`].
     pub is_contested: bool,
+    /// The file that a takeover has replaced, until it has been read once more.
+    superseded: Option<File>,
     /// Other machines may share the file system.
     pub is_on_network: bool,
     /// Every earlier start is known to have ended, so a disk with no room can do without a new file.
@@ -118,6 +120,7 @@ impl StateFile {
                 is_blank: false,
                 stays_exposed: false,
                 is_contested: false,
+                superseded: None,
                 is_on_network: false,
                 is_uncontended: false,
                 is_newly_taken,
@@ -156,6 +159,9 @@ impl StateFile {
     /// Gives false if it has saved since this process read the state, which is then out of date.
     pub fn take_over(&mut self, folder: &mut Folder) -> io::Result<bool> {
         let is_ours = |folder: &Folder| Ok(folder.standing()? != Standing::Replaced);
+        if self.superseded.is_some() {
+            return Ok(is_ours(folder)? && self.look_back(folder)?);
+        }
         if !self.is_contested || folder.standing()? != Standing::Sole {
             return is_ours(folder);
         }
@@ -164,6 +170,8 @@ impl StateFile {
         if self.newer_in(&old)?.is_some() {
             return Ok(false);
         }
+        #[cfg(test)]
+        super::tests::takeovers::after_first_look(&old);
         let was_newly_taken = std::mem::replace(&mut self.is_newly_taken, self.is_on_network);
         let replaced = folder.replace_state(|file| self.write_both(file));
         if let Err(error) = &replaced {
@@ -175,12 +183,28 @@ impl StateFile {
                 )));
             }
         }
-        self.is_contested = false;
         // Where it is only a precaution, a full disk must not keep a job from resuming.
-        let Ok(new) = replaced else { return is_ours(folder) };
-        self.file = new;
-        // It may have been told that one more save is durable.
-        if let Ok(Some(image)) = self.newer_in(&old) {
+        let Ok(new) = replaced else {
+            self.is_contested = false;
+            return is_ours(folder);
+        };
+        (self.file, self.superseded) = (new, Some(old));
+        self.look_back(folder)
+    }
+
+    /// Ends a takeover. The last writer may have been told that one more save is durable, so a failed read is tried again.
+    fn look_back(&mut self, folder: &Folder) -> io::Result<bool> {
+        let newer = match self.superseded.as_ref().map_or(Ok(None), |old| self.newer_in(old)) {
+            Err(error) if self.is_on_network && !self.is_uncontended => {
+                return Err(io::Error::other(format!(
+                    "{error}, in the old `{STATE}`, where an earlier start on another machine may have saved \
+                     (if that had ended, set COSCATTER_FENCED=yes)"
+                )));
+            }
+            newer => newer.unwrap_or(None),
+        };
+        (self.is_contested, self.superseded) = (false, None);
+        if let Some(image) = newer {
             self.image = image;
             let _ = self.write_both(&self.file).and_then(|()| folder.sync());
             return Ok(false);
@@ -202,6 +226,8 @@ impl StateFile {
     /// The newest slot of `file`, if it has more saves than this process knows of.
     fn newer_in(&self, mut file: &File) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = Vec::new();
+        // What this machine has cached does not show another's writes.
+        let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
         file.rewind()?;
         file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes)?;
         let newest = bytes.chunks(SLOT_BYTES).filter_map(Slot::decode).max_by_key(|slot| slot.saves);

@@ -1,5 +1,6 @@
 mod large;
 mod outsiders;
+pub(super) mod takeovers;
 
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
