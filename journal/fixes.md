@@ -123,7 +123,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [One seed whose name did not resolve kept every restart out](bug-seed-that-does-not-resolve.md) | fixed |
 | [Five small faults of the bindings' calls](bug-small-finds-in-the-bindings.md) | fixed |
 | [On a shared file system without locks, old ranks woke and overwrote the job](bug-shared-store-without-locks.md) | fixed; on a full disk a restart elsewhere waits for room |
-| [A takeover missed the old process's last saves, and two starts at once renamed each other's file](bug-shared-store-without-locks.md#what-stays-open) | fixed, unless the successor ends just after its rename |
+| [A takeover missed the old process's last saves, and two starts at once renamed each other's file](bug-shared-store-without-locks.md#what-stays-open) | fixed, unless the successor ends just after its rename, or FUSE fails both renames |
 | [A caller with a stack of 32 KiB crashed in a brief round](bug-small-stack.md) | fixed, but for a coroutine whose stack is a local array |
 | [Rounds went on committing into a store that had been moved away](bug-store-moved-away.md) | fixed |
 | [A communicator's stored rounds were never found again](bug-stored-communicator.md) | fixed |
