@@ -122,8 +122,8 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
             restart(job, pid, fate, true);
             Ok(None)
         }
-        // Beside most voters' old disks, stores that have moved and committed are just like a tested backup's.
-        Stop::Forked { .. } if job.scenario.moves.is_some() && job.judge.losses.may_roll_back() => {
+        // With most voters' disks lost, and one of them old, stores that have moved and committed are just like a tested backup's.
+        Stop::Forked { .. } if job.scenario.moves.is_some() && job.judge.losses.may_roll_back_the_log() => {
             Ok(Some(Ending::LogLost))
         }
         Stop::MayHaveClosed { .. } if process.had_cause => Ok(Some(Ending::Closed)),

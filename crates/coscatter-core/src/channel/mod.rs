@@ -334,7 +334,8 @@ impl Channels {
                 let bytes = payload.len();
                 message = peer.accept(lane, header.number).then_some(payload);
                 if lane == Lane::Bulk {
-                    message = message.and_then(|payload| peer.backlog.reassemble(payload, header.has_more));
+                    message =
+                        message.and_then(|payload| peer.backlog.reassemble(now, payload, header.has_more));
                 }
                 let ack_at = *peer.ack_at.get_or_insert(now + self.patience.ack);
                 if lane == Lane::Bulk && self.is_far(from) {

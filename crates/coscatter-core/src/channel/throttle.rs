@@ -71,8 +71,9 @@ pub(super) struct Backlog {
     /// How many messages there have been, and how many of them have arrived whole.
     given: u32,
     pub arrived: u32,
-    /// The fragments that have come of the peer's own next message.
+    /// The fragments that have come of the peer's own next message, and when the first did.
     partial: Vec<u8>,
+    partial_since: Time,
 }
 
 impl Backlog {
@@ -96,9 +97,12 @@ impl Backlog {
     }
 
     /// Takes in the next frame of the bulk lane, and gives the message that it completes.
-    pub fn reassemble(&mut self, payload: Bytes, has_more: bool) -> Option<Bytes> {
+    pub fn reassemble(&mut self, now: Time, payload: Bytes, has_more: bool) -> Option<Bytes> {
         if self.partial.is_empty() && !has_more {
             return Some(payload);
+        }
+        if self.partial.is_empty() {
+            self.partial_since = now;
         }
         // No sender makes a longer one. It is cut short, and its reader refuses it.
         if self.partial.len() + payload.len() <= MAX_PAYLOAD_BYTES {
@@ -327,6 +331,13 @@ impl Channels {
         {
             self.throttle.resting.insert((now + LAG, to));
         }
+    }
+
+    /// Whether a message from `rank` that had begun to arrive `by` then is still arriving.
+    pub fn is_still_receiving(&self, rank: Rank, by: Time) -> bool {
+        self.peers
+            .get(&rank)
+            .is_some_and(|it| !it.backlog.partial.is_empty() && it.backlog.partial_since <= by)
     }
 
     fn send_fragment(&mut self, now: Time, to: Rank) {

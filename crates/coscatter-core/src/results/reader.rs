@@ -172,7 +172,14 @@ impl Reader {
             return Some(Reading::Lost(owner));
         };
         let waits = if best < Health::Silent {
-            now <= question.stalled_since + self.settings.timeout.saturating_mul(3)
+            let due = question.stalled_since + self.settings.timeout.saturating_mul(3);
+            // On a poor link the fragments of one reply can take longer. Later messages would excuse a hung disk for ever.
+            let is_answering = |&(holder, asked): &(Rank, Asked)| {
+                asked != Asked::Missing
+                    && mail.channels.health(now, holder) < Health::Silent
+                    && mail.channels.is_still_receiving(holder, due)
+            };
+            now <= due || question.holders.iter().any(is_answering)
         } else {
             is_bare
                 && now < *question.inquest.get_or_insert(now) + INQUEST
@@ -189,8 +196,13 @@ impl Reader {
 
     pub fn values(&mut self, mail: &mut Mail, holders: &Holders, from: Rank, nonce: Nonce, values: &Words) {
         self.note_reply(mail.now, from, nonce);
-        let is_queued = |question: &&mut Question| question.holders.contains(&(from, Asked::No));
-        self.questions.values_mut().filter(is_queued).for_each(|question| question.stalled_since = mail.now);
+        for (&own, question) in &mut self.questions {
+            let is_behind = own > nonce
+                && question.holders.iter().any(|&it| matches!(it, (to, Asked::At(_)) if to == from));
+            if is_behind || question.holders.contains(&(from, Asked::No)) {
+                question.stalled_since = mail.now;
+            }
+        }
         let Some(mut question) = self.questions.remove(&nonce) else { return };
         let Some(record) = self.reads.get(&question.read).map(|read| read.record) else { return };
         let (chunk, components) = (self.chunk(&question, &record), record.spec.components as usize);

@@ -10,7 +10,7 @@ pub struct Losses {
     lost: BTreeSet<Rank>,
     /// The ranks whose disks have refused to save the log, and whether they still do.
     failing: BTreeMap<Rank, bool>,
-    any_old: bool,
+    old: BTreeSet<Rank>,
     ever: bool,
     /// The ways in which the ranks have been placed since.
     topologies: Vec<Topology>,
@@ -32,7 +32,7 @@ impl Losses {
 
     pub fn lose(&mut self, rank: Rank, is_old: bool) {
         self.lost.insert(rank);
-        self.any_old |= is_old;
+        self.old.extend(is_old.then_some(rank));
         self.ever = true;
     }
 
@@ -53,7 +53,7 @@ impl Losses {
         self.failing.retain(|_, still| *still);
         let doomed: Vec<Rank> = topology.ranks().filter(|&owner| self.dooms(owner)).collect();
         self.doomed.extend(doomed.into_iter().map(|owner| (owner, round)));
-        (self.lost, self.any_old, self.topologies) = (BTreeSet::new(), false, vec![topology.clone()]);
+        (self.lost, self.old, self.topologies) = (BTreeSet::new(), BTreeSet::new(), vec![topology.clone()]);
     }
 
     fn dooms(&self, owner: Rank) -> bool {
@@ -101,7 +101,13 @@ impl Losses {
 
     /// Whether old disks may have rolled the job back, as they can if no other disk or process has heard more.
     pub fn may_roll_back(&self) -> bool {
-        self.any_old && self.exceed_the_log()
+        !self.old.is_empty() && self.exceed_the_log()
+    }
+
+    /// The same, where the old disk is a voter's.
+    pub fn may_roll_back_the_log(&self) -> bool {
+        self.may_roll_back()
+            && self.topologies.iter().flat_map(Topology::voters).any(|it| self.old.contains(&it))
     }
 
     /// Whether nobody may remember that there was a job.

@@ -1,6 +1,7 @@
 //! Catching up, and replies that outlive the incarnation that asked for them.
 
 mod large;
+mod poor_links;
 mod scarce;
 
 use super::*;
