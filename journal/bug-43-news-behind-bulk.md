@@ -208,6 +208,26 @@ With real TCP and no loss, rounds of 8 x 3 ranks with one link of 1 Mbit/s took 
 **Test.** `a_death_is_heard_within_1_s_after_44_ranks_have_sent_to_a_link_of_1_mbit_for_20_s` (`scale/cuts.rs`), an expected failure before. It has little margin: it takes 977 ms, and drafts of the fix gave 1.4 and 1.5 s.
 That is simulated time, and was the same to the millisecond in twelve runs on a loaded machine. So only a change to the code can make it fail.
 
+## Rests on a link whose delay varies
+
+**Found by** a tester of that fix. Where the delay varied by some hundred ms, a read of 19 kB ended as *unavailable* with all ranks up, in 3 of 9 jobs.
+
+**Cause.** The window is at its least there, and the rests halved what it carries. A read gave up three timeouts after its question, though the reply's fragments were coming.
+
+**Fix.** It waits for a message that had begun to arrive by then, and a reply renews the patience of the later questions to that holder. Later messages don't count, so a holder whose disk hangs still ends the read.
+
+**Cost.** Such reads still take twice as long as without the rests: 20 to 35 s, where they took 10 to 19. A read that gets no answer can end later by the time of one message.
+
+**Tests.** `a_read_is_not_refused_while_its_reply_or_an_earlier_one_is_arriving` in `results/tests/poor_links.rs` failed without the fix. The test beside it holds the bound.
+
+## Other traffic in a deep queue
+
+**Found by** the same tester. Two TCP flows of other programs, on a link of 20 Mbit/s with a queue of 4 MB, left a job about 4 kB/s. A round of 0.4 s had not ended after 110 s.
+
+**Cause.** A window that follows the delay yields to senders that yield only to loss. So this is a cost of the fix for this bug; c5f75ab had no such window.
+
+**Still open.** No fix was tried. `known_issue_other_traffic_that_keeps_a_deep_queue_starves_a_job` (`scale/stalls.rs`) gets 1 round in 150 s with such a swinging delay, and 15 with its longest held steady.
+
 ## Attempts at the rest, which failed
 
 | against | tried | what it gave |

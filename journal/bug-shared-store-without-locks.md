@@ -68,7 +68,7 @@ It also took a failed read for no later save. Now each look drops the cache firs
 **Two starts at once shared the name of their new file.** One renamed the other's, and saved a whole run into its own, which was deleted. The job then stopped as *log lost*.
 Now the name has a random stamp. A process makes its file, then removes all others, then looks whether `state` is still its own, and renames. So at most one of two gets through.
 The tester's script then still left an empty `state` in 2 of 96 tries. libfuse moves an open target aside before it renames, and leaves it there if the rename fails. `reclaim` then makes an empty file, and cannot lock it.
-A second try of the rename did not help (4 of 763 tries, against 1 of 389 without), and was undone. This is open, and has no expected failure yet.
+A second try of the rename did not help (4 of 763 tries, against 1 of 389 without), and was undone. This is open. `known_issue_a_rename_that_fails_after_fuse_has_moved_the_state_aside_leaves_none` plays libfuse's part, and is expected to fail.
 
 **Cost.** A listing of the folder for each replaced file, and up to 256 KiB read from the disk at a takeover. Not timed. Where a file that has been renamed over can never be read, a restart on another machine needs `COSCATTER_FENCED=yes`.
 

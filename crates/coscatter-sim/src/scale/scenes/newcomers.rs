@@ -146,3 +146,27 @@ fn known_issue_a_leftover_whose_successor_comes_late_has_the_job_refused() {
         "the job is refused its real stores"
     );
 }
+
+/// The recovery waits a timeout for it, and fails a round as *restarted*. Only then does the last voter begin to wait for it.
+#[test]
+#[should_panic(expected = "is named late")]
+fn known_issue_a_rank_that_hangs_at_the_end_of_its_join_is_named_as_unreachable_after_two_timeouts() {
+    let is_late = (0..60).any(|moment| {
+        let mut trial = job(&[0, 0, 0, 1, 1, 1], 1);
+        trial.job.kill(1);
+        trial.pass(ms(100));
+        restart(&mut trial.job, 1, Fate::Intact, false);
+        let joiner = trial.job.newest(Rank(1));
+        (trial.job.awaited, trial.job.cued_by) = (Some((Cue::Save, 0)), None);
+        while trial.job.cued_by.is_none() {
+            trial.advance().unwrap();
+        }
+        trial.pass_time(us(250) * moment).unwrap();
+        trial.job.set_paused(joiner, true);
+        trial.job.habits.rest_after = None;
+        (0..6).for_each(|pid| trial.job.agenda.after(Duration::ZERO, Due::Caller(pid)));
+        let is_named = |job: &Job| job.judge.witnesses[0].blame.is_some_and(|it| it.1 == Rank(1));
+        trial.until("its name", is_named).unwrap() > trial.job.scenario.timeout + ms(2000)
+    });
+    assert!(!is_late, "it is named late");
+}

@@ -81,3 +81,18 @@ fn of_two_starts_at_once_neither_renames_the_others_file() {
     assert_eq!((replaced.is_ok(), other.join().unwrap()), (false, true));
     assert_eq!(fs::read(folder.path().join(names::STATE)).unwrap(), b"second");
 }
+
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn known_issue_a_rename_that_fails_after_fuse_has_moved_the_state_aside_leaves_none() {
+    let folder = tempdir().unwrap();
+    let [old, mut new] = on_two_machines(folder.path());
+    // The other start removes the new file just as libfuse has hidden the open one.
+    let replaced = new.folder.replace_state(|_| {
+        fs::rename(folder.path().join(names::STATE), folder.path().join(".fuse_hidden0001"))?;
+        old.folder.remove_replacements(None)
+    });
+    assert!(replaced.is_err());
+    drop((old, new));
+    assert_eq!(open(folder.path()).1.saved, Some("old".into()), "the state is lost");
+}
