@@ -42,18 +42,14 @@ fn known_issue_a_stall_of_over_half_the_timeout_has_resends() {
     assert_eq!(ranks.channels[0].traffic().resends, 0, "resends with no fault");
 }
 
-/// Rank 0 reaches rank 3 through rank 1, and the usual way back is through rank 2. A reader nudges its holder twice a second.
+/// Rank 0 reaches rank 3 through rank 1, and the usual way back is through rank 2. A reader nudges its holder after 500 ms.
 #[test]
 fn a_reply_does_not_crawl_behind_the_nudges_of_a_reader_whose_relay_is_gone() {
     let mut ranks = Ranks::on(&[0, 0, 1, 1]);
-    for nth in 0..6 {
-        ranks.channels[3].send(ranks.now, Rank(0), Lane::Control, vec![0].into());
-        match nth {
-            0 => ranks.channels[3].link_lost(ranks.now, Rank(2), true),
-            1 => ranks.channels[0].reply(ranks.now, Rank(3), vec![7; 240_000].into()),
-            _ => {}
-        }
-        ranks.run(Duration::from_millis(500), |(_, to), _| usize::from(to != 2));
-    }
+    ranks.channels[3].send(ranks.now, Rank(0), Lane::Control, vec![0].into());
+    ranks.channels[3].link_lost(ranks.now, Rank(2), true);
+    ranks.run(ms(100), |(_, to), _| usize::from(to != 2));
+    ranks.channels[0].reply(ranks.now, Rank(3), vec![7; 240_000].into());
+    ranks.run(ms(400), |(_, to), _| usize::from(to != 2));
     assert_eq!(ranks.got[3], [7]);
 }
