@@ -174,6 +174,8 @@ A host that hangs was named after 16.0 to 19.8 s, at four moments of one job. Lo
 If its frames wait for over 12 s, all that the others get in the 12 s after a power loss is what they would have got from a living host. They must name both or neither.
 Only a shorter queue would help, and [the attempts at that](#attempts-at-the-rest-which-failed) failed.
 
+With real TCP, a tester of the fix saw a hung host named after 8.5 to 22.7 s, and a single hung rank after 17.7 to 20.6 s. On fast links it was 10.5 to 11.7 s.
+
 **Why the fix stays.** A silent host's round fails either way, and only some seconds later. Without the fix, a slowed link alone fails a round that could have committed, and names a healthy host, which someone may then restart.
 
 **Tests**, in `scale/stalls.rs`: `known_issue_a_host_whose_link_slows_and_that_then_loses_its_power_is_named_late` and `known_issue_a_host_whose_link_slows_and_that_then_hangs_is_named_late`.
