@@ -1,9 +1,20 @@
 # What the fixes cost
 
-**Large steps on fast links cost up to 4% more, and 18% to 33% more from C. Tiny rounds take up to 30% longer, and inputs of several passes 15%.**
+**Large steps on fast links cost up to 8% more, and 18% to 33% more from C. Tiny rounds take up to 30% longer, and inputs of several passes 15%.**
 Each bug's page has its costs in availability, formats and the wire; [the changelog](../CHANGELOG.md) lists those.
 
 Two commits were run in turn, three times each, on one quiet machine of 32 cores (AMD EPYC). Each figure is a run's median step, or for C its mean.
+
+| the last code: 32 ranks on 8 pretend hosts, stores in memory | c5f75ab | 4208c10 | ratio of medians |
+|---|---|---|--:|
+| storm, 5e6 writes, stored | 633, 563, 569 ms | 611, 630, 575 ms | 1.08 |
+| the same, bare | 395, 368, 324 ms | 353, 345, 316 ms | 0.94 |
+| calm, 1,000 writes, stored | 1.34, 1.17, 1.13 ms | 1.42, 1.54, 1.26 ms | **1.21** |
+| the same, bare | 0.94, 0.86, 0.84 ms | 1.09, 0.89, 0.86 ms | 1.03 |
+| storm of 2e4 writes on 512 ranks and 64 hosts, as in the scale model | 213, 210, 201 ms | 199, 157, 147 ms | 0.75 |
+| a restart under the launcher: the gap between two calm steps around a kill, median of five | 181, 195, 177 ms | 187, 186, 184 ms | 1.03 |
+
+An earlier commit was also timed from C, and its restart in another way:
 
 | 32 ranks on 8 pretend hosts, stores in memory | c5f75ab | 02bf2f2 | ratio of medians |
 |---|---|---|--:|

@@ -167,6 +167,14 @@ Of the fixes after cc17960:
 | only read, or ran the first reproduction | hedged acknowledgements, sealed orphans, the forgotten heir, process titles, `status --job`, `dlclose` |
 | did not try | the last change to Python's handlers, which only removes an exception from a rule, and that to the notes of cases, which its tester proposed |
 
+Of the fixes after afc9ede:
+
+| what they did | |
+|---|---|
+| broke, at first | the grace in other process groups (twice), a launch inside a rank (twice), tombstones (three times), the fence on a full disk, the notes of cases, the check that threads start, the report of a resumed job, the rests of senders, the stated time for a hung host; a leftover with silent peers, whose fix was undone |
+| attacked in vain | the reason of a restart, moved stores, the fence's mark of a taker, Python's handlers with valid arguments, the join on a small stack, a late name on fast links |
+| BREAKERS | |
+
 ## Tests that were changed
 
 The same testers checked these. They accepted the replacements for [the fault tests that were wrong](bug-fault-tests-that-were-wrong.md), the judge's allowance for [a late veto](bug-late-veto.md),
@@ -183,10 +191,17 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | [a holder without address space](bug-30-aborts-without-address-space.md) has 12 MB, where it had up to 2.5 | as strict again |
 | two tests of a script's cases see the refusal's warning, and no longer look at the sums | as strict again: two more run those scripts to their end |
 | a power loss behind a slowed link [had become a cut](bug-43-news-behind-bulk.md#a-silent-host-behind-a-long-queue) | as strict again, and expected to fail |
+| a power loss behind a slowed link had become a cut | it is back, and is expected to fail; a tester accepted it |
+| under `--moves` only, the umpire accepts *forked* once most voters' disks are lost | narrowed to where a voter's disk is old; it does not look at whom the stop names |
+| a job of two hosts that moves as it overrules a commit now stops also after a scatter | its old form is expected to fail: [a stop in place of a lost commit](bug-tested-backup.md) |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
 
 - The tests of a host with a slow link in `scale/stragglers.rs` and `scale/weights.rs`, and that of idle links at 400 Mbit/s, pass with little margin.
 - Two more tests have almost no margin, so that any change of timing or of the wire may tip them: `costs_follow_what_moves_at_64_hosts`, and [the hundred seeds without resends](bug-50-needless-resends.md).
+- Two planted bugs that widen `Evidence::keeps` pass all scenes and 1,500 seeds with `--moves`. So the conditions that make it safe have no test of their own.
+- `a_death_is_heard_within_1_s_after_44_ranks_...` takes 977 ms, the same in every run.
+- A fenced process that wakes in its join can finish that, and give an expired block as *lost* before it stops. A tester saw it twice in 198 runs on FUSE.
+- By a tester's model of the rules for cases, a restarted script that skips a case which it has tried can still join another. That was not staged.
 - Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.
