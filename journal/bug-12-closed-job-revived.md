@@ -94,3 +94,4 @@ Each has a test that begins with `known_issue_`, in `end_to_end/tombstones.rs` o
 | A rank of a running job restarts on it. | that rank stops as *forked* | Tombstones count only while no rank is running. |
 
 A volume that is rolled back to a snapshot, with no reboot and under its old device number, has the very folder. If another machine has the tombstone, that store is set aside, with a warning: nothing tells it from one that missed the close.
+That is a cost of the tombstones, which stay since the old bug summed two runs after a mere kill. `known_issue_a_backup_that_is_restored_into_the_very_folders_of_a_closed_job_is_set_aside` shows it.

@@ -194,6 +194,7 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 | a power loss behind a slowed link had become a cut | it is back, and is expected to fail; a tester accepted it |
 | under `--moves` only, the umpire accepts *forked* once most voters' disks are lost | narrowed to where a voter's disk is old; it does not look at whom the stop names |
 | a job of two hosts that moves as it overrules a commit now stops also after a scatter | its old form is expected to fail: [a stop in place of a lost commit](bug-tested-backup.md) |
+| a whole backup of a closed job's temporary stores now stops first, where it resumed | so it stays: [it resumes once the tombstone is deleted](bug-12-closed-job-revived.md) |
 | idle links [at 400 Mbit/s, where it was 2](bug-43-news-behind-bulk.md) | **still laxer**; its old form is expected to fail |
 
 ## Seen or suspected, with no test
@@ -204,4 +205,5 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 - `a_death_is_heard_within_1_s_after_44_ranks_...` takes 977 ms, the same in every run.
 - A fenced process that wakes in its join can finish that, and give an expired block as *lost* before it stops. A tester saw it twice in 198 runs on FUSE.
 - By a tester's model of the rules for cases, a restarted script that skips a case which it has tried can still join another. That was not staged.
+- As a link slowed from 1000 to 1 Mbit/s, a kill was once unheard after 40 s. The harness was not ruled out.
 - Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.

@@ -262,3 +262,13 @@ fn known_issue_a_store_that_missed_the_close_stops_a_rank_that_restarts_into_the
     spawn_on(&mut job, 2, 2);
     assert_eq!(job.got(2), RESUMED);
 }
+
+/// The folders have outlasted the close, so they pass for stores that it has missed.
+#[test]
+#[should_panic(expected = "it starts from nothing")]
+fn known_issue_a_backup_that_is_restored_into_the_very_folders_of_a_closed_job_is_set_aside() {
+    let (mut job, _) = with_a_commit(2);
+    let backup = Backup::of(&job, &[0, 1]).pin();
+    close_and_restore(&mut job, &backup);
+    assert_ne!(start(&mut job), AFRESH, "it starts from nothing");
+}
