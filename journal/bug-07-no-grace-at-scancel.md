@@ -20,7 +20,7 @@
 
 **Cause.** The supervisor signalled and awaited only the ranks' own groups. `timeout`, `setsid` and `set -m` make others.
 
-**Fix.** When the ranks' groups have ended, the request goes to the groups that they have left behind, and these have the rest of the grace. It goes at once to a command that a rank's shell has started under `timeout`.
+**Fix.** When the ranks' groups have ended, the request goes to the groups that they have left behind, and these have the rest of the grace. SIGINT goes at once to a command that a rank's shell has started under `timeout`.
 Siblings: Ctrl-Z and SIGCONT go to all descendants. And before a restart, the groups that the rank has left are killed,
 so that its program does not live on beside the new one. SIGUSR1 and SIGUSR2 still go only to the ranks' groups, since they would kill `timeout` or a daemon.
 
@@ -39,5 +39,8 @@ Now a wrapper that outlives the request is left to pass it on, as it would be wi
 |---|---|---|
 | After Ctrl-Z, a script with `set -m` saw its command stop, and ran the next. | Groups are stopped from the top down, each once its parent is, and go on from the bottom up. | `a_script_with_job_control_...` |
 | Under `timeout`, a command could die of the request before its script had it, so that the script ran the next. | Parents are signalled first. A command that is forked under `timeout` while `/proc` is listed is not asked. | `a_script_under_timeout_...` |
-| SIGINT went to all commands of a shell: also to a daemon, and to a program whose script passes it on. | Only to those under `timeout`. A shell that waits for a command under `setsid` or `set -m` does not pass it on, as at a terminal. | `a_request_is_left_...`, `a_request_reaches_a_command_under_timeout_...` |
+| SIGINT went to all commands of a shell: also to a daemon, and to a program whose script passes it on. | Only to those under `timeout`. A shell that waits for a command under `setsid` or `set -m` does not pass it on, as at a terminal. | `a_request_is_left_...`, `ctrl_c_reaches_a_command_under_timeout_...` |
 | After Ctrl-C, a daemon that ignores SIGINT held the launcher for the whole grace. | It gets SIGTERM. | `a_daemon_is_asked_...` |
+
+A third tester found that SIGTERM then came twice under a script that passes it on to `timeout`. So only SIGINT goes to such a command at once, and a script that passes that on too doubles it.
+`sigterm_is_left_to_a_script_that_passes_it_on_...` failed before. Nobody has attacked this last change, which takes SIGTERM back to the earlier rule.

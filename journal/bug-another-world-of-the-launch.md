@@ -162,7 +162,8 @@ and `a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_
 
 The first two rules are `Case::has_parted_from`. They spare a rank that has just been restarted, which may have one more option. All only keep apart.
 
-**Cost.** The wire: up to 11 bytes more for each case in a post, and 20 for a plugin's name. And a job with no fault can be refused: all ranks run one command, and in the next world only some change it.
+**Cost.** The wire: up to 11 bytes more for each case in a post, and 20 for a plugin's name. And a job with no fault can be refused: all ranks run one command, and in the next world only some change it, or only some go back to the script's first.
+And two coupled programs under one host that loads them by `dlopen` can no longer set different names. A tester of this fix found those two.
 Its notes are those of the first row, so this is a refusal in place of a guess. A note of each process's exit code might tell them apart; that was not tried.
 Where ranks have commands of their own, the first row stays wrong, since its notes are those of a worker and its master. Each of the two has an expected failure at the end of `cases/tests.rs`.
 

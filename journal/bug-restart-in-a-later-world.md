@@ -29,3 +29,6 @@ This fix was local to one launcher's folder, and a rebooted machine got past it.
 If that has over 1,024 subfolders with closed worlds, the file is again the only guard.
 
 **Test.** `a_restarted_rank_is_kept_out_of_a_later_world_under_another_key_and_after_a_purge` in `resuming.rs` failed without the fix.
+
+A tester of this fix found that it refused a serial tool with no key, which a restarted script runs again before its solver. A world of one within a larger launch is now refused only if there is a store to resume.
+`a_restarted_script_runs_its_serial_tool_again` in `tests/worlds/cases.rs` failed before. Nobody has attacked this last change.

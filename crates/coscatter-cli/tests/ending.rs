@@ -125,15 +125,21 @@ fn a_program_has_its_grace_also_in_a_process_group_of_its_own() {
 }
 
 #[test]
-fn a_request_reaches_a_command_under_timeout_though_its_shell_only_waits_for_it() {
-    for (trap, name, signal) in [("", "INT", Signal::INT), ("trap : TERM;", "TERM", Signal::TERM)] {
-        let (script, saver) =
-            (format!("{trap} timeout 1h sh -c \"$0\"; exit 9"), SAVER.replace("TERM", name));
-        let mut job = Job::start(run("-n 1 --grace 1h").args(["bash", "-c", &script, &saver]));
-        job.line();
-        job.signal(signal);
-        assert_eq!(job.wait().stdout, "[0] saved\n", "{name}");
-    }
+fn ctrl_c_reaches_a_command_under_timeout_though_its_shell_only_waits_for_it() {
+    let (script, saver) = ("timeout 1h sh -c \"$0\"; exit 9", SAVER.replace("TERM", "INT"));
+    let mut job = Job::start(run("-n 1 --grace 1h").args(["bash", "-c", script, &saver]));
+    job.line();
+    job.signal(Signal::INT);
+    assert_eq!(job.wait().stdout, "[0] saved\n");
+}
+
+#[test]
+fn sigterm_is_left_to_a_script_that_passes_it_on_to_a_command_under_timeout() {
+    let script = "trap 'sleep 2; echo passing; kill $!; wait $!' TERM; timeout 1h sh -c \"$0\" & wait";
+    let mut job = Job::start(run("-n 1 --grace 1h").args(["sh", "-c", script, SAVER]));
+    job.line();
+    job.signal(Signal::TERM);
+    assert_eq!(job.wait().stdout, "[0] passing\n[0] saved\n");
 }
 
 #[test]

@@ -84,9 +84,13 @@ impl Site {
         if is_named {
             return Ok(lone(Place::Given(folder), depth));
         }
+        // A serial tool that is run again has no peers to meet, so with nothing to resume it can take no other world.
+        let starts_afresh =
+            || part.is_some() && config.size == 1 && !store::holds_unclosed_job(&world(root, closes));
         if let [launch, start] = &witnesses(config, key, root, closes)[..]
             && (launch.exists() || (closes > 0 && is_new(config, &world(root, closes))))
             && !start.exists()
+            && !starts_afresh()
         {
             return Err(io::Error::other(
                 "a world has closed here before this rank was restarted, so it can't be known which world it means to \

@@ -240,8 +240,10 @@ impl<'a> Job<'a> {
     /// A wrapper that outlives the signal, as a launcher does, passes it on itself, and a second would break off a save.
     fn ask_to_end(&mut self, signal: Signal, patience: Duration) {
         let ranks: HashSet<Pid> = self.groups().collect();
-        // But a script does not know that `timeout` has left its group, and would only wait for it.
-        self.strays.extend(process::timed_commands(&ranks));
+        // But any shell outlives SIGINT, only to wait for its command. It does not know that `timeout` has left its group.
+        if signal == Signal::INT {
+            self.strays.extend(process::timed_commands(&ranks));
+        }
         process::signal_once(&(&ranks | &self.strays), signal);
         process::continue_all(&ranks); // A stopped rank could not answer.
         self.enter(Phase::Ending(signal), patience);

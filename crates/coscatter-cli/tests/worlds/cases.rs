@@ -294,3 +294,14 @@ fn a_rank_that_is_restarted_between_two_worlds_of_one_job_joins_the_second() {
     let ended = Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "60s")).wait();
     assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"; 2]), "{ended:?}");
 }
+
+#[test]
+fn a_restarted_script_runs_its_serial_tool_again() {
+    let text =
+        "(export COSCATTER_RANK=0 COSCATTER_SIZE=1; unset COSCATTER_KEY COSCATTER_SEEDS; case_ 5) && case_ 1";
+    let home = tempdir().unwrap();
+    let ended =
+        Job::start(&mut script("-n 2 --hosts 2 --max-restarts 1", home.path(), "1:1:step:die", text)).wait();
+    let count = |result| results(&ended).iter().filter(|it| **it == result).count();
+    assert_eq!((ended.code, count("5 right"), count("1 right")), (Some(0), 3, 1), "{ended:?}");
+}
