@@ -180,6 +180,17 @@ With real TCP, a tester of the fix saw a hung host named after 8.5 to 22.7 s, an
 
 **Tests**, in `scale/stalls.rs`: `known_issue_a_host_whose_link_slows_and_that_then_loses_its_power_is_named_late` and `known_issue_a_host_whose_link_slows_and_that_then_hangs_is_named_late`.
 
+## Cut off behind a slowed link
+
+**Found by** the outside check. One of seven links, with a queue of 2 MB, slows from 1000 to 1 Mbit/s among large rounds, and another rank is killed a second later.
+
+**How it shows.** The others hear of it after 0.6 s. The rank behind that link heard after 6 to 17 s in 4 of 9 jobs. In the other 5 it took all ranks for unreachable, and had heard nothing when the test ended after 80 or 170 s.
+At afc9ede it was 15 to 27 s in 5 of 8 jobs, and over 90 s in 3.
+
+**Cause.** Not traced. Probably each new connection is sent all the old frames again, which fill the queue, so that it is given up after 5 s like the last.
+
+**Still open.** No fix was tried. `known_issue_a_death_is_heard_late_in_the_round_in_which_a_link_slows` shows late news in that round, but only of seconds. No test shows the minutes.
+
 ## Many senders to one slow host
 
 **Cause.** Each pair of ranks could always have a fragment of 512 bytes on its way, and 44 ranks that send to four make 0.8 s of those at 1 Mbit/s. That queue was then taken for distance.

@@ -71,6 +71,7 @@ The tester's script then still left an empty `state` in 2 of 96 tries. libfuse m
 A second try of the rename did not help (4 of 763 tries, against 1 of 389 without), and was undone. This is open. `known_issue_a_rename_that_fails_after_fuse_has_moved_the_state_aside_leaves_none` plays libfuse's part, and is expected to fail.
 
 **Cost.** A listing of the folder for each replaced file, and up to 256 KiB read from the disk at a takeover. Not timed. Where a file that has been renamed over can never be read, a restart on another machine needs `COSCATTER_FENCED=yes`.
+A tester of the fix found that one on the same machine does too, after a start that saved nothing. The fix stays, since the old bug lost commits. `known_issue_a_successor_never_saves_...` shows it.
 
 **Tests.** In `store/tests/takeovers.rs`, `a_successor_that_cannot_read_the_old_state_again_...` and `of_two_starts_at_once_...` fail without the fixes.
 The cache needs two mounts, so it has only the tester's scripts, on FUSE. None of this was tried on NFS or Lustre.

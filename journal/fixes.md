@@ -171,9 +171,11 @@ Of the fixes after afc9ede:
 
 | what they did | |
 |---|---|
-| broke, at first | the grace in other process groups (twice), a launch inside a rank (twice), tombstones (three times), the fence on a full disk, the notes of cases, the check that threads start, the report of a resumed job, the rests of senders, the stated time for a hung host; a leftover with silent peers, whose fix was undone |
+| broke, at first | the grace in other process groups (three times), the witness of a close, a launch inside a rank (twice), tombstones (three times), the fence on a full disk, the notes of cases, the check that threads start, the report of a resumed job, the rests of senders, the stated time for a hung host; a leftover with silent peers, whose fix was undone |
 | attacked in vain | the reason of a restart, moved stores, the fence's mark of a taker, Python's handlers with valid arguments, the join on a small stack, a late name on fast links |
-| BREAKERS | |
+| broke, and recorded as costs | the rule for a script that goes back, job names under `dlopen`, the takeover's second look |
+| attacked in vain, for only 10 minutes | the last rules for tested backups and tombstones, the wait for room, inner launches' stores, room for a thread |
+| only read, or did not try | the mark of denied notes, unloading a plugin, Python's paths, a damaged state's fence, acknowledgements by a second way, a read's patience, the last changes to SIGTERM and to a serial tool |
 
 ## Tests that were changed
 
@@ -205,5 +207,5 @@ the tests whose budgets [rose for the same buffers](bug-42-small-budgets.md), an
 - `a_death_is_heard_within_1_s_after_44_ranks_...` takes 977 ms, the same in every run.
 - A fenced process that wakes in its join can finish that, and give an expired block as *lost* before it stops. A tester saw it twice in 198 runs on FUSE.
 - By a tester's model of the rules for cases, a restarted script that skips a case which it has tried can still join another. That was not staged.
-- As a link slowed from 1000 to 1 Mbit/s, a kill was once unheard after 40 s. The harness was not ruled out.
+- A rank behind a link that has slowed from 1000 to 1 Mbit/s can [stay cut off for minutes](bug-43-news-behind-bulk.md#cut-off-behind-a-slowed-link).
 - Bug 30's holder once hung after its limit had been lifted. That has not been traced, and did not recur in 168 runs. Nor did its failure in CI, in 312 runs before the fix; with less room it did.

@@ -68,10 +68,32 @@ The last run was of its harness, unchanged, and left no promise unchecked. The t
 Neither showed a wrong value, a lost commit or a split outcome. Beside known issues, one promise was broken: [a restart cost a reason](bug-restart-costs-a-reason.md), which is fixed.
 A short run of 11 jobs at afc9ede had stalled once. That was traced to the harness's own switching of a fault.
 
+## A sixth tester
+
+It added kills in closes and scenes for known issues. Its checker caught 15 of 15 doctored records. Each run had a job of 512 ranks, all six ways to start, and all four languages.
+
+| commit | jobs under load | processes | faults | rounds compared | scenes |
+|---|--:|--:|--:|--:|--:|
+| a1d966b | 42 | 5,484 | 757 | 21,346 | 32 |
+| 531f807 | 41 | 6,184 | 759 | 24,469 | 40 |
+| c3d33d8 | 40 | 6,391 | 776 | 40,840 | 40 |
+
+No job under load showed a wrong value, a lost commit or a split outcome. At the first two commits [a tombstone could spoil a resumed job](bug-12-closed-job-revived.md), which is fixed.
+The last run's 776 faults: 214 kills and signals under launchers, 118 copies, restores, moves, purges and foreign disks, and 444 other kills, pauses, lone retries, and faults of links and disks. Its scenes had 3,262 kills more.
+
+| promises, at c3d33d8 | |
+|---|---|
+| broken, each by a known issue | a hot block on one or two hosts; a round that fails, and a kill that is not heard, as a link slows; Python's `local` under `ulimit -f`; a hung disk outlasts a timeout; a backup whose test has committed; a moved store needs `COSCATTER_FENCED` |
+| held in these records | all others. Times had slack for the load, so the 1 s of a kill was checked as up to 5.5 s |
+| not checked | none. But the README's other known issues were not staged, and break their promises too |
+
+Two small changes to code came after c3d33d8: whom the launcher sends SIGTERM, and a restarted script's serial tool.
+
 ## Other checks of the fixed code
 
 - **The model check** passed all 97 cases at cc17960. A case beyond those found a forgotten heir, which is fixed, and all 98 passed at 02bf2f2. The model has no `close` and no copies.
-- **The review's 102 reproductions** all passed at ae73173.
+- **The review's 102 reproductions** all passed at ae73173, and again at c3d33d8.
+- **After the last change to recovery,** at c1fe3c5, all 98 cases of the model passed. So did 89,999 of 90,000 new seeds, 10,000 of each weather, with gathers, patterns or grids in six of ten.
+  The other showed [a late name](bug-joiner-that-hangs.md). Acknowledgements, a read's patience and the store's takeover have changed since; 3,000 seeds with `--moves` passed after that.
 - **New seeds of the simulator,** with gathers, patterns and grids crossed in: at 8dabf5b, 10,000 each of *hostile*, *disaster*, *blight*, *storm* and *feud* passed. At cc17960, 10,000 each of *mild*, *single* and *aftershock* passed.
   One of 10,000 *partition* seeds failed there, which was [a bug](bug-45-wrong-rank-named.md#a-lost-acknowledgement-found-by-a-new-seed), and is fixed. So was [one *aftershock* seed](bug-70-orphans-swamp-rank-0.md) at edfeb7b.
-  Recovery and the store have changed since, and have had only 500 new seeds of each weather, beside those of CI.

@@ -29,10 +29,14 @@ fn on_two_machines(folder: &Path) -> [Store; 2] {
 fn save_unseen(mut old: Store) {
     AFTER_FIRST_LOOK.set(Some(Box::new(move |file| {
         assert_eq!(ask(&mut old, [Save("woken".into())]), ["saved"]);
-        let unreadable = File::options().write(true).open("/dev/null").unwrap();
-        // SAFETY: both are open, and stay so.
-        assert!(unsafe { libc::dup2(unreadable.as_raw_fd(), file.as_raw_fd()) } >= 0);
+        make_unreadable(file);
     })));
+}
+
+fn make_unreadable(file: &File) {
+    let unreadable = File::options().write(true).open("/dev/null").unwrap();
+    // SAFETY: both are open, and stay so.
+    assert!(unsafe { libc::dup2(unreadable.as_raw_fd(), file.as_raw_fd()) } >= 0);
 }
 
 #[test]
@@ -95,4 +99,14 @@ fn known_issue_a_rename_that_fails_after_fuse_has_moved_the_state_aside_leaves_n
     assert!(replaced.is_err());
     drop((old, new));
     assert_eq!(open(folder.path()).1.saved, Some("old".into()), "the state is lost");
+}
+
+#[test]
+#[should_panic(expected = "it never saves")]
+fn known_issue_a_successor_never_saves_where_a_file_that_was_renamed_over_cannot_be_read() {
+    let folder = tempdir().unwrap();
+    let [old, mut new] = on_two_machines(folder.path());
+    drop(old);
+    AFTER_FIRST_LOOK.set(Some(Box::new(make_unreadable)));
+    assert!((0..3).any(|_| ask(&mut new, [Save("new".into())]) == ["saved"]), "it never saves");
 }
