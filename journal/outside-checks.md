@@ -77,17 +77,18 @@ It added kills in closes and scenes for known issues. Its checker caught 15 of 1
 | a1d966b | 42 | 5,484 | 757 | 21,346 | 32 |
 | 531f807 | 41 | 6,184 | 759 | 24,469 | 40 |
 | c3d33d8 | 40 | 6,391 | 776 | 40,840 | 40 |
+| f0c8873, the last code | 39 | 7,720 | 786 | 30,050 | 40 |
 
 No job under load showed a wrong value, a lost commit or a split outcome. At the first two commits [a tombstone could spoil a resumed job](bug-12-closed-job-revived.md), which is fixed.
-The last run's 776 faults: 214 kills and signals under launchers, 118 copies, restores, moves, purges and foreign disks, and 444 other kills, pauses, lone retries, and faults of links and disks. Its scenes had 3,262 kills more.
+The third run's 776 faults: 214 kills and signals under launchers, 118 copies, restores, moves, purges and foreign disks, and 444 other kills, pauses, lone retries, and faults of links and disks. Its scenes had 3,262 kills more.
 
-| promises, at c3d33d8 | |
+| promises, the same at c3d33d8 and f0c8873 | |
 |---|---|
 | broken, each by a known issue | a hot block on one or two hosts; a round that fails, and a kill that is not heard, as a link slows; Python's `local` under `ulimit -f`; a hung disk outlasts a timeout; a backup whose test has committed; a moved store needs `COSCATTER_FENCED` |
 | held in these records | all others. Times had slack for the load, so the 1 s of a kill was checked as up to 5.5 s |
 | not checked | none. But the README's other known issues were not staged, and break their promises too |
 
-Two small changes to code came after c3d33d8: whom the launcher sends SIGTERM, and a restarted script's serial tool.
+The last two runs were of its harness, unchanged. In both, the scene of a kill as a link slows gave up after 40 s, which counts as broken above. No code has changed since the last.
 
 ## Other checks of the fixed code
 
