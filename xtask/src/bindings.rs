@@ -1,8 +1,9 @@
 //! `cargo xtask bindings`: installs everything into a scratch prefix, and tests it from outside.
 
+use crate::python::{self, PIP_INSTALL};
 use crate::workspace::target_dir;
 use crate::{install, packages};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use xshell::{Shell, cmd};
 
 const DEBIAN_PACKAGES: &str = "cmake g++ gfortran iproute2 libmpich-dev libopenmpi-dev libpetsc-real-dev make \
@@ -11,34 +12,29 @@ const DEBIAN_PACKAGES: &str = "cmake g++ gfortran iproute2 libmpich-dev libopenm
 
 #[derive(clap::Args, Default)]
 pub struct Args {
+    /// Tests a debug build. Quick, but too large for the tests of the memory bound
+    #[arg(long)]
+    debug: bool,
     /// Arguments for pytest, such as `-k fortran`
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
     pytest: Vec<String>,
 }
 
-pub fn run(sh: &Shell, Args { pytest }: Args) -> Result<()> {
-    let in_ci = sh.var_os("CI").is_some();
+pub fn run(sh: &Shell, Args { debug, pytest }: Args) -> Result<()> {
     let install_line = packages::install(sh, &Vec::from_iter(DEBIAN_PACKAGES.split_whitespace()))?;
-    let scratch = target_dir()?.join("bindings");
-    let (prefix, venv) = (scratch.join("prefix"), scratch.join("venv"));
-    let python = venv.join("bin/python");
-
-    // A venv that was copied, or whose Python has gone, is made anew.
-    let usable = cmd!(sh, "{python} -m pip --version").quiet().ignore_stderr().read().is_ok();
-    let tested = if usable || cmd!(sh, "python3 -m venv --clear {venv}").run().is_ok() {
-        sh.remove_path(&prefix)?;
-        install::run(sh, install::Args { prefix: prefix.clone(), fortran: None })?;
-        cmd!(sh, "cargo build --locked --package deposit --package tidewater").run()?;
-        let programs = target_dir()?.join("debug");
-        let pip = ["-m", "pip", "install", "--quiet", "--disable-pip-version-check"];
-        cmd!(sh, "{python} {pip...} -r bindings/tests/requirements.txt bindings/python").run()?;
+    let python = python::environment(sh)?;
+    let prefix = target_dir()?.join("bindings/prefix");
+    sh.remove_path(&prefix)?;
+    install::run(sh, install::Args { prefix: prefix.clone(), fortran: None, debug })?;
+    cmd!(sh, "cargo build --locked --package deposit --package tidewater").run()?;
+    let programs = target_dir()?.join("debug");
+    if !debug {
+        cmd!(sh, "{python} {PIP_INSTALL...} bindings/python").run()?;
+    }
+    let tested =
         cmd!(sh, "{python} -m pytest bindings/tests --prefix={prefix} --programs={programs} {pytest...}")
-            .run()
-    } else {
-        ensure!(!in_ci, "CI needs Python 3.10 or newer, with venv");
-        println!("Left out all tests of the bindings: they need Python 3.10 or newer, with venv.");
-        Ok(())
-    };
+            .envs(debug.then(|| ("PYTHONPATH", prefix.join("python"))))
+            .run();
     if let Some(line) = install_line {
         println!(
             "Tests that need a missing package were left out, as listed above. To run them too:\n  {line}"

@@ -30,12 +30,23 @@ pub struct Args {
     /// The Fortran compiler of your programs, whose module files suit no other [default: FC, or gfortran]
     #[arg(long, value_name = "COMPILER")]
     pub fortran: Option<String>,
+    /// Installs a debug build, with the Python package in DIR/python. Quick, but too large for the memory bound
+    #[arg(long)]
+    pub debug: bool,
 }
 
 pub fn run(sh: &Shell, args: Args) -> Result<()> {
     let prefix = std::path::absolute(&args.prefix)?;
-    cmd!(sh, "cargo build --release --locked --package coscatter-c --package coscatter-cli").run()?;
-    let built = target_dir()?.join("release");
+    let built = target_dir()?.join(if args.debug { "debug" } else { "release" });
+    if args.debug {
+        let packages = ["-p", "coscatter-c", "-p", "coscatter-cli", "-p", "coscatter-python"];
+        cmd!(sh, "cargo build --locked {packages...}").run()?;
+        let package = prefix.join("python/coscatter");
+        place_all(sh, "bindings/python/coscatter", &package)?;
+        place(sh, &built.join("libcoscatter_python.so"), &package.join("_native.abi3.so"))?;
+    } else {
+        cmd!(sh, "cargo build --release --locked --package coscatter-c --package coscatter-cli").run()?;
+    }
 
     let shared = concat!("libcoscatter.so.", env!("CARGO_PKG_VERSION_MAJOR"));
     place(sh, &built.join("coscatter"), &prefix.join("bin/coscatter"))?;
@@ -87,7 +98,7 @@ fn build_fortran(sh: &Shell, compiler: &str, prefix: &Path) -> Result<()> {
 }
 
 fn place_all(sh: &Shell, from: &str, to: &Path) -> Result<()> {
-    for file in sh.read_dir(from)? {
+    for file in sh.read_dir(from)?.into_iter().filter(|it| it.is_file()) {
         place(sh, &file, &to.join(file.file_name().context("a file without a name")?))?;
     }
     Ok(())

@@ -6,6 +6,7 @@ mod demo;
 mod install;
 mod model;
 mod packages;
+mod python;
 mod scale;
 mod sim;
 mod store_fixture;
@@ -26,6 +27,8 @@ enum Task {
     Demo,
     /// Installs the libraries, headers, Fortran module and the coscatter command
     Install(install::Args),
+    /// Runs ruff on the Python files, and mypy on those that are not tests
+    LintPython,
     /// Checks commit and epoch founding in every run of a small job
     #[command(disable_help_flag = true)]
     Model(model::Args),
@@ -48,6 +51,7 @@ fn main() -> anyhow::Result<()> {
         Task::Chaos(args) => chaos::run(&sh, args),
         Task::Demo => demo::run(&sh),
         Task::Install(args) => install::run(&sh, args),
+        Task::LintPython => python::lint(&sh, &python::environment(&sh)?),
         Task::Model(args) => model::run(&sh, args),
         Task::Scale(args) => scale::run(&sh, args),
         Task::Sim(args) => sim::run(&sh, args),

@@ -1,6 +1,6 @@
 //! `cargo xtask test`: everything that a change must pass, the quickest checks first.
 
-use crate::{bindings, chaos, packages, sim};
+use crate::{bindings, chaos, packages, python, sim};
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
@@ -8,13 +8,14 @@ use xshell::{Shell, cmd};
 const LONG_TESTS: &str = "1000_hosts_of_two";
 
 /// What the tests of the crates start. The chaos test and the bindings install their own.
-const DEBIAN_PACKAGES: [&str; 4] = ["btrfs-progs", "iproute2", "mount", "util-linux"];
+const DEBIAN_PACKAGES: [&str; 5] = ["btrfs-progs", "iproute2", "mount", "python3-venv", "util-linux"];
 
 pub fn run(sh: &Shell) -> Result<()> {
     if let Some(line) = packages::install(sh, &DEBIAN_PACKAGES)? {
         println!("Tests that need a missing package will be left out. To run them too:\n  {line}");
     }
     cmd!(sh, "cargo fmt --all --check").run()?;
+    python::lint(sh, &python::environment(sh)?)?;
     cmd!(sh, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
     cmd!(sh, "cargo doc --locked --workspace --no-deps").env("RUSTDOCFLAGS", "-D warnings").run()?;
     // Some tests start the programs of other packages, which `cargo test` does not promise to build.
