@@ -1,15 +1,15 @@
 //! Gathers. The caller's arrays are lent to the library, never copied.
 
 use crate::args::{self, Checked, given};
+use crate::array::{Array, overlap};
 use crate::codes::with_index;
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
 use crate::lent_blocks::writeable;
-use crate::scatter::{Array, Options};
+use crate::options::Options;
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Layout, World, with_element};
 use std::ffi::c_void;
-use std::ptr::NonNull;
 
 /// Collective: fills `values` with the `cells` that this rank names, from the array of which each rank gives its
 /// `block`. `values` has room for exactly `count` items of the block's type: all components of each index in turn.
@@ -71,10 +71,4 @@ fn gather_typed<I: Index, T: Element>(call: &Call) -> Gathered {
     // SAFETY: their shapes are checked, the one that is written overlaps no other, and they outlive the call.
     let (block, cells, values) = unsafe { (block.as_ref(), cells.as_ref(), values.as_mut()) };
     Ok(call.world.gather_into(call.layout, block, cells, values, options).map(drop))
-}
-
-pub(crate) fn overlap<A, B>(one: NonNull<[A]>, other: NonNull<[B]>) -> bool {
-    let (start, other_start) = (one.addr().get(), other.addr().get());
-    let end = start.saturating_add(one.len() * size_of::<A>());
-    start.max(other_start) < end.min(other_start.saturating_add(other.len() * size_of::<B>()))
 }

@@ -1,11 +1,12 @@
 //! Rounds whose writes a callback makes.
 
 use crate::args::{self, Checked, cleared, given};
+use crate::array::Array;
 use crate::codes::{OpCode, TypeCode, item_of, op_of, type_of};
 use crate::error::{Code, guard_in_callers_floats};
 use crate::layout::LayoutHandle;
+use crate::options::Options;
 use crate::result::ResultHandle;
-use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
 use coscatter::{Chunk, Element, Item, Layout, Op, Type, World, with_default_floats, with_element};
 use std::ffi::{c_int, c_void};

@@ -1,13 +1,13 @@
 //! Indices that stay the same from round to round.
 
 use crate::args::{self, Checked, cleared, given};
+use crate::array::{Array, overlap};
 use crate::codes::{OpCode, op_of, with_index};
 use crate::error::{Code, free, guard};
-use crate::gather::overlap;
 use crate::layout::LayoutHandle;
 use crate::lent_blocks::writeable;
+use crate::options::Options;
 use crate::result::ResultHandle;
-use crate::scatter::{Array, Options};
 use crate::world::WorldHandle;
 use coscatter::{Element, Index, Item, Layout, Op, Pattern, World, with_element};
 use std::ffi::{c_char, c_void};

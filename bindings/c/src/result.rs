@@ -1,11 +1,10 @@
 //! A committed result, whose type is known only at run time.
 
 use crate::args::{self, Checked, given};
+use crate::array::{Array, overlap};
 use crate::codes::{COSCATTER_I64, COSCATTER_U64, TypeCode, item_of, with_index};
 use crate::error::{Code, Trouble, free, guard};
-use crate::gather::overlap;
 use crate::lent_blocks::{self, writeable};
-use crate::scatter::Array;
 use crate::world::write_json;
 use coscatter::{Element, Index, Item, Layout, Scattered, Stats};
 use std::ffi::{c_char, c_void};

@@ -1,81 +1,19 @@
 //! Rounds. The caller's arrays are lent to the library, never copied.
 
 use crate::args::{self, Checked, cleared, given};
-use crate::codes::{OpCode, TypeCode, item_of, op_of, type_code, with_index};
+use crate::array::Array;
+use crate::codes::{OpCode, op_of, with_index};
 use crate::error::{Code, guard};
 use crate::layout::LayoutHandle;
+use crate::options::Options;
 use crate::pattern::PatternHandle;
 use crate::result::ResultHandle;
 use crate::world::WorldHandle;
-use coscatter::{
-    Element, Index, Item, Layout, Op, Pending, Scattered, World, with_default_floats, with_element,
-};
-use std::ffi::{c_char, c_void};
+use coscatter::{Element, Index, Item, Layout, Op, Pending, Scattered, World, with_element};
+use std::ffi::c_char;
 use std::mem::MaybeUninit;
 use std::ptr::NonNull;
 use std::time::Duration;
-
-/// Indices or values of the caller's. coscatter_array_of(pointer, count) makes one.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub struct Array {
-    /// The first item. It may be NULL if there are none.
-    pub data: *const c_void,
-    /// The number of items.
-    pub count: usize,
-    /// Their type. Indices may have any of the integer types.
-    pub r#type: TypeCode,
-}
-
-impl Array {
-    /// What its items are, and the same memory as plain numbers.
-    pub(crate) fn flat(self) -> Checked<(Item, Array)> {
-        let item = item_of(self.r#type)?;
-        Ok((
-            item,
-            Array { count: self.count.saturating_mul(item.parts()), r#type: type_code(item.ty()), ..self },
-        ))
-    }
-}
-
-/// What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
-#[repr(C)]
-#[derive(Clone, Copy, Default)]
-pub struct Options {
-    /// A name of the caller's for the round, such as its step and field. The same on all ranks.
-    pub tag: u64,
-    /// The index that means cell 0: 1 for indices that count from 1. The result counts in the same way.
-    pub first_index: u64,
-    /// One value, of the values' type, for untouched cells. NULL: the operation's identity.
-    pub fill: *const c_void,
-    /// Seconds of waiting after which the call returns COSCATTER_IN_DOUBT. 0: the setting COSCATTER_DEADLINE.
-    pub deadline_s: f64,
-}
-
-impl Options {
-    /// For the refusal that takes a call's place. A deadline that is no number of seconds counts as none.
-    pub(crate) fn deadline_of(options: Option<&Options>) -> Option<Duration> {
-        with_default_floats(|| args::deadline(options?.deadline_s).ok()?)
-    }
-
-    /// # Safety
-    /// The fill is null, or one `item` of `T`s.
-    pub(crate) unsafe fn typed<T: Element>(self, item: Item) -> Checked<coscatter::Options<T>> {
-        let options = self.without_fill()?.of_items(item);
-        if self.fill.is_null() {
-            return Ok(options);
-        }
-        // SAFETY: the caller vouches for it.
-        let parts = (0..item.parts()).map(|nth| unsafe { self.fill.cast::<T>().add(nth).read_unaligned() });
-        let fill = item.fill(&Vec::from_iter(parts))?;
-        Ok(options.fill(fill))
-    }
-
-    pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
-        let options = coscatter::Options::new().tag(self.tag).first_index(self.first_index);
-        Ok(args::deadline(self.deadline_s)?.map_or(options, |deadline| options.deadline(deadline)))
-    }
-}
 
 /// An open round. It is released by coscatter_wait, and in no other way.
 pub struct PendingHandle(Box<dyn AnyPending>, Item);

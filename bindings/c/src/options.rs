@@ -1,0 +1,45 @@
+//! The options that scatters and gathers have in common.
+
+use crate::args::{self, Checked};
+use coscatter::{Element, Item, with_default_floats};
+use std::ffi::c_void;
+use std::time::Duration;
+
+/// What else a round can be told. All zeros, or NULL in place of the whole, gives the defaults.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Options {
+    /// A name of the caller's for the round, such as its step and field. The same on all ranks.
+    pub tag: u64,
+    /// The index that means cell 0: 1 for indices that count from 1. The result counts in the same way.
+    pub first_index: u64,
+    /// One value, of the values' type, for untouched cells. NULL: the operation's identity.
+    pub fill: *const c_void,
+    /// Seconds of waiting after which the call returns COSCATTER_IN_DOUBT. 0: the setting COSCATTER_DEADLINE.
+    pub deadline_s: f64,
+}
+
+impl Options {
+    /// For the refusal that takes a call's place. A deadline that is no number of seconds counts as none.
+    pub(crate) fn deadline_of(options: Option<&Options>) -> Option<Duration> {
+        with_default_floats(|| args::deadline(options?.deadline_s).ok()?)
+    }
+
+    /// # Safety
+    /// The fill is null, or one `item` of `T`s.
+    pub(crate) unsafe fn typed<T: Element>(self, item: Item) -> Checked<coscatter::Options<T>> {
+        let options = self.without_fill()?.of_items(item);
+        if self.fill.is_null() {
+            return Ok(options);
+        }
+        // SAFETY: the caller vouches for it.
+        let parts = (0..item.parts()).map(|nth| unsafe { self.fill.cast::<T>().add(nth).read_unaligned() });
+        let fill = item.fill(&Vec::from_iter(parts))?;
+        Ok(options.fill(fill))
+    }
+
+    pub(crate) fn without_fill<T: Element>(self) -> Checked<coscatter::Options<T>> {
+        let options = coscatter::Options::new().tag(self.tag).first_index(self.first_index);
+        Ok(args::deadline(self.deadline_s)?.map_or(options, |deadline| options.deadline(deadline)))
+    }
+}
