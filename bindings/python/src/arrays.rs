@@ -2,7 +2,7 @@
 
 use crate::errors::usage;
 use crate::read_only::ReadOnly;
-use coscatter::{Item, Layout, Type, with_element};
+use coscatter::{Item, Type, with_element};
 use numpy::prelude::*;
 use numpy::{Complex32, Complex64, PyArrayDescr, PyArrayDyn, PyUntypedArray, dtype};
 use pyo3::prelude::*;
@@ -39,26 +39,27 @@ impl<'py> Array<'py> {
         Ok(Array { array, given: given.clone(), shape, item, ty: item.ty() })
     }
 
-    /// Like `new`, for a row of integers, or for a table with a row for each cell of a grid.
-    pub fn of_cells(given: &Bound<'py, PyAny>, layout: &Layout) -> PyResult<Array<'py>> {
-        let cells = Array::new(given, "cells")?;
-        if cells.item != Item::Plain(cells.ty) {
-            let found = dtype_of(given.py(), cells.item);
+    /// Like `new`, for integers of any shape.
+    pub fn of_indices(given: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
+        let indices = Array::new(given, "cells")?;
+        if indices.item != Item::Plain(indices.ty) {
+            let found = dtype_of(given.py(), indices.item);
             return Err(usage(format!("cells has dtype {found}, but indices are integers")));
         }
-        if cells.ty.is_float() && cells.array.is_empty() {
+        if indices.ty.is_float() && indices.array.is_empty() {
             // NumPy takes an empty list for floats, but a rank may well have no writes.
-            return Array::of_cells(&cells.array.call_method1("astype", ("u8",))?, layout);
+            return indices.cast(Type::U64);
         }
-        if cells.ty.is_float() {
-            return Err(usage(format!("cells has dtype {}, but indices are integers", cells.array.dtype())));
+        if indices.ty.is_float() {
+            let found = indices.array.dtype();
+            return Err(usage(format!("cells has dtype {found}, but indices are integers")));
         }
-        match (cells.shape(), layout.dimensions()) {
-            ([_], 1) | ([0], _) => Ok(cells),
-            (&[_, indices], dimensions) if layout.is_grid() && indices == dimensions => Ok(cells),
-            (found, 1) => Err(usage(format!("cells has shape {found:?}, but must have one dimension"))),
-            (found, dimensions) => Err(usage(format!("cells has shape {found:?}, not [n, {dimensions}]"))),
-        }
+        Ok(indices)
+    }
+
+    /// Its plain numbers.
+    pub fn numbers(&self) -> &Bound<'py, PyUntypedArray> {
+        &self.array
     }
 
     /// The library checks lengths. Only the shape can tell values of (k, n) from (n, k).
@@ -178,7 +179,7 @@ impl<T> AsRef<[T]> for Lent<T> {
     }
 }
 
-/// Calls a function whose first type parameter is the type of an array from [`Array::of_cells`].
+/// Calls a function whose first type parameter is the type of an array from [`Array::of_indices`].
 macro_rules! with_index {
     ($ty:expr, $function:ident $(::<_, $rest:ty>)? ($($argument:expr),*)) => {
         match $ty {

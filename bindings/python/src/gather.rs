@@ -1,6 +1,7 @@
 //! From the arguments of `gather` to its values.
 
 use crate::arrays::{Array, dtype_of, flat_view, item_of, unmasked, with_index};
+use crate::cells;
 use crate::errors::usage;
 use crate::layout::Layout;
 use crate::round::{Argument, Keywords, Value};
@@ -25,9 +26,10 @@ type Gathered<T> = PyResult<PyResult<T>>;
 impl Call<'_, '_> {
     pub fn gather(&self, world: &World) -> Gathered<Py<PyAny>> {
         let layout = &self.layout.cast::<Layout>()?.get().0;
-        let cells = Array::of_cells(self.cells, layout)?;
-        let (block, out) =
-            arrays((layout, world.rank()), &[self.block, self.cells], cells.shape()[0], self.out)?;
+        let cells = cells::table(self.cells, layout)?;
+        let axes = cells::axes(self.cells).unwrap_or_else(|| vec![self.cells.clone()]);
+        let inputs = Vec::from_iter([self.block].into_iter().chain(&axes));
+        let (block, out) = arrays((layout, world.rank()), &inputs, cells.shape()[0], self.out)?;
         let (layout, flat_out) = (block.item.flat_layout(layout), flat_view(&out, block.item)?);
         let checked = Checked { call: self, world, layout, block, cells, flat_out };
         Ok(with_element!(checked.block.ty, gather_with_values(&checked))?.map(|()| out.unbind()))

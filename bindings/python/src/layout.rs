@@ -56,7 +56,8 @@ impl Layout {
     /// A grid of up to three dimensions, with one box for each rank: a slice, range or pair for each axis, from 0.
     ///
     /// Any boxes will do that have each cell once. A block holds its box in `order`, "C" or "F". `periodic` says, for
-    /// all axes or for each, whether indices wrap around. Calls then take cells as an array of shape (n, dimensions).
+    /// all axes or for each, whether indices wrap around. Calls then take cells as an array of shape (n, dimensions),
+    /// or as a tuple with a NumPy array for each axis.
     #[staticmethod]
     #[pyo3(signature = (shape, boxes, *, order = "C", periodic = None, components = 1))]
     fn grid(

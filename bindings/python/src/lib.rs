@@ -3,6 +3,7 @@
 //! The doc comments of classes and methods are their docstrings. Their types are in `coscatter/_native.pyi`.
 
 mod arrays;
+mod cells;
 mod convert;
 mod errors;
 mod gather;

@@ -1,6 +1,7 @@
 //! From the arguments of `scatter_from` to its outcome. The GIL is held only while the callback runs.
 
 use crate::arrays::{Array, Lent, dtype_of, item_of};
+use crate::cells;
 use crate::convert;
 use crate::errors::{raise, usage};
 use crate::layout::Layout;
@@ -100,7 +101,7 @@ fn make<T: Value>(
         let made = callback.bind(py).call1((range.start, range.end))?;
         let (cells, values): (Bound<PyAny>, Bound<PyAny>) =
             made.extract().map_err(|_| usage("the callback must return the pair (cells, values)"))?;
-        let (cells, values) = (Array::of_cells(&cells, layout)?, Array::new(&values, "values")?);
+        let (cells, values) = (cells::table(&cells, layout)?, Array::new(&values, "values")?);
         // NumPy takes an empty list for floats, but a range may well have no writes.
         if values.item != item && !values.shape().contains(&0) {
             let (found, wanted) = (dtype_of(py, values.item), dtype_of(py, item));

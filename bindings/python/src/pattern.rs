@@ -1,6 +1,7 @@
 //! Indices that stay the same from round to round.
 
 use crate::arrays::{Array, flat_view, with_index};
+use crate::cells;
 use crate::errors::{add_cause, is_complaint, raise, usage};
 use crate::layout::Layout;
 use crate::results::Scattered;
@@ -40,7 +41,7 @@ impl Pattern {
             let cells = lent.as_ref();
             py.detach(|| world.pattern_with(layout, cells, first_index)).map_err(raise)
         }
-        let (place, cells) = ((cells.py(), world, layout), Array::of_cells(cells, layout)?);
+        let (place, cells) = ((cells.py(), world, layout), cells::table(cells, layout)?);
         let prepared = with_index!(cells.ty, prepare(place, &cells, first_index));
         Ok(Pattern { prepared: prepared?, rank: world.rank(), rows: cells.shape()[0] })
     }

@@ -1,6 +1,7 @@
 //! From the arguments of `scatter` or `begin` to an open round.
 
 use crate::arrays::{Array, with_index};
+use crate::cells;
 use crate::convert;
 use crate::errors::{is_complaint, usage};
 use crate::layout::Layout;
@@ -64,7 +65,7 @@ impl<T: Element + numpy::Element + for<'py> FromPyObjectOwned<'py>> Value for T 
 impl Call<'_, '_> {
     pub fn begin(&self, world: &World, default_deadline: Option<Duration>, stay: Stay) -> Begun {
         let layout = &self.layout.cast::<Layout>()?.get().0;
-        let (cells, values) = (Array::of_cells(self.cells, layout)?, Array::new(self.values, "values")?);
+        let (cells, values) = (cells::table(self.cells, layout)?, Array::new(self.values, "values")?);
         let (cells, values) =
             if stay != Stay::Brief { (cells.guarded()?, values.guarded()?) } else { (cells, values) };
         values.check_rows(cells.shape()[0], layout)?;

@@ -100,6 +100,8 @@ impl World {
     /// Values are floats or integers, and cells integers, of 32 or 64 bits. With k components, values
     /// has the shape (n, k). Contiguous arrays are not copied, and are read-only meanwhile: see `begin`.
     /// A negative index is out of range: it does not count from the end. For a grid, cells has the shape (n, dimensions).
+    /// As in `np.add.at`, a tuple of NumPy arrays such as `(i, j)` has one array for each axis, and is copied. Any other
+    /// tuple has a row for each cell, and is refused if it has as many rows as axes.
     ///
     /// A sum also takes complex values, whose fill must have equal parts. "minloc" and "maxloc" take and give
     /// values with payloads: see `located`. Among equal values the least payload wins. An untouched cell has
