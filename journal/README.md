@@ -108,6 +108,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [observing](observing.md) | How does a user learn whom a job waits for? |
 | [the last host](the-last-host.md) | Which host finished last, and did its cores or its link hold it? |
 | [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |
+| [index-tuples](index-tuples.md) | Does a Python tuple hold cells or axes? |
+| [gil](gil.md) | May the Python module run without the GIL? |
 
 ## Checking
 

@@ -26,11 +26,17 @@ def numbers_of(world, call, layout, cells, count):
     if call == "pattern.gather":
         return world.pattern(layout, cells).gather(numbers).tolist()
     if call == "read":
-        return world.scatter(layout, "sum", np.argwhere(numbers >= 0).squeeze(), numbers.ravel()).read(cells).tolist()
+        return (
+            world.scatter(layout, "sum", np.argwhere(numbers >= 0).squeeze(), numbers.ravel())
+            .read(cells)
+            .tolist()
+        )
     result = {
         "scatter": lambda: world.scatter(layout, "sum", cells, bits),
         "begin": lambda: world.begin(layout, "sum", cells, bits).wait(),
-        "scatter_from": lambda: world.scatter_from(layout, "sum", 1, lambda *_: (cells, bits), dtype=bits.dtype),
+        "scatter_from": lambda: world.scatter_from(
+            layout, "sum", 1, lambda *_: (cells, bits), dtype=bits.dtype
+        ),
         "pattern.scatter": lambda: world.pattern(layout, cells).scatter("sum", bits),
     }[call]()
     return [np.flatnonzero(result.local & bit).item() for bit in bits]
@@ -40,7 +46,9 @@ def numbers_of(world, call, layout, cells, count):
 @pytest.mark.parametrize("count", [0, 1, 2, 3, 20])
 @pytest.mark.parametrize("dimensions", [0, 1, 2, 3], ids=["blocks", "1", "2", "3"])
 def test_a_tuple_of_arrays_names_the_cells_that_it_does_in_numpy(world, call, count, dimensions):
-    layout = Layout.even_grid([8] * dimensions, [1] * dimensions, order="F") if dimensions else Layout.blocks(8, 1)
+    layout = (
+        Layout.even_grid([8] * dimensions, [1] * dimensions, order="F") if dimensions else Layout.blocks(8, 1)
+    )
     axes = tuple((np.arange(count) + 3 * axis) % 8 for axis in range(len(layout.shape)))
     assert numbers_of(world, call, layout, axes, count) == np.ravel_multi_index(axes, layout.shape).tolist()
 
@@ -68,7 +76,9 @@ def test_axes_of_any_integer_types_are_broadcast_and_other_sequences_have_rows(w
 
 def test_no_index_is_rounded_where_signed_and_unsigned_arrays_meet(world):
     torus, vast = Layout.even_grid([7, 7], [1, 1], periodic=True), 2**62 + 1
-    assert numbers_of(world, "gather", torus, (np.array([vast], "u8"), np.array([-1])), 1) == [vast % 7 * 7 + 6]
+    assert numbers_of(world, "gather", torus, (np.array([vast], "u8"), np.array([-1])), 1) == [
+        vast % 7 * 7 + 6
+    ]
 
 
 @pytest.mark.parametrize("call", CALLS)

@@ -10,6 +10,8 @@
 A float sum is what ``math.fsum`` gives, for any number of ranks.
 """
 
+import sys
+
 from ._errors import (
     Cancelled,
     ConfigError,
@@ -26,6 +28,10 @@ from ._errors import (
 )
 from ._located import located
 from ._native import Commit, Layout, Pattern, Pending, Scattered, World, join
+
+# A free-threaded Python has turned the GIL on for `_native` by now, unless it was told not to.
+if not getattr(sys, "_is_gil_enabled", lambda: True)():
+    raise ImportError("coscatter needs the GIL: run Python without PYTHON_GIL=0 and -X gil=0")
 
 __all__ = [
     "Cancelled",

@@ -24,7 +24,8 @@ mod world;
 #[global_allocator]
 static ALLOCATOR: coscatter::Allocator = coscatter::Allocator;
 
-#[pyo3::pymodule]
+// Only the GIL keeps other threads from an array's flags and memory while `read_only` and `arrays` take hold of them.
+#[pyo3::pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
     use crate::{
