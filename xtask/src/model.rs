@@ -1,4 +1,4 @@
-//! `cargo xtask model`: the exhaustive check of commit and epoch founding, which `coscatter-model` carries out.
+//! `cargo xtask model`: the exhaustive check of commit and epoch founding, which `coscatter-check` carries out.
 
 use anyhow::Result;
 use xshell::{Shell, cmd};
@@ -11,5 +11,5 @@ pub struct Args {
 }
 
 pub fn run(sh: &Shell, Args { rest }: Args) -> Result<()> {
-    Ok(cmd!(sh, "cargo run --locked --release -p coscatter-model -- {rest...}").run()?)
+    Ok(cmd!(sh, "cargo run --locked --release -p coscatter-check -- {rest...}").run()?)
 }

@@ -1,6 +1,6 @@
 //! The simulated clock, the list of what is due, and the only source of chance.
 
-use coscatter_core::model::{Rank, Time};
+use coscatter_base::{Rank, Time};
 use fastrand::Rng;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

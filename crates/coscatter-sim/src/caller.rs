@@ -5,10 +5,10 @@ use crate::gathering::{GatherLoan, Output};
 use crate::judge::{Judge, Question, Submission};
 use crate::on_demand::{Alarm, OnDemand};
 use crate::patterns::Patterns;
-use crate::scenario::{Habits, Scenario, Weather};
+use crate::scenario::{FaultMix, Habits, Scenario};
 use crate::workload::{Loan, Shape};
 use anyhow::{Result, bail, ensure};
-use coscatter_core::model::{BadInput, Layout, Ledger, Outcome, Rank, Record, Round, Spec, Time, mix};
+use coscatter_base::{BadInput, CommitState, Layout, Outcome, Rank, Record, Round, Spec, Time, mix};
 use coscatter_core::node::{Answer, Call, Request, Ticket};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -49,8 +49,8 @@ pub struct Caller {
     pid: Pid,
     rank: Rank,
     pub has_joined: bool,
-    pub ledger: Arc<Ledger>,
-    /// The number of the next call, or 0 before the first ledger.
+    pub commit_state: Arc<CommitState>,
+    /// The number of the next call, or 0 before the first commit state.
     pub next: Round,
     open: VecDeque<Open>,
     errands: BTreeMap<Ticket, Errand>,
@@ -71,11 +71,11 @@ impl Caller {
         Caller { pid, rank, ..Caller::default() }
     }
 
-    pub fn hear(&mut self, ledger: Arc<Ledger>) {
+    pub fn hear(&mut self, commit_state: Arc<CommitState>) {
         if self.next == Round(0) {
-            self.next = ledger.decided().next();
+            self.next = commit_state.decided().next();
         }
-        self.ledger = ledger;
+        self.commit_state = commit_state;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -110,7 +110,8 @@ impl Caller {
             (_, Some(Errand::Open(asked)), Answer::Committed { record, block, .. }) if asked == record => {
                 judge.block(rank, &record, block.as_deref())?
             }
-            (_, Some(Errand::Open(asked)), Answer::Expired(_)) if self.ledger.has_expired(asked.round) => {}
+            (_, Some(Errand::Open(asked)), Answer::Expired(_))
+                if self.commit_state.has_expired(asked.round) => {}
             (_, _, answer) => bail!("rank {rank} did not expect {answer:?} for {ticket:?}"),
         }
         Ok(())
@@ -294,8 +295,8 @@ impl Caller {
             Answer::Gathered(its, _) => {
                 let output = self.open.remove(at).and_then(|open| open.output);
                 self.think(around, round);
-                let fits =
-                    its == round && matches!(self.ledger.outcome(its), Some(Outcome::Gathered(_)) | None);
+                let fits = its == round
+                    && matches!(self.commit_state.outcome(its), Some(Outcome::Gathered(_)) | None);
                 ensure!(fits, "promise 6: rank {rank}'s call for round {round} gathered as round {its}");
                 if let Some(output) = output {
                     around.judge.gathered(
@@ -312,13 +313,17 @@ impl Caller {
                     self.start_over(around, its);
                 }
                 let fits = if matches!(answer, Answer::Failed(..)) { its == round } else { its < round };
-                let is_failure =
-                    !matches!(self.ledger.outcome(its), Some(Outcome::Committed(_) | Outcome::Gathered(_)));
-                let fits =
-                    fits && is_failure && its <= self.ledger.decided() && behind.is_none_or(|it| it == its);
+                let is_failure = !matches!(
+                    self.commit_state.outcome(its),
+                    Some(Outcome::Committed(_) | Outcome::Gathered(_))
+                );
+                let fits = fits
+                    && is_failure
+                    && its <= self.commit_state.decided()
+                    && behind.is_none_or(|it| it == its);
                 ensure!(fits, "promise 6: rank {rank}'s call for round {round} failed as {its}: {fault}");
             }
-            Answer::Expired(_) if self.ledger.has_expired(round) => _ = self.open.remove(at),
+            Answer::Expired(_) if self.commit_state.has_expired(round) => _ = self.open.remove(at),
             other => bail!("rank {rank} did not expect {other:?} for round {round}"),
         }
         Ok(())
@@ -330,7 +335,7 @@ impl Caller {
         self.open.iter_mut().for_each(|open| open.behind = Some(failed));
         (self.next, self.is_abandoned) = (failed.next(), false);
         around.judge.cancelled(self.pid, self.rank, failed);
-        if failed == self.ledger.decided() {
+        if failed == self.commit_state.decided() {
             self.think(around, failed);
         }
     }
@@ -344,11 +349,14 @@ impl Caller {
         if habits.dawdle && rng.one_in(8 * size) {
             time += rng.up_to(3 * around.scenario.timeout);
         }
-        if habits.read && self.errands.len() < 4 && !self.ledger.kept().is_empty() && rng.one_in(size.isqrt())
+        if habits.read
+            && self.errands.len() < 4
+            && !self.commit_state.kept().is_empty()
+            && rng.one_in(size.isqrt())
         {
-            let (record, weather) = (rng.pick(self.ledger.kept()), around.scenario.weather);
+            let (record, fault_mix) = (rng.pick(self.commit_state.kept()), around.scenario.fault_mix);
             let must_reach =
-                weather == Weather::Mild || (weather == Weather::Single && around.scenario.is_stored());
+                fault_mix == FaultMix::Mild || (fault_mix == FaultMix::Single && around.scenario.is_stored());
             self.read(rng, around.judge, record, must_reach);
         }
         self.compute(around.agenda, time);

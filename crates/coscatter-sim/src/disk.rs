@@ -2,7 +2,7 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest, LockId, Outcome, Predecessor, Round};
+use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest, LockId, Outcome, Predecessor, Round};
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;

@@ -2,7 +2,7 @@
 
 use crate::workload::Loan;
 use bytemuck::{cast_slice, cast_slice_mut};
-use coscatter_core::model::{Cells, Gathering, Input, Type, Values, ValuesMut};
+use coscatter_base::{Cells, Gathering, Input, Type, Values, ValuesMut};
 use std::sync::{Arc, OnceLock};
 
 /// The bits of the output, from the moment at which the node drops the loan.

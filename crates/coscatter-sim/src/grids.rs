@@ -1,7 +1,7 @@
 //! Grid layouts, and the indices by which a caller names their cells.
 
 use crate::agenda::Draw;
-use coscatter_core::model::{Layout, Order};
+use coscatter_base::{Layout, Order};
 use fastrand::Rng;
 use std::ops::Range;
 

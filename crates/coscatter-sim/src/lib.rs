@@ -16,15 +16,15 @@ mod nemesis;
 mod net;
 mod on_demand;
 mod patterns;
-pub mod scale;
 mod scenario;
+pub mod scenarios;
 mod spin;
 mod trace;
 mod umpire;
 mod workload;
 
 pub use judge::RARE_PATHS;
-pub use scenario::{Options, Weather};
+pub use scenario::{FaultMix, Options};
 pub use umpire::Ending;
 
 use agenda::Due;
@@ -73,10 +73,10 @@ fn run_scenario(scenario: Scenario, trace: u8) -> Report {
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(anyhow!("panic: {}", text.unwrap_or("?")))
     });
-    let (weather, time) = (job.scenario.weather, job.agenda.now);
+    let (fault_mix, time) = (job.scenario.fault_mix, job.agenda.now);
     Report {
         verdict: verdict.map_err(|error| {
-            error.context(format!("{weather:?}, {} ranks, at {time:.3?}", job.scenario.size()))
+            error.context(format!("{fault_mix:?}, {} ranks, at {time:.3?}", job.scenario.size()))
         }),
         faults: nemesis.struck.into(),
         commits: job.judge.commits,
@@ -107,6 +107,6 @@ fn play(job: &mut Job, nemesis: &mut Nemesis) -> Result<Ending> {
             Err(error) => return Err(error),
         }
     }
-    ensure!(job.scenario.weather == Weather::Hostile, "the job is spinning");
+    ensure!(job.scenario.fault_mix == FaultMix::Hostile, "the job is spinning");
     Ok(Ending::BeyondPromises)
 }

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use clap::{Parser, value_parser};
-use coscatter_core::model::{Policy, Rank};
-use coscatter_sim::scale::{Size, Trial};
-use coscatter_sim::{Ending, Options, RARE_PATHS, Report, Weather, run};
+use coscatter_base::{Policy, Rank};
+use coscatter_sim::scenarios::{Size, Trial};
+use coscatter_sim::{Ending, FaultMix, Options, RARE_PATHS, Report, run};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::channel;
@@ -31,7 +31,7 @@ struct Args {
     ranks: Option<u32>,
     /// Gives every job this kind of faults
     #[arg(long)]
-    weather: Option<Weather>,
+    fault_mix: Option<FaultMix>,
     /// Gives every job thousands of buckets, under a budget that is small for them
     #[arg(long, conflicts_with = "ranks")]
     many_buckets: bool,
@@ -98,7 +98,7 @@ fn seeds(args: &Args) -> ExitCode {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
     let Args {
         ranks,
-        weather,
+        fault_mix,
         many_buckets,
         many_hosts,
         beyond_budget,
@@ -110,7 +110,7 @@ fn seeds(args: &Args) -> ExitCode {
     } = *args;
     let options = Options {
         ranks,
-        weather,
+        fault_mix,
         many_buckets,
         many_hosts,
         beyond_budget,

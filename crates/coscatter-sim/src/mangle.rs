@@ -2,8 +2,8 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_core::channel::{Frame, HEADER_BYTES};
-use coscatter_core::model::codec::checksum;
+use coscatter_base::codec::checksum;
+use coscatter_channel::{Frame, HEADER_BYTES};
 use fastrand::Rng;
 
 /// Chooses the messages to forge. The first forgery often wrecks the job, so it must not always come early.

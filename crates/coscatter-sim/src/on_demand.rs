@@ -2,7 +2,7 @@
 
 use crate::agenda::{Draw, ms};
 use crate::workload::Loan;
-use coscatter_core::model::{BadInput, Cells, Input, Layout, Next, Time, Values, Writes};
+use coscatter_base::{BadInput, Cells, Input, Layout, Next, Time, Values, Writes};
 use fastrand::Rng;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};

@@ -4,8 +4,8 @@
 use crate::agenda::Draw;
 use crate::scenario::{Inputs, Scenario};
 use crate::workload::{Batch, Loan, Shape};
-use coscatter_core::Pattern;
-use coscatter_core::model::{Host, Input, Rank, Round, mix};
+use coscatter_base::{Host, Input, Rank, Round, mix};
+use coscatter_data::Pattern;
 use fastrand::Rng;
 use std::sync::Arc;
 
@@ -60,7 +60,8 @@ impl Patterns {
         (loan, batch): (&Loan, Arc<Batch>),
     ) -> (Option<Arc<Pattern>>, Arc<Batch>) {
         let Some(held) = self.chosen.map(|which| &mut self.held[which]) else { return (None, batch) };
-        let (job, writes) = ((&scenario.terms, Host(scenario.places[rank.index()] as u32)), loan.writes());
+        let (job, writes) =
+            ((&scenario.job_config, Host(scenario.places[rank.index()] as u32)), loan.writes());
         let pattern = match held.as_ref().filter(|held| held.cells == batch.cells) {
             Some(held) => held.pattern.clone(),
             None => Arc::new(Pattern::new(job, &shape.layout, writes.cells, writes.first_index)),

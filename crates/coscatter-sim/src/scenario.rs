@@ -2,19 +2,19 @@
 //! that the rest happens often.
 
 use crate::agenda::{Draw, ms, us};
-use coscatter_core::model::{Bug, Durability, Policy, Round, Terms, mix};
+use coscatter_base::{Bug, Durability, JobConfig, Policy, Round, mix};
 use fastrand::Rng;
 use std::time::Duration;
 
 /// Which faults strike, and so which promises can be held against the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
-pub enum Weather {
+pub enum FaultMix {
     /// Resets, damaged frames, short pauses and single cuts: no round may be refused.
     Mild,
     /// One rank or host at a time goes down or fills its disks: the time bounds must hold.
     Single,
-    /// A rank goes down during the founding for another's restart: the time bounds must hold. No seed chooses this itself.
-    Aftershock,
+    /// A rank goes down during the recovery for another's restart: the time bounds must hold. No seed chooses this itself.
+    CrashInRecovery,
     /// One partition at a time, which often heals just as it is noticed: no rank of the side with most voters
     /// may be named. No seed chooses this itself.
     Partition,
@@ -22,19 +22,19 @@ pub enum Weather {
     Storm,
     /// One rank is started again and again, under wrong clocks, while its other processes are held up.
     /// No seed chooses this itself.
-    Feud,
+    DuplicateRank,
     /// The whole job crashes as a round is decided, and voters lose their disks. No seed chooses this itself.
     Disaster,
     /// Most disks fail, and their ranks crash meanwhile. No seed chooses this itself.
-    Blight,
+    DiskFailure,
     /// Peers that have the key, and disks, give nonsense with good checksums: nothing may panic.
     Hostile,
 }
 
-impl Weather {
+impl FaultMix {
     /// Whether the promised times are held against the job.
     pub(crate) fn is_timed(self) -> bool {
-        matches!(self, Weather::Single | Weather::Aftershock)
+        matches!(self, FaultMix::Single | FaultMix::CrashInRecovery)
     }
 }
 
@@ -43,8 +43,8 @@ impl Weather {
 pub struct Options {
     /// The number of ranks. They are then 8 to a host, with small inputs and few faults.
     pub ranks: Option<u32>,
-    /// The weather.
-    pub weather: Option<Weather>,
+    /// The fault mix.
+    pub fault_mix: Option<FaultMix>,
     /// Whether the job has thousands of buckets in each round. No seed chooses this itself.
     pub many_buckets: bool,
     /// Whether the job has enough hosts for relays, and ranks that set off before a plan. No seed chooses this itself.
@@ -121,13 +121,13 @@ pub enum Inputs {
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
-    pub weather: Weather,
+    pub fault_mix: FaultMix,
     pub faults: u32,
     /// By rank: the machine on which it starts.
     pub places: Vec<usize>,
     /// The machines that have a seed address.
     pub seeds: Vec<usize>,
-    pub terms: Terms,
+    pub job_config: JobConfig,
     pub timeout: Duration,
     pub hardware: Hardware,
     pub habits: Habits,
@@ -148,10 +148,10 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn new(seed: u64, options: &Options) -> Scenario {
-        use Weather::*;
+        use FaultMix::*;
         let rng = &mut Rng::with_seed(mix(seed));
-        let weather = rng.pick(&[Mild, Mild, Single, Single, Storm, Storm, Storm, Storm, Storm, Hostile]);
-        let weather = options.weather.unwrap_or(weather);
+        let fault_mix = rng.pick(&[Mild, Mild, Single, Single, Storm, Storm, Storm, Storm, Storm, Hostile]);
+        let fault_mix = options.fault_mix.unwrap_or(fault_mix);
         let places = match options.ranks {
             Some(ranks) => even_places(ranks as usize, 8),
             None if options.many_buckets => {
@@ -168,18 +168,18 @@ impl Scenario {
         let large =
             options.ranks.is_some() || options.many_buckets || options.many_hosts || options.beyond_budget;
         let heavy = !large && size <= 12 && rng.one_in(if options.patterns { 2 } else { 12 });
-        let terms = terms(rng, size as u32, heavy);
+        let job_config = job_config(rng, size as u32, heavy);
         let timeout = ms(if large { 10_000 } else { rng.pick(&[500, 1000, 1000, 2000, 2000, 10_000]) });
         let mut seeds = vec![rng.pick(&[0, 0, places[size / 2], places[size - 1]])];
         seeds.extend(Some(rng.pick(&places)).filter(|other| *other != seeds[0] && rng.one_in(3)));
         let scenario = Scenario {
             seed,
-            weather,
+            fault_mix,
             faults: if large || heavy { rng.u32(1..=3) } else { rng.u32(1..=8) },
-            hardware: hardware(rng, weather, large || (heavy && timeout < ms(10_000))),
+            hardware: hardware(rng, fault_mix, large || (heavy && timeout < ms(10_000))),
             habits: Habits {
                 out_of_step: options.out_of_step,
-                ..habits(rng, weather, timeout * if large || heavy { 4 } else { 1 }, terms.keep)
+                ..habits(rng, fault_mix, timeout * if large || heavy { 4 } else { 1 }, job_config.keep)
             },
             cells: if heavy { rng.pick(&[2000, 30_000, 200_000]) } else { rng.pick(&[4, 40]) * size as u64 },
             writes: if heavy { rng.pick(&[8000, 40_000]) / size.isqrt() } else { rng.pick(&[3, 20, 60]) },
@@ -193,14 +193,14 @@ impl Scenario {
             planted: options.planted,
             places,
             seeds,
-            terms,
+            job_config,
             timeout,
         };
         if options.many_hosts {
-            let (budget_bytes, policy) = (Terms::min_budget_bytes(terms.size), Policy::Adaptive);
+            let (budget_bytes, policy) = (JobConfig::min_budget_bytes(job_config.size), Policy::Adaptive);
             let (cells, writes) = (rng.pick(&[30_000, 100_000]), rng.pick(&[3000, 10_000]));
-            let terms = Terms { budget_bytes, policy, ..terms };
-            return Scenario { terms, cells, writes, inputs: Inputs::Lopsided, ..scenario };
+            let job_config = JobConfig { budget_bytes, policy, ..job_config };
+            return Scenario { job_config, cells, writes, inputs: Inputs::Lopsided, ..scenario };
         }
         if options.beyond_budget {
             return scenario.beyond_the_least_budget(rng);
@@ -210,13 +210,13 @@ impl Scenario {
 
     /// Only sizes are chosen here. What the exchange does about them is its own affair.
     fn beyond_the_least_budget(self, rng: &mut Rng) -> Scenario {
-        let budget_bytes = Terms::min_budget_bytes(self.terms.size);
+        let budget_bytes = JobConfig::min_budget_bytes(self.job_config.size);
         let words = budget_bytes / 8;
         // Values of half the budget, or of twice it; or a few, spread over an array of 1,000 budgets.
         let sizes = [(words, words / 2), (words, 2 * words), (1000 * words, words / 16)];
         let (cells, writes) = sizes[(self.seed % 3) as usize];
         Scenario {
-            terms: Terms { budget_bytes, ..self.terms },
+            job_config: JobConfig { budget_bytes, ..self.job_config },
             hardware: Hardware { socket_bytes: 256 << 10, ..self.quick_hardware(rng) },
             cells,
             writes: writes as usize,
@@ -234,7 +234,7 @@ impl Scenario {
     fn with_many_buckets(self, rng: &mut Rng) -> Scenario {
         let (size, budget_bytes) = (self.size(), rng.pick(&[128 << 10, 256 << 10]));
         Scenario {
-            terms: Terms { budget_bytes, ..self.terms },
+            job_config: JobConfig { budget_bytes, ..self.job_config },
             hardware: self.quick_hardware(rng),
             cells: size as u64 * budget_bytes / 12,
             writes: rng.pick(&[160, 160, 500]) * size,
@@ -260,7 +260,7 @@ impl Scenario {
     }
 
     pub fn is_stored(&self) -> bool {
-        self.terms.durability == Durability::Stored
+        self.job_config.durability == Durability::Stored
     }
 }
 
@@ -281,11 +281,11 @@ fn places(rng: &mut Rng) -> Vec<usize> {
     places
 }
 
-fn terms(rng: &mut Rng, size: u32, heavy: bool) -> Terms {
+fn job_config(rng: &mut Rng, size: u32, heavy: bool) -> JobConfig {
     // Budgets below the least that a job may have give small inputs many sweeps, passes and stalls.
-    let least = Terms::min_budget_bytes(size);
+    let least = JobConfig::min_budget_bytes(size);
     let budgets = if heavy { [128 << 10, 512 << 10, least] } else { [128 << 10, least, 256 << 20] };
-    Terms {
+    JobConfig {
         size,
         budget_bytes: if size > 40 { least } else { rng.pick(&budgets) },
         durability: if rng.one_in(4) { Durability::Bare } else { Durability::Stored },
@@ -295,27 +295,27 @@ fn terms(rng: &mut Rng, size: u32, heavy: bool) -> Terms {
 }
 
 /// On the slowest link a `loaded` job would queue for longer than its timeout.
-fn hardware(rng: &mut Rng, weather: Weather, loaded: bool) -> Hardware {
-    let rough = matches!(weather, Weather::Storm | Weather::Feud);
+fn hardware(rng: &mut Rng, fault_mix: FaultMix, loaded: bool) -> Hardware {
+    let rough = matches!(fault_mix, FaultMix::Storm | FaultMix::DuplicateRank);
     Hardware {
         latency: us(rng.pick(&[20, 200, 2000, if rough { 20_000 } else { 500 }])),
         link_bytes_per_s: rng.pick(&[if loaded { 12 } else { 1 }, 12, 125, 1250]) * 1_000_000,
         socket_bytes: rng.pick(&[1 << 10, 16 << 10, 256 << 10]),
         turn: us(rng.pick(&[10, 100, 1000])),
         sync: us(rng.pick(&[100, 2000, 10_000, if rough { 200_000 } else { 20_000 }])),
-        skew: match weather {
-            Weather::Storm => ms(rng.pick(&[0, 0, 3000, 3_600_000])),
-            Weather::Feud => ms(rng.pick(&[0, 3000, 3_600_000, 3_600_000])),
+        skew: match fault_mix {
+            FaultMix::Storm => ms(rng.pick(&[0, 0, 3000, 3_600_000])),
+            FaultMix::DuplicateRank => ms(rng.pick(&[0, 3000, 3_600_000, 3_600_000])),
             _ => Duration::ZERO,
         },
     }
 }
 
-fn habits(rng: &mut Rng, weather: Weather, pace: Duration, keep: u32) -> Habits {
+fn habits(rng: &mut Rng, fault_mix: FaultMix, pace: Duration, keep: u32) -> Habits {
     // A time bound is on the library, so its callers must not add to it.
-    let free = !weather.is_timed() && weather != Weather::Partition;
+    let free = !fault_mix.is_timed() && fault_mix != FaultMix::Partition;
     // After a failure, only a retry shows the next.
-    let brief = ms(if weather == Weather::Aftershock { 100 } else { 600 });
+    let brief = ms(if fault_mix == FaultMix::CrashInRecovery { 100 } else { 600 });
     Habits {
         think: if free { pace / 2 } else { brief },
         depth: if rng.bool() { 1 } else { rng.u32(1..keep) as usize },

@@ -1,9 +1,9 @@
 //! Looks inside frames, for traces and counts. No check of an answer depends on it.
 
-use coscatter_core::channel::Frame;
+use coscatter_channel::Frame;
 use coscatter_core::node::Notice;
 
-/// Whether a frame is a numbered message for a founding, the council or the survey.
+/// Whether a frame is a numbered message for a recovery, the coordinator or the survey.
 pub fn is_control(frame: &Frame) -> bool {
     frame.header[4] == 0 && matches!(frame.payload.first(), Some(0 | 2 | 3))
 }
@@ -26,8 +26,12 @@ pub fn describe(frame: &Frame) -> String {
 pub fn summarise(notice: &Notice) -> String {
     match notice {
         Notice::Roster(roster) => format!("begins an epoch with voters {:?}", roster.topology().voters()),
-        Notice::Ledger(ledger) => {
-            format!("hears {}: {:.70}", ledger.decided(), format!("{:?}", ledger.outcome(ledger.decided())))
+        Notice::CommitState(commit_state) => {
+            format!(
+                "hears {}: {:.70}",
+                commit_state.decided(),
+                format!("{:?}", commit_state.outcome(commit_state.decided()))
+            )
         }
         other => format!("{:.100}", format!("{other:?}")),
     }

@@ -3,9 +3,9 @@
 use crate::agenda::{Due, Pid, ms};
 use crate::disk::Fate;
 use crate::job::{Exit, Job, restart};
-use crate::scenario::{Habits, Weather};
+use crate::scenario::{FaultMix, Habits};
 use anyhow::{Result, bail, ensure};
-use coscatter_core::model::{Rank, Stop, Time};
+use coscatter_base::{Rank, Stop, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ impl Umpire {
     pub fn attend(&mut self, job: &mut Job, faults_are_over: bool) -> Result<Option<Ending>> {
         job.agenda.after(LOOK_GAP, Due::Umpire);
         let newest: Vec<Pid> = job.judge.witnesses.iter().map(|witness| witness.pid).collect();
-        if job.scenario.weather == Weather::Hostile {
+        if job.scenario.fault_mix == FaultMix::Hostile {
             return Ok(
                 (faults_are_over && job.agenda.now > 4 * job.habits.think).then_some(Ending::BeyondPromises)
             );
@@ -139,7 +139,7 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
 /// Whether all have left that can. A rank that was away may find that the others have gone without it.
 fn is_over(job: &Job, newest: &[Pid]) -> bool {
     let any_left = job.processes.iter().any(|process| matches!(process.exit, Some((Exit::Closed, _))));
-    let is_disturbed = job.scenario.weather >= Weather::Storm && job.scenario.habits.close_at.is_some();
+    let is_disturbed = job.scenario.fault_mix >= FaultMix::Storm && job.scenario.habits.close_at.is_some();
     let may_be_left = any_left && is_disturbed;
     newest.iter().map(|&pid| (pid, &job.processes[pid])).all(|(pid, process)| {
         let is_beaten = job.judge.beaten.contains(&pid);
@@ -150,10 +150,12 @@ fn is_over(job: &Job, newest: &[Pid]) -> bool {
 
 /// Counts the blocks on the disks, and has every rank read every kept round.
 fn audit(job: &mut Job, newest: &[Pid]) -> Result<()> {
-    let (size, keep) = (newest.len(), job.scenario.terms.keep as usize);
-    let latest = newest.iter().map(|&pid| &job.processes[pid].caller.ledger).max_by_key(|it| it.decided());
+    let (size, keep) = (newest.len(), job.scenario.job_config.keep as usize);
+    let latest =
+        newest.iter().map(|&pid| &job.processes[pid].caller.commit_state).max_by_key(|it| it.decided());
     // The oldest may be expiring.
-    let kept: Vec<_> = latest.map_or(&[][..], |ledger| ledger.kept()).iter().skip(1).copied().collect();
+    let kept: Vec<_> =
+        latest.map_or(&[][..], |commit_state| commit_state.kept()).iter().skip(1).copied().collect();
     for (rank, &pid) in (0..).map(Rank).zip(newest) {
         let rounds: BTreeSet<_> = job.processes[pid].disk.blocks().map(|id| id.round).collect();
         ensure!(rounds.len() <= keep + 2, "rank {rank} has blocks of rounds {rounds:?} on its disk");
@@ -162,7 +164,7 @@ fn audit(job: &mut Job, newest: &[Pid]) -> Result<()> {
             ensure!(is_whole, "promise 9: after the recovery, {id:?} lacks a copy");
         }
         let caller = &mut job.processes[pid].caller;
-        for record in caller.ledger.clone().kept() {
+        for record in caller.commit_state.clone().kept() {
             caller.read(&mut job.agenda.rng, &mut job.judge, *record, true);
         }
         job.submit(pid);

@@ -4,7 +4,7 @@ use crate::agenda::Draw;
 use crate::grids;
 use crate::scenario::{Inputs, Scenario};
 use bytemuck::{Pod, cast_slice};
-use coscatter_core::model::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
+use coscatter_base::{Cells, Input, Layout, Op, Rank, Round, Spec, Type, Values, Writes, mix};
 use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -92,7 +92,7 @@ impl Shape {
             return Shape { hot, ..Shape::sum(Pattern::Storm(0), writes, scenario.cells, size) };
         }
         // Callers that are timed hardly think, and so make many more rounds.
-        let large_one_in = if scenario.weather.is_timed() { 12 } else { 2 };
+        let large_one_in = if scenario.fault_mix.is_timed() { 12 } else { 2 };
         let is_brief = scenario.inputs == Inputs::BeyondBudget && !rng.one_in(large_one_in);
         let (most_cells, writes) = if is_brief { (1000, 60) } else { (scenario.cells, writes) };
         let is_gather = mix(mix(!scenario.seed) ^ round.0) % 100 < scenario.gather_percent;

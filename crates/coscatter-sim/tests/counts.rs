@@ -2,10 +2,10 @@
 //!
 //! `--nocapture` shows the figures. See journal/ending-an-exchange.md.
 
-use coscatter_core::model::Policy;
+use coscatter_base::Policy;
 use coscatter_core::node::Cargo;
-use coscatter_sim::scale::Trial;
-use coscatter_sim::scale::counts::{Counts, Load, Pattern, Purpose};
+use coscatter_sim::scenarios::Trial;
+use coscatter_sim::scenarios::counts::{Counts, Load, Pattern, Purpose};
 use std::sync::Mutex;
 
 /// A job in which every round is checked for empty messages.

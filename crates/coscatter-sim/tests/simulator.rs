@@ -1,8 +1,8 @@
 //! The simulator replays its seeds, its checks can fail, and costs grow with the hosts as they should.
 
-use coscatter_core::model::{Bug, Policy, Rank};
-use coscatter_sim::scale::{Costs, Size, Trial};
-use coscatter_sim::{Options, RARE_PATHS, Report, Weather, run};
+use coscatter_base::{Bug, Policy, Rank};
+use coscatter_sim::scenarios::{Costs, Size, Trial};
+use coscatter_sim::{FaultMix, Options, RARE_PATHS, Report, run};
 use std::time::Duration;
 
 #[test]
@@ -16,7 +16,7 @@ fn a_seed_replays_frame_for_frame_and_no_two_seeds_run_alike() {
 /// The only test here that says how the exchange copes with a job. The scenarios set nothing but sizes.
 #[test]
 fn jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange() {
-    let storm = Options { weather: Some(Weather::Storm), ..Options::default() };
+    let storm = Options { fault_mix: Some(FaultMix::Storm), ..Options::default() };
     for (options, seeds, mut paths) in [
         (storm, 200, vec!["narrowed passes", "streaming", "sorting"]),
         (Options { beyond_budget: true, ..storm }, 12, vec!["several passes", "streaming", "sorting"]),
@@ -33,8 +33,8 @@ fn jobs_in_a_storm_commit_rounds_by_every_way_of_the_exchange() {
 }
 
 /// Some seed must break `promise` with `bug`, and no promise without it.
-fn is_caught(bug: Bug, weather: Weather, promise: &str) -> Report {
-    is_caught_with(bug, Options { weather: Some(weather), ..Options::default() }, promise)
+fn is_caught(bug: Bug, fault_mix: FaultMix, promise: &str) -> Report {
+    is_caught_with(bug, Options { fault_mix: Some(fault_mix), ..Options::default() }, promise)
 }
 
 fn is_caught_with(bug: Bug, sound: Options, promise: &str) -> Report {
@@ -55,37 +55,37 @@ fn is_caught_with(bug: Bug, sound: Options, promise: &str) -> Report {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_doubled_frame_is_caught() {
-    is_caught(Bug::DoubledFrame, Weather::Storm, "promise 1:");
+    is_caught(Bug::DoubledFrame, FaultMix::Storm, "promise 1:");
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn an_inexact_sum_is_caught() {
-    is_caught(Bug::InexactSum, Weather::Storm, "promise 1:");
+    is_caught(Bug::InexactSum, FaultMix::Storm, "promise 1:");
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_read_of_an_uncommitted_block_is_caught() {
-    is_caught(Bug::UncommittedRead, Weather::Storm, "promise 3:");
+    is_caught(Bug::UncommittedRead, FaultMix::Storm, "promise 3:");
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_reused_voter_is_caught() {
-    is_caught(Bug::ReusedVoter, Weather::Disaster, "promise 4:");
+    is_caught(Bug::ReusedVoter, FaultMix::Disaster, "promise 4:");
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_vote_before_the_sync_is_caught() {
-    is_caught(Bug::VoteBeforeSync, Weather::Storm, "promise 13:");
+    is_caught(Bug::VoteBeforeSync, FaultMix::Storm, "promise 13:");
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_failed_repair_that_is_taken_as_done_is_caught() {
-    is_caught(Bug::FailedRepair, Weather::Storm, "promise 9:");
+    is_caught(Bug::FailedRepair, FaultMix::Storm, "promise 9:");
 }
 
 #[test]
@@ -97,13 +97,13 @@ fn a_gathered_value_that_no_owner_gave_is_caught() {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_livelock_is_caught() {
-    is_caught(Bug::Livelock, Weather::Mild, "spinning");
+    is_caught(Bug::Livelock, FaultMix::Mild, "spinning");
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
 fn a_busy_wait_is_caught_though_rounds_go_on_committing() {
-    assert!(is_caught(Bug::BusyWait, Weather::Single, "spinning").commits > 3);
+    assert!(is_caught(Bug::BusyWait, FaultMix::Single, "spinning").commits > 3);
 }
 
 #[test]
@@ -111,10 +111,10 @@ fn a_busy_wait_is_caught_though_rounds_go_on_committing() {
 fn a_release_build_ignores_every_planted_bug() {
     assert!(Bug::all().any(|bug| bug == Bug::ReusedVoter));
     for bug in Bug::all() {
-        let (weather, seeds) =
-            if bug == Bug::ReusedVoter { (Weather::Disaster, 300) } else { (Weather::Storm, 20) };
+        let (fault_mix, seeds) =
+            if bug == Bug::ReusedVoter { (FaultMix::Disaster, 300) } else { (FaultMix::Storm, 20) };
         let digest = |seed, planted| {
-            run(seed, &Options { weather: Some(weather), planted, ..Options::default() }).digest
+            run(seed, &Options { fault_mix: Some(fault_mix), planted, ..Options::default() }).digest
         };
         (0..seeds).for_each(|seed| assert_eq!(digest(seed, Some(bug)), digest(seed, None), "{bug:?}"));
     }

@@ -1,6 +1,6 @@
 //! What can go wrong, and what to do about it.
 
-use coscatter_core::model::{Fault, Rank, Round, name_ranks};
+use coscatter_base::{Fault, Rank, Round, name_ranks};
 use coscatter_core::node::Stop;
 use std::fmt::Display;
 

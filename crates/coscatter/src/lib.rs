@@ -30,73 +30,45 @@
 //! A [`World`] runs two threads, and a third if it records. They block all signals, and it installs no
 //! signal handlers. A forked child has none of its sockets and locks.
 
-mod allocator;
-mod cases;
-mod checked_input;
-mod close_on_fork;
-mod config;
-mod desk;
-mod element;
-mod engine;
+mod api;
+mod bootstrap;
 mod error;
-mod floats;
-mod gather;
-mod grid;
-mod heap;
-mod input;
-mod intent;
-mod introduction;
-mod item;
-mod key;
-mod loader;
-mod logs;
-mod net;
 pub mod observe;
-mod on_demand;
-mod options;
-mod pattern;
-mod pending;
-mod read;
-mod scattered;
-mod signals;
-mod spare;
+mod os;
+mod progress;
 mod store;
-mod temporary;
-mod threads;
-mod tombstones;
-mod user;
-mod world;
+mod transport;
 
-pub use allocator::Allocator;
-pub use config::Config;
-pub use coscatter_core::combine::{Element, LocalCopy, Located};
-pub use coscatter_core::model::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
-pub use coscatter_core::model::cpu::Simd;
-#[doc(hidden)] // For Python, whose `local` is a copy.
-pub use coscatter_core::model::expect_copies;
-pub use coscatter_core::model::{
+pub use api::input::Index;
+#[doc(hidden)] // For the bindings, whose arrays may hold complex numbers and pairs.
+pub use api::item::Item;
+#[doc(hidden)]
+pub use api::on_demand::check_not_in_callback;
+pub use api::on_demand::{CallbackResult, Chunk};
+pub use api::options::Options;
+pub use api::pattern::Pattern;
+pub use api::pending::Pending;
+#[doc(hidden)]
+pub use api::pending::Stay;
+pub use api::scattered::{Commit, Scattered};
+pub use api::world::World;
+pub use bootstrap::config::Config;
+pub use bootstrap::key::Key;
+pub use coscatter_base::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
+pub use coscatter_base::{
     BadInput, Durability, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order,
     Policy, Rank, Round, Stats, Timeline, Type,
 };
 pub use coscatter_core::node::{Status, Stop};
-#[doc(hidden)]
-pub use desk::while_wanted;
+pub use coscatter_data::combine::{Element, LocalCopy, Located};
+pub use coscatter_os::cpu::Simd;
+#[doc(hidden)] // For Python, whose `local` is a copy.
+pub use coscatter_os::expect_copies;
 pub use error::{Error, Result};
+pub use os::allocator::Allocator;
 #[doc(hidden)] // For the bindings, which convert floats too.
-pub use floats::with_default_floats;
-pub use input::Index;
-#[doc(hidden)] // For the bindings, whose arrays may hold complex numbers and pairs.
-pub use item::Item;
-pub use key::Key;
-#[doc(hidden)]
-pub use on_demand::check_not_in_callback;
-pub use on_demand::{CallbackResult, Chunk};
-pub use options::Options;
-pub use pattern::Pattern;
-pub use pending::Pending;
-#[doc(hidden)]
-pub use pending::Stay;
-pub use scattered::{Commit, Scattered};
+pub use os::floats::with_default_floats;
 #[doc(hidden)] // For the bindings, which start a thread too.
-pub use threads::thread_local_bytes;
-pub use world::World;
+pub use os::threads::thread_local_bytes;
+#[doc(hidden)]
+pub use progress::requests::while_wanted;

@@ -1,7 +1,8 @@
 //! The program's own `pthread_atfork` handlers may be slow. Handlers are for good, so this has a process of its own.
 
 use coscatter::{Config, World};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 

@@ -6,7 +6,8 @@ use coscatter::{Config, Layout, Options, Pending, Sum, World};
 use libc::{FILE, c_char, c_int, c_void};
 use std::process::Command;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 use std::time::Duration;
 
 static ROUND: AtomicPtr<Pending<u64>> = AtomicPtr::new(null_mut());

@@ -1,7 +1,7 @@
 //! Notices when a node has not been running, so that neither a peer nor a link is blamed for that time.
 
 use super::Node;
-use crate::model::Time;
+use coscatter_base::Time;
 use std::time::Duration;
 
 /// A node that runs this much later than it asked to was paused, and blames no peer for that time.
@@ -21,8 +21,8 @@ impl Node {
             if late > ABSENCE {
                 self.mail.channels.excuse(now, late);
                 self.results.excuse(now, late);
-                self.commit.excuse(late);
-                self.vigil.iter_mut().for_each(|vigil| vigil.missed_at = None);
+                self.control.excuse(late);
+                self.close_timer.iter_mut().for_each(|close_timer| close_timer.missed_at = None);
             }
         }
         self.mail.now = now.max(self.mail.now);

@@ -11,7 +11,7 @@ impl Node {
         }
         self.settle();
         let watched = self.calls.iter().flat_map(Calls::watched);
-        let kept = watched.filter_map(|round| self.ledger.kept().iter().find(|it| it.round == round));
+        let kept = watched.filter_map(|round| self.commit_state.kept().iter().find(|it| it.round == round));
         self.results.load_own(kept.map(|record| record.block(self.settings.rank)))
     }
 

@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::io::Status;
-use crate::model::{Fault, Outcome, Rank, Round};
+use coscatter_base::{Fault, Outcome, Rank, Round};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -79,29 +79,30 @@ impl Node {
     /// This rank's view of the job. Asking changes nothing.
     pub fn overview(&self) -> Overview {
         let (rank, status) = (self.settings.rank, self.status());
-        let holder = self.commit.founding_awaits(&self.mail).and_then(|rank| self.card(rank));
-        let named = status.named().chain([rank]).chain(holder.map(|card| card.rank));
+        let holder = self.control.recovery_awaits(&self.mail).and_then(|rank| self.member_info(rank));
+        let named = status.named().chain([rank]).chain(holder.map(|member_info| member_info.rank));
         let host_name = |rank| {
-            let name = &self.card(rank)?.host.name;
+            let name = &self.member_info(rank)?.host.name;
             Some((rank, name[..name.floor_char_boundary(NAME_BYTES)].to_owned()))
         };
         let open = self.calls.as_ref().and_then(|calls| calls.open.front());
         Overview {
             rank,
-            size: self.settings.terms.size,
+            size: self.settings.job_config.size,
             hosts: self.mail.channels.roster().map(|roster| roster.topology().hosts() as u32),
             open_seconds: open.map(|open| self.mail.now.saturating_sub(open.began).as_secs_f64()),
             outcomes: self.last_outcomes(),
             host_names: named.filter_map(host_name).collect(),
-            held_by: holder.map(|card| Neighbour { rank: card.rank, address: card.address }),
+            held_by: holder
+                .map(|member_info| Neighbour { rank: member_info.rank, address: member_info.address }),
             status,
         }
     }
 
     fn last_outcomes(&self) -> Vec<Ended> {
-        let (decided, mut all) = (self.ledger.decided().0, Vec::<Ended>::new());
+        let (decided, mut all) = (self.commit_state.decided().0, Vec::<Ended>::new());
         for round in (decided.saturating_sub(ROUNDS_SEARCHED)..=decided).rev().map(Round) {
-            let outcome = self.ledger.outcome(round);
+            let outcome = self.commit_state.outcome(round);
             let gathered = matches!(outcome, Some(Outcome::Gathered(_)));
             let (tag, fault) = match outcome {
                 Some(Outcome::Committed(record)) => (Some(record.spec.tag), None),
@@ -122,4 +123,4 @@ impl Node {
 }
 
 #[cfg(test)]
-crate::model::wire::pin!(overview: Overview);
+coscatter_pins::pin!(overview: Overview);

@@ -3,10 +3,10 @@
 //! The simulator's hostile weather does the same to the real messages of larger jobs.
 
 use super::*;
-use crate::model::codec::encode;
-use crate::model::{
-    BlockId, Cells, Durability, EpochId, HostName, Incarnation, Input, Layout, Op, Policy, Spec, Terms, Type,
-    Values, Writes,
+use coscatter_base::codec::encode;
+use coscatter_base::{
+    BlockId, Cells, Durability, EpochId, HostName, Incarnation, Input, JobConfig, Layout, Op, Policy, Spec,
+    Type, Values, Writes,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -36,13 +36,15 @@ struct Alone {
 impl Alone {
     fn start(store: Store) -> Alone {
         let (rank, durability, policy) = (Rank(0), Durability::Stored, Policy::Adaptive);
-        let terms = Terms { size: 1, budget_bytes: Terms::min_budget_bytes(1), durability, keep: 2, policy };
+        let job_config =
+            JobConfig { size: 1, budget_bytes: JobConfig::min_budget_bytes(1), durability, keep: 2, policy };
         let (address, host) = (([127, 0, 0, 1], 1).into(), HostName { name: String::new(), machine: 0 });
-        let card = Card { rank, incarnation: Incarnation(1), address, host, store: 7, terms };
+        let member_info =
+            MemberInfo { rank, incarnation: Incarnation(1), address, host, store: 7, job_config };
         let blocks = store.blocks.iter().map(|(id, records)| (*id, records[0].clone())).collect();
-        let boot = Boot {
-            pool: Arc::new(Region::anonymous(card.terms.staging_bytes()).unwrap()),
-            card,
+        let boot = StartupState {
+            pool: Arc::new(Region::anonymous(member_info.job_config.staging_bytes()).unwrap()),
+            member_info,
             job: 0,
             lock: Default::default(),
             writer: Default::default(),
@@ -56,7 +58,7 @@ impl Alone {
             entropy: 1,
         };
         let node = Node::new(
-            Settings { rank, terms, timeout: Duration::from_secs(10), estimates: false, planted: None },
+            Settings { rank, job_config, timeout: Duration::from_secs(10), estimates: false, planted: None },
             boot,
         );
         let mut alone = Alone { node, store, commits: 0 };
@@ -93,7 +95,7 @@ impl Alone {
             Action::Disk(DiskRequest::Remove(id)) => return drop(blocks.remove(&id)),
             Action::Disk(DiskRequest::Seal(id)) => DiskReply::Sealed(id, Ok(())),
             Action::Disk(DiskRequest::Load(id, first)) => {
-                let batch = |all: &Vec<Bytes>| crate::model::Batch {
+                let batch = |all: &Vec<Bytes>| coscatter_base::Batch {
                     records: all.iter().skip(first as usize).take(2).cloned().collect(),
                     total: all.len() as u64,
                 };
@@ -156,7 +158,7 @@ proptest! {
         let (epoch, round) = alone.node.current.as_ref().map(|it| (it.epoch, it.round)).unwrap();
         let (survey, exchange) = (Topic::Survey(epoch, round), exchange_topic(epoch, round, 0));
         let ahead = exchange_topic(epoch, round.next(), 0);
-        let topics = [Topic::Founding, Topic::Results, Topic::Council(epoch), survey, exchange, ahead];
+        let topics = [Topic::Recovery, Topic::Results, Topic::Coordinator(epoch), survey, exchange, ahead];
         alone.scatter(turns);
         for (topic, body) in messages {
             alone.node.deliver(Rank(0), &[encode(&topics[topic]), body].concat().into());

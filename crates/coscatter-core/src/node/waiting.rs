@@ -2,16 +2,16 @@
 
 use super::round::Current;
 use super::{Node, Status, Ticket};
-use crate::commit::Pulse;
-use crate::model::{Fault, Settings, Time};
-use crate::results::Results;
+use crate::blocks::Results;
+use coscatter_base::{Fault, Settings, Time};
+use coscatter_control::Heartbeat;
 use std::time::Duration;
 
 /// How often a cause for a warning is looked for, once a round has been open for long.
 const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The wait for a close.
-pub(super) struct Vigil {
+pub(super) struct CloseTimer {
     ticket: Ticket,
     /// For how long ranks have been unreachable, and when that was last seen if they still are.
     missed_for: Duration,
@@ -21,19 +21,19 @@ pub(super) struct Vigil {
 impl Node {
     /// What this rank knows about the job.
     pub fn status(&self) -> Status {
-        let own = own_news(&self.settings, &self.results, &self.current, self.commit.awaits_disk());
-        let news = self.commit.news(&self.mail, own);
+        let own = own_news(&self.settings, &self.results, &self.current, self.control.awaits_disk());
+        let news = self.control.news(&self.mail, own);
         let stage = match &self.current {
-            _ if self.ledger.is_closed() => "closing",
-            None if self.commit.is_founding() => "founding",
+            _ if self.commit_state.is_closed() => "closing",
+            None if self.control.is_recovery() => "founding",
             None => "joining",
             Some(_) if !self.results.has_caught_up() => "catching up",
             Some(current) => current.stage(),
         };
-        // The news can be a pulse old, but there is no plan before all have called.
+        // The news can be a heartbeat old, but there is no plan before all have called.
         let is_planned = matches!(stage, "exchanging" | "storing");
         Status {
-            decided: self.ledger.decided(),
+            decided: self.commit_state.decided(),
             stage: stage.into(),
             quiet: news.quiet.into_iter().filter(|rank| !news.unreachable.contains(rank)).collect(),
             late: if news.called && !is_planned { news.late } else { Vec::new() },
@@ -42,7 +42,7 @@ impl Node {
             out_of_credit: news.out_of_credit,
             storing: news.storing,
             short_of_copies: news.short_of_copies,
-            leader: self.commit.leader(),
+            leader: self.control.leader(),
         }
     }
 
@@ -60,14 +60,14 @@ impl Node {
         let is_usual = waited < self.settings.timeout.saturating_mul(12);
         let is_missing =
             [&status.unreachable, &status.catching_up, &status.late].iter().any(|ranks| !ranks.is_empty());
-        if !self.commit.cannot_save() && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
+        if !self.control.cannot_save() && (status.waiting_for().is_empty() || (is_usual && !is_missing)) {
             return;
         }
         self.warned = (round, waited);
-        let disk = if self.commit.cannot_save() { "; this rank cannot save the log" } else { "" };
+        let disk = if self.control.cannot_save() { "; this rank cannot save the log" } else { "" };
         let line = format!("round {round} has been open for {} s: {status}{disk}", waited.as_secs());
         // Thousands of ranks have the same news, so only the highest in the tree that wait say it aloud.
-        if disk.is_empty() && self.commit.parent_waits(&self.mail) {
+        if disk.is_empty() && self.control.parent_waits(&self.mail) {
             tracing::info!("{line}");
         } else {
             tracing::warn!("{line}");
@@ -76,17 +76,17 @@ impl Node {
 
     /// A rank that can't catch up for its disk fails the round, as for any full disk, once somebody has called it.
     pub(super) fn refuse_for_disk(&mut self) {
-        let is_called = || self.commit.news(&self.mail, Pulse::default()).called;
+        let is_called = || self.control.news(&self.mail, Heartbeat::default()).called;
         if self.results.has_refusal() && self.current.is_some() && is_called() {
             let (rank, error) = (self.settings.rank, self.results.take_refusal().map(Fault::brief));
-            error.into_iter().for_each(|error| self.commit.vote_no(Fault::Disk { rank, error }));
+            error.into_iter().for_each(|error| self.control.vote_no(Fault::Disk { rank, error }));
         }
     }
 
     /// So does one that can't catch up for lack of address space, once its own caller has.
     pub(super) fn refuse_for_memory(&mut self) {
         if let Some(bytes) = self.denied_bytes.filter(|_| self.results.has_put_off_a_repair()) {
-            self.commit.vote_no(Fault::OutOfMemory { rank: self.settings.rank, bytes: bytes as u64 });
+            self.control.vote_no(Fault::OutOfMemory { rank: self.settings.rank, bytes: bytes as u64 });
         }
     }
 
@@ -97,7 +97,7 @@ impl Node {
             && self.joining.take().is_some()
         {
             let cause = "out of memory or address space for its kept blocks; raise ulimit -v or -d".into();
-            self.stop(crate::model::Stop::CannotJoin { rank: self.settings.rank, cause });
+            self.stop(coscatter_base::Stop::CannotJoin { rank: self.settings.rank, cause });
         }
     }
 
@@ -108,11 +108,11 @@ impl Node {
         let close = self.calls.iter().flat_map(|calls| &calls.open).filter(|open| open.is_close);
         let Some(ticket) = close.filter_map(|open| open.ticket).next() else { return };
         let (now, is_missing) = (self.mail.now, !self.status().unreachable.is_empty());
-        let vigil = self.vigil.take_if(|vigil| vigil.ticket == ticket);
-        let missed_for = vigil.map_or(Duration::ZERO, |it| {
+        let close_timer = self.close_timer.take_if(|close_timer| close_timer.ticket == ticket);
+        let missed_for = close_timer.map_or(Duration::ZERO, |it| {
             it.missed_for + it.missed_at.filter(|_| is_missing).map_or(Duration::ZERO, |at| now - at)
         });
-        self.vigil = Some(Vigil { ticket, missed_for, missed_at: is_missing.then_some(now) });
+        self.close_timer = Some(CloseTimer { ticket, missed_for, missed_at: is_missing.then_some(now) });
         if missed_for > self.settings.timeout.saturating_mul(3) {
             self.give_up(ticket);
         }
@@ -125,14 +125,14 @@ pub(super) fn own_news(
     results: &Results,
     current: &Option<Current>,
     is_saving: bool,
-) -> Pulse {
+) -> Heartbeat {
     let is_storing = is_saving || current.as_ref().is_some_and(|round| round.stage() == "storing");
     let catching_up = if results.has_caught_up() { Vec::new() } else { vec![settings.rank] };
-    Pulse {
+    Heartbeat {
         catching_up,
         out_of_credit: current.as_ref().map_or(Vec::new(), Current::debtors),
         storing: Vec::from_iter(is_storing.then_some(settings.rank)),
         short_of_copies: Vec::from_iter(results.is_short_of_copies().then_some(settings.rank)),
-        ..Pulse::default()
+        ..Heartbeat::default()
     }
 }

@@ -1,15 +1,15 @@
 //! Whether a process that stops as *forked* or as *may have closed* has the cause that docs/guarantees.md asks for.
 //!
-//! It goes by what the disks hold and the callers have heard, and not by the evidence that the ranks have gathered.
+//! It goes by what the disks hold and the callers have heard, and not by the recovery state that the ranks have gathered.
 
 use super::Job;
 use crate::agenda::Pid;
 use crate::disk::Image;
 use crate::judge::forks::{check_kept, last_commit};
 use bytes::Bytes;
-use coscatter_core::commit::evidence::{CommitId, Epoch, Memory};
-use coscatter_core::model::codec::decode_prefix;
-use coscatter_core::model::{Rank, Roster, Round, Spec, Stop};
+use coscatter_base::codec::decode_prefix;
+use coscatter_base::{Rank, Roster, Round, Spec, Stop};
+use coscatter_control::history::state::{CommitId, Epoch, Memory};
 use std::sync::Arc;
 
 /// How a process stands, or stood when it died. Its disk may have passed to another since.
@@ -73,12 +73,12 @@ impl Job {
 
     /// Whether each of `ranks` holds a commit that the history of some other process lacks. `all` have lived beside `pid`.
     fn have_forked(&self, pid: Pid, ranks: &[Rank], all: &[(Pid, Standing)]) -> bool {
-        let (rank_of, ledger) =
-            (|it: Pid| self.net.ends[it].rank, |it: Pid| &self.processes[it].caller.ledger);
+        let (rank_of, commit_state) =
+            (|it: Pid| self.net.ends[it].rank, |it: Pid| &self.processes[it].caller.commit_state);
         let is_apart = |(own, ours): &(Pid, Standing), (other, theirs): &(Pid, Standing)| {
-            let (commit, heard) = (last_commit(ledger(*own)), ledger(*other));
+            let (commit, heard) = (last_commit(commit_state(*own)), commit_state(*other));
             // A rank that only lags lacks it too. In a bare job nothing else shows which history it is of.
-            let is_past = heard.decided() >= ledger(*own).last_commit() || !self.scenario.is_stored();
+            let is_past = heard.decided() >= commit_state(*own).last_commit() || !self.scenario.is_stored();
             (is_past && theirs.roster.is_some() && check_kept(rank_of(*own), commit.as_ref(), heard).is_err())
                 || ours.memories.iter().any(|own| theirs.memories.iter().any(|other| is_foreign(own, other)))
         };
@@ -95,7 +95,8 @@ impl Job {
         let Some(roster) = &self.processes[pid].roster else { return false };
         let serves = |it: Pid| {
             let process = &self.processes[it];
-            process.node.is_some() && process.roster.as_ref().is_some_and(|its| its.cards() == roster.cards())
+            process.node.is_some()
+                && process.roster.as_ref().is_some_and(|its| its.member_infos() == roster.member_infos())
         };
         let voters = roster.topology().voters();
         self.newest(self.net.ends[pid].rank) == pid
@@ -105,7 +106,8 @@ impl Job {
     /// Whether the job has closed, or may have, and most voters have restarted, or half of them and the leader.
     fn may_have_closed(&self, pid: Pid, round: Round, all: &[(Pid, Standing)]) -> bool {
         let Some(roster) = &self.processes[pid].roster else { return false };
-        let is_member = |it: &Standing| it.roster.as_ref().is_some_and(|its| its.cards() == roster.cards());
+        let is_member =
+            |it: &Standing| it.roster.as_ref().is_some_and(|its| its.member_infos() == roster.member_infos());
         let voters = roster.topology().voters();
         let has_restarted = |rank: Rank| !is_member(&self.standing(self.newest(rank)));
         let restarted = voters.iter().filter(|&&rank| has_restarted(rank)).count();
@@ -119,7 +121,7 @@ impl Job {
         };
         let is_cut_off =
             2 * restarted > voters.len() || (2 * restarted == voters.len() && all.iter().any(may_have_led));
-        let has_heard = self.processes[pid].caller.ledger.decided() >= round;
+        let has_heard = self.processes[pid].caller.commit_state.decided() >= round;
         self.judge.has_closed_in(round)
             || (is_cut_off && !has_heard && self.judge.may_have_closed(round, self.net.ends[pid].rank))
     }

@@ -16,14 +16,13 @@ use crate::caller::{Caller, Surroundings};
 use crate::disk::Disk;
 use crate::judge::Judge;
 use crate::mangle::Forger;
-use crate::net::{Cards, Life, Net, seed_address};
+use crate::net::{Life, MemberInfos, Net, seed_address};
 use crate::scenario::{Habits, Scenario};
 use anyhow::Result;
+use coscatter_base::{Finish, HostName, Incarnation, MemberInfo, Rank, Roster, Settings, Stop, Time};
 use coscatter_core::Node;
-use coscatter_core::model::{
-    Card, Finish, HostName, Incarnation, Rank, Region, Roster, Settings, Stop, Time,
-};
-use coscatter_core::node::{Boot, Event};
+use coscatter_core::node::{Event, StartupState};
+use coscatter_os::Region;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,7 +39,7 @@ pub enum Cue {
     Save,
     Seal,
     Load,
-    Ledger,
+    CommitState,
     Roster,
 }
 
@@ -61,7 +60,7 @@ pub struct Process {
     /// What [`Job::has_cause`] said when it stopped.
     pub had_cause: bool,
     last_standing: causes::Standing,
-    /// The messages that it has sent and received for liveness, votes, the log and foundings.
+    /// The messages that it has sent and received for liveness, votes, the log and recoveries.
     pub control_messages: u64,
     /// The entries that it merged for its last commit, and its weight there.
     pub merged: (u64, f64),
@@ -77,9 +76,9 @@ pub struct Process {
     disk_is_busy: bool,
 }
 
-impl Cards for Vec<Process> {
-    fn card(&self, pid: Pid, rank: Rank) -> Option<&Card> {
-        self[pid].node.as_ref()?.card(rank)
+impl MemberInfos for Vec<Process> {
+    fn member_info(&self, pid: Pid, rank: Rank) -> Option<&MemberInfo> {
+        self[pid].node.as_ref()?.member_info(rank)
     }
 }
 
@@ -165,29 +164,29 @@ impl Job {
     pub fn is_saved_as_member(&self, pid: Pid) -> bool {
         let (end, name) =
             (&self.net.ends[pid], Incarnation(self.processes[pid].wall_clock.as_nanos() as u64));
-        let card = coscatter_core::model::codec::encode(&(end.rank, name, end.address));
+        let member_info = coscatter_base::codec::encode(&(end.rank, name, end.address));
         let others = (0..self.processes.len()).filter(|&other| self.net.ends[other].rank != end.rank);
         let mut states = others.filter_map(|other| self.processes[other].disk.image.saved.as_ref());
-        states.any(|state| state.windows(card.len()).any(|bytes| bytes == card))
+        states.any(|state| state.windows(member_info.len()).any(|bytes| bytes == member_info))
     }
 
     pub fn start(&mut self, rank: Rank, machine: usize, disk: Disk) {
         let (scenario, rng, pid) = (&self.scenario, &mut self.agenda.rng, self.processes.len());
-        let (terms, born) = (scenario.terms, self.agenda.now);
+        let (job_config, born) = (scenario.job_config, self.agenda.now);
         let wall_clock = ms(1 << 40) + born + us(pid as u64) + rng.up_to(scenario.hardware.skew);
-        let card = Card {
+        let member_info = MemberInfo {
             rank,
             incarnation: Incarnation(wall_clock.as_nanos() as u64),
             address: self.net.bind(rank, machine, scenario.seed.is_multiple_of(2)),
             host: HostName { name: "host".into(), machine: machine as u64 },
             store: if scenario.is_stored() { disk.image.id } else { rng.u64(..) },
-            terms,
+            job_config,
         };
-        let pool = Arc::new(Region::anonymous(terms.staging_bytes()).expect("there is address space"));
+        let pool = Arc::new(Region::anonymous(job_config.staging_bytes()).expect("there is address space"));
         self.net.ends[pid].pool = Arc::downgrade(&pool);
-        let boot = Boot {
+        let boot = StartupState {
             pool,
-            card,
+            member_info,
             job: self.job_name,
             lock: disk.lock,
             writer: Default::default(),
@@ -200,8 +199,13 @@ impl Job {
             uptime: self.net.uptime(born, machine),
             entropy: rng.u64(..),
         };
-        let settings =
-            Settings { rank, terms, timeout: scenario.timeout, estimates: true, planted: scenario.planted };
+        let settings = Settings {
+            rank,
+            job_config,
+            timeout: scenario.timeout,
+            estimates: true,
+            planted: scenario.planted,
+        };
         self.processes.push(Process {
             node: Some(Box::new(Node::new(settings, boot))),
             caller: Caller::new(pid, rank),

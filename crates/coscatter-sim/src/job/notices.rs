@@ -3,11 +3,11 @@
 use super::{Cue, Exit, Job};
 use crate::agenda::{Due, Pid, us};
 use crate::judge::forks::{check_kept, last_commit};
-use crate::net::Cards;
-use crate::scenario::Weather;
+use crate::net::MemberInfos;
+use crate::scenario::FaultMix;
 use crate::trace::summarise;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Card, Finish, Ledger, Roster, Round, mix};
+use coscatter_base::{CommitState, Finish, MemberInfo, Roster, Round, mix};
 use coscatter_core::node::{Answer, Notice};
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ impl Job {
                 self.enrol(pid, &roster)?;
                 self.cue(pid, Cue::Roster);
             }
-            Notice::Ledger(ledger) => self.hear_ledger(pid, ledger)?,
+            Notice::CommitState(commit_state) => self.hear_commit_state(pid, commit_state)?,
             Notice::Joined { .. } => {
                 process.caller.has_joined = true;
                 let lacking = self.lacking(pid).into_iter().find(|&id| !self.judge.losses.may_have_lost(id));
@@ -54,13 +54,14 @@ impl Job {
     fn enrol(&mut self, pid: Pid, roster: &Roster) -> Result<()> {
         let superseded = self.superseded();
         let newest: Vec<Pid> = self.judge.witnesses.iter().map(|witness| witness.pid).collect();
-        let is_on = |(member, card): (Pid, &Card)| {
-            (self.processes.get(member)?.node.as_ref()?.card(card.rank) == Some(card)).then_some(member)
+        let is_on = |(member, member_info): (Pid, &MemberInfo)| {
+            (self.processes.get(member)?.node.as_ref()?.member_info(member_info.rank) == Some(member_info))
+                .then_some(member)
         };
-        self.judge.joined_as_newest.extend(newest.into_iter().zip(roster.cards()).filter_map(is_on));
+        self.judge.joined_as_newest.extend(newest.into_iter().zip(roster.member_infos()).filter_map(is_on));
         for &member in superseded.iter().chain([&pid]) {
             let rank = self.net.ends[member].rank;
-            if self.processes.card(member, rank) == roster.cards().get(rank.index()) {
+            if self.processes.member_info(member, rank) == roster.member_infos().get(rank.index()) {
                 let was_replaced = self.judge.enrol(rank, member);
                 // An older incarnation may begin, late, an epoch that was founded before it was replaced.
                 let is_wrong = was_replaced && self.judge.checks_answers() && !superseded.contains(&pid);
@@ -77,24 +78,24 @@ impl Job {
         Ok(())
     }
 
-    fn hear_ledger(&mut self, pid: Pid, ledger: Arc<Ledger>) -> Result<()> {
-        self.cue(pid, Cue::Ledger);
+    fn hear_commit_state(&mut self, pid: Pid, commit_state: Arc<CommitState>) -> Result<()> {
+        self.cue(pid, Cue::CommitState);
         self.digest = mix(self.digest ^ self.agenda.now.as_nanos() as u64);
         let (process, rank) = (&mut self.processes[pid], self.net.ends[pid].rank);
         let (roster, earlier) =
-            (process.roster.clone().expect("a roster comes first"), &process.caller.ledger);
+            (process.roster.clone().expect("a roster comes first"), &process.caller.commit_state);
         let (topology, had_losses) = (roster.topology(), !self.judge.losses.is_empty());
-        if self.scenario.weather != Weather::Hostile {
-            check_kept(rank, last_commit(earlier).as_ref(), &ledger)?;
-            check_kept(rank, process.disk.image.given.as_ref(), &ledger)?;
+        if self.scenario.fault_mix != FaultMix::Hostile {
+            check_kept(rank, last_commit(earlier).as_ref(), &commit_state)?;
+            check_kept(rank, process.disk.image.given.as_ref(), &commit_state)?;
         }
         if self.scenario.is_stored() && !process.disk.has_refused_last_save {
-            process.disk.image.given = last_commit(&ledger);
+            process.disk.image.given = last_commit(&commit_state);
         }
-        let commits = self.judge.heard((pid, rank), [earlier, &ledger], &roster)?;
-        process.caller.hear(ledger.clone());
+        let commits = self.judge.heard((pid, rank), [earlier, &commit_state], &roster)?;
+        process.caller.hear(commit_state.clone());
         self.check_pools(pid)?;
-        self.spoil_pools(&ledger, &roster);
+        self.spoil_pools(&commit_state, &roster);
         for record in commits.iter().filter(|_| self.scenario.is_stored() && !had_losses) {
             for owner in topology.ranks() {
                 let (id, copies) = (record.block(owner), self.copies(record.block(owner)));

@@ -4,9 +4,10 @@
 
 use super::Job;
 use crate::agenda::Pid;
-use crate::net::Cards;
+use crate::net::MemberInfos;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Ledger, Region, Roster, Round, mix};
+use coscatter_base::{CommitState, Roster, Round, mix};
+use coscatter_os::Region;
 use std::sync::Arc;
 
 impl Job {
@@ -17,7 +18,7 @@ impl Job {
         };
         for &resident in self.net.machines[machine].residents.iter().filter(|_| self.forger.is_none()) {
             let (rank, own) = (self.net.ends[resident].rank, &self.net.ends[resident].pool);
-            let is_named = node.card(rank) == self.processes.card(resident, rank);
+            let is_named = node.member_info(rank) == self.processes.member_info(resident, rank);
             let is_its_own = node.pool(rank).is_none_or(|pool| Arc::as_ptr(pool) == own.as_ptr());
             ensure!(
                 !is_named || is_its_own,
@@ -39,15 +40,16 @@ impl Job {
         }
     }
 
-    /// Somebody has heard `ledger` under `roster`. Spoils the pools that no round can commit with any more.
-    pub(super) fn spoil_pools(&mut self, ledger: &Ledger, roster: &Roster) {
+    /// Somebody has heard `commit_state` under `roster`. Spoils the pools that no round can commit with any more.
+    pub(super) fn spoil_pools(&mut self, commit_state: &CommitState, roster: &Roster) {
         for pid in std::mem::take(&mut self.orphans) {
             let (caller, rank) = (&self.processes[pid].caller, self.net.ends[pid].rank);
-            let is_spent = match self.processes.card(pid, rank) {
-                None => caller.ledger.decided() < ledger.decided(),
+            let is_spent = match self.processes.member_info(pid, rank) {
+                None => caller.commit_state.decided() < commit_state.decided(),
                 // One that has never joined may still come in under a new name.
-                Some(card) => {
-                    caller.next > Round(0) && card.incarnation < roster.cards()[rank.index()].incarnation
+                Some(member_info) => {
+                    caller.next > Round(0)
+                        && member_info.incarnation < roster.member_infos()[rank.index()].incarnation
                 }
             };
             if is_spent { self.scribble(pid) } else { self.orphans.push(pid) }

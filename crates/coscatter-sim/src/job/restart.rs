@@ -5,9 +5,9 @@ use crate::agenda::{Draw, Pid};
 use crate::disk::{Disk, Fate, Health};
 use crate::judge::Witness;
 use crate::mangle;
-use crate::scale::Trial;
-use crate::scenario::Weather;
-use coscatter_core::model::{Round, Topology};
+use crate::scenario::FaultMix;
+use crate::scenarios::Trial;
+use coscatter_base::{Round, Topology};
 
 /// Starts `old`'s rank again, unless that has been done. A living `old` keeps its disk.
 pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
@@ -31,7 +31,7 @@ pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
     // The machine may have the store of an earlier run. Its rank is refused, and then gets the empty one.
     let is_healthy = |it: &Witness| it.pid == old || (it.is_alive && it.committed > Round(0));
     let may_be_stale =
-        job.scenario.weather == Weather::Storm && job.scenario.seed % 4 == 3 && places.len() > 2;
+        job.scenario.fault_mix == FaultMix::Storm && job.scenario.seed % 4 == 3 && places.len() > 2;
     if may_be_stale
         && stored
         && fate == Fate::Empty

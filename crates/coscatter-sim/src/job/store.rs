@@ -5,7 +5,7 @@ use crate::agenda::{Draw, Due, Pid, us};
 use crate::disk::Health;
 use crate::mangle;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Batch, BlockId, DiskReply, DiskRequest};
+use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest};
 use coscatter_core::node::Event;
 
 const MAX_SAVED_BYTES: usize = 60 << 10;
@@ -82,7 +82,7 @@ impl Job {
         let is_judged = self.scenario.is_stored() && self.judge.checks_answers();
         let Some(roster) = process.roster.as_ref().filter(|_| is_judged) else { return Vec::new() };
         let (owners, kept) =
-            (roster.topology().wards(rank).into_iter().chain([rank]), process.caller.ledger.kept());
+            (roster.topology().primaries(rank).into_iter().chain([rank]), process.caller.commit_state.kept());
         let blocks = owners.flat_map(|owner| kept.iter().map(move |record| record.block(owner)));
         blocks.filter(|id| !process.disk.image.sealed.contains_key(id)).collect()
     }

@@ -1,8 +1,8 @@
 //! Counts the frames between hosts by what they are for.
 
 use anyhow::Result;
-use coscatter_core::channel::Frame;
-use coscatter_core::model::Type;
+use coscatter_base::Type;
+use coscatter_channel::Frame;
 use coscatter_core::node::Cargo;
 use std::borrow::Cow;
 use std::collections::BTreeMap;

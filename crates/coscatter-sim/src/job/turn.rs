@@ -3,12 +3,13 @@
 use super::{Cue, Job};
 use crate::agenda::{Draw, Pid, us};
 use crate::mangle;
-use crate::net::Cards;
+use crate::net::MemberInfos;
 use crate::trace::{describe, is_control};
 use anyhow::{Result, ensure};
-use coscatter_core::channel::Frame;
-use coscatter_core::model::{Allowance, Time, mix};
+use coscatter_base::{Time, mix};
+use coscatter_channel::Frame;
 use coscatter_core::node::{Action, Event};
+use coscatter_os::Allowance;
 
 const MOST_STOCKING_PROCESSES: usize = 512;
 
@@ -40,8 +41,8 @@ impl Job {
         self.wake(pid, wake_at);
         self.carry_out(pid)?;
         let queued = self.net.ends[pid].queued_bytes as u64;
-        let allowed =
-            self.scenario.terms.budget_bytes.clamp(2 << 20, 32 << 20) + self.scenario.largest_block_bytes();
+        let allowed = self.scenario.job_config.budget_bytes.clamp(2 << 20, 32 << 20)
+            + self.scenario.largest_block_bytes();
         ensure!(queued <= allowed, "promise 15: {} has {queued} bytes in its links' queues", self.name(pid));
         Ok(())
     }
@@ -80,7 +81,8 @@ impl Job {
                         self.net.lose(&mut self.agenda, pid, to, false);
                         continue;
                     }
-                    let known = self.processes.card(pid, to).map(|card| card.incarnation);
+                    let known =
+                        self.processes.member_info(pid, to).map(|member_info| member_info.incarnation);
                     self.net.send(&mut self.agenda, (pid, to), known, (frame, urgency));
                 }
                 Action::Disconnect(peer) => self.net.disconnect(&mut self.agenda, pid, peer),

@@ -2,8 +2,8 @@
 
 use super::reference::Expected;
 use anyhow::{Result, ensure};
-use coscatter_core::combine::{Block, Element};
-use coscatter_core::model::{Record, Type};
+use coscatter_base::{Record, Type};
+use coscatter_data::combine::{Block, Element};
 use std::ops::Range;
 
 /// Of a larger block, only the touched values and their neighbours are read.

@@ -5,7 +5,7 @@
 use super::{Judge, Submission, Witness};
 use crate::agenda::Pid;
 use anyhow::Result;
-use coscatter_core::model::{Ledger, Outcome, Rank, Round};
+use coscatter_base::{CommitState, Outcome, Rank, Round};
 use std::fmt;
 
 /// The one error that no loss excuses.
@@ -24,14 +24,19 @@ impl fmt::Display for Dropped {
 
 impl std::error::Error for Dropped {}
 
-pub fn last_commit(ledger: &Ledger) -> Option<(Round, Outcome)> {
-    Some((ledger.last_commit(), ledger.outcome(ledger.last_commit())?))
+pub fn last_commit(commit_state: &CommitState) -> Option<(Round, Outcome)> {
+    Some((commit_state.last_commit(), commit_state.outcome(commit_state.last_commit())?))
 }
 
-/// Checks that `ledger` has a commit that this rank's process or store has `given`, unless that has expired.
-pub fn check_kept(rank: Rank, given: Option<&(Round, Outcome)>, ledger: &Ledger) -> Result<(), Dropped> {
+/// Checks that `commit_state` has a commit that this rank's process or store has `given`, unless that has expired.
+pub fn check_kept(
+    rank: Rank,
+    given: Option<&(Round, Outcome)>,
+    commit_state: &CommitState,
+) -> Result<(), Dropped> {
     let is_lacking = |(round, commit): &&(Round, Outcome)| {
-        *round > ledger.last_commit() || ledger.outcome(*round).is_some_and(|outcome| outcome != *commit)
+        *round > commit_state.last_commit()
+            || commit_state.outcome(*round).is_some_and(|outcome| outcome != *commit)
     };
     given.filter(is_lacking).map_or(Ok(()), |(round, _)| Err(Dropped(rank, *round)))
 }
@@ -48,9 +53,15 @@ impl Judge {
     /// Whether a replaced process is late to hear a veto that failing disks acknowledged, and the job never learnt.
     ///
     /// It might as well have heard that before it was paused, and to the survivors it was as good as dead.
-    pub(super) fn is_late_veto(&self, (pid, rank): (Pid, Rank), round: Round, ledger: &Ledger) -> bool {
+    pub(super) fn is_late_veto(
+        &self,
+        (pid, rank): (Pid, Rank),
+        round: Round,
+        commit_state: &CommitState,
+    ) -> bool {
         let Witness { pid: newest, .. } = self.witnesses[rank.index()];
-        let is_unsaved = round == ledger.decided() && round > ledger.saved() && ledger.is_vetoed(round);
+        let is_unsaved =
+            round == commit_state.decided() && round > commit_state.saved() && commit_state.is_vetoed(round);
         let is_restart =
             matches!(self.outcomes.get(&round), Some(Outcome::Failed(fault)) if fault.is_restart());
         newest != pid && is_unsaved && is_restart && self.restarts_without_disks.contains(&round)

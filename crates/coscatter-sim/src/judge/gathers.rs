@@ -3,7 +3,7 @@
 use super::{Judge, Submission};
 use crate::agenda::Pid;
 use anyhow::{Context, Result, bail, ensure};
-use coscatter_core::model::{Rank, Round};
+use coscatter_base::{Rank, Round};
 use std::collections::BTreeMap;
 
 impl Judge {
@@ -14,7 +14,7 @@ impl Judge {
         calls: &BTreeMap<Rank, (Pid, Submission)>,
     ) -> Result<()> {
         let mut all = Vec::new();
-        for rank in (0..self.scenario.terms.size).map(Rank) {
+        for rank in (0..self.scenario.job_config.size).map(Rank) {
             match (calls.get(&rank), all.first()) {
                 (Some((pid, Submission::Gather(spec, batch))), first)
                     if first.is_none_or(|&(_, first, _)| first == spec) =>

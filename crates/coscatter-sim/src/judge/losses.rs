@@ -1,6 +1,6 @@
 //! The table in docs/guarantees.md: which lost disks excuse what.
 
-use coscatter_core::model::{BlockId, Rank, Round, Topology};
+use coscatter_base::{BlockId, Rank, Round, Topology};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What has been lost since the last complete recovery. In bare mode, a rank's memory is its disk.

@@ -11,13 +11,13 @@ mod reference;
 pub use reads::Question;
 
 use crate::agenda::Pid;
-use crate::scenario::{Scenario, Weather};
+use crate::scenario::{FaultMix, Scenario};
 use crate::workload::{Batch, Shape};
 use anyhow::{Context, Result, bail, ensure};
-use coscatter_core::combine::Block;
-use coscatter_core::model::{
-    Fault, Ledger, Outcome, Rank, Record, Roster, Round, Spec, Stats, Terms, Topology,
+use coscatter_base::{
+    CommitState, Fault, JobConfig, Outcome, Rank, Record, Roster, Round, Spec, Stats, Topology,
 };
+use coscatter_data::combine::Block;
 use losses::Losses;
 use outcasts::Outcasts;
 use std::collections::{BTreeMap, BTreeSet};
@@ -202,7 +202,7 @@ impl Judge {
 
     /// Whether answers must be right. Peers that have the key can make them wrong.
     pub fn checks_answers(&self) -> bool {
-        self.scenario.weather != Weather::Hostile && !self.is_split
+        self.scenario.fault_mix != FaultMix::Hostile && !self.is_split
     }
 
     pub fn called(&mut self, pid: Pid, rank: Rank, round: Round, call: Submission) {
@@ -227,11 +227,11 @@ impl Judge {
         self.gave_up.insert((round, rank));
     }
 
-    /// A process has heard `ledger` after `earlier`. Gives the commits of which it is the first to hear.
+    /// A process has heard `commit_state` after `earlier`. Gives the commits of which it is the first to hear.
     pub fn heard(
         &mut self,
         (pid, rank): (Pid, Rank),
-        [earlier, ledger]: [&Ledger; 2],
+        [earlier, commit_state]: [&CommitState; 2],
         roster: &Roster,
     ) -> Result<Vec<Record>> {
         let mut news = Vec::new();
@@ -239,22 +239,26 @@ impl Judge {
             return Ok(news);
         }
         ensure!(
-            ledger.decided() >= earlier.decided(),
+            commit_state.decided() >= earlier.decided(),
             "promise 4: rank {rank} went back to an earlier round"
         );
-        let is_gather = matches!(ledger.outcome(earlier.decided().next()), Some(Outcome::Gathered(_)));
-        let expires =
-            is_gather && ledger.decided() == earlier.decided().next() && ledger.kept() != earlier.kept();
+        let is_gather = matches!(commit_state.outcome(earlier.decided().next()), Some(Outcome::Gathered(_)));
+        let expires = is_gather
+            && commit_state.decided() == earlier.decided().next()
+            && commit_state.kept() != earlier.kept();
         ensure!(!expires, "promise 23: a gather has changed what rank {rank} keeps");
         // The last rounds are looked at again, in case a new epoch has changed them.
-        let first =
-            ledger.kept().first().map_or(1, |kept| kept.round.0).max(earlier.decided().0.saturating_sub(2));
+        let first = commit_state
+            .kept()
+            .first()
+            .map_or(1, |kept| kept.round.0)
+            .max(earlier.decided().0.saturating_sub(2));
         let is_left_over = self.has_outlived_log && self.witnesses[rank.index()].pid != pid;
         let is_outcast = is_left_over && self.outcasts.include(rank, roster);
-        for round in (first..=ledger.decided().0).map(Round) {
-            let Some(outcome) = ledger.outcome(round) else { continue };
+        for round in (first..=commit_state.decided().0).map(Round) {
+            let Some(outcome) = commit_state.outcome(round) else { continue };
             self.is_split |= self.is_revived(round, &outcome);
-            if self.is_split || self.is_late_veto((pid, rank), round, ledger) {
+            if self.is_split || self.is_late_veto((pid, rank), round, commit_state) {
                 continue;
             }
             // Such a failure needs a cause, and binds the writes of those who hear it, but not the job's numbers.
@@ -274,7 +278,7 @@ impl Judge {
             if self.is_news((pid, rank), round, &outcome)? {
                 self.justify(round, &outcome, roster.topology())
                     .with_context(|| format!("round {round}: {outcome:?}"))?;
-                news.extend(ledger.kept().iter().filter(|record| record.round == round));
+                news.extend(commit_state.kept().iter().filter(|record| record.round == round));
                 self.outcomes.insert(round, outcome.clone());
                 self.hearers.remove(&round);
             }
@@ -291,7 +295,7 @@ impl Judge {
             }
         }
         if self.witnesses[rank.index()].pid == pid {
-            self.witnesses[rank.index()].decided = ledger.decided();
+            self.witnesses[rank.index()].decided = commit_state.decided();
         }
         Ok(news)
     }
@@ -406,7 +410,7 @@ impl Judge {
             Fault::Mismatch { rank, other, .. } => intent(rank) != intent(other),
             Fault::GaveUp { rank } => self.gave_up.contains(&(round, *rank)),
             Fault::Unreachable { rank } => {
-                self.scenario.weather != Weather::Mild && !self.blameless.contains(rank)
+                self.scenario.fault_mix != FaultMix::Mild && !self.blameless.contains(rank)
             }
             Fault::Restarted { .. } | Fault::Forgotten => self.any_restart,
             Fault::HistoryLost { .. } => !self.scenario.is_stored() && self.losses.exceed_the_log(),
@@ -465,8 +469,11 @@ impl Judge {
         ];
         self.plan_messages += stats.plan_messages;
         self.took.iter_mut().zip(counts).for_each(|(took, count)| *took |= count > 0);
-        let budget_bytes =
-            self.scenario.terms.budget_bytes.max(Terms::min_budget_bytes(self.scenario.terms.size));
+        let budget_bytes = self
+            .scenario
+            .job_config
+            .budget_bytes
+            .max(JobConfig::min_budget_bytes(self.scenario.job_config.size));
         let allowed = budget_bytes + 2 * self.scenario.largest_block_bytes();
         ensure!(
             stats.peak_buffer_bytes <= allowed,

@@ -2,22 +2,26 @@
 //! among themselves, and can be any number of rounds ahead of the job. They commit none." (docs/guarantees.md)
 
 use crate::agenda::Pid;
-use coscatter_core::model::{Card, Rank, Roster, Round};
+use coscatter_base::{MemberInfo, Rank, Roster, Round};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Outcasts {
     /// By rank: the greatest name in any epoch that has begun.
-    members: BTreeMap<Rank, Card>,
+    members: BTreeMap<Rank, MemberInfo>,
     /// The processes that have heard each round fail, before the job got there.
     hearers: BTreeMap<Round, BTreeSet<Pid>>,
 }
 
 impl Outcasts {
     pub fn begin(&mut self, roster: &Roster) {
-        for card in roster.cards() {
-            if self.members.get(&card.rank).is_none_or(|known| known.incarnation < card.incarnation) {
-                self.members.insert(card.rank, card.clone());
+        for member_info in roster.member_infos() {
+            if self
+                .members
+                .get(&member_info.rank)
+                .is_none_or(|known| known.incarnation < member_info.incarnation)
+            {
+                self.members.insert(member_info.rank, member_info.clone());
             }
         }
     }
@@ -25,7 +29,7 @@ impl Outcasts {
     /// Whether later epochs have begun with other disks for `rank`, and for most voters of its `roster`.
     pub fn include(&self, rank: Rank, roster: &Roster) -> bool {
         let is_replaced = |rank: &Rank| {
-            let old = &roster.cards()[rank.index()];
+            let old = &roster.member_infos()[rank.index()];
             self.members
                 .get(rank)
                 .is_some_and(|new| new.incarnation > old.incarnation && new.store != old.store)

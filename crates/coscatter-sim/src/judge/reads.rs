@@ -2,7 +2,7 @@
 
 use super::Judge;
 use anyhow::{Result, bail, ensure};
-use coscatter_core::model::Record;
+use coscatter_base::Record;
 use coscatter_core::node::Answer;
 
 /// A read, as it was asked.
@@ -30,7 +30,7 @@ impl Judge {
             }
             Answer::Expired(_) => {
                 let later = self.results.iter().filter(|(later, ..)| later.round > round).count();
-                let is_due = later >= self.scenario.terms.keep as usize;
+                let is_due = later >= self.scenario.job_config.keep as usize;
                 ensure!(is_due, "promise 13: round {round} expired after {later} commits");
             }
             Answer::Lost(owner) => {

@@ -1,7 +1,7 @@
 //! The reference combine. It shares no code or method with the library: sums are of big integers.
 
 use crate::workload::Batch;
-use coscatter_core::model::{Op, Spec, Type};
+use coscatter_base::{Op, Spec, Type};
 use num_bigint::{BigInt, BigUint, Sign};
 use std::ops::Range;
 
@@ -176,7 +176,7 @@ impl Format {
 mod tests {
     use super::*;
     use crate::workload::{Pattern, Shape};
-    use coscatter_core::model::Rank;
+    use coscatter_base::Rank;
 
     #[test]
     fn a_round_in_parts_gives_what_it_does_whole() {

@@ -4,9 +4,9 @@ use super::victims::leader;
 use super::{Kind, Nemesis, Step};
 use crate::agenda::{Draw, Pid, ms};
 use crate::job::Job;
-use crate::scale::Trial;
+use crate::scenarios::Trial;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Rank, Round, Terms, Time};
+use coscatter_base::{JobConfig, Rank, Round, Time};
 use std::time::Duration;
 
 /// The bounds of docs/guarantees.md: on hearing of a death, of silence beyond the timeout, and so on.
@@ -89,8 +89,8 @@ impl Nemesis {
             self.plan(job, Duration::ZERO, Step::Aim);
             return Ok(());
         }
-        let (terms, mut allowed) = (job.scenario.terms, Duration::ZERO);
-        if terms.budget_bytes < Terms::min_budget_bytes(terms.size) {
+        let (job_config, mut allowed) = (job.scenario.job_config, Duration::ZERO);
+        if job_config.budget_bytes < JobConfig::min_budget_bytes(job_config.size) {
             let decided = job.judge.witnesses.iter().map(|witness| witness.decided).max().unwrap_or_default();
             let committed = Some(job.judge.last_commit).filter(|&round| round > recovery.after);
             for round in committed.into_iter().chain([decided.next()]) {
@@ -131,27 +131,34 @@ pub(super) fn expect_blame(job: &Job, victims: &[Rank], after: Round) -> Result<
 
 #[cfg(test)]
 mod tests {
-    use crate::scenario::{Options, Scenario, Weather};
-    use coscatter_core::model::{Bug, Terms};
+    use crate::scenario::{FaultMix, Options, Scenario};
+    use coscatter_base::{Bug, JobConfig};
 
     #[test]
     #[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
     fn a_recovery_that_is_100_ms_late_is_caught_under_any_budget() {
-        for (weather, is_legal) in
-            [Weather::Single, Weather::Aftershock].into_iter().flat_map(|it| [(it, true), (it, false)])
+        for (fault_mix, is_legal) in
+            [FaultMix::Single, FaultMix::CrashInRecovery].into_iter().flat_map(|it| [(it, true), (it, false)])
         {
             let verdict = |seed, planted| {
-                let any =
-                    Scenario::new(seed, &Options { weather: Some(weather), planted, ..Options::default() });
-                let budget_bytes = if is_legal { Terms::min_budget_bytes(any.terms.size) } else { 128 << 10 };
-                crate::run_scenario(Scenario { terms: Terms { budget_bytes, ..any.terms }, ..any }, 0).verdict
+                let any = Scenario::new(
+                    seed,
+                    &Options { fault_mix: Some(fault_mix), planted, ..Options::default() },
+                );
+                let budget_bytes =
+                    if is_legal { JobConfig::min_budget_bytes(any.job_config.size) } else { 128 << 10 };
+                crate::run_scenario(
+                    Scenario { job_config: JobConfig { budget_bytes, ..any.job_config }, ..any },
+                    0,
+                )
+                .verdict
             };
             let is_late = |&seed: &u64| {
                 verdict(seed, Some(Bug::LateRecovery))
                     .is_err_and(|it| format!("{it:#}").contains("promise 9: no commit"))
             };
             let seed =
-                (0..20).find(is_late).unwrap_or_else(|| panic!("missed in {weather:?}, legal: {is_legal}"));
+                (0..20).find(is_late).unwrap_or_else(|| panic!("missed in {fault_mix:?}, legal: {is_legal}"));
             verdict(seed, None).unwrap();
         }
     }

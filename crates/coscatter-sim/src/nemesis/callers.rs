@@ -7,7 +7,7 @@ use super::{Nemesis, Step};
 use crate::agenda::{Draw, Due, Pid, ms};
 use crate::job::Job;
 use anyhow::{Result, ensure};
-use coscatter_core::model::{Rank, Time};
+use coscatter_base::{Rank, Time};
 use std::time::Duration;
 
 const LOOK_GAP: Duration = ms(20);
@@ -40,8 +40,9 @@ impl Nemesis {
             return;
         }
         let (lone, any_lags) = (job.agenda.rng.pick(&spared), job.agenda.rng.bool());
-        // Only a retry shows the failure that a founding's second victim is due.
-        let may_be_late = job.scenario.weather != crate::Weather::Aftershock && job.agenda.rng.one_in(3);
+        // Only a retry shows the failure that a recovery's second victim is due.
+        let may_be_late =
+            job.scenario.fault_mix != crate::FaultMix::CrashInRecovery && job.agenda.rng.one_in(3);
         for pid in spared.into_iter().filter(|&pid| pid != lone || may_be_late) {
             let rng = &mut job.agenda.rng;
             let rests = if pid == lone || (any_lags && rng.one_in(4)) { rng.up_to(lasts) } else { lasts };
@@ -79,7 +80,7 @@ impl Nemesis {
                 if !process.caller.is_resting || process.node.is_none() {
                     return Ok(());
                 }
-                let last = process.caller.ledger.kept().last().copied();
+                let last = process.caller.commit_state.kept().last().copied();
                 if let Some(record) =
                     last.filter(|_| process.caller.has_joined && !process.caller.has_errands())
                 {

@@ -5,8 +5,8 @@ use crate::agenda::{Draw, Pid, ms};
 use crate::disk::{Fate, Health};
 use crate::job::{Job, Process};
 use crate::net::Cut;
-use crate::scenario::Weather;
-use coscatter_core::model::Rank;
+use crate::scenario::FaultMix;
+use coscatter_base::Rank;
 use std::time::Duration;
 
 impl Nemesis {
@@ -18,7 +18,7 @@ impl Nemesis {
         for &pid in victims {
             let rng = &mut job.agenda.rng;
             let about = lasts
-                - rng.any_scale(lasts.min(ms(300))) * u32::from(job.scenario.weather != Weather::Single);
+                - rng.any_scale(lasts.min(ms(300))) * u32::from(job.scenario.fault_mix != FaultMix::Single);
             match kind {
                 Kind::Reset => reset(job, pid),
                 Kind::Damage => job.to_damage = rng.u32(1..8),
@@ -33,7 +33,7 @@ impl Nemesis {
                     } else {
                         Fate::Intact
                     };
-                    let is_spared = job.scenario.weather == Weather::Single && victims.len() > 1;
+                    let is_spared = job.scenario.fault_mix == FaultMix::Single && victims.len() > 1;
                     job.kill(pid);
                     self.plan(job, about, Step::Restart(pid, if is_spared { Fate::Intact } else { fate }));
                 }
@@ -53,10 +53,10 @@ impl Nemesis {
                     self.plan(job, about, Step::Restart(pid, fate));
                 }
                 // A world of one has nobody to tell it that it has been replaced.
-                Kind::Usurp | Kind::Feud if job.scenario.size() == 1 => {}
-                Kind::Feud => {
+                Kind::Usurp | Kind::DuplicateRank if job.scenario.size() == 1 => {}
+                Kind::DuplicateRank => {
                     let starts = rng.u32(1..5);
-                    return self.feud(job, job.net.ends[pid].rank, starts);
+                    return self.duplicate_rank(job, job.net.ends[pid].rank, starts);
                 }
                 Kind::Usurp => {
                     let soon = rng.up_to(lasts);
@@ -69,16 +69,16 @@ impl Nemesis {
                     self.plan(job, soon, Step::Restart(pid, Fate::Empty));
                 }
                 Kind::BadDisk => {
-                    let fails = job.scenario.weather != Weather::Single && rng.bool();
+                    let fails = job.scenario.fault_mix != FaultMix::Single && rng.bool();
                     self.spoil_disk(job, pid, if fails { Health::Failing } else { Health::Full }, about);
                 }
-                Kind::Blight => return self.blight(job, victims, lasts),
+                Kind::DiskFailure => return self.disk_failure(job, victims, lasts),
                 Kind::Cut | Kind::Partition => return self.cut(job, kind, victims, lasts),
             }
         }
     }
 
-    fn blight(&mut self, job: &mut Job, living: &[Pid], lasts: Duration) {
+    fn disk_failure(&mut self, job: &mut Job, living: &[Pid], lasts: Duration) {
         let rng = &mut job.agenda.rng;
         let (lasts, failing, dying) =
             (lasts + rng.up_to(ms(4000)), rng.pick(&[2, 3, 4, 4]), rng.pick(&[0, 2, 4, 4]));
@@ -102,7 +102,7 @@ impl Nemesis {
         self.plan(job, lasts, Step::Mend(pid));
     }
 
-    pub(super) fn feud(&mut self, job: &mut Job, rank: Rank, starts: u32) {
+    pub(super) fn duplicate_rank(&mut self, job: &mut Job, rank: Rank, starts: u32) {
         let (pid, seed) =
             (job.newest(rank), job.net.machines[job.scenario.seeds[0]].residents.first().copied());
         let rng = &mut job.agenda.rng;
@@ -130,7 +130,7 @@ impl Nemesis {
             far.retain(|&machine| !net.machines[machine].residents.is_empty());
             // A detour needs a third host, and until the job has a roster there is none.
             let has_begun = job.processes.iter().all(|process| process.caller.has_joined);
-            if far.is_empty() || (job.scenario.weather == Weather::Mild && (far.len() < 2 || !has_begun)) {
+            if far.is_empty() || (job.scenario.fault_mix == FaultMix::Mild && (far.len() < 2 || !has_begun)) {
                 return;
             }
             far = vec![if rng.bool() { far[0] } else { rng.pick(&far) }];

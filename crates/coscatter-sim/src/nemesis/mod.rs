@@ -1,8 +1,8 @@
 //! Chooses faults, aims them at ranks and moments, and undoes them again.
 
-mod aftershock;
 mod bounds;
 mod callers;
+mod crash_in_recovery;
 mod faults;
 mod partition;
 mod victims;
@@ -12,11 +12,11 @@ use crate::disk::{Disk, Fate, Health};
 use crate::job::{Cue, Job, restart};
 use crate::mangle::Forger;
 use crate::net::Cut;
-use crate::scenario::{Inputs, Weather};
-use aftershock::Chain;
+use crate::scenario::{FaultMix, Inputs};
 use anyhow::Result;
 use bounds::{Recovery, expect_blame};
-use coscatter_core::model::{Rank, Round, Time, Topology};
+use coscatter_base::{Rank, Round, Time, Topology};
+use crash_in_recovery::Chain;
 use faults::mend;
 use std::time::Duration;
 use victims::victims;
@@ -39,9 +39,9 @@ enum Kind {
     /// All ranks crash, and about half of them lose their disks.
     Wipe,
     /// A rank is started several times, and each process is held up soon after its start.
-    Feud,
+    DuplicateRank,
     /// All disks fail, or most, and their ranks may crash before they are mended.
-    Blight,
+    DiskFailure,
 }
 
 const MILD: [Kind; 4] = [Kind::Reset, Kind::Damage, Kind::ShortPause, Kind::Cut];
@@ -59,7 +59,7 @@ enum Step {
     /// Fills the disk of the rank's newest process for so long.
     Fill(Rank, Duration),
     /// Holds up the rank's newest process, and then starts this many more in turn.
-    Feud(Rank, u32),
+    DuplicateRank(Rank, u32),
     Rival(Rank, u32),
     /// Restarts the last rank of the chain.
     Return(Chain),
@@ -94,23 +94,23 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn new(job: &mut Job) -> Nemesis {
         let (scenario, rng) = (job.scenario.clone(), &mut job.agenda.rng);
-        let all = match scenario.weather {
-            Weather::Mild => MILD.to_vec(),
-            Weather::Partition => vec![Kind::Partition],
-            Weather::Disaster => vec![Kind::Wipe],
-            Weather::Feud => {
-                [&[Kind::Feud; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
+        let all = match scenario.fault_mix {
+            FaultMix::Mild => MILD.to_vec(),
+            FaultMix::Partition => vec![Kind::Partition],
+            FaultMix::Disaster => vec![Kind::Wipe],
+            FaultMix::DuplicateRank => {
+                [&[Kind::DuplicateRank; 5][..], &[Kind::Crash, Kind::LongPause, Kind::Partition]].concat()
             }
-            Weather::Blight => [&[Kind::Blight; 6][..], &OTHER, &[Kind::LongPause]].concat(),
-            Weather::Single if scenario.is_stored() => [&DOWN[..], &[Kind::BadDisk]].concat(),
-            Weather::Single => DOWN.to_vec(),
+            FaultMix::DiskFailure => [&[Kind::DiskFailure; 6][..], &OTHER, &[Kind::LongPause]].concat(),
+            FaultMix::Single if scenario.is_stored() => [&DOWN[..], &[Kind::BadDisk]].concat(),
+            FaultMix::Single => DOWN.to_vec(),
             _ => [&MILD[..], &DOWN, &OTHER].concat(),
         };
         let kinds = (0..rng.u32(1..8)).map(|_| rng.pick(&all)).collect();
         let lossy = [Fate::Intact, Fate::Empty, Fate::Old, Fate::Damaged];
         let fates = vec![Fate::Intact, rng.pick(&lossy), rng.pick(&lossy)];
-        let fates = match scenario.weather {
-            Weather::Disaster => lossy[1..].to_vec(),
+        let fates = match scenario.fault_mix {
+            FaultMix::Disaster => lossy[1..].to_vec(),
             _ if rng.one_in(3) => vec![Fate::Intact],
             _ => fates,
         };
@@ -124,8 +124,10 @@ impl Nemesis {
             chain: Chain::default(),
         };
         job.net.fickle =
-            matches!(scenario.weather, Weather::Storm | Weather::Feud | Weather::Hostile) && rng.bool();
-        job.forger = (scenario.weather == Weather::Hostile).then(|| Forger::new(rng, scenario.size() as u32));
+            matches!(scenario.fault_mix, FaultMix::Storm | FaultMix::DuplicateRank | FaultMix::Hostile)
+                && rng.bool();
+        job.forger =
+            (scenario.fault_mix == FaultMix::Hostile).then(|| Forger::new(rng, scenario.size() as u32));
         job.judge.losses.placed(&Topology::new(&scenario.places));
         let (spread, mut at) = (rng.any_scale(ms(1000)), Duration::ZERO);
         for rank in 0..scenario.size() as u32 {
@@ -171,8 +173,10 @@ impl Nemesis {
         match step {
             Step::Aim if self.left == 0 || job.judge.is_closed => {}
             Step::Aim => self.aim(job),
-            Step::Strike(cued_by) if job.scenario.weather == Weather::Aftershock => self.shake(job, cued_by),
-            Step::Strike(_) if job.scenario.weather == Weather::Partition => self.partition(job),
+            Step::Strike(cued_by) if job.scenario.fault_mix == FaultMix::CrashInRecovery => {
+                self.shake(job, cued_by)
+            }
+            Step::Strike(_) if job.scenario.fault_mix == FaultMix::Partition => self.partition(job),
             Step::Strike(cued_by) => self.strike(job, cued_by),
             Step::Start(rank) => {
                 let disk = Disk::empty(&mut job.agenda.rng);
@@ -180,11 +184,11 @@ impl Nemesis {
             }
             Step::Restart(pid, fate) => restart(job, pid, fate, true),
             Step::Fill(rank, lasts) => self.spoil_disk(job, job.newest(rank), Health::Full, lasts),
-            Step::Feud(rank, left) => self.feud(job, rank, left),
+            Step::DuplicateRank(rank, left) => self.duplicate_rank(job, rank, left),
             Step::Rival(rank, left) => {
                 restart(job, job.newest(rank), Fate::Empty, true);
                 let delay = job.agenda.rng.any_scale(ms(500));
-                self.plan(job, delay, Step::Feud(rank, left));
+                self.plan(job, delay, Step::DuplicateRank(rank, left));
             }
             Step::Return(chain) => self.bring_back(job, chain),
             Step::Crash(pid) => {
@@ -208,12 +212,12 @@ impl Nemesis {
     fn aim(&mut self, job: &mut Job) {
         use Cue::*;
         // The time bounds are for a job that is running.
-        if job.scenario.weather.is_timed() && job.judge.witnesses.iter().any(|it| it.committed.0 == 0) {
+        if job.scenario.fault_mix.is_timed() && job.judge.witnesses.iter().any(|it| it.committed.0 == 0) {
             return self.plan(job, ms(500), Step::Aim);
         }
         let (rng, size) = (&mut job.agenda.rng, job.scenario.size() as u32);
-        let cue = rng.pick(&[Bulk, Bulk, Control, Post, Save, Save, Save, Seal, Load, Ledger, Roster]);
-        let cue = if job.scenario.weather == Weather::Disaster { Ledger } else { cue };
+        let cue = rng.pick(&[Bulk, Bulk, Control, Post, Save, Save, Save, Seal, Load, CommitState, Roster]);
+        let cue = if job.scenario.fault_mix == FaultMix::Disaster { CommitState } else { cue };
         let most = rng.pick(&[1, size, 4 * size]);
         // Such a round has a frame or more for each bucket of each rank, and is to be struck anywhere among them.
         let is_deep =
@@ -226,8 +230,8 @@ impl Nemesis {
     }
 
     fn strike(&mut self, job: &mut Job, cued_by: Option<Pid>) {
-        let (kind, weather, timeout) =
-            (job.agenda.rng.pick(&self.kinds), job.scenario.weather, job.scenario.timeout);
+        let (kind, fault_mix, timeout) =
+            (job.agenda.rng.pick(&self.kinds), job.scenario.fault_mix, job.scenario.timeout);
         let victims = victims(job, kind, cued_by);
         let rng = &mut job.agenda.rng;
         let mut lasts = match kind {
@@ -237,7 +241,7 @@ impl Nemesis {
             _ if rng.bool() => rng.up_to(2 * timeout),
             _ => rng.any_scale(ms(500)),
         };
-        if weather == Weather::Single {
+        if fault_mix == FaultMix::Single {
             lasts = self.expect(job, kind, &victims);
         } else if job.habits.out_of_step {
             let ranks = Vec::from_iter(victims.iter().map(|&pid| job.net.ends[pid].rank));
@@ -253,11 +257,11 @@ impl Nemesis {
         self.inflict(job, kind, &victims, lasts);
         (self.left, self.struck) = (self.left - 1, self.struck + 1);
         let rng = &mut job.agenda.rng;
-        let next = match weather {
-            Weather::Mild if lasts.is_zero() => rng.any_scale(timeout),
+        let next = match fault_mix {
+            FaultMix::Mild if lasts.is_zero() => rng.any_scale(timeout),
             // A detour or a healed link must have been found before the next fault counts as a single one.
-            Weather::Mild => lasts + timeout + ms(3000),
-            Weather::Single => return,
+            FaultMix::Mild => lasts + timeout + ms(3000),
+            FaultMix::Single => return,
             _ => rng.pick(&[Duration::ZERO, lasts, lasts, 2 * timeout]) + rng.any_scale(timeout / 4),
         };
         self.plan(job, next, Step::Aim);

@@ -4,7 +4,7 @@ use super::{Nemesis, Step};
 use crate::agenda::{Draw, ms};
 use crate::job::Job;
 use crate::net::Cut;
-use coscatter_core::model::{Rank, Round, Topology};
+use coscatter_base::{Rank, Round, Topology};
 use std::collections::BTreeSet;
 
 impl Nemesis {

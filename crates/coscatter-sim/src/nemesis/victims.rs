@@ -4,8 +4,8 @@ use super::Kind;
 use crate::agenda::{Draw, Pid};
 use crate::job::Job;
 use crate::net::Life;
-use crate::scenario::Weather;
-use coscatter_core::model::{Rank, Topology};
+use crate::scenario::FaultMix;
+use coscatter_base::{Rank, Topology};
 
 pub(super) fn leader(job: &Job, pid: Pid) -> Option<Rank> {
     job.processes[pid].node.as_ref()?.status().leader
@@ -15,7 +15,7 @@ pub(super) fn leader(job: &Job, pid: Pid) -> Option<Rank> {
 pub(super) fn victims(job: &mut Job, kind: Kind, cued_by: Option<Pid>) -> Vec<Pid> {
     let living: Vec<Pid> =
         (0..job.processes.len()).filter(|&pid| job.net.ends[pid].life != Life::Dead).collect();
-    if living.is_empty() || matches!(kind, Kind::Wipe | Kind::Blight) {
+    if living.is_empty() || matches!(kind, Kind::Wipe | Kind::DiskFailure) {
         return living;
     }
     let (any, role) = (job.agenda.rng.pick(&living), job.agenda.rng.u32(..8));
@@ -33,8 +33,8 @@ pub(super) fn victims(job: &mut Job, kind: Kind, cued_by: Option<Pid>) -> Vec<Pi
         _ => cued_by,
     };
     let chosen = chosen.filter(|pid| living.contains(pid)).unwrap_or(any);
-    let is_alone =
-        (job.scenario.weather == Weather::Mild || job.scenario.weather.is_timed()) && kind != Kind::Reset;
+    let is_alone = (job.scenario.fault_mix == FaultMix::Mild || job.scenario.fault_mix.is_timed())
+        && kind != Kind::Reset;
     let mut victims = match job.agenda.rng.u32(..if is_alone { 7 } else { 10 }) {
         _ if kind == Kind::Usurp && job.agenda.rng.bool() => vec![chosen],
         0..5 => vec![chosen],

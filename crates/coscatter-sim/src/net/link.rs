@@ -1,9 +1,9 @@
 //! One process's link to one neighbour, by the rules of the runtime's own.
 
-use super::{Cards, Life, Net, machine_of};
+use super::{Life, MemberInfos, Net, machine_of};
 use crate::agenda::{Agenda, Due, Pid, ms};
-use coscatter_core::channel::{Frame, Urgency};
-use coscatter_core::model::{Incarnation, Rank, Time};
+use coscatter_base::{Incarnation, Rank, Time};
+use coscatter_channel::{Frame, Urgency};
 use coscatter_core::node::Event;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Net {
         open.map(|(peer, _)| *peer).collect()
     }
 
-    /// Queues a frame. `known` is the incarnation on the neighbour's card.
+    /// Queues a frame. `known` is the incarnation on the neighbour's member info.
     pub fn send(
         &mut self,
         agenda: &mut Agenda,
@@ -128,14 +128,16 @@ impl Net {
     }
 
     /// Takes a dial as far as it can go.
-    pub fn dial(&mut self, agenda: &mut Agenda, cards: &impl Cards, pid: Pid, peer: Rank) {
+    pub fn dial(&mut self, agenda: &mut Agenda, member_infos: &impl MemberInfos, pid: Pid, peer: Rank) {
         let (now, from) = (agenda.now, self.ends[pid].machine);
         let State::Dialling { since, look_at } = self.state(pid, peer) else { return };
         if look_at != now {
             return;
         }
-        let Some(card) = cards.card(pid, peer) else { return self.lose(agenda, pid, peer, false) };
-        let (to, listener) = (machine_of(card.address), self.listener(now, card.address));
+        let Some(member_info) = member_infos.member_info(pid, peer) else {
+            return self.lose(agenda, pid, peer, false);
+        };
+        let (to, listener) = (machine_of(member_info.address), self.listener(now, member_info.address));
         let is_paused = |pid: Pid| self.ends[pid].life == Life::Paused;
         let refuses = self.cut(from, to).or(self.cut(to, from)).is_some_and(|cut| cut.refuses);
         let wait = if is_paused(pid) {
@@ -152,29 +154,33 @@ impl Net {
             BETWEEN_DIALS / 2
         } else {
             let is_meant = |&other: &Pid| {
-                let own = cards.card(other, self.ends[other].rank);
-                !refuses && own.is_some_and(|own| (own.rank, own.incarnation) == (peer, card.incarnation))
+                let own = member_infos.member_info(other, self.ends[other].rank);
+                !refuses
+                    && own.is_some_and(|own| (own.rank, own.incarnation) == (peer, member_info.incarnation))
             };
             if let Some(acceptor) = listener.filter(is_meant) {
-                return self.admit(agenda, cards, pid, acceptor);
+                return self.admit(agenda, member_infos, pid, acceptor);
             }
             self.lose(agenda, pid, peer, true);
             let is_vacant = from == to && listener.is_none();
-            return self.arrived.extend(is_vacant.then_some((pid, Event::Died(peer, card.incarnation))));
+            return self
+                .arrived
+                .extend(is_vacant.then_some((pid, Event::Died(peer, member_info.incarnation))));
         };
         self.link(pid, peer).state = State::Dialling { since, look_at: now + wait };
         agenda.after(wait, Due::Dial(pid, peer));
     }
 
-    fn admit(&mut self, agenda: &mut Agenda, cards: &impl Cards, dialler: Pid, acceptor: Pid) {
+    fn admit(&mut self, agenda: &mut Agenda, member_infos: &impl MemberInfos, dialler: Pid, acceptor: Pid) {
         let (from, to) = (self.ends[dialler].rank, self.ends[acceptor].rank);
-        let on_card = |pid| cards.card(pid, from).map(|card| card.incarnation);
+        let on_member_info =
+            |pid| member_infos.member_info(pid, from).map(|member_info| member_info.incarnation);
         let link = self.link(acceptor, from);
         let is_open = matches!(link.state, State::Open(_));
         let is_held =
             if is_open { agenda.now < link.opened + NAME_LEASE } else { link.state != State::Closed };
-        let newest = on_card(acceptor).max(Some(link.incarnation).filter(|_| is_held));
-        let Some(incarnation) = on_card(dialler).filter(|&its| Some(its) >= newest) else {
+        let newest = on_member_info(acceptor).max(Some(link.incarnation).filter(|_| is_held));
+        let Some(incarnation) = on_member_info(dialler).filter(|&its| Some(its) >= newest) else {
             return self.lose(agenda, dialler, to, false);
         };
         if is_open {

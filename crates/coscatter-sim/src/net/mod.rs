@@ -8,8 +8,9 @@ mod pipe;
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
 use crate::scenario::{Hardware, Scenario};
 use bytes::Bytes;
-use coscatter_core::model::{Card, Rank, Region, Terms, Time, Uptime};
+use coscatter_base::{JobConfig, MemberInfo, Rank, Time, Uptime};
 use coscatter_core::node::Event;
+use coscatter_os::Region;
 use link::Link;
 use pipe::Pipe;
 use std::collections::BTreeMap;
@@ -22,8 +23,8 @@ const SEED_PORT: u16 = 1;
 const SEED_RETRY: Duration = ms(1000);
 
 /// Whom each process knows.
-pub trait Cards {
-    fn card(&self, pid: Pid, rank: Rank) -> Option<&Card>;
+pub trait MemberInfos {
+    fn member_info(&self, pid: Pid, rank: Rank) -> Option<&MemberInfo>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -109,10 +110,11 @@ fn machine_of(address: SocketAddr) -> usize {
 
 impl Net {
     pub fn new(scenario: &Scenario) -> Net {
-        let budget_bytes = scenario.terms.budget_bytes.max(Terms::min_budget_bytes(scenario.terms.size));
+        let budget_bytes =
+            scenario.job_config.budget_bytes.max(JobConfig::min_budget_bytes(scenario.job_config.size));
         Net {
             hardware: scenario.hardware,
-            relay_bytes: Terms { budget_bytes, ..scenario.terms }.relay_bytes(),
+            relay_bytes: JobConfig { budget_bytes, ..scenario.job_config }.relay_bytes(),
             ends: Vec::new(),
             // Two are spare, for ranks that restart elsewhere.
             machines: vec![Machine::default(); scenario.places.iter().max().map_or(0, |last| last + 3)],

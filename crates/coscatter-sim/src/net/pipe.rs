@@ -3,8 +3,8 @@
 use super::link::State;
 use super::{Life, Machine, Net};
 use crate::agenda::{Agenda, Draw, Due, Pid, ms};
-use coscatter_core::channel::Frame;
-use coscatter_core::model::Time;
+use coscatter_base::Time;
+use coscatter_channel::Frame;
 use coscatter_core::node::Event;
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! What a recording holds.
 
-use coscatter_core::model::{Durability, Op, Policy, Rank, Round, Stats, Type};
+use coscatter_base::{Durability, Op, Policy, Rank, Round, Stats, Type};
 use serde::{Deserialize, Serialize};
 
 /// One line of a rank's recording. Its file is `JOB.RANK.START.jsonl`, with a new one for each restart.

@@ -4,23 +4,24 @@
 //! [`Config::record`](crate::Config::record), each rank writes a file of JSON, one [`Line`] to a line.
 //! `docs/observing.md` says more.
 
-mod badge;
 mod line;
+mod locator;
 mod observer;
 mod recorder;
 mod superseded;
 
-pub use crate::cases::CaseLog;
-pub use crate::config::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
-pub use crate::net::{ask, ranks_here};
-pub use crate::temporary::{
+pub use crate::bootstrap::cases::CaseLog;
+pub use crate::bootstrap::config::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
+pub use crate::bootstrap::temporary::{
     EARLIER_CLOSES, TEMPORARY_STORE, earlier_closes, holds_unclosed_job, is_temporary,
 };
-pub use badge::{Job, jobs_here};
-pub(crate) use badge::{ancestor_in_place_of, wear as wear_badge};
-pub use coscatter_core::model::{Busy, Finish, Limit, Straggler, before_unmap};
+pub use crate::transport::{ask, ranks_here};
+pub use coscatter_base::{Busy, Finish, Limit, Straggler};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};
+pub use coscatter_os::before_unmap;
 pub use line::{Committed, Line, Place};
+pub use locator::{Job, jobs_here};
+pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};
 pub(crate) use observer::Observer;
 pub use superseded::Superseded;
 pub(crate) use superseded::launcher_restarts;

@@ -1,16 +1,16 @@
 //! Turns what a node tells its caller into log lines, and into the lines of a recording.
 
-use super::badge;
 use super::line::{Committed, Line, Place};
+use super::locator;
 use super::recorder::Recorder;
 use super::superseded::Entry;
-use crate::close_on_fork::CloseOnFork;
-use crate::config::Config;
+use crate::bootstrap::config::Config;
+use crate::bootstrap::key::Key;
 use crate::error::Result;
-use crate::key::Key;
-use coscatter_core::combine::Block;
-use coscatter_core::model::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
+use crate::os::close_on_fork::CloseOnFork;
+use coscatter_base::{Durability, EpochId, Rank, Record, Roster, Round, Stats};
 use coscatter_core::node::{Answer, Notice, Stop};
+use coscatter_data::combine::Block;
 use std::time::SystemTime;
 
 pub(crate) struct Observer {
@@ -19,7 +19,7 @@ pub(crate) struct Observer {
     /// A caller can ask for one outcome again and again.
     last_failed: Round,
     if_superseded: Option<Entry>,
-    _badge: Option<CloseOnFork<std::fs::File>>,
+    _locator: Option<CloseOnFork<std::fs::File>>,
 }
 
 impl Observer {
@@ -35,7 +35,7 @@ impl Observer {
             recorder,
             last_failed: Round(0),
             if_superseded: Entry::from_env(),
-            _badge: badge::wear(config),
+            _locator: locator::wear(config),
         })
     }
 
@@ -105,18 +105,18 @@ fn log(rank: Rank, round: Round, what: std::fmt::Arguments<'_>, stats: &Stats) {
 }
 
 fn place(rank: Rank, roster: &Roster, history: Option<EpochId>) -> Place {
-    let (card, topology) = (&roster.cards()[rank.index()], roster.topology());
-    let partner = topology.partner(rank).filter(|_| card.terms.durability == Durability::Stored);
+    let (member_info, topology) = (&roster.member_infos()[rank.index()], roster.topology());
+    let partner = topology.partner(rank).filter(|_| member_info.job_config.durability == Durability::Stored);
     let host = topology.host(rank).0;
     Place {
         rank,
-        size: card.terms.size,
+        size: member_info.job_config.size,
         host,
         hosts: topology.hosts() as u32,
-        host_name: card.host.name.clone(),
+        host_name: member_info.host.name.clone(),
         copy_host: partner.map(|partner| topology.host(partner).0).filter(|&other| other != host),
-        durability: card.terms.durability,
-        policy: card.terms.policy,
+        durability: member_info.job_config.durability,
+        policy: member_info.job_config.policy,
         history: history.map_or(0, |history| history.0),
     }
 }
@@ -144,9 +144,9 @@ fn micros_now() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coscatter_core::combine::{Recycler, Run};
-    use coscatter_core::model::{EpochId, Layout, Op, Spec, Type};
+    use coscatter_base::{EpochId, Layout, Op, Spec, Type};
     use coscatter_core::node::Ticket;
+    use coscatter_data::combine::{Recycler, Run};
     use std::sync::Arc;
     use std::time::Instant;
 

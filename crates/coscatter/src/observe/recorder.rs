@@ -2,9 +2,9 @@
 
 use super::line::Line;
 use crate::error::Result;
-use crate::logs::{self, Logs};
-use crate::threads;
-use coscatter_core::model::standard_streams;
+use crate::os::logs::{self, Logs};
+use crate::os::threads;
+use coscatter_os::standard_streams;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -45,7 +45,7 @@ impl Recorder {
     pub fn start(path: PathBuf) -> Result<Recorder> {
         let shared = Arc::new(Shared::default());
         let (recorder, subscriber) = (Recorder(shared.clone()), logs::current());
-        crate::loader::spawn_and_await("coscatter-record", threads::STACK_BYTES, move || {
+        crate::os::loader::spawn_and_await("coscatter-record", threads::STACK_BYTES, move || {
             if let Err(error) = shared.write_to(&path, SPARED_DISK_BYTES) {
                 let _logs = Logs::share(subscriber);
                 tracing::warn!("cannot record to {}: {error}; the job goes on unrecorded", path.display());
@@ -134,7 +134,7 @@ fn held_bytes(line: &Line) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coscatter_core::model::Round;
+    use coscatter_base::Round;
 
     fn line() -> Line {
         Line::Failed { round: Round(1), fault: "why".into() }

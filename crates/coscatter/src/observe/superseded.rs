@@ -3,7 +3,7 @@
 //! The launcher holds a file in memory, to which ranks append through `/proc`. So no other user can reach it, it
 //! needs no descriptor that a wrapper might close, and it ends with the launcher.
 
-use coscatter_core::model::standard_streams;
+use coscatter_os::standard_streams;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::{self, File};
 use std::io::{self, Write};

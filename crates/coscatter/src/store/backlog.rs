@@ -5,7 +5,7 @@
 //!
 //! Records alone need no answer, so they wait here until they are worth waking the thread for.
 
-use coscatter_core::model::DiskRequest::{self, Append, Remove, Save, Seal};
+use coscatter_base::DiskRequest::{self, Append, Remove, Save, Seal};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const WAKE_BYTES: usize = 512 << 10;

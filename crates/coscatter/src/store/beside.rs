@@ -1,14 +1,13 @@
 //! Other ranks' stores in the same folder. If machines have changed places in a job, its results are in those.
 
-use super::block;
 use super::folder::{Folder, open_in};
 use super::format::is_foreign;
 use super::glance::glance;
 use super::job::{End, JobRecord, name_digest};
 use super::names::{self, JOB, STATE};
-use super::path;
 use super::state::StateFile;
-use coscatter_core::model::{OtherStore, Rank};
+use super::{block, path};
+use coscatter_base::{OtherStore, Rank};
 use rustix::fs::{AtFlags, CWD, Dir, DirEntry, FileType, OFlags, StatxFlags, statat, statx};
 use std::fs::TryLockError;
 use std::path::{Path, PathBuf};

@@ -9,8 +9,8 @@
 
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
 use bytes::{Buf, BufMut, Bytes};
-use coscatter_core::model::codec::checksum;
-use coscatter_core::model::{Batch, BlockId, EpochId, LEAST_RECORD_BYTES, Rank, Round, SHORT_BATCH_BYTES};
+use coscatter_base::codec::checksum;
+use coscatter_base::{Batch, BlockId, EpochId, LEAST_RECORD_BYTES, Rank, Round, SHORT_BATCH_BYTES};
 use std::hint::black_box;
 use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
 

@@ -8,7 +8,7 @@
 
 use super::folder::{Folder, unreadable};
 use super::names::{self, STATE};
-use coscatter_core::model::codec::checksum;
+use coscatter_base::codec::checksum;
 use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, Read};

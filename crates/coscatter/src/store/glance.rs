@@ -1,6 +1,6 @@
 //! Looks at a folder that is not this rank's own. Its disk may hang, and that must not stop a rank whose own is sound.
 
-use crate::threads;
+use crate::os::threads;
 use std::path::Path;
 use std::sync::mpsc::sync_channel;
 use std::time::Duration;

@@ -9,7 +9,7 @@
 use super::folder::{keep_in_place, open_in};
 use super::names::{STATE, TAKEOVER};
 use super::state::StateFile;
-use crate::close_on_fork::CloseOnFork;
+use crate::os::close_on_fork::CloseOnFork;
 use rustix::fs::{AtFlags, FlockOperation, OFlags, fstat, statat};
 use rustix::io::Errno;
 use std::ffi::c_int;

@@ -31,7 +31,7 @@ pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};
 use bytes::Bytes;
-use coscatter_core::model::{BlockId, DiskReply, DiskRequest, LockId, OtherStore};
+use coscatter_base::{BlockId, DiskReply, DiskRequest, LockId, OtherStore};
 use files::{Files, is_beyond_repair};
 use folder::{Folder, Standing};
 use job::{Claim, End};
@@ -148,9 +148,9 @@ impl Store {
 
     /// Mends what has been done to the store from outside, reports the blocks that have gone, and keeps all
     /// files from looking old.
-    fn patrol(&mut self, reply: &mut impl FnMut(DiskReply)) {
+    fn scrub(&mut self, reply: &mut impl FnMut(DiskReply)) {
         if self.is_prepared {
-            // If these fail, the next patrol tries again.
+            // If these fail, the next scrub tries again.
             let _ = self.state.secure(&mut self.folder).and_then(|()| self.state.check_length());
             if self
                 .folder
@@ -213,7 +213,7 @@ impl Store {
                 return;
             }
             match request {
-                DiskRequest::CheckBlocks => self.patrol(reply),
+                DiskRequest::CheckBlocks => self.scrub(reply),
                 DiskRequest::LookBeside => {
                     let mut stores = self.look_beside();
                     stores.iter_mut().for_each(|store| _ = beside::list_blocks(store));

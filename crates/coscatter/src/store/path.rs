@@ -4,8 +4,8 @@
 //! we write, and the owner of a folder can swap what is in it. Each step is taken from the open folder before it,
 //! so nothing can change between its check and its use.
 
-use crate::user::{self, OVERFLOW_USER};
-use coscatter_core::model::standard_streams;
+use crate::os::user::{self, OVERFLOW_USER};
+use coscatter_os::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, mkdirat, openat, readlinkat};
 use rustix::io::Errno;
 use std::ffi::OsString;

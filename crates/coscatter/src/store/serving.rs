@@ -8,12 +8,13 @@
 use super::Store;
 use super::backlog::Backlog;
 use crate::error::Result;
-use crate::heap::Reserve;
-use crate::logs::Logs;
-use crate::threads;
-use coscatter_core::model::{BATCH_BYTES, DiskReply, DiskRequest};
+use crate::os::heap::Reserve;
+use crate::os::logs::Logs;
+use crate::os::threads;
+use coscatter_base::{BATCH_BYTES, DiskReply, DiskRequest};
 use rustix::process::{Resource, getrlimit};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::JoinHandle;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 /// The most that the engine writes or frees at once: a fraction of a turn.
 const LIGHT_BYTES: usize = 256 << 10;
 /// How often the files are looked at. That takes one `stat` for each.
-const PATROL_GAP: Duration = Duration::from_secs(1);
+const SCRUB_GAP: Duration = Duration::from_secs(1);
 
 enum Order {
     /// There is a backlog.
@@ -66,14 +67,15 @@ impl Store {
         });
         let (its, subscriber) = (shared.clone(), tracing::dispatcher::get_default(Clone::clone));
         let (is_running, running) = channel();
-        let thread = crate::loader::spawn_and_await("coscatter-store", threads::STACK_BYTES, move || {
-            let _logs = Logs::share(subscriber);
-            if let Err(error) = threads::contain(|| its.run(&inbox)).flatten() {
-                (its.report)(Err(error));
-            }
-            let store = its.store.lock().unwrap_or_else(PoisonError::into_inner).take();
-            drop((store, is_running));
-        })?;
+        let thread =
+            crate::os::loader::spawn_and_await("coscatter-store", threads::STACK_BYTES, move || {
+                let _logs = Logs::share(subscriber);
+                if let Err(error) = threads::contain(|| its.run(&inbox)).flatten() {
+                    (its.report)(Err(error));
+                }
+                let store = its.store.lock().unwrap_or_else(PoisonError::into_inner).take();
+                drop((store, is_running));
+            })?;
         Ok(Serving { orders, shared, is_in_memory, thread: Some(thread), running })
     }
 }
@@ -82,7 +84,7 @@ impl Shared {
     fn run(&self, inbox: &Receiver<Order>) -> Result<()> {
         let (reserve, mut patrolled) = (Reserve::default(), Instant::now());
         loop {
-            let order = match inbox.recv_timeout(PATROL_GAP.saturating_sub(patrolled.elapsed())) {
+            let order = match inbox.recv_timeout(SCRUB_GAP.saturating_sub(patrolled.elapsed())) {
                 Err(RecvTimeoutError::Timeout) => Order::Work,
                 order => order.unwrap_or(Order::Stop),
             };
@@ -97,8 +99,8 @@ impl Shared {
             store.files.batch_bytes = self.batch_bytes.load(Relaxed);
             store.carry_out(requests, reply);
             match order {
-                Order::Work if patrolled.elapsed() >= PATROL_GAP => {
-                    store.patrol(reply);
+                Order::Work if patrolled.elapsed() >= SCRUB_GAP => {
+                    store.scrub(reply);
                     patrolled = Instant::now();
                 }
                 Order::Work => {}

@@ -11,7 +11,7 @@ use super::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
 use super::names::STATE;
 use super::quarantine::Quarantine;
 use bytes::{Buf, BufMut, Bytes};
-use coscatter_core::model::codec::checksum;
+use coscatter_base::codec::checksum;
 use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, Read, Seek};

@@ -8,9 +8,9 @@ use super::glance::glance;
 use super::names::STATE;
 use super::{Store, path};
 use bytes::Bytes;
-use coscatter_core::commit::last_writer;
-use coscatter_core::model::Predecessor;
-use coscatter_core::model::codec::{decode, encode};
+use coscatter_base::Predecessor;
+use coscatter_base::codec::{decode, encode};
+use coscatter_control::last_writer;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -148,7 +148,7 @@ impl Writer {
 }
 
 impl Store {
-    /// See [`Boot::is_displaced`](coscatter_core::node::Boot::is_displaced).
+    /// See [`StartupState::is_displaced`](coscatter_core::node::StartupState::is_displaced).
     pub fn is_displaced(&self, saved: Option<&[u8]>) -> bool {
         let last = saved.and_then(last_writer).and_then(|bytes| decode(&bytes).ok());
         Writer::own(self.folder.directory())
@@ -199,7 +199,7 @@ mod tests {
     use super::*;
     use crate::store::Place;
     use crate::store::tests::{HANGS, ON_NETWORK, ask, block, id, open};
-    use coscatter_core::model::DiskRequest::{Load, Remove, Save};
+    use coscatter_base::DiskRequest::{Load, Remove, Save};
     use tempfile::tempdir;
 
     #[test]

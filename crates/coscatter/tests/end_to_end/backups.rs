@@ -4,8 +4,8 @@ use crate::harness::new_seed;
 use crate::harness::processes::Job;
 use crate::harness::rank::{Got, Order, SAVES};
 use coscatter::Round;
-use coscatter_core::commit::evidence::Memory;
-use coscatter_core::model::codec::decode_prefix;
+use coscatter_base::codec::decode_prefix;
+use coscatter_control::history::state::Memory;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -22,7 +22,7 @@ fn copy_into(store: &Path, folder: &Path) {
 fn first_with(saves: &Path, round: Round) -> Vec<u8> {
     let has_logged = |slot: &[u8]| {
         let memory = slot.get(HEADER_BYTES..).and_then(|it| decode_prefix::<Memory>(it).ok());
-        memory.is_some_and(|(it, _)| it.tail.ledger.last_commit() == round)
+        memory.is_some_and(|(it, _)| it.tail.commit_state.last_commit() == round)
     };
     let mut all = (0..).map(|nth| fs::read(saves.join(nth.to_string())).unwrap());
     all.find(|state| state.chunks(SLOT_BYTES).any(has_logged)).unwrap()

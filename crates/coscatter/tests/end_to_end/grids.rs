@@ -24,7 +24,7 @@ fn grid(order: Order) -> Layout {
 /// A rank's points from 0, up to three periods away. A third of them are the same cell.
 fn points(rank: usize) -> Vec<[i64; 3]> {
     let point = |nth: i64| {
-        let draw = |salt: u64, limit: u64| (coscatter_core::model::mix(nth as u64 * 4 + salt) % limit) as i64;
+        let draw = |salt: u64, limit: u64| (coscatter_base::mix(nth as u64 * 4 + salt) % limit) as i64;
         if nth % 3 == 0 { [-1, 19, 11] } else { [draw(0, 210) - 90, draw(1, 20), draw(2, 77) - 33] }
     };
     (1500 * rank as i64..).take(1500).map(point).collect()

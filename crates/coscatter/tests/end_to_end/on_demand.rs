@@ -8,7 +8,8 @@ use crate::harness::wait_until;
 use coscatter::{BadInput, Chunk, Config, Durability, Error, Fault, Layout, Options, Rank, Sum, World};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 

@@ -88,7 +88,7 @@ fn a_pattern_far_beyond_the_budget_or_in_a_vast_array_gives_the_same_bits() {
     });
 }
 
-/// What crosses a real link depends on how fast that seems, so the simulator's `scale::patterns` counts the positions.
+/// What crosses a real link depends on how fast that seems, so the simulator's `scenarios::data::patterns` counts the positions.
 #[test]
 fn the_second_round_of_a_pattern_sends_no_sample_and_no_plan_and_its_size_is_as_stated() {
     const WRITES: usize = 600_000;

@@ -1,34 +1,34 @@
 //! The second half of a round: its exchange runs, the blocks are stored, and this rank votes.
 
-use super::{Current, Letter, Parts, Stage, Transfer};
-use crate::channel::Topic;
-use crate::exchange::{ToStore, has_entries};
-use crate::model::{BlockId, Bug, Durability, Fault, Rank, Spec};
-use crate::results::Label;
+use super::{Current, Envelope, Parts, Stage, Transfer};
+use crate::blocks::Label;
+use coscatter_base::{BlockId, Bug, Durability, Fault, Rank, Spec};
+use coscatter_channel::Topic;
+use coscatter_data::{ToStore, has_entries};
 use std::collections::BTreeSet;
 
 impl Current {
     /// A message under another address is for routes that have yet to come, or else for none that matter.
-    pub fn exchange_message(&mut self, parts: &mut Parts, letter: Letter) {
+    pub fn exchange_message(&mut self, parts: &mut Parts, envelope: Envelope) {
         let is_uncalled = self.is_uncalled();
         match self.exchange_mut() {
-            Some(exchange) if exchange.topic() == letter.topic => {
-                let from = letter.from.0;
+            Some(exchange) if exchange.topic() == envelope.topic => {
+                let from = envelope.from.0;
                 exchange
-                    .handle(letter.from, &letter.body)
+                    .handle(envelope.from, &envelope.body)
                     .unwrap_or_else(|trouble| self.trouble(parts, trouble));
-                if parts.mail.channels.is_far(from) && has_entries(&letter.body) {
+                if parts.mail.channels.is_far(from) && has_entries(&envelope.body) {
                     self.meter.flow.received_entries(parts.mail.now);
                 }
             }
-            Some(exchange) if !exchange.is_planned() => self.early.push(letter),
-            _ => self.early.extend(is_uncalled.then_some(letter)),
+            Some(exchange) if !exchange.is_planned() => self.early.push(envelope),
+            _ => self.early.extend(is_uncalled.then_some(envelope)),
         }
     }
 
     pub(super) fn read_early(&mut self, parts: &mut Parts) {
-        for letter in std::mem::take(&mut self.early) {
-            self.exchange_message(parts, letter);
+        for envelope in std::mem::take(&mut self.early) {
+            self.exchange_message(parts, envelope);
         }
     }
 
@@ -38,22 +38,22 @@ impl Current {
 
     /// The first index stays with the block, and with its copy.
     pub(super) fn count_from(&mut self, parts: &mut Parts, first_index: u64) {
-        let (me, is_stored) = (self.settings.rank, self.settings.terms.durability == Durability::Stored);
+        let (me, is_stored) = (self.settings.rank, self.settings.job_config.durability == Durability::Stored);
         let partner = self.roster.topology().partner(me).filter(|_| is_stored);
-        parts.shelf.called(parts.mail, partner, self.block_id(me), first_index);
+        parts.block_store.called(parts.mail, partner, self.block_id(me), first_index);
         self.first_index = first_index;
     }
 
-    /// Begins the files of this rank's block and of its wards' copies.
+    /// Begins the files of this rank's block and of its primaries' copies.
     fn label_blocks(&self, parts: &mut Parts) -> Option<BTreeSet<BlockId>> {
         let (me, memory, (spec, layout)) =
-            (self.settings.rank, parts.commit.memory_for_label(), self.exchange()?.call());
+            (self.settings.rank, parts.control.memory_for_label(), self.exchange()?.call());
         let begin = |owner| {
             let label = Label { spec, values: layout.values_of(owner), memory: memory.clone() };
-            parts.shelf.begin(self.block_id(owner), &label);
+            parts.block_store.begin(self.block_id(owner), &label);
             self.block_id(owner)
         };
-        Some(self.roster.topology().wards(me).into_iter().chain([me]).map(begin).collect())
+        Some(self.roster.topology().primaries(me).into_iter().chain([me]).map(begin).collect())
     }
 
     /// Passes on what the exchange has made, and votes when all is done. True if that gave anyone more work.
@@ -72,8 +72,8 @@ impl Current {
         while let Some(next) = self.exchange_mut().and_then(|exchange| exchange.poll_store()) {
             self.unsealed = self.unsealed.take().or_else(|| self.label_blocks(parts));
             match next {
-                ToStore::Piece(owner, piece) => parts.shelf.append(self.block_id(owner), piece),
-                ToStore::Whole(owner) => parts.shelf.seal(self.block_id(owner)),
+                ToStore::Piece(owner, piece) => parts.block_store.append(self.block_id(owner), piece),
+                ToStore::Whole(owner) => parts.block_store.seal(self.block_id(owner)),
             }
         }
         // A gather can have its values before the calls have been compared. Rank 0 compares them, so its yes must wait.
@@ -98,7 +98,7 @@ impl Current {
 
     /// A gather `stores` nothing. From here on the caller may take its arrays back without failing the round.
     pub(super) fn vote_yes(&mut self, parts: &mut Parts, stores: Option<Spec>, balance: u64) {
-        parts.commit.vote_yes(parts.mail, stores, balance);
+        parts.control.vote_yes(parts.mail, stores, balance);
         self.meter.voted = Some(parts.mail.now);
     }
 
@@ -116,7 +116,7 @@ impl Current {
             Stage::Exchanging(Transfer::Scatter(mut exchange)) => {
                 let (mut block, balance) = exchange.take_result().expect("a rank votes once");
                 block.first_index = self.first_index;
-                parts.shelf.hold(self.block_id(self.settings.rank), block);
+                parts.block_store.hold(self.block_id(self.settings.rank), block);
                 self.vote_yes(parts, Some(exchange.call().0), balance);
                 Stage::Voted(Transfer::Scatter(exchange))
             }

@@ -1,9 +1,9 @@
 //! When a rank's entries flowed to and from other hosts, and for how much of that time its core and its link were busy.
 //!
-//! These are the measures from which [`Straggler`](crate::model::Straggler) names the host that finished last.
+//! These are the measures from which [`Straggler`](coscatter_base::Straggler) names the host that finished last.
 //! Results and copies don't count as entries: they follow the slowest sender on every host alike.
 
-use crate::model::{Stats, Time};
+use coscatter_base::{Stats, Time};
 use std::time::Duration;
 
 /// A moment, with the running totals of the time with work for the core and of the time with a full link.

@@ -1,8 +1,8 @@
 //! What a round notes for its statistics and the next round's weights, beside what the exchange counts.
 
 use super::flow::Flow;
-use crate::channel::{Mail, Traffic};
-use crate::model::{Estimates, Finish, Stats, Time, Timeline};
+use coscatter_base::{Estimates, Finish, Stats, Time, Timeline};
+use coscatter_channel::{Mail, Traffic};
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -16,7 +16,7 @@ pub(super) struct Meter {
     /// If the run is recorded: the traffic over time, and the totals up to which it has been entered.
     timeline: Option<(Timeline, Traffic)>,
     traffic_before: Traffic,
-    council_messages_before: u64,
+    coordinator_messages_before: u64,
     pub plan_messages: u64,
     pub plan_bytes: u64,
     pub estimates: Estimates,
@@ -24,14 +24,15 @@ pub(super) struct Meter {
 
 impl Meter {
     pub fn new(mail: &Mail, is_recorded: bool) -> Meter {
-        let (traffic_before, council_messages_before) = (mail.channels.traffic(), mail.council_messages);
+        let (traffic_before, coordinator_messages_before) =
+            (mail.channels.traffic(), mail.coordinator_messages);
         let timeline = is_recorded.then(|| (Timeline::default(), traffic_before));
-        Meter { timeline, traffic_before, council_messages_before, ..Meter::default() }
+        Meter { timeline, traffic_before, coordinator_messages_before, ..Meter::default() }
     }
 
     /// The round has taken its call.
     pub fn start(&mut self, mail: &Mail) {
-        (self.started, self.council_messages_before) = (Some(mail.now), mail.council_messages);
+        (self.started, self.coordinator_messages_before) = (Some(mail.now), mail.coordinator_messages);
     }
 
     /// Notes the state in which a quantum has left the link, and what it has carried since the last.
@@ -49,7 +50,8 @@ impl Meter {
     /// How this rank's entries ended, in a round whose outcome came at `now`.
     pub fn finish(&self, now: Time) -> Option<Finish> {
         // Only the sum of the stages matters.
-        let mut stats = Stats { exchanging: now.saturating_sub(self.started?), ..Stats::default() };
+        let mut stats = Stats::default();
+        stats.exchanging = now.saturating_sub(self.started?);
         self.flow.complete(self.started?, &mut stats);
         Some(Finish::of(&stats))
     }
@@ -71,7 +73,7 @@ impl Meter {
         (stats.plan_messages, stats.plan_bytes) = (self.plan_messages, self.plan_bytes);
         stats.estimates = self.estimates;
         stats.timeline = self.timeline.unwrap_or_default().0;
-        stats.commit_messages = mail.council_messages - self.council_messages_before;
+        stats.commit_messages = mail.coordinator_messages - self.coordinator_messages_before;
         stats
     }
 }

@@ -1,10 +1,11 @@
 //! What moves a round's data, in either direction. The round drives both alike.
 
-use crate::channel::{Lane, Topic};
-use crate::exchange::{Conditions, Exchange, Findings, Gather, Intent, ToStore, Trouble, Workspace};
-use crate::model::{Fault, Layout, Rank, Region, Spec, Stats};
-use crate::plan::Plan;
 use bytes::Bytes;
+use coscatter_base::{Fault, Layout, Rank, Spec, Stats};
+use coscatter_channel::{Lane, Topic};
+use coscatter_data::plan::Plan;
+use coscatter_data::{Conditions, Exchange, ExchangeError, Gather, Intent, SourceReport, ToStore, Workspace};
+use coscatter_os::Region;
 use std::sync::Arc;
 
 pub(super) enum Transfer {
@@ -31,7 +32,7 @@ impl Transfer {
         }
     }
 
-    pub fn handle(&mut self, from: (Rank, Option<Arc<Region>>), bytes: &Bytes) -> Result<(), Trouble> {
+    pub fn handle(&mut self, from: (Rank, Option<Arc<Region>>), bytes: &Bytes) -> Result<(), ExchangeError> {
         match self {
             Transfer::Scatter(it) => it.handle(from, bytes),
             Transfer::Gather(it) => it.handle(from.0, bytes),
@@ -55,11 +56,11 @@ impl Transfer {
         either!(self, it => it.commit())
     }
 
-    pub fn take_findings(&mut self) -> Option<Findings> {
-        either!(self, it => it.take_findings())
+    pub fn take_source_report(&mut self) -> Option<SourceReport> {
+        either!(self, it => it.take_source_report())
     }
 
-    pub fn follow(&mut self, plan: &Plan) -> Result<(), Trouble> {
+    pub fn follow(&mut self, plan: &Plan) -> Result<(), ExchangeError> {
         either!(self, it => it.follow(plan))
     }
 
@@ -79,7 +80,7 @@ impl Transfer {
         either!(self, it => it.sweep_cells())
     }
 
-    pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, Trouble> {
+    pub fn work(&mut self, workspace: &mut Workspace, conditions: Conditions) -> Result<bool, ExchangeError> {
         either!(self, it => it.work(workspace, conditions))
     }
 

@@ -1,7 +1,7 @@
 //! Blocks of many batches, and who writes them.
 
 use super::*;
-use coscatter_core::model::{BATCH_BYTES, Batch};
+use coscatter_base::{BATCH_BYTES, Batch};
 use std::sync::mpsc::channel;
 
 const RECORD_BYTES: usize = 55_001;
@@ -63,7 +63,7 @@ fn a_short_batch_ends_with_the_record_that_fills_it_wherever_it_begins() {
     let (folder, all) = (tempdir().unwrap(), records(1, 100));
     let (mut store, _) = open(folder.path());
     write(&mut store, 1, 100);
-    store.files.batch_bytes = coscatter_core::model::SHORT_BATCH_BYTES;
+    store.files.batch_bytes = coscatter_base::SHORT_BATCH_BYTES;
     for first in 0..100 {
         assert!(load(&store, 1, first as u64).unwrap().records == all[first..(first + 3).min(100)]);
     }

@@ -6,10 +6,10 @@ use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
 use super::state::Slot;
 use super::*;
-use coscatter_core::model::DiskRequest::{
+use coscatter_base::DiskRequest::{
     Append, CheckBlocks, DropDamaged, KeepDamaged, Load, Remove, Save, Seal, SetAside,
 };
-use coscatter_core::model::{EpochId, Rank, Round};
+use coscatter_base::{EpochId, Rank, Round};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rustix::fs::OFlags;

@@ -410,7 +410,7 @@ fn a_ranks_own_lock_holds_though_others_can_read_its_state() {
 
 #[test]
 fn a_user_who_looks_like_all_others_takes_none_of_their_folders_links_or_files_for_its_own() {
-    use crate::net::tests::confined::{confined, leave_out};
+    use crate::transport::tests::confined::{confined, leave_out};
     use std::os::unix::fs::{PermissionsExt, lchown};
     const TEST: &str = "a_user_who_looks_like_all_others";
     if let Some(root) = std::env::var_os("SHARED_FOLDER").map(PathBuf::from) {

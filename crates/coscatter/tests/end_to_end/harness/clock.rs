@@ -1,6 +1,7 @@
 //! A wrong wall clock for one rank. This program's own `clock_gettime` takes the place of the C library's.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 /// By how many hours a rank's wall clock is to be wrong.

@@ -4,7 +4,7 @@ use super::peak::{self, Flood};
 use super::reference::{bits, masses, skewed_cells};
 use super::storm::{Storm, Touched};
 use coscatter::{Config, Error, Fault, Layout, Options, Rank, Round, Scattered, Sum, World};
-use coscatter_core::model::codec;
+use coscatter_base::codec;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};

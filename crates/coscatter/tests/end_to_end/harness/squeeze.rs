@@ -2,7 +2,7 @@
 
 use super::rank::{Got, squeezed};
 use coscatter::{Error, Layout, Options, Sum, World};
-use coscatter_core::model::mix;
+use coscatter_base::mix;
 use serde::{Deserialize, Serialize};
 
 /// Set for a rank that makes the call on a thread for which malloc has had no room to make an arena.

@@ -1,0 +1,128 @@
+//! A caller's input, as the caller holds it.
+
+use super::spec::Type;
+use crate::fault::BadInput;
+use crate::layout::Layout;
+
+/// Indices, in any of their types.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub enum Cells<'a> {
+    U32(&'a [u32]),
+    U64(&'a [u64]),
+    I32(&'a [i32]),
+    I64(&'a [i64]),
+}
+
+/// Values, in any of their types.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub enum Values<'a> {
+    F32(&'a [f32]),
+    F64(&'a [f64]),
+    I32(&'a [i32]),
+    I64(&'a [i64]),
+    U32(&'a [u32]),
+    U64(&'a [u64]),
+}
+
+/// One rank's writes.
+#[derive(Clone, Copy, Debug)]
+pub struct Writes<'a> {
+    /// Where they go.
+    pub cells: Cells<'a>,
+    /// What they carry: a cell's components next to each other.
+    pub values: Values<'a>,
+    /// The index that means cell 0: 1 for Fortran.
+    pub first_index: u64,
+}
+
+/// Whatever holds the writes of an open round. It is dropped as soon as they have been read.
+///
+/// Arrays are one chunk. Writes that are made on demand come in many, with the same bounds in every reading.
+pub trait Input: Send {
+    /// The chunk in hand, which at first is the first.
+    fn writes(&self) -> Writes<'_>;
+
+    /// If the writes are made on demand: how many values there will be in all, to judge by the chunks so far.
+    fn expected_values(&self) -> Option<usize> {
+        None
+    }
+
+    /// If so: asks for what follows the chunk in hand, which has been read. After [`Next::End`], that is another reading.
+    fn next_chunk(&mut self) -> Result<Next, BadInput> {
+        Ok(Next::End)
+    }
+}
+
+/// What follows a chunk of writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Another, which is now in hand.
+    Chunk,
+    /// One that is still being made. Its maker gives the node a turn when it is ready.
+    NotYet,
+    /// One for whose so many bytes its maker found no memory.
+    NoMemory(usize),
+    /// Nothing. The chunk in hand is now empty.
+    End,
+}
+
+impl Writes<'_> {
+    /// Checks that each index has its values.
+    pub fn check_lengths(&self, layout: &Layout) -> Result<(), BadInput> {
+        let (indices, values) = (layout.checked_count(self.cells)? as u64, self.values.shape().1 as u64);
+        let components = layout.components();
+        if indices.checked_mul(components.into()) != Some(values) {
+            return Err(BadInput::UnequalLengths { indices, values, components });
+        }
+        Ok(())
+    }
+}
+
+impl Cells<'_> {
+    /// The number of indices.
+    pub fn count(&self) -> usize {
+        match self {
+            Cells::U32(cells) => cells.len(),
+            Cells::U64(cells) => cells.len(),
+            Cells::I32(cells) => cells.len(),
+            Cells::I64(cells) => cells.len(),
+        }
+    }
+
+    /// The index at `position`, as the caller wrote it.
+    pub fn index(&self, position: usize) -> i128 {
+        match self {
+            Cells::U32(cells) => cells[position].into(),
+            Cells::U64(cells) => cells[position].into(),
+            Cells::I32(cells) => cells[position].into(),
+            Cells::I64(cells) => cells[position].into(),
+        }
+    }
+}
+
+impl<'a> Values<'a> {
+    /// The same memory as unsigned integers of the same width.
+    pub fn bits(self) -> Values<'a> {
+        match self {
+            Values::F32(values) => Values::U32(bytemuck::cast_slice(values)),
+            Values::I32(values) => Values::U32(bytemuck::cast_slice(values)),
+            Values::F64(values) => Values::U64(bytemuck::cast_slice(values)),
+            Values::I64(values) => Values::U64(bytemuck::cast_slice(values)),
+            Values::U32(_) | Values::U64(_) => self,
+        }
+    }
+
+    /// The type and number of the values.
+    pub fn shape(&self) -> (Type, usize) {
+        match self {
+            Values::F32(values) => (Type::F32, values.len()),
+            Values::F64(values) => (Type::F64, values.len()),
+            Values::I32(values) => (Type::I32, values.len()),
+            Values::I64(values) => (Type::I64, values.len()),
+            Values::U32(values) => (Type::U32, values.len()),
+            Values::U64(values) => (Type::U64, values.len()),
+        }
+    }
+}

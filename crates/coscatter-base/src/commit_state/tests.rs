@@ -1,0 +1,137 @@
+use super::*;
+use crate::codec::{decode, encode};
+use crate::{Layout, Op, Rank, Type, mix};
+
+const EPOCH: EpochId = EpochId(7);
+const GATHERED: Outcome = Outcome::Gathered(EPOCH);
+const KEEP: u32 = 3;
+
+fn scatter(round: Round) -> Outcome {
+    let spec = Spec::new(&Layout::blocks(1, 1), Op::Sum, Type::F64, 0, 0);
+    Outcome::Committed(Record { round, epoch: EPOCH, spec })
+}
+
+fn failure(rank: u32) -> Outcome {
+    Outcome::Failed(Fault::GaveUp { rank: Rank(rank) })
+}
+
+fn after(earlier: &CommitState, outcomes: impl IntoIterator<Item = Outcome>) -> CommitState {
+    let mut commit_state = earlier.clone();
+    outcomes.into_iter().for_each(|outcome| commit_state.push(outcome, KEEP));
+    commit_state
+}
+
+#[test]
+fn any_number_of_gathers_expires_no_result_and_grows_nothing() {
+    let begun = after(&CommitState::default(), [scatter(Round(1)), GATHERED]);
+    let commit_state = after(&begun, std::iter::repeat_n(GATHERED, 100_000));
+    assert_eq!(commit_state.outcome(Round(1)), Some(scatter(Round(1))));
+    assert!((2..=100_002).all(|round| commit_state.outcome(Round(round)) == Some(GATHERED)));
+    // Two of its round numbers are two bytes longer.
+    assert_eq!(encode(&commit_state).len(), encode(&begun).len() + 4);
+}
+
+#[test]
+fn a_rank_that_sleeps_through_many_failures_still_hears_that_its_gather_committed() {
+    let commit_state = after(&CommitState::default(), [GATHERED].into_iter().chain((0..1000).map(failure)));
+    assert_eq!(commit_state.outcome(Round(1)), Some(GATHERED));
+    assert_eq!(commit_state.outcome(Round(2)), Some(Outcome::Failed(Fault::Forgotten)));
+}
+
+#[test]
+fn a_rank_that_sleeps_through_many_failures_still_hears_of_the_restart_among_them() {
+    let restart = Outcome::Failed(Fault::Restarted { ranks: vec![Rank(1)] });
+    let commit_state = after(
+        &CommitState::default(),
+        (0..1000).map(|at| if at == 9 { restart.clone() } else { failure(at) }),
+    );
+    assert_eq!(commit_state.outcome(Round(10)), Some(restart));
+}
+
+#[test]
+fn the_reason_of_the_last_restart_is_kept_beside_those_of_the_last_24_runs() {
+    let restart = Outcome::Failed(Fault::Restarted { ranks: vec![Rank(1)] });
+    let mut commit_state = CommitState::default();
+    for _ in 0..3 {
+        let first = commit_state.decided().0 + 1;
+        commit_state = after(&commit_state, [restart.clone()].into_iter().chain((0..24).map(failure)));
+        assert_eq!(commit_state.outcome(Round(first)), Some(restart.clone()));
+        assert_eq!(
+            (commit_state.outcome(Round(first + 1)), commit_state.reasons.len()),
+            (Some(failure(0)), 25)
+        );
+    }
+}
+
+/// A rank that goes back alone has its step summed with the others' later one.
+#[test]
+fn users_are_sent_back_to_a_checkpoint_only_for_faults_that_all_ranks_hear() {
+    let page =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/restart.md")).unwrap();
+    let rows = page.lines().filter_map(|line| line.strip_prefix("| failed: ")?.split_once(" | "));
+    let goes_back =
+        |advice: &str| advice.contains("from your checkpoint") || advice.contains("as for *restarted*");
+    let faults = Vec::from_iter(rows.filter(|(_, advice)| goes_back(advice)).map(|(fault, _)| fault));
+    assert_eq!(faults, ["*restarted*", "*history lost*"]);
+}
+
+#[test]
+fn in_any_history_an_old_outcome_is_true_or_expired_and_the_commit_state_stays_small() {
+    for (seed, scatter_one_in) in (0..12_u64).zip([2, 20, 10_000].into_iter().cycle()) {
+        let (mut commit_state, mut truth) = (CommitState::default(), Vec::<Outcome>::new());
+        for round in (1..400).map(Round) {
+            let bits = mix(seed << 32 | round.0);
+            let outcome = match (bits >> 2) % scatter_one_in {
+                0 => scatter(round),
+                _ if bits & 1 == 0 => GATHERED,
+                _ => failure(bits as u32 & 2),
+            };
+            let next = after(&commit_state, [outcome.clone()]);
+            assert!(next.extends(&commit_state) && !commit_state.extends(&next));
+            truth.push(outcome);
+            commit_state = decode(&encode(&next)).unwrap();
+            assert!(commit_state == next && encode(&commit_state).len() < 500);
+            for (round, truth) in (1..).map(Round).zip(&truth) {
+                match commit_state.outcome(round) {
+                    None => assert!(round < commit_state.last_commit()),
+                    Some(Outcome::Failed(Fault::Forgotten)) => assert!(matches!(truth, Outcome::Failed(_))),
+                    Some(outcome) => assert_eq!(outcome, *truth),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_with_a_failure_in_place_of_a_gather_does_not_extend_what_was_heard_nor_the_other_way_round() {
+    let common = after(&CommitState::default(), [GATHERED]);
+    let [gathered, failed] = [GATHERED, failure(0)].map(|outcome| after(&common, [outcome]));
+    assert!(!after(&failed, [GATHERED]).extends(&gathered));
+    assert!(!after(&gathered, [GATHERED]).extends(&failed));
+    assert!(!gathered.has_commits_of(&failed) && failed.has_commits_of(&common));
+}
+
+#[test]
+fn a_commit_state_without_gathers_has_the_bytes_that_older_stores_hold() {
+    for successor in [None, Some(EPOCH)] {
+        let (kept, reasons) = (Vec::<Record>::new(), vec![(Round(1), Round(1), Fault::Forgotten)]);
+        let old = encode(&(Round(1), Round(0), Round(0), kept, reasons, successor, 1_u64));
+        let commit_state: CommitState = decode(&old).unwrap();
+        assert_eq!((commit_state.successor(), encode(&commit_state)), (successor, old));
+    }
+}
+
+#[test]
+fn every_close_is_given_as_one_or_has_expired_and_never_as_a_failure() {
+    let (mut commit_state, mut closes) = (CommitState::default(), Vec::new());
+    for _ in 0..3 * REASONS_KEPT {
+        commit_state.push(Outcome::Closed, 2);
+        assert!(commit_state.is_closed());
+        closes.push(commit_state.decided());
+        commit_state.push(Outcome::Failed(Fault::Restarted { ranks: Vec::new() }), 2);
+        assert!(!commit_state.is_closed());
+        for (age, &close) in closes.iter().rev().enumerate() {
+            assert_eq!(commit_state.outcome(close), (age < REASONS_KEPT).then_some(Outcome::Closed));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What the core asks of a disk. Requests are carried out in order. A bare rank makes none.
+
+use super::commit_state::Record;
+use super::ids::{EpochId, Rank, Round};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Names one rank's block of one round, wherever it is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    /// The round.
+    pub round: Round,
+    /// The epoch in which it ran.
+    pub epoch: EpochId,
+    /// The block's owner.
+    pub owner: Rank,
+}
+
+impl Record {
+    /// The name of `owner`'s block of this round.
+    pub fn block(&self, owner: Rank) -> BlockId {
+        BlockId { round: self.round, epoch: self.epoch, owner }
+    }
+}
+
+/// A request to the store. A stored block is a list of records, whose meaning is the core's business.
+#[derive(Clone, Debug)]
+pub enum DiskRequest {
+    /// Replace the saved state, atomically and durably, even on a full disk. At most 60 KiB.
+    Save(Bytes),
+    /// Add a record to a block that is being written. An error shows when the block is sealed.
+    Append(BlockId, Bytes),
+    /// Make the block durable. Until then, a restart does not find it.
+    Seal(BlockId),
+    /// Read a [`Batch`] of a sealed block's records, verified, from the one with this number on.
+    Load(BlockId, u64),
+    /// Forget a block, sealed or not, if it is there. An earlier `Seal` of it that still waits may then fail.
+    Remove(BlockId),
+    /// Forget a sealed block that is unusable, but keep its bytes with the other damaged files.
+    SetAside(BlockId),
+    /// Forget a sealed block of another history, and leave its bytes to the user for good.
+    Orphan(BlockId),
+    /// Delete the damaged files: every rank has all that it must hold, durably.
+    DropDamaged,
+    /// Leave the damaged files to the user for good: they may be all that is left of something.
+    KeepDamaged,
+    /// Look now whether the sealed blocks are still there, and answer [`DiskReply::Gone`] for each that is not.
+    CheckBlocks,
+    /// Look for other ranks' stores beside this one.
+    LookBeside,
+}
+
+/// Another rank's store, which holds blocks and lies in the same folder as this rank's.
+#[derive(Clone, Debug)]
+pub struct OtherStore {
+    /// Whose it is, by its name.
+    pub rank: Rank,
+    /// As on the member info of a rank that has it.
+    pub id: u64,
+    /// The digest of its job's name, unless it has lost that.
+    pub job: Option<u64>,
+    /// A process has it. A copy has the same id, so that does not tell.
+    pub is_locked: bool,
+    /// Its saved state. A store of another format, or with a spoilt `state`, has none that can be read, nor an id.
+    pub saved: Option<Bytes>,
+    /// The blocks that its files are titled for, if no process has it. The look that comes unasked leaves them out.
+    pub blocks: Vec<BlockId>,
+    /// Where it is, for the user.
+    pub path: String,
+}
+
+/// A batch ends with the record that brings it to this size. It is a round trip's worth on most links, and a
+/// millisecond or two of copying.
+pub const BATCH_BYTES: usize = 2 << 20;
+/// That size while address space is scarce. Such a batch and its copy fit the engine's emergency reserve.
+pub const SHORT_BATCH_BYTES: usize = 128 << 10;
+/// A record or a message counts as at least so many bytes, which it takes to keep and send one.
+pub const LEAST_RECORD_BYTES: usize = 256;
+
+/// Consecutive records of a stored block. It is empty only if they would lie beyond the block's end.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    /// The records.
+    pub records: Vec<Bytes>,
+    /// How many the whole block has.
+    pub total: u64,
+}
+
+/// The store's answers, in the order of the requests. An error is a sentence for the user.
+#[derive(Clone, Debug)]
+pub enum DiskReply {
+    /// Answers [`DiskRequest::Save`].
+    Saved(Result<(), String>),
+    /// Answers [`DiskRequest::Seal`].
+    Sealed(BlockId, Result<(), String>),
+    /// Answers [`DiskRequest::Load`]. After an error, the block is set aside.
+    Loaded(BlockId, Result<Batch, String>),
+    /// Answers it after an error that may pass, and so says nothing about the block.
+    NotNow(BlockId, String),
+    /// A sealed block has gone from the disk. The store also looks by itself, so this can come at any time.
+    Gone(BlockId, String),
+    /// Answers [`DiskRequest::LookBeside`]. A store that has looked as it opened says this unasked.
+    Beside(Vec<OtherStore>),
+}
+
+/// What tells a store's lock from that of a copy, which has the same id. It outlasts a reboot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockId {
+    /// A digest of the machine's name and the folder's inode.
+    pub place: u64,
+    /// When the folder was made, if its file system says.
+    pub born: Option<u64>,
+}
+
+impl LockId {
+    /// Whether a process could hold `other` while another holds this.
+    pub fn differs_from(self, other: LockId) -> bool {
+        self.place != other.place || self.born.zip(other.born).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+}
+
+/// What the driver has found out about the process that saved a store's state, which may have had another copy of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Predecessor {
+    /// Nothing, so only the locks can tell.
+    #[default]
+    Unknown,
+    /// It had this very folder, as far as its inode shows, but on another machine.
+    Elsewhere,
+    /// It still has its store open.
+    Alive,
+    /// It has ended, or given up its store.
+    Gone,
+    /// The user says that every process which had an original of this store has ended.
+    Vouched,
+}

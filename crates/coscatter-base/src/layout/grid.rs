@@ -1,0 +1,180 @@
+//! A grid that boxes tile, and the numbers of its cells: box after box in rank order, and within each in C or Fortran order.
+//!
+//! So a block is a range of numbers, as in any layout, and nothing after the reading of the indices knows of grids.
+
+use super::boxes::{AXES, Cuboid, GridError, Order, nearest};
+use super::lattice::Lattice;
+use crate::BadInput;
+use coscatter_os::cpu;
+use std::array::from_fn;
+use std::fmt;
+use std::ops::Range;
+
+/// The number of a box's cell is `origin` plus its coordinates times `strides`, modulo 2^64.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Numbering {
+    origin: u64,
+    strides: [u64; AXES],
+}
+
+pub(super) struct Grid {
+    pub dimensions: usize,
+    pub shape: [u64; AXES],
+    pub order: Order,
+    /// By rank.
+    pub boxes: Box<[Cuboid]>,
+    numberings: Box<[Numbering]>,
+    pub lattice: Lattice,
+}
+
+impl Grid {
+    pub fn new(
+        given: &[u64],
+        boxes: impl IntoIterator<Item = impl AsRef<[Range<u64>]>>,
+        order: Order,
+    ) -> Result<Grid, GridError> {
+        let (dimensions, shape) = (given.len(), from_fn(|axis| given.get(axis).copied().unwrap_or(1)));
+        let cells =
+            given.iter().try_fold(1_i64, |cells, &extent| cells.checked_mul(extent.max(1).try_into().ok()?));
+        if !(1..=AXES).contains(&dimensions) || cells.is_none() {
+            return Err(GridError::Shape { shape: given.into() });
+        }
+        let checked = |(rank, its): (usize, &[Range<u64>])| {
+            let is_empty = its.iter().any(|range| range.start == range.end);
+            let fits = |(range, &extent): (&Range<u64>, &u64)| {
+                range.start <= range.end && (is_empty || range.end <= extent)
+            };
+            let is_good = its.len() == dimensions && its.iter().zip(given).all(fits);
+            is_good.then(|| Cuboid::new(its)).ok_or_else(|| GridError::Outside {
+                rank,
+                its: its.into(),
+                shape: given.into(),
+            })
+        };
+        let boxes: Box<[Cuboid]> = boxes
+            .into_iter()
+            .enumerate()
+            .map(|(rank, its)| checked((rank, its.as_ref())))
+            .collect::<Result<_, _>>()?;
+        let lattice = Lattice::new(shape, &boxes).map_err(|[rank, other]| {
+            let cell = boxes[rank].intersection(&boxes[other]).start[..dimensions].into();
+            GridError::Overlap { rank, other, cell }
+        })?;
+        if let Some(cell) = (Cuboid { start: [0; AXES], end: shape }).gap(&boxes) {
+            return Err(GridError::Gap { cell: cell[..dimensions].into(), nearest: nearest(&boxes, cell) });
+        }
+        let mut next = 0;
+        let numberings = boxes.iter().map(|its| {
+            let (mut origin, mut strides, mut stride) = (next, [0; AXES], 1_u64);
+            for axis in order.axes() {
+                (origin, strides[axis]) =
+                    (u64::wrapping_sub(origin, its.start[axis].wrapping_mul(stride)), stride);
+                stride = stride.wrapping_mul(its.extent(axis));
+            }
+            next += its.volume();
+            Numbering { origin, strides }
+        });
+        Ok(Grid { dimensions, shape, order, numberings: numberings.collect(), boxes, lattice })
+    }
+
+    /// All that makes it this grid. Where an empty box lies is no part of that.
+    pub fn words(&self) -> impl Iterator<Item = u64> {
+        let corners = |its: &Cuboid| if its.volume() > 0 { [its.start, its.end] } else { [[0; AXES]; 2] };
+        let head = [self.dimensions as u64, self.order as u64].into_iter().chain(self.shape);
+        head.chain(self.boxes.iter().flat_map(corners).flatten())
+    }
+
+    /// The coordinates of the cell at `offset` in the box of `rank`.
+    pub fn point(&self, rank: usize, mut offset: u64) -> [u64; AXES] {
+        let (its, mut point) = (&self.boxes[rank], self.boxes[rank].start);
+        for axis in self.order.axes().into_iter().filter(|&axis| axis < self.dimensions) {
+            point[axis] += offset % its.extent(axis);
+            offset /= its.extent(axis);
+        }
+        point
+    }
+
+    /// Fills `out` with the numbers of the cells that `all` names, from the position `first` on.
+    ///
+    /// It is out of line, so that a source's loop over a linear layout is compiled as if there were no grids.
+    #[inline(never)]
+    pub fn number<I: Copy + Into<i128>>(
+        &self,
+        (all, first): (&[I], usize),
+        counting: (u64, [bool; AXES]),
+        out: &mut [u64],
+    ) -> Result<(), BadInput> {
+        cpu::prefetch_ahead(all, first * self.dimensions..(first + out.len()) * self.dimensions);
+        match self.dimensions {
+            1 => self.number_in::<I, 1>((all, first), counting, out),
+            2 => self.number_in::<I, 2>((all, first), counting, out),
+            _ => self.number_in::<I, 3>((all, first), counting, out),
+        }
+    }
+
+    #[inline(always)]
+    fn number_in<I: Copy + Into<i128>, const D: usize>(
+        &self,
+        (all, first): (&[I], usize),
+        (first_index, periodic): (u64, [bool; AXES]),
+        out: &mut [u64],
+    ) -> Result<(), BadInput> {
+        for (at, (out, &indices)) in out.iter_mut().zip(&all.as_chunks::<D>().0[first..]).enumerate() {
+            let mut point = [0; AXES];
+            for axis in 0..D {
+                let index: i128 = indices[axis].into();
+                point[axis] = (index as u64).wrapping_sub(first_index);
+                if point[axis] >= self.shape[axis] {
+                    point[axis] = self.wrap((first + at, axis, index), first_index as i64, periodic[axis])?;
+                }
+            }
+            let Numbering { origin, strides } = self.numberings[self.lattice.owner::<D>(point, &self.boxes)];
+            *out =
+                (0..D).fold(origin, |cell, axis| cell.wrapping_add(point[axis].wrapping_mul(strides[axis])));
+        }
+        Ok(())
+    }
+
+    /// The coordinate that an index outside the grid stands for. Only one that is over a period away costs a division.
+    #[cold]
+    fn wrap(
+        &self,
+        (position, axis, index): (usize, usize, i128),
+        first: i64,
+        is_periodic: bool,
+    ) -> Result<u64, BadInput> {
+        // If the top bits of both are set, they have the same sign, as they do for an index within the grid.
+        let signed = if first < 0 { i128::from(index as i64) } else { index };
+        let (extent, offset) = (self.shape[axis], signed - i128::from(first));
+        if !is_periodic || extent == 0 {
+            return Err(BadInput::OutsideGrid {
+                position: position as u64,
+                axis: axis as u8,
+                index,
+                first,
+                extent,
+            });
+        }
+        let period = i128::from(extent);
+        let near = offset - offset.signum() * period;
+        Ok(if (0..period).contains(&near) { near } else { offset.rem_euclid(period) } as u64)
+    }
+}
+
+impl PartialEq for Grid {
+    fn eq(&self, other: &Grid) -> bool {
+        self.words().eq(other.words())
+    }
+}
+
+impl Eq for Grid {}
+
+impl fmt::Debug for Grid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut out = f.debug_struct("Grid");
+        out.field("shape", &&self.shape[..self.dimensions])
+            .field("order", &self.order)
+            .finish_non_exhaustive()
+    }
+}

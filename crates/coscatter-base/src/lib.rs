@@ -1,0 +1,36 @@
+//! The words that the other crates of coscatter share. Nothing here has behaviour over time. Programs use `coscatter`.
+
+#![allow(missing_docs)]
+
+mod call;
+pub mod codec;
+mod commit_state;
+mod disk;
+mod fault;
+mod ids;
+mod intent;
+mod layout;
+mod settings;
+mod stats;
+mod stop;
+mod topology;
+
+pub use call::gathering::{Gathering, ValuesMut};
+pub use call::spec::{Op, Spec, Type};
+pub use call::writes::{Cells, Input, Next, Values, Writes};
+pub use codec::Malformed;
+pub use commit_state::{CommitState, Outcome, Record};
+pub use disk::{
+    BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LEAST_RECORD_BYTES, LockId, OtherStore, Predecessor,
+    SHORT_BATCH_BYTES,
+};
+pub use fault::{BadInput, Fault, Field, name_ranks};
+pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
+pub use intent::{Case, Intent, LastWorld, Origin, Topic};
+pub use layout::{GridError, Layout, LayoutError, Order};
+pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
+pub use stats::round::{Estimates, HotRange, Stats};
+pub use stats::straggler::{Busy, Finish, Limit, Straggler};
+pub use stats::timeline::Timeline;
+pub use stop::Stop;
+pub use topology::{HostName, MemberInfo, Roster, Topology};

@@ -1,0 +1,346 @@
+//! The settings that the protocol needs, and how the memory budget is shared out.
+
+use super::codec::decode;
+use super::ids::Rank;
+use super::layout::Layout;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How buckets get their mergers. The answer is the same under each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Policy {
+    /// Sample the writes, and move only the ranges that would overload a link or a rank.
+    #[default]
+    Adaptive,
+    /// Every bucket stays with its owner.
+    // Not the default: under skew its busiest link took up to 64 times the mean, where `Adaptive` took 1.07. It saves
+    // the planning, 1.1 ms at 256x8 ranks. Choose it for writes that are known to be even. See journal/planning.md.
+    Direct,
+    /// Short runs of cells are dealt round all ranks, with no sampling.
+    // Not the default: it moves local writes too, so a halo's busiest link took 34 times the mean, against 1.02. It evens
+    // out a storm with no samples (1.28, against 1.91 direct). Choose it as a baseline for plans. See journal/planning.md.
+    Dealt,
+}
+
+/// What a commit waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Durability {
+    /// Each block is on its owner's disk and on another host's.
+    #[default]
+    Stored,
+    /// No copy and no disk, for results that can be recomputed.
+    // Not the default, since a block then dies with its rank. A stored step took 1.03 to 1.36 times a bare one with stores
+    // in memory, and 1.6 to 2 on a disk. Choose it if a restart would recompute anyway. See journal/whose-store.md.
+    Bare,
+}
+
+/// The settings that all ranks of a job must share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobConfig {
+    /// The number of ranks.
+    pub size: u32,
+    /// The memory that a rank may use beside its blocks.
+    pub budget_bytes: u64,
+    /// What a commit waits for.
+    pub durability: Durability,
+    /// How many committed rounds stay readable, from 2 to [`JobConfig::MAX_KEEP`].
+    pub keep: u32,
+    /// How buckets get their mergers.
+    pub policy: Policy,
+}
+
+/// A defect that tests switch on, to show that they can fail. Release builds ignore it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Bug {
+    /// Senders don't wait for credit or for room in their outbox.
+    NoCredit,
+    /// Every host reports straight to rank 0.
+    FlatTree,
+    /// A record is now and then merged twice, behind the back of the conservation check.
+    DoubledFrame,
+    /// A rank votes yes before its block and copies are synced.
+    VoteBeforeSync,
+    /// A restarted voter counts as its former self, whatever its disk holds.
+    ReusedVoter,
+    /// A read is served from the newest block, committed or not.
+    UncommittedRead,
+    /// Float sums round at each step.
+    InexactSum,
+    /// A fetched block that the disk refuses counts as stored.
+    FailedRepair,
+    /// After a few rounds, a rank takes up no more calls, and always has more to do.
+    Livelock,
+    /// Rounds go on, but a rank never sleeps.
+    BusyWait,
+    /// A process takes part in no round for 5.1 s after its start.
+    LateRecovery,
+    /// An intermediate of a gather answers without waiting for the values that it has asked their owner for.
+    HastyAnswer,
+    /// Patterns that remember different rounds pass for the same.
+    StalePattern,
+}
+
+impl Bug {
+    /// Every variant, so that no test needs a list that could miss one. Each is encoded as its number.
+    pub fn all() -> impl Iterator<Item = Bug> {
+        (0..=u8::MAX).map_while(|number| decode(&[number]).ok())
+    }
+}
+
+/// The settings of one rank.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Which rank this is.
+    pub rank: Rank,
+    /// What all ranks share.
+    pub job_config: JobConfig,
+    /// How long a rank may be silent before the round is refused.
+    pub timeout: Duration,
+    /// Whether statistics come with [`Estimates`](super::Estimates) and a [`Timeline`](super::Timeline).
+    pub estimates: bool,
+    /// See [`Bug`].
+    // Off, since it breaks the library and gains nothing. Turn it on only to see a check fail. See journal/simulator.md.
+    pub planted: Option<Bug>,
+}
+
+impl Settings {
+    /// Whether `bug` is switched on. In a release build this is the constant `false`.
+    #[inline]
+    pub fn has(&self, bug: Bug) -> bool {
+        cfg!(debug_assertions) && self.planted == Some(bug)
+    }
+}
+
+// The budget, in 32nds. Every holder of memory has its share here.
+/// The pool of pages.
+const STAGING: u64 = 16;
+/// Write-combining buffers and, beside those of coarse partitions, the entries being sorted and their spans.
+const PARTITIONS: u64 = 1;
+/// Accumulators at their widest, beside two blocks.
+const ACCUMULATORS: u64 = 4;
+const OUTBOX: u64 = 1;
+/// Frames in flight. Their image in socket buffers takes as much again.
+const FLIGHT: u64 = 1;
+/// Entries from other hosts, in socket buffers or waiting for their sweep.
+const CREDIT: u64 = 3;
+const RINGS: u64 = 1;
+/// Frames and entries that are relayed for others.
+const RELAYS: u64 = 1;
+/// Reads, routes, samples, counts, scratch space, spare accumulators and the log.
+const SLACK: u64 = 3;
+const _: () = assert!(
+    STAGING + PARTITIONS + ACCUMULATORS + OUTBOX + 2 * FLIGHT + CREDIT + RINGS + RELAYS + SLACK == 32
+);
+
+/// What the slack of a small budget can't hold: the library's code, its threads' stacks and malloc's spares.
+const FIXED_BYTES: usize = 3 << 20;
+
+impl JobConfig {
+    /// The most rounds that can be kept.
+    pub const MAX_KEEP: u32 = 64;
+    /// So much of the room for accumulators is never touched before it is needed: a small budget has nothing to spare.
+    pub const UNSTOCKED_BYTES: usize = FIXED_BYTES;
+
+    /// The code can make more resident than the pool gives up for it, so budgets up to 24 MiB pay so much more, from every share.
+    pub const CODE_BYTES: u64 = 5 << 20;
+
+    /// The first setting in which two ranks differ, as each has it.
+    pub fn difference(&self, other: &JobConfig) -> Option<[String; 2]> {
+        let settings: [fn(&JobConfig) -> String; 5] = [
+            |job_config| format!("size {}", job_config.size),
+            |job_config| format!("a budget of {} bytes", job_config.budget_bytes),
+            |job_config| format!("durability {:?}", job_config.durability),
+            |job_config| format!("keep {}", job_config.keep),
+            |job_config| format!("policy {:?}", job_config.policy),
+        ];
+        settings.into_iter().map(|show| [show(self), show(other)]).find(|[ours, theirs]| ours != theirs)
+    }
+
+    fn share(&self, parts: u64) -> usize {
+        usize::try_from((self.budget_bytes - self.unshared_bytes()) / 32 * parts).unwrap_or(usize::MAX)
+    }
+
+    /// What is taken off a small budget before it is shared out. From 32 MiB on, what the shares leave unused holds the code.
+    ///
+    /// Tests use budgets below the least, to meet every limit with few writes. Those are shared out whole.
+    fn unshared_bytes(&self) -> u64 {
+        let is_legal = self.budget_bytes >= JobConfig::min_budget_bytes(1);
+        if is_legal {
+            let under = |mib: u64| (mib << 20).saturating_sub(self.budget_bytes);
+            // Under 12 MiB the pool has too little to give up for stacks and malloc's spares.
+            (under(32) / 8 * 5).min(JobConfig::CODE_BYTES) + under(12) / 4
+        } else {
+            0
+        }
+    }
+
+    /// The smallest budget with which `size` ranks can work.
+    pub fn min_budget_bytes(size: u32) -> u64 {
+        (8 << 20) + u64::from(size) * (4 << 10)
+    }
+
+    /// The size of the pool, where a rank's writes are partitioned.
+    pub fn staging_bytes(&self) -> usize {
+        let share = self.share(STAGING);
+        share.saturating_sub(FIXED_BYTES).max(share.min(2 << 20))
+    }
+
+    /// Room for what partitioning needs beside the pool.
+    pub fn partition_bytes(&self) -> usize {
+        self.share(PARTITIONS)
+    }
+
+    /// Room for the lists of spans that the sources of a host have sent to one reader. It comes out of the slack.
+    pub fn handoff_bytes(&self) -> usize {
+        self.share(1) / 2
+    }
+
+    /// The address space that must be free for a quantum of work, for what it allocates infallibly: partition buffers and scratch space.
+    pub fn turn_bytes(&self) -> usize {
+        self.partition_bytes() + self.share(SLACK) / 3
+    }
+
+    /// Room for accumulators, when blocks hold up to `block_values` values.
+    ///
+    /// Their two blocks of the bound also pay for what blocks take beyond 8 bytes a value: 2% for the record of what was
+    /// touched, in each kept one, the one being made and a loaded copy, and an eighth of a block for packed values.
+    pub fn accumulator_bytes(&self, block_values: u64) -> u64 {
+        const _: () = assert!(2 * (JobConfig::MAX_KEEP + 2) + 13 < 150, "over half a block is left");
+        let percent = 200 - 2 * (u64::from(self.keep.min(JobConfig::MAX_KEEP)) + 2) - 13;
+        let blocks = u64::try_from(u128::from(block_values) * u128::from(8 * percent) / 100);
+        (self.share(ACCUMULATORS) as u64).saturating_add(blocks.unwrap_or(u64::MAX))
+    }
+
+    /// Room for empty accumulators of sizes that are not in demand.
+    pub fn spare_bytes(&self) -> usize {
+        self.share(SLACK) / 6
+    }
+
+    /// The most entries that a source holds outside its pages while it combines or cuts a tile. Each takes up to 32 bytes.
+    pub fn scratch_entries(&self) -> usize {
+        (self.share(SLACK) / 3 / 32).max(256)
+    }
+
+    /// Room for entries that are encoded, but not yet sent.
+    pub fn outbox_bytes(&self) -> usize {
+        self.share(OUTBOX)
+    }
+
+    /// Room for frames that are sent to other hosts, but not yet acknowledged.
+    pub fn flight_bytes(&self) -> usize {
+        self.share(FLIGHT)
+    }
+
+    /// How much an aggregator may have sent to a merger and not seen merged. More would only wait outside the cache.
+    pub fn credit_bytes(&self, hosts: usize) -> usize {
+        ((self.share(CREDIT) + self.ceded_bytes(hosts)) / hosts).clamp(4 << 10, 2 << 20)
+    }
+
+    /// The part of the pool that a job on so many hosts uses.
+    pub fn pool_bytes(&self, hosts: usize) -> usize {
+        self.staging_bytes() - self.ceded_bytes(hosts)
+    }
+
+    /// What the pool gives up to credit. Among many hosts a connection rests between messages, so each message and each
+    /// grant of credit costs packets of its own, unless a sender may have several full ones outstanding.
+    fn ceded_bytes(&self, hosts: usize) -> usize {
+        const AMPLE_CREDIT_BYTES: usize = 256 << 10;
+        let ample = AMPLE_CREDIT_BYTES.min(self.share(1) / 32);
+        (hosts * ample).saturating_sub(self.share(CREDIT)).min(self.staging_bytes() / 4)
+    }
+
+    /// The size of each of the two rings between two ranks of a host with `ranks_on_host` ranks.
+    pub fn ring_bytes(&self, ranks_on_host: usize) -> usize {
+        1 << (self.share(RINGS) / (2 * ranks_on_host.max(1))).clamp(4 << 10, 1 << 20).ilog2()
+    }
+
+    /// The largest step in which the memory for payloads grows: several of the longest messages, unless the budget is small.
+    pub fn slab_bytes(&self) -> usize {
+        self.share(1).min(1 << 20)
+    }
+
+    /// The memory for payloads that may be touched before it is needed, when blocks hold up to `block_values` and have so many `keepers`.
+    ///
+    /// That is the shares that hold nothing else, and a part of the bound's blocks in transit: all pieces of a round may have to wait
+    /// for the disk. The share for credit may be in socket buffers, so a block stands in for it. A small budget has nothing to spare.
+    pub fn stocked_payload_bytes(&self, block_values: u64, keepers: usize) -> usize {
+        let shares = self.outbox_bytes() + self.flight_bytes() + self.relay_bytes() + self.thin_bytes();
+        let block_bytes = usize::try_from(block_values.saturating_mul(8)).unwrap_or(usize::MAX);
+        let stored = if self.durability == Durability::Stored { keepers } else { 0 };
+        let pieces = block_bytes.saturating_mul(stored).min(self.share(32));
+        (shares + block_bytes.min(self.share(CREDIT))).saturating_add(pieces).saturating_sub(FIXED_BYTES)
+    }
+
+    /// The free memory of malloc's that may be touched before it is needed: the slack, whose holders are on the heap.
+    pub fn stocked_heap_bytes(&self) -> usize {
+        self.share(SLACK).saturating_sub(FIXED_BYTES / 2)
+    }
+
+    /// Room for frames that a rank may drop: those relayed for others, and probes.
+    pub fn relay_bytes(&self) -> usize {
+        self.share(RELAYS)
+    }
+
+    /// The most thin traffic that a merger is sent, without credit. It comes out of the slack.
+    pub fn thin_bytes(&self) -> usize {
+        self.share(1)
+    }
+
+    /// The most entries that a merger is sent before there is a plan, which may void them. They come out of the slack.
+    pub fn void_entries(&self) -> usize {
+        self.share(1) / 16
+    }
+
+    /// The most values, of a rank's input and of a block together, for which a round's buffers are a small part of the slack.
+    pub fn light_values(&self) -> u64 {
+        self.share(1) as u64 / 16
+    }
+
+    /// The size of a chunk of writes that are made on demand. Four come out of the slack, and larger ones would leave the cache.
+    pub fn chunk_bytes(&self) -> usize {
+        (self.share(1) / 16).min(512 << 10)
+    }
+
+    /// Room for Python's copies of kept blocks that can't share their pages, or for Fortran's of the inputs of open rounds.
+    /// It comes out of the slack, and is never less than a page for each.
+    pub fn copy_bytes(&self) -> usize {
+        (self.share(1) / 2).max(self.keep as usize * (4 << 10))
+    }
+
+    /// The most values in one request of a read, so that all ranks can ask one owner twice at once.
+    pub fn read_values(&self) -> usize {
+        (self.share(1) / self.size.max(1) as usize / 32).clamp(8, 16 << 10)
+    }
+
+    /// The most values in a batch of a read. Two are in hand at once, of 12 bytes a value, with room to grow.
+    pub fn read_batch_values(&self) -> usize {
+        (self.share(1) / 40).min(1 << 20)
+    }
+
+    /// The most memory that a rank with `primaries` primaries uses, if no round has blocks larger than `layout`'s.
+    ///
+    /// A block counts 8 bytes a value. Beside the kept ones there are: one being made or recycled, two for
+    /// accumulators, and three for results on their way from and to other mergers and the disk.
+    /// Each primary adds its copy, in transit and once more when it is read.
+    pub fn memory_bound_bytes(&self, layout: &Layout, primaries: usize) -> u64 {
+        let block_bytes = layout.largest_block().saturating_mul(8 * u64::from(layout.components()));
+        let copies = if self.durability == Durability::Stored { 2 * primaries as u64 } else { 0 };
+        self.budget_bytes.saturating_add(block_bytes.saturating_mul(u64::from(self.keep) + 6 + copies))
+    }
+}
+
+#[test]
+fn among_many_hosts_the_pool_cedes_room_to_credit_and_together_they_keep_to_their_shares() {
+    let (durability, policy) = Default::default();
+    let job_config = JobConfig { size: 8000, budget_bytes: 256 << 20, durability, keep: 2, policy };
+    let (pool, credit) = (job_config.staging_bytes(), job_config.share(CREDIT));
+    assert_eq!(job_config.pool_bytes(64), pool, "few hosts have ample credit without it");
+    assert!(job_config.credit_bytes(256) >= 2 * credit / 256, "{} bytes", job_config.credit_bytes(256));
+    for hosts in 1..=1000 {
+        assert!(job_config.pool_bytes(hosts) >= pool - pool / 4, "{hosts} hosts");
+        assert!(
+            job_config.pool_bytes(hosts) + hosts * job_config.credit_bytes(hosts) <= pool + credit,
+            "{hosts} hosts"
+        );
+    }
+}

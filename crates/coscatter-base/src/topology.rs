@@ -1,0 +1,317 @@
+//! Who is in the job, and the shapes drawn over them: rails, the tree, partners and voters.
+
+use super::ids::{Host, Incarnation, Rank};
+use super::settings::JobConfig;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+/// The most children that a rank has on its own host, and the most that it has on others.
+const ARITY: usize = 8;
+const VOTERS: usize = 5;
+
+/// Ranks with equal host names share one link, and can share memory.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostName {
+    /// The name shown to people.
+    pub name: String,
+    /// Tells apart machines and network namespaces that go by one name. The bits of [`KERNEL`](Self::KERNEL) name only the machine.
+    pub machine: u64,
+}
+
+impl HostName {
+    /// These bits of `machine` are the same for all ranks under one running kernel.
+    pub const KERNEL: u64 = u64::MAX << 32;
+}
+
+/// How one incarnation of a rank introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberInfo {
+    /// Which rank it is.
+    pub rank: Rank,
+    /// Which start of that rank.
+    pub incarnation: Incarnation,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// Where it runs.
+    pub host: HostName,
+    /// The random name of the store whose lock it holds. A bare rank makes one up at each start.
+    pub store: u64,
+    /// The settings that it needs all ranks to share.
+    pub job_config: JobConfig,
+}
+
+/// A member info for every rank.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    member_infos: Vec<MemberInfo>,
+    topology: Topology,
+}
+
+impl Roster {
+    /// The roster of `member_infos`, if they are those of ranks 0, 1, 2 and so on.
+    pub fn new(member_infos: Vec<MemberInfo>) -> Option<Roster> {
+        let in_order =
+            member_infos.iter().enumerate().all(|(at, member_info)| member_info.rank.index() == at);
+        let hosts = || member_infos.iter().map(|member_info| &member_info.host);
+        let mut topology = Topology::new(hosts());
+        // Ranks that can't share memory or a link may still share a disk. A container may have a name or a boot id
+        // of its own, so either joins two ranks. Where that joins all, one of the two must tell the machines apart.
+        let kernels = grouped(hosts().map(|host| host.machine & HostName::KERNEL)).1;
+        let names = grouped(hosts().map(|host| &host.name)).1;
+        let domains = [connected(member_infos.len(), kernels.iter().chain(&names)), kernels, names];
+        if let Some(domains) = domains.into_iter().find(|domains| domains.len() > 1) {
+            topology.spread_over(domains);
+        }
+        (in_order && !member_infos.is_empty()).then_some(Roster { member_infos, topology })
+    }
+
+    /// The member infos, by rank.
+    pub fn member_infos(&self) -> &[MemberInfo] {
+        &self.member_infos
+    }
+
+    /// The same ranks under a tree of one level, to show what the tree saves.
+    pub fn flattened(mut self) -> Roster {
+        self.topology.arity = self.member_infos.len();
+        self
+    }
+
+    /// Which rank is on which host.
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+}
+
+/// Which rank is on which host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topology {
+    /// By rank: its host, and its local rank among that host's ranks.
+    places: Vec<(Host, u32)>,
+    members: Vec<Vec<Rank>>,
+    partners: Vec<Rank>,
+    voters: Vec<Rank>,
+    arity: usize,
+}
+
+impl Topology {
+    /// From each rank's host, in rank order.
+    pub fn new<Name: Ord>(hosts: impl IntoIterator<Item = Name>) -> Topology {
+        let (places, members) = grouped(hosts);
+        Topology { partners: partners(&members), voters: voters(&members), places, members, arity: ARITY }
+    }
+
+    /// Places copies and voters by failure domains, each of which has whole hosts.
+    fn spread_over(&mut self, mut domains: Vec<Vec<Rank>>) {
+        self.partners = partners(&domains);
+        domains.iter_mut().for_each(|ranks| ranks.sort_by_key(|&rank| self.local_rank(rank)));
+        self.voters = voters(&domains);
+    }
+
+    /// The number of ranks.
+    pub fn size(&self) -> usize {
+        self.places.len()
+    }
+
+    /// The number of hosts.
+    pub fn hosts(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Every rank, in order.
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> + use<> {
+        (0..self.places.len() as u32).map(Rank)
+    }
+
+    /// The host of `rank`.
+    pub fn host(&self, rank: Rank) -> Host {
+        self.places[rank.index()].0
+    }
+
+    /// The position of `rank` among the ranks of its host.
+    pub fn local_rank(&self, rank: Rank) -> usize {
+        self.places[rank.index()].1 as usize
+    }
+
+    /// The ranks of `host`, by local rank.
+    pub fn members(&self, host: Host) -> &[Rank] {
+        &self.members[host.index()]
+    }
+
+    /// The rank of `host` that gathers its entries for `rank`: the one in the same local rank. These pairs are the rails.
+    pub fn aggregator(&self, host: Host, rank: Rank) -> Rank {
+        let members = self.members(host);
+        members[self.local_rank(rank) % members.len()]
+    }
+
+    /// The next rank on the way from `from` to `to`, keeping to one host or one rail at a time.
+    pub fn next_hop(&self, from: Rank, to: Rank) -> Rank {
+        let aggregator = self.aggregator(self.host(from), to);
+        if aggregator == from || self.aggregator(self.host(to), from) == to { to } else { aggregator }
+    }
+
+    /// The parent in the tree. A host's ranks hang below its first, and only first ranks cross links.
+    pub fn parent(&self, rank: Rank) -> Option<Rank> {
+        match (self.host(rank), self.local_rank(rank)) {
+            (Host(0), 0) => None,
+            (host, 0) => Some(self.members[(host.index() - 1) / self.arity][0]),
+            (host, local_rank) => Some(self.members(host)[(local_rank - 1) / self.arity]),
+        }
+    }
+
+    /// The most links between hosts that lie on a way to the root.
+    pub fn depth(&self) -> u32 {
+        let up = |&host: &usize| host.checked_sub(1).map(|it| it / self.arity);
+        std::iter::successors(Some(self.hosts() - 1), up).count() as u32 - 1
+    }
+
+    /// The children in the tree: first those on other hosts, which have the longest way to go.
+    pub fn children(&self, rank: Rank) -> Vec<Rank> {
+        let (host, local_rank) = (self.host(rank), self.local_rank(rank));
+        let hosts = self.members.iter().skip(host.index() * self.arity + 1);
+        let far = hosts.take(if local_rank == 0 { self.arity } else { 0 }).map(|members| members[0]);
+        far.chain(self.members(host).iter().skip(local_rank * self.arity + 1).take(self.arity).copied())
+            .collect()
+    }
+
+    /// The rank that keeps the copy of `owner`'s block: on another host, if there is one.
+    pub fn partner(&self, owner: Rank) -> Option<Rank> {
+        Some(self.partners[owner.index()]).filter(|&partner| partner != owner)
+    }
+
+    /// The ranks whose copies `rank` keeps. There is at most one, unless a host has over half the ranks.
+    pub fn primaries(&self, rank: Rank) -> Vec<Rank> {
+        self.ranks().filter(|&owner| self.partner(owner) == Some(rank)).collect()
+    }
+
+    /// The ranks that keep the log, spread over the hosts. Rank 0 is the first.
+    pub fn voters(&self) -> Vec<Rank> {
+        self.voters.clone()
+    }
+}
+
+/// Groups the ranks that have one name, in the order of their first. Also gives each rank's group, and its place in that.
+fn grouped<Name: Ord>(names: impl IntoIterator<Item = Name>) -> (Vec<(Host, u32)>, Vec<Vec<Rank>>) {
+    let (mut known, mut places, mut members) = (BTreeMap::new(), Vec::new(), Vec::<Vec<Rank>>::new());
+    for (rank, name) in names.into_iter().enumerate() {
+        let host = *known.entry(name).or_insert(members.len());
+        members.resize(members.len().max(host + 1), Vec::new());
+        places.push((Host(host as u32), members[host].len() as u32));
+        members[host].push(Rank(rank as u32));
+    }
+    (places, members)
+}
+
+/// The groups that remain when all of these that share a rank are joined, by union-find.
+fn connected<'a>(size: usize, groups: impl Iterator<Item = &'a Vec<Rank>>) -> Vec<Vec<Rank>> {
+    fn root(parents: &mut [usize], mut at: usize) -> usize {
+        while parents[at] != at {
+            parents[at] = parents[parents[at]];
+            at = parents[at];
+        }
+        at
+    }
+    let mut parents = Vec::from_iter(0..size);
+    for pair in groups.flat_map(|ranks| ranks.windows(2)) {
+        let [first, second] = [pair[0], pair[1]].map(|rank| root(&mut parents, rank.index()));
+        parents[second] = first;
+    }
+    grouped((0..size).map(|rank| root(&mut parents, rank))).1
+}
+
+fn voters(domains: &[Vec<Rank>]) -> Vec<Rank> {
+    let spread = domains.len().min(VOTERS);
+    let chosen: Vec<_> = (0..spread).map(|n| &domains[n * domains.len() / spread]).collect();
+    let by_local_rank = (0..VOTERS).flat_map(|local_rank| {
+        chosen.iter().filter_map(move |ranks| Some((local_rank, *ranks.get(local_rank)?)))
+    });
+    let mut voters: Vec<(usize, Rank)> = by_local_rank.take(VOTERS).collect();
+    // A majority on one host could decide a round, and then lose the only disks that say so.
+    if voters.get(VOTERS - 1).is_some_and(|&(local_rank, _)| local_rank == VOTERS / 2) {
+        voters.pop();
+    }
+    voters.into_iter().map(|(_, rank)| rank).collect()
+}
+
+/// In a ring of the ranks, host by host, a step as long as the largest host always leaves one's own.
+///
+/// Where it can, it goes a third of the way round. Hot blocks lie together, and their links are full
+/// without each other's copies.
+fn partners(members: &[Vec<Rank>]) -> Vec<Rank> {
+    let ring = members.concat();
+    let mut partners = ring.clone();
+    let Some(largest) = members.iter().max_by_key(|ranks| ranks.len()) else { return partners };
+    if members.len() == 1 || 2 * largest.len() <= ring.len() {
+        let hosts_on = (ring.len() / largest.len() / 3).max(1);
+        let step = if members.len() == 1 { 1 } else { hosts_on * largest.len() };
+        for (at, owner) in ring.iter().enumerate() {
+            partners[owner.index()] = ring[(at + step) % ring.len()];
+        }
+    } else {
+        let others: Vec<Rank> = members.iter().filter(|ranks| *ranks != largest).flatten().copied().collect();
+        for (owners, keepers) in [(largest, &others), (&others, largest)] {
+            for (at, owner) in owners.iter().enumerate() {
+                partners[owner.index()] = keepers[at % keepers.len()];
+            }
+        }
+    }
+    partners
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_depth_counts_the_links_between_the_root_and_the_furthest_host() {
+        let depth = |hosts: u32| Topology::new((0..20 * hosts).map(|rank| rank / 20)).depth();
+        assert_eq!([1, 2, 9, 10, 73, 74, 585, 586].map(depth), [0, 1, 1, 2, 2, 3, 3, 4]);
+    }
+
+    #[test]
+    fn copies_and_most_voters_leave_a_machine_whose_ranks_count_as_several_hosts() {
+        let (durability, policy) = Default::default();
+        let job_config = crate::JobConfig { size: 12, budget_bytes: 0, durability, keep: 2, policy };
+        let name = |name: u32, machine: u64| HostName { name: name.to_string(), machine };
+        let hosts: [&dyn Fn(u32) -> HostName; 4] = [
+            // Two member infos a machine, no shared memory, and containers with boot ids or names of their own.
+            &|rank| name(rank / 6, (rank / 3).into()),
+            &|rank| name(rank / 6, rank.into()),
+            &|rank| name(rank / 6, u64::from(rank) << 32),
+            &|rank| name(rank, u64::from(rank / 6) << 32 | u64::from(rank)),
+        ];
+        for host in hosts {
+            let (incarnation, address) = (Incarnation(1), ([127, 0, 0, 1], 1).into());
+            let member_info = |rank| MemberInfo {
+                rank: Rank(rank),
+                incarnation,
+                address,
+                host: host(rank),
+                store: 0,
+                job_config,
+            };
+            let roster = Roster::new((0..12).map(member_info).collect()).unwrap();
+            let topology = roster.topology();
+            assert!(topology.ranks().all(|owner| topology.partner(owner).unwrap().0 / 6 != owner.0 / 6));
+            assert_eq!(Vec::from_iter(topology.voters().iter().map(|voter| voter.0 / 6)), [0, 1, 0, 1]);
+        }
+    }
+
+    #[test]
+    fn a_copy_is_on_another_host_and_a_third_of_the_way_round_where_there_are_many() {
+        for (hosts, hosts_on) in [(2, 1), (5, 1), (6, 2), (64, 21)] {
+            let topology = Topology::new((0..4 * hosts).map(|rank| rank / 4));
+            let expected = |owner: Rank| Some(Rank((owner.0 + 4 * hosts_on) % (4 * hosts)));
+            assert!(topology.ranks().all(|owner| topology.partner(owner) == expected(owner)));
+        }
+        for size in 2..200u32 {
+            let topology = Topology::new((0..size).map(u32::isqrt));
+            let host = |rank| topology.host(rank);
+            assert!(
+                topology
+                    .ranks()
+                    .all(|owner| topology.partner(owner).is_some_and(|it| host(it) != host(owner)))
+            );
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The unit that travels over a link: a fixed header and a payload, each with its own checksum.
+
+use super::window::Speed;
+use bytes::{Buf, BufMut, Bytes};
+use coscatter_base::codec::checksum;
+use coscatter_base::{Incarnation, Malformed, Rank};
+use std::time::Duration;
+
+/// The size of every frame's header.
+pub const HEADER_BYTES: usize = 60;
+pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+/// With this, one byte holds an absence of up to a second.
+const ABSENCE_UNIT_MS: u64 = 4;
+
+/// A frame as a link sees it: bytes to be written one after the other.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// The header.
+    pub header: [u8; HEADER_BYTES],
+    /// The payload.
+    pub payload: Bytes,
+}
+
+/// How a link should queue a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Urgency {
+    /// It overtakes the frames that are not urgent. Otherwise a link keeps the order.
+    pub urgent: bool,
+    /// No channel accounts for its memory, so the link drops it if too many such are waiting.
+    pub expendable: bool,
+}
+
+impl Frame {
+    /// The length of the payload that follows `header`. After an error the link must be closed.
+    pub fn payload_bytes(header: &[u8; HEADER_BYTES]) -> Result<usize, Malformed> {
+        let (fields, mut sum) = header.split_at(HEADER_BYTES - 4);
+        if checksum(fields) != sum.get_u32_le() {
+            return Err(Malformed("damaged frame header"));
+        }
+        let length = (&header[..]).get_u32_le() as usize;
+        if length <= MAX_PAYLOAD_BYTES { Ok(length) } else { Err(Malformed("frame too long")) }
+    }
+
+    /// The frame's size on a link.
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.payload.len()
+    }
+}
+
+/// What a frame is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// A numbered message of the control lane.
+    Control,
+    /// A numbered message of the bulk lane.
+    Bulk,
+    /// Only the acknowledgements that every header carries.
+    Ack,
+    /// Asks for an echo. It follows all that was sent before it, so the echo shows what was lost.
+    Probe,
+    /// Brings a probe's payload back, by the same way.
+    Echo,
+}
+
+/// How a frame gets from one end of a channel to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Way {
+    /// Along the receiver's rail.
+    Usual,
+    /// Along the rail of this rank of a third host, and through it.
+    Detour(Rank),
+    /// With no relay at all, but a link of its own, off the rails.
+    Straight,
+}
+
+impl Way {
+    fn code(self) -> u32 {
+        match self {
+            Way::Usual => u32::MAX,
+            Way::Straight => u32::MAX - 1,
+            Way::Detour(pivot) => pivot.0,
+        }
+    }
+
+    pub fn of(code: u32) -> Way {
+        [Way::Usual, Way::Straight]
+            .into_iter()
+            .find(|way| way.code() == code)
+            .unwrap_or(Way::Detour(Rank(code)))
+    }
+
+    pub fn is_detour(self) -> bool {
+        matches!(self, Way::Detour(_))
+    }
+}
+
+/// The fields of a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Header {
+    pub kind: Kind,
+    /// How many ranks have relayed the frame.
+    pub hops: u8,
+    /// The sender's window is filling, so the acknowledgement should not wait.
+    pub eager: bool,
+    /// The message goes on in the next frame of its lane.
+    pub has_more: bool,
+    /// How much the sender's link has lately brought it, and whether it has ever looked fast for a moment.
+    pub speed: Speed,
+    pub is_brisk: bool,
+    /// How long the frames that it acknowledges may have waited for the sender, and for relays, to run.
+    pub absence: Duration,
+    /// The sender's clock, which tells a queue on the way to it from one on the way back.
+    pub clock_ms: u32,
+    pub from: (Rank, Incarnation),
+    pub to: (Rank, Incarnation),
+    pub way: Way,
+    pub number: u32,
+    /// For each lane, the number of the next frame that the sender expects.
+    pub acks: [u32; 2],
+    pub payload_sum: u32,
+}
+
+impl Header {
+    pub fn frame(&self, payload: Bytes) -> Frame {
+        let mut header = [0; HEADER_BYTES];
+        let mut out = &mut header[..];
+        out.put_u32_le(payload.len() as u32);
+        let bits = [self.is_brisk, self.eager, self.has_more].into_iter();
+        let flags = bits.fold(self.speed as u8, |flags, bit| flags << 1 | u8::from(bit));
+        let absence = u8::try_from(self.absence.as_millis() / u128::from(ABSENCE_UNIT_MS)).unwrap_or(u8::MAX);
+        out.put_slice(&[self.kind as u8, self.hops, absence, flags]);
+        for (rank, incarnation) in [self.from, self.to] {
+            out.put_u32_le(rank.0);
+            out.put_u64_le(incarnation.0);
+        }
+        for field in
+            [self.way.code(), self.number, self.acks[0], self.acks[1], self.clock_ms, self.payload_sum]
+        {
+            out.put_u32_le(field);
+        }
+        let sum = checksum(&header[..HEADER_BYTES - 4]);
+        header[HEADER_BYTES - 4..].copy_from_slice(&sum.to_le_bytes());
+        Frame { header, payload }
+    }
+
+    /// The header of a frame whose every byte is intact.
+    pub fn of(frame: &Frame) -> Result<Header, Malformed> {
+        let length = Frame::payload_bytes(&frame.header)?;
+        let kinds = [Kind::Control, Kind::Bulk, Kind::Ack, Kind::Probe, Kind::Echo];
+        let mut rest = &frame.header[8..];
+        let header = Header {
+            kind: *kinds.get(usize::from(frame.header[4])).ok_or(Malformed("unknown kind of frame"))?,
+            hops: frame.header[5],
+            absence: Duration::from_millis(u64::from(frame.header[6]) * ABSENCE_UNIT_MS),
+            has_more: frame.header[7] & 1 != 0,
+            eager: frame.header[7] & 2 != 0,
+            speed: *Speed::ALL.get(usize::from(frame.header[7] >> 3)).ok_or(Malformed("unknown speed"))?,
+            is_brisk: frame.header[7] & 4 != 0,
+            from: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
+            to: (Rank(rest.get_u32_le()), Incarnation(rest.get_u64_le())),
+            way: Way::of(rest.get_u32_le()),
+            number: rest.get_u32_le(),
+            acks: [rest.get_u32_le(), rest.get_u32_le()],
+            clock_ms: rest.get_u32_le(),
+            payload_sum: rest.get_u32_le(),
+        };
+        let intact = length == frame.payload.len() && checksum(&frame.payload) == header.payload_sum;
+        if intact { Ok(header) } else { Err(Malformed("damaged frame")) }
+    }
+}
+
+#[test]
+fn frames_match_the_wires_digest() {
+    let mut samples = coscatter_pins::Samples::default();
+    for kind in [Kind::Control, Kind::Bulk, Kind::Ack, Kind::Probe, Kind::Echo] {
+        for way in [Way::Usual, Way::Straight, Way::Detour(Rank(9))] {
+            let (from, to) = ((Rank(2), Incarnation(3)), (Rank(4), Incarnation(5)));
+            let header = Header {
+                kind,
+                hops: 1,
+                eager: true,
+                has_more: true,
+                speed: Speed::Middling,
+                is_brisk: true,
+                clock_ms: 12,
+                absence: Duration::from_millis(44),
+                from,
+                to,
+                way,
+                number: 6,
+                acks: [7, 8],
+                payload_sum: 10,
+            };
+            samples.bytes.extend(header.frame(Bytes::from_static(b"payload")).header);
+        }
+    }
+    samples.check("frames");
+}

@@ -1,0 +1,507 @@
+//! Reliable, ordered messages between any two ranks, over links that break.
+//!
+//! A message is delivered once, in the order of its lane, to the incarnation that it was meant for.
+//! Ranks that share no host or rail reach each other through one that shares both. When the way
+//! between two hosts is cut, frames take a detour through a third, and when a relay is down they go
+//! straight. Relays keep no state: they may drop a frame, and the two ends make up for it.
+
+#![allow(missing_docs)]
+
+mod buffers;
+mod distance;
+mod frame;
+mod hedge;
+mod mail;
+mod outlet;
+mod pacer;
+mod peer;
+mod pools;
+mod read_window;
+mod silence;
+#[cfg(test)]
+mod tests;
+mod throttle;
+mod timeouts;
+mod ways;
+mod window;
+
+pub use buffers::{Buffers, Payload};
+pub use frame::{Frame, HEADER_BYTES, Urgency};
+pub use mail::{Mail, Topic};
+pub use peer::{Health, Lane};
+pub use silence::PING_WAIT;
+
+use bytes::Bytes;
+use coscatter_base::codec::{checksum, decode};
+use coscatter_base::{Incarnation, Rank, Roster, Settings, Time};
+use coscatter_os::Region;
+use frame::{Header, Kind, Way};
+use pacer::Pacer;
+use peer::{Marks, Peer, Unacked};
+use pools::Pools;
+use read_window::ReadWindow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use throttle::{Throttle, Timing};
+use timeouts::Timeouts;
+
+/// The digests of sample messages of this crate, which its tests keep up to date.
+pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");
+
+/// A detour between two ranks off each other's rails has three relays. More means that rosters differ.
+const MAX_HOPS: u8 = 4;
+/// The most ranks that are sent their first bulk at a time. Each needs a new link. If all were dialled at
+/// once, every pair would dial each other, and the last would seem silent for our own backlog.
+const MAX_STRANGERS: usize = 16;
+/// How long a membership check may take to follow the first frame of a new incarnation.
+const JAM_TIMEOUTS: Duration = Duration::from_secs(2);
+
+/// What the links must do.
+#[derive(Debug)]
+pub enum Output {
+    Send(Rank, Frame, Urgency),
+    Disconnect(Rank),
+}
+
+/// Running totals of this rank's traffic.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub shared_bytes: u64,
+    pub resends: u64,
+    pub detours: u64,
+}
+
+/// All the channels of one rank.
+pub struct Channels {
+    me: (Rank, Incarnation),
+    size: u32,
+    /// When this rank last ran.
+    now: Time,
+    timeouts: Timeouts,
+    roster: Option<Arc<Roster>>,
+    peers: BTreeMap<Rank, Peer>,
+    /// Peers to be acknowledged as soon as the events in hand have been dealt with.
+    owed: BTreeSet<Rank>,
+    /// Peers that are silent or gone, as of the last look.
+    suspects: BTreeSet<Rank>,
+    /// Peers that have been sent bulk, and have not yet been heard from or suspected.
+    strangers: BTreeSet<Rank>,
+    /// The peers for which all detours are being searched, and the pivot of the last frame that came by any.
+    scouts: Vec<Rank>,
+    lead: Option<Rank>,
+    /// The first and the last time that a frame was dropped for an incarnation that is on no roster.
+    jam: Option<[Time; 2]>,
+    look_at: Option<Time>,
+    pools: Pools,
+    /// Where long messages are built, and where the links put those that they receive.
+    pub buffers: Buffers,
+    pacer: Pacer,
+    throttle: Throttle,
+    read_window: ReadWindow,
+    traffic: Traffic,
+    out: VecDeque<Output>,
+}
+
+impl Channels {
+    pub fn new(settings: &Settings, incarnation: Incarnation) -> Channels {
+        Channels {
+            me: (settings.rank, incarnation),
+            size: settings.job_config.size,
+            now: Time::ZERO,
+            timeouts: Timeouts::new(settings.timeout),
+            roster: None,
+            peers: BTreeMap::new(),
+            owed: BTreeSet::new(),
+            suspects: BTreeSet::new(),
+            strangers: BTreeSet::new(),
+            scouts: Vec::new(),
+            lead: None,
+            jam: None,
+            look_at: None,
+            pools: Pools::default(),
+            buffers: Buffers::new(&settings.job_config),
+            pacer: Pacer::new(settings.job_config.flight_bytes()),
+            throttle: Throttle::new(),
+            read_window: ReadWindow::default(),
+            traffic: Traffic::default(),
+            out: VecDeque::new(),
+        }
+    }
+
+    /// Drops every channel, and goes on as another incarnation once there is a roster for it.
+    pub fn rename(&mut self, settings: &Settings, incarnation: Incarnation) {
+        let (pools, buffers) = (self.pools.take_links(), self.buffers.clone());
+        *self = Channels { pools, buffers, traffic: self.traffic, ..Channels::new(settings, incarnation) };
+    }
+
+    /// Whether a process that never joined has taken the channel of one that goes on speaking.
+    pub fn is_jammed(&self) -> bool {
+        self.jam.is_some_and(|[first, last]| last >= first + JAM_TIMEOUTS)
+    }
+
+    /// Routes by `roster` from now on, and drops the channels to the incarnations that it replaces.
+    pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) {
+        for member_info in roster.member_infos() {
+            let known = self.peers.get(&member_info.rank).map(|peer| peer.incarnation);
+            let known = known
+                .or(self.roster.as_ref().map(|old| old.member_infos()[member_info.rank.index()].incarnation));
+            if known.is_some_and(|known| known < member_info.incarnation) {
+                self.forget(member_info.rank);
+                self.out.push_back(Output::Disconnect(member_info.rank));
+            }
+        }
+        let topology = roster.topology();
+        let ranks_on_host = topology.members(topology.host(self.me.0)).len();
+        self.pacer.share_link(ranks_on_host);
+        self.throttle.share_link(ranks_on_host, topology.size(), self.pacer.window_bytes());
+        self.timeouts.fit(topology.hosts());
+        // Ranks may have moved to other hosts, so detours must be found again.
+        for peer in self.peers.values_mut() {
+            peer.came_by = Way::Usual;
+            if std::mem::replace(&mut peer.way, Way::Usual) != Way::Usual {
+                peer.shake(now, false);
+            }
+        }
+        (self.roster, self.jam) = (Some(roster), None);
+        self.look_by(now);
+    }
+
+    fn forget(&mut self, rank: Rank) {
+        if let Some(peer) = self.peers.remove(&rank) {
+            self.pacer.abandoned(peer.paced_bytes());
+            self.throttle.forget(rank, &peer.backlog);
+        }
+        self.read_window.forget(rank);
+        self.pools.channel_closed(rank);
+        self.suspects.remove(&rank);
+        self.strangers.remove(&rank);
+    }
+
+    /// Whether `rank` is on another host, as far as is known.
+    pub fn is_far(&self, rank: Rank) -> bool {
+        self.roster
+            .as_ref()
+            .is_none_or(|roster| roster.topology().host(rank) != roster.topology().host(self.me.0))
+    }
+
+    /// The channel to `rank`, opened if the roster says who that is.
+    fn open(&mut self, rank: Rank) -> Option<&mut Peer> {
+        let member_info = self.roster.as_ref().and_then(|roster| roster.member_infos().get(rank.index()));
+        match member_info {
+            Some(member_info) => {
+                Some(self.peers.entry(rank).or_insert_with(|| Peer::new(member_info.incarnation)))
+            }
+            None => self.peers.get_mut(&rank),
+        }
+    }
+
+    /// Sends a message to another rank. Bulk for other hosts should wait for [`room_bytes`](Self::room_bytes).
+    pub fn send(&mut self, now: Time, to: Rank, lane: Lane, payload: Bytes) {
+        if lane == Lane::Bulk {
+            if self.is_far(to) {
+                self.hold(now, to, payload, false);
+                return;
+            }
+            self.flush(now, to);
+        }
+        if let Some(peer) = self.open(to) {
+            let (sum, timing) = (checksum(&payload), Timing::at(now));
+            let frame = Unacked { payload: payload.clone(), sum, paced: 0, has_more: false, timing };
+            let (number, way) = (peer.push(now, lane, frame), peer.way);
+            self.emit(to, way, (lane.kind(), number, false), payload, sum);
+            self.look_by(now + self.timeouts.probe);
+            self.avoid_suspects(now, to);
+        }
+    }
+
+    /// Sends bulk to another rank when the link has room, perhaps after later messages.
+    pub fn reply(&mut self, now: Time, to: Rank, payload: Bytes) {
+        if self.is_far(to) {
+            self.read_window.push(to, payload)
+        } else {
+            self.send(now, to, Lane::Bulk, payload)
+        }
+    }
+
+    /// How much more bulk the links to other hosts can take. If any, the next message may be of any size.
+    pub fn room_bytes(&self) -> usize {
+        if self.strangers.len() < MAX_STRANGERS { self.pacer.room_bytes() } else { 0 }
+    }
+
+    /// How much may be in flight to other hosts: enough to keep the link busy, and too little to overflow its queue.
+    pub fn window_bytes(&self) -> usize {
+        self.pacer.window_bytes()
+    }
+
+    /// The bulk that is kept until ranks of this host acknowledge it.
+    pub fn near_unacked_bytes(&self) -> usize {
+        let Some(topology) = self.roster.as_ref().map(|roster| roster.topology()) else { return 0 };
+        let near = topology.members(topology.host(self.me.0)).iter().filter_map(|rank| self.peers.get(rank));
+        near.map(|peer| peer.streams[Lane::Bulk as usize].unacked_bytes).sum()
+    }
+
+    /// A round's data begins to flow, of which this rank has about so many `bytes`.
+    pub fn begin_round(&mut self, now: Time, bytes: usize) {
+        self.pacer.round = (now, bytes);
+    }
+
+    /// Whether the links to other hosts take data as fast as a core can encode it, once that has been measured.
+    pub fn is_fast(&self) -> Option<bool> {
+        self.pacer.is_fast()
+    }
+
+    /// Whether so much waits for `rank` that messages which will be repeated anyway should be skipped.
+    pub fn is_congested(&self, rank: Rank) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.streams[Lane::Control as usize].unacked.len() >= 256)
+            || self.suspects.contains(&rank)
+    }
+
+    /// Takes in a frame from a neighbour, and gives the message in it if that is new and for us.
+    pub fn receive(&mut self, now: Time, neighbour: Rank, frame: Frame) -> Option<(Rank, Bytes)> {
+        let header = Header::of(&frame).inspect_err(|error| tracing::debug!(%neighbour, %error)).ok()?;
+        let (from, incarnation) = header.from;
+        if [neighbour, from, header.to.0].iter().any(|rank| rank.0 >= self.size) || from == self.me.0 {
+            return None;
+        }
+        if self.is_far(neighbour) {
+            self.traffic.received_bytes += frame.bytes() as u64;
+        }
+        if header.to.0 != self.me.0 {
+            if header.hops < MAX_HOPS {
+                let absence = header.absence + self.throttle.absence.before(now);
+                let header = Header { hops: header.hops + 1, absence, ..header };
+                self.route(&header, frame.payload, true);
+            }
+            return None;
+        }
+        let known = self.open(from).map(|peer| peer.incarnation);
+        if header.to != self.me || known > Some(incarnation) {
+            let enrolled = self.roster.as_ref().map(|roster| roster.member_infos()[from.index()].incarnation);
+            if header.to == self.me && enrolled <= Some(incarnation) {
+                self.jam.get_or_insert([now; 2])[1] = now;
+            } else if header.kind == Kind::Probe && header.to > self.me && known == Some(incarnation) {
+                // The sender's channel may be jammed by a greater name than ours. It finds out only if we speak.
+                self.emit(from, header.way, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
+            }
+            return None;
+        }
+        if known < Some(incarnation) {
+            self.forget(from);
+            self.peers.insert(from, Peer::new(incarnation));
+        }
+        if neighbour == from {
+            self.pools.heard(header.from);
+        }
+        self.accept(now, neighbour, &header, frame.payload).map(|payload| (from, payload))
+    }
+
+    fn accept(&mut self, now: Time, neighbour: Rank, header: &Header, payload: Bytes) -> Option<Bytes> {
+        let (from, is_far) = (header.from.0, self.is_far(header.from.0));
+        self.allow_for_queue(now, header);
+        // A hedged frame comes by several ways, and any of them may lead back no longer. So each gets its acknowledgement.
+        if header.kind == Kind::Control && self.peers.get(&from)?.came_by != header.way {
+            self.acknowledge(from);
+        }
+        let peer = self.peers.get_mut(&from)?;
+        let marks: Option<Marks> = (header.kind == Kind::Echo).then(|| decode(&payload).ok()).flatten();
+        if peer.came_from.replace(neighbour).is_none() {
+            self.strangers.remove(&from);
+        }
+        if let Way::Detour(pivot) = header.way {
+            (peer.lead, self.lead) = (Some(pivot), Some(pivot));
+        }
+        let silent_at = peer.silent_at(&self.timeouts);
+        // Before there is a roster, bulk for a rank of this host is held too.
+        if is_far || peer.backlog.in_flight > 0 {
+            self.throttle.acknowledged(now, peer, header);
+        }
+        let freed = peer.acknowledge(now, header.way, header.acks, &mut self.timeouts);
+        if freed > 0 {
+            self.pacer.delivered(now, freed);
+            self.read_window.acknowledged(now, from, peer.backlog.arrived);
+        }
+        let mut message = None;
+        match header.kind {
+            Kind::Ack => {}
+            Kind::Probe => self.emit(from, header.way, (Kind::Echo, 0, false), payload, header.payload_sum),
+            // It was sought under an older roster. Within a host only the direct link brings the pools.
+            Kind::Echo if header.way.is_detour() && !is_far => {}
+            Kind::Echo => {
+                let (way, quiet) = (peer.way, peer.quiet_for(now));
+                let rewind = peer.echoed(now, header.way, &marks?, &self.timeouts);
+                if peer.way != way {
+                    peer.backlog.path = Default::default();
+                    tracing::info!(to = %from, way = ?peer.way, ?quiet, "a channel changes its way");
+                }
+                Lane::BOTH
+                    .into_iter()
+                    .filter(|&lane| rewind[lane as usize])
+                    .for_each(|lane| self.resend(from, lane));
+            }
+            Kind::Control | Kind::Bulk => {
+                let lane = if header.kind == Kind::Control { Lane::Control } else { Lane::Bulk };
+                peer.came_by = header.way;
+                let bytes = payload.len();
+                message = peer.accept(lane, header.number).then_some(payload);
+                if lane == Lane::Bulk {
+                    message =
+                        message.and_then(|payload| peer.backlog.reassemble(now, payload, header.has_more));
+                }
+                let ack_at = *peer.ack_at.get_or_insert(now + self.timeouts.ack);
+                if lane == Lane::Bulk && self.is_far(from) {
+                    self.pacer.received(now, bytes);
+                    self.throttle.received(now, bytes);
+                }
+                self.look_by(ack_at);
+                if header.eager {
+                    self.owed.insert(from);
+                }
+            }
+        }
+        self.note_answer(now, from, silent_at);
+        message
+    }
+
+    fn resend(&mut self, to: Rank, lane: Lane) {
+        let Some(peer) = self.peers.get(&to) else { return };
+        let (stream, way) = (&peer.streams[lane as usize], peer.way);
+        let first = stream.acked;
+        let frames: Vec<_> = stream.unacked.iter().map(|frame| (frame.payload.clone(), frame.sum)).collect();
+        for (at, (payload, sum)) in frames.into_iter().enumerate() {
+            self.traffic.resends += 1;
+            self.emit(to, way, (lane.kind(), first.wrapping_add(at as u32), true), payload, sum);
+        }
+    }
+
+    fn emit(&mut self, to: Rank, way: Way, what: (Kind, u32, bool), payload: Bytes, payload_sum: u32) {
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        let (kind, number, eager) = what;
+        if kind != Kind::Probe && way == peer.came_by {
+            peer.ack_at = None;
+        }
+        let acks = [0, 1].map(|lane| peer.streams[lane].expected);
+        let (to, is_copy) = ((to, peer.incarnation), way != peer.way);
+        let bulk = &peer.streams[Lane::Bulk as usize];
+        let kept = bulk.unacked.get(number.wrapping_sub(bulk.acked) as usize);
+        let has_more = kind == Kind::Bulk && kept.is_some_and(|frame| frame.has_more);
+        let (absence, speed) = (self.throttle.absence.before(self.now), self.throttle.inflow.speed(self.now));
+        let (from, hops, clock_ms) = (self.me, 0, self.now.as_millis() as u32);
+        let header = Header {
+            kind,
+            hops,
+            eager,
+            has_more,
+            speed,
+            is_brisk: self.throttle.inflow.is_brisk,
+            clock_ms,
+            absence,
+            from,
+            to,
+            way,
+            number,
+            acks,
+            payload_sum,
+        };
+        let numbered = matches!(kind, Kind::Control | Kind::Bulk);
+        self.traffic.detours += u64::from(numbered && way.is_detour());
+        self.route(&header, payload, !numbered || is_copy);
+    }
+
+    fn look_by(&mut self, at: Time) {
+        self.look_at = Some(self.look_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// This rank runs again, having neither run nor waited for frames during `absence`.
+    pub fn resume(&mut self, now: Time, absence: Duration) {
+        self.now = now;
+        self.throttle.absence.note(now, absence);
+    }
+
+    /// Sends the replies, acknowledgements and probes that are due.
+    pub fn tick(&mut self, now: Time) {
+        self.release(now);
+        while let Some((to, payload)) = self.read_window.pop(now) {
+            let bytes = HEADER_BYTES + payload.len();
+            if let Some(number) = self.hold(now, to, payload, true) {
+                self.read_window.sent(now, to, number, bytes);
+            }
+        }
+        for rank in std::mem::take(&mut self.owed) {
+            self.acknowledge(rank);
+        }
+        if self.look_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for rank in self.peers.keys().copied().collect::<Vec<_>>() {
+            if self.peers[&rank].ack_at.is_some_and(|at| at <= now + self.timeouts.ack / 2) {
+                self.acknowledge(rank);
+            }
+            if self.peers[&rank].probe_at(&self.timeouts).is_some_and(|at| at <= now) {
+                self.probe(now, rank);
+            }
+            let peer = &self.peers[&rank];
+            let verdicts = [peer.gone_at(&self.timeouts), peer.silent_at(&self.timeouts)];
+            let verdict_at = verdicts.into_iter().flatten().filter(|&at| at > now).min();
+            let next = [peer.ack_at, peer.probe_at(&self.timeouts), verdict_at].into_iter().flatten().min();
+            if peer.health(now, &self.timeouts) >= Health::Silent {
+                self.suspects.insert(rank);
+                self.strangers.remove(&rank);
+            }
+            // Looking costs a walk over all peers, so timers that are close together share one.
+            next.into_iter().for_each(|at| self.look_by(at.max(now + self.timeouts.ack / 4)));
+        }
+        self.release(now);
+    }
+
+    fn acknowledge(&mut self, rank: Rank) {
+        if let Some(peer) = self.peers.get(&rank).filter(|peer| peer.ack_at.is_some()) {
+            // The usual way back has another relay. If we have left it, it may be cut though the peer's frames arrive.
+            let own = (peer.came_by == Way::Usual && peer.way != Way::Usual).then_some(peer.way);
+            for way in [peer.came_by].into_iter().chain(own) {
+                self.emit(rank, way, (Kind::Ack, 0, false), Bytes::new(), checksum(&[]));
+            }
+        }
+    }
+
+    /// The incarnations at the two ends of the channel to `rank`. When one changes, messages may have been lost.
+    pub fn ends(&mut self, rank: Rank) -> Option<[Incarnation; 2]> {
+        Some([self.me.1, self.open(rank)?.incarnation])
+    }
+
+    /// A link to a rank of this host has opened, and has brought its pool.
+    pub fn link_opened(&mut self, neighbour: Rank, pool: Arc<Region>) {
+        self.pools.link_opened(neighbour, pool);
+    }
+
+    /// The pool of the process that the roster names as `rank`, if that is on this host.
+    ///
+    /// It is here whenever a message from that process is delivered, and until a newer one is heard of.
+    /// So whoever is told of pages takes a clone at once. Its size is the sender's word, and may be any.
+    pub fn pool(&self, rank: Rank) -> Option<&Arc<Region>> {
+        self.pools.of(rank, self.roster.as_ref()?.member_infos().get(rank.index())?.incarnation)
+    }
+
+    pub fn roster(&self) -> Option<&Arc<Roster>> {
+        self.roster.as_ref()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let owed = (!self.owed.is_empty()).then_some(Time::ZERO);
+        [owed, self.look_at, self.throttle.wake_at(), self.read_window.wake_at()].into_iter().flatten().min()
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        let output = self.out.pop_front();
+        if let Some(Output::Disconnect(neighbour)) = output {
+            self.pools.link_closed(neighbour);
+        }
+        output
+    }
+}

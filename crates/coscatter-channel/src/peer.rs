@@ -1,0 +1,391 @@
+//! One end of the channel to one incarnation of one rank.
+//!
+//! Nothing is sent again on a timer, which would make a full link fuller. A stalled sender sends a
+//! probe instead. It travels behind all earlier frames, so what its echo does not acknowledge is lost.
+
+use super::frame::{Kind, Way};
+use super::throttle::{Backlog, Timing};
+use super::timeouts::Timeouts;
+use bytes::Bytes;
+use coscatter_base::{Incarnation, Rank, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The two orders in which messages travel. Control overtakes bulk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Small messages, which never wait for data.
+    Control,
+    /// Writes and blocks.
+    Bulk,
+}
+
+impl Lane {
+    pub(super) const BOTH: [Lane; 2] = [Lane::Control, Lane::Bulk];
+
+    pub(super) fn kind(self) -> Kind {
+        if self == Lane::Control { Kind::Control } else { Kind::Bulk }
+    }
+}
+
+/// How a peer is answering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// It has answered all that it should have.
+    Well,
+    /// An answer is late.
+    Slow,
+    /// It has not answered for the whole timeout, by any way.
+    Silent,
+    /// Nobody listens at its address, and no detour finds it.
+    Gone,
+}
+
+/// A probe's payload, which its echo brings back.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Marks {
+    /// For each lane, the number of the first frame that was sent after the probe.
+    sent: [u32; 2],
+    rewinds: u32,
+    sent_at: Time,
+}
+
+pub(super) struct Unacked {
+    pub payload: Bytes,
+    pub sum: u32,
+    /// The bytes for which the pacer has been charged.
+    pub paced: usize,
+    /// It is a fragment, and not the last of its message.
+    pub has_more: bool,
+    pub timing: Timing,
+}
+
+#[derive(Default)]
+pub(super) struct Stream {
+    /// The number of the first frame in `unacked`.
+    pub acked: u32,
+    pub unacked: VecDeque<Unacked>,
+    pub unacked_bytes: usize,
+    /// When `unacked` last began or moved.
+    pub moved_at: Time,
+    /// How many of the first frames in `unacked` have also been sent by other ways.
+    pub hedged: usize,
+    /// The number of the next frame to accept.
+    pub expected: u32,
+}
+
+impl Stream {
+    /// The frames that `ack` is the first to acknowledge.
+    pub fn covered_by(&self, ack: u32) -> impl Iterator<Item = &Unacked> + Clone {
+        let count = ack.wrapping_sub(self.acked) as usize;
+        self.unacked.iter().take(if count <= self.unacked.len() { count } else { 0 })
+    }
+
+    fn next_number(&self) -> u32 {
+        self.acked.wrapping_add(self.unacked.len() as u32)
+    }
+}
+
+pub(super) struct Peer {
+    pub incarnation: Incarnation,
+    pub streams: [Stream; 2],
+    pub backlog: Backlog,
+    /// The way that our frames take, and the one that its frames last took.
+    pub way: Way,
+    pub came_by: Way,
+    /// The neighbour that last handed us a frame of this peer's.
+    pub came_from: Option<Rank>,
+    pub heard_at: Time,
+    pub ack_at: Option<Time>,
+    /// Since when we have been waiting for a sign that our frames arrive.
+    quiet_since: Option<Time>,
+    refused_since: Option<Time>,
+    /// It was a process of our own host, and has ended.
+    pub is_dead: bool,
+    /// When the peer was last known to be there, however slow its way: by an answer on another, or by its vote.
+    seen_at: Option<Time>,
+    /// When an echo last came by another way for the first time since `quiet_since`.
+    bypassed_at: Option<Time>,
+    /// A link on the way has broken, and no probe has been echoed since.
+    shaken: bool,
+    /// The first relay on the way is gone or silent, and no probe has been echoed since.
+    relay_lost: bool,
+    probed_at: Option<Time>,
+    /// The probes since the last echo that counted, and how many of them also looked for a detour.
+    pub probes: u32,
+    pub searches: u32,
+    /// The pivot of the last frame that it sent by a detour, which may be the only one that reaches both.
+    pub lead: Option<Rank>,
+    rewinds: u32,
+}
+
+impl Peer {
+    pub fn new(incarnation: Incarnation) -> Peer {
+        Peer {
+            incarnation,
+            streams: Default::default(),
+            backlog: Backlog::default(),
+            way: Way::Usual,
+            came_by: Way::Usual,
+            came_from: None,
+            heard_at: Time::ZERO,
+            ack_at: None,
+            quiet_since: None,
+            refused_since: None,
+            is_dead: false,
+            seen_at: None,
+            bypassed_at: None,
+            shaken: false,
+            relay_lost: false,
+            probed_at: None,
+            probes: 0,
+            searches: 0,
+            lead: None,
+            rewinds: 0,
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.shaken || self.streams.iter().any(|stream| !stream.unacked.is_empty())
+    }
+
+    /// Keeps a frame until it is acknowledged, and gives its number.
+    pub fn push(&mut self, now: Time, lane: Lane, frame: Unacked) -> u32 {
+        self.quiet_since.get_or_insert(now);
+        let stream = &mut self.streams[lane as usize];
+        let number = stream.next_number();
+        if stream.unacked.is_empty() {
+            stream.moved_at = now;
+        }
+        stream.unacked_bytes += frame.payload.len();
+        stream.unacked.push_back(frame);
+        number
+    }
+
+    /// Takes in the acknowledgements of a frame that came by `way`, and gives the paced bytes that they free.
+    pub fn acknowledge(&mut self, now: Time, way: Way, acks: [u32; 2], timeouts: &mut Timeouts) -> usize {
+        let (mut freed, mut moved) = (0, false);
+        (self.refused_since, self.heard_at) = (None, now);
+        for (stream, ack) in self.streams.iter_mut().zip(acks) {
+            let count = ack.wrapping_sub(stream.acked) as usize;
+            if (1..=stream.unacked.len()).contains(&count) {
+                for frame in stream.unacked.drain(..count) {
+                    freed += frame.paced;
+                    stream.unacked_bytes -= frame.payload.len();
+                }
+                // A hedged frame may have arrived by any way, so it says nothing for the present one.
+                if count <= stream.hedged {
+                    self.seen_at = Some(now);
+                }
+                moved |= count > stream.hedged;
+                (stream.acked, stream.moved_at) = (ack, now);
+                stream.hedged = stream.hedged.saturating_sub(count);
+            }
+        }
+        if moved {
+            // As in Karn's rule, a wait that took a repair to end is no measure of the load.
+            if way == self.way && !self.shaken {
+                timeouts.note_wait(now, self.quiet_for(now));
+            }
+            self.quiet_since = Some(now);
+        }
+        self.quiet_since = self.quiet_since.filter(|_| self.is_waiting());
+        freed
+    }
+
+    /// Whether this is the next frame of its lane. Duplicates, and frames after a gap, are not.
+    pub fn accept(&mut self, lane: Lane, number: u32) -> bool {
+        let stream = &mut self.streams[lane as usize];
+        let next = number == stream.expected;
+        stream.expected = stream.expected.wrapping_add(next.into());
+        next
+    }
+
+    /// A link on the way broke. If it was `refused`, it was the one to the peer itself.
+    pub fn shake(&mut self, now: Time, refused: bool) {
+        self.quiet_since.get_or_insert(now);
+        if !self.shaken || (refused && self.refused_since.is_none()) {
+            self.probed_at = self.probed_at.filter(|&at| !refused && now < at + Duration::from_millis(20));
+        }
+        self.shaken = true;
+        if refused {
+            self.refused_since.get_or_insert(now);
+        }
+    }
+
+    /// Has a peer that refuses dials count as gone so much earlier.
+    pub fn hasten_refusal(&mut self, by: Duration) {
+        self.refused_since = self.refused_since.map(|since| since.saturating_sub(by));
+    }
+
+    /// The first relay on the way is lost, so there is no point in waiting before other ways are tried.
+    pub fn lose_relay(&mut self, now: Time) {
+        self.shake(now, false);
+        if !std::mem::replace(&mut self.relay_lost, true) {
+            self.probed_at = None;
+        }
+    }
+
+    /// When the next probe is due.
+    pub fn probe_at(&self, timeouts: &Timeouts) -> Option<Time> {
+        let stalled = self.streams.iter().filter(|stream| !stream.unacked.is_empty());
+        let wanted = stalled.map(|stream| stream.moved_at + timeouts.stall).min();
+        let wanted = if self.shaken { Some(Time::ZERO) } else { wanted };
+        let hurry = self.shaken && self.probes < 4;
+        // Probes are traffic too, and a link that is merely full must be left to drain.
+        let usual_gap = (timeouts.probe * (self.probes / 3).clamp(1, 4)).max(timeouts.stall / 2);
+        let gap = if hurry { timeouts.probe / 4 } else { usual_gap };
+        wanted.map(|at| self.probed_at.map_or(at, |last| at.max(last + gap)))
+    }
+
+    pub fn probe(&mut self, now: Time) -> Marks {
+        self.probed_at = Some(now);
+        self.probes = self.probes.saturating_add(1);
+        self.marks(now)
+    }
+
+    pub fn marks(&self, now: Time) -> Marks {
+        Marks {
+            sent: [0, 1].map(|lane| self.streams[lane].next_number()),
+            rewinds: self.rewinds,
+            sent_at: now,
+        }
+    }
+
+    /// How long the present way has owed a sign that our frames arrive.
+    pub fn quiet_for(&self, now: Time) -> Duration {
+        self.quiet_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    /// Whether the present way is known to be closed.
+    fn is_barred(&self) -> bool {
+        self.relay_lost || (self.refused_since.is_some() && !self.way.is_detour())
+    }
+
+    /// Whether the present way has been quiet for so long that others should be tried.
+    pub fn wants_detour(&self, now: Time, timeouts: &Timeouts) -> bool {
+        self.is_barred() || self.quiet_since.is_some_and(|since| now >= since + timeouts.detour)
+    }
+
+    /// Whether to leave the present way for the one by which these `marks` have come back.
+    ///
+    /// The first such echo shows only that the peer is running: it may have just woken, with our frames still unread.
+    fn should_leave(&mut self, now: Time, marks: &Marks, timeouts: &Timeouts) -> bool {
+        // The echo of a search in an earlier stall must not start the clock for this one.
+        if Some(marks.sent_at) < self.quiet_since {
+            return self.is_barred();
+        }
+        let grace = timeouts.grace(now, self.way, now.saturating_sub(marks.sent_at));
+        self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
+        self.is_barred()
+            || (self.wants_detour(now, timeouts) && self.bypassed_at.is_some_and(|at| now > at + grace))
+    }
+
+    /// The part of all third hosts that should have been tried by now, if none has answered.
+    ///
+    /// Most stalls end before a third of the silence. The last host is tried at two thirds, so that its echo comes in time.
+    pub fn part_to_search(&self, now: Time, timeouts: &Timeouts) -> f64 {
+        let unanswered = self.unanswered_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
+        let thirds = 3.0 * unanswered.div_duration_f64(timeouts.silence);
+        if thirds < 3.0 { (thirds - 1.0).clamp(0.0, 1.0) } else { 0.0 }
+    }
+
+    /// Whether a link off the rails is worth trying: the relay is lost, or half the timeout has passed.
+    pub fn wants_straight(&self, now: Time, timeouts: &Timeouts) -> bool {
+        self.relay_lost || self.is_half_silent(now, timeouts)
+    }
+
+    /// Takes in an echo that came by `way`, and says which lanes must be sent again.
+    pub fn echoed(&mut self, now: Time, way: Way, marks: &Marks, timeouts: &Timeouts) -> [bool; 2] {
+        let rewind = if way == self.way {
+            let behind = |lane: usize| (marks.sent[lane].wrapping_sub(self.streams[lane].acked) as i32) > 0;
+            // After a rewind, an older probe no longer travels behind everything.
+            if marks.rewinds != self.rewinds {
+                return [false; 2];
+            }
+            [behind(0), behind(1)]
+        } else if way == Way::Usual || self.should_leave(now, marks, timeouts) {
+            self.way = way;
+            [true; 2]
+        } else {
+            self.seen_at = Some(now);
+            return [false; 2];
+        };
+        self.rewinds = self.rewinds.wrapping_add((rewind != [false; 2]).into());
+        (self.shaken, self.relay_lost, self.probes, self.searches) = (false, false, 0, 0);
+        self.quiet_since = self.is_waiting().then_some(now);
+        rewind
+    }
+
+    pub fn health(&self, now: Time, timeouts: &Timeouts) -> Health {
+        let lasted =
+            |since: Option<Time>, limit| since.is_some_and(|since| now.saturating_sub(since) >= limit);
+        if !self.way.is_detour() && lasted(self.refused_since, timeouts.refusal) {
+            Health::Gone
+        } else if self.silent_at(timeouts).is_some_and(|at| now >= at) {
+            Health::Silent
+        } else if lasted(self.quiet_since, timeouts.probe)
+            || (!self.way.is_detour() && self.refused_since.is_some())
+        {
+            Health::Slow
+        } else {
+            Health::Well
+        }
+    }
+
+    /// Since when there has been no sign of the peer by any way, if one is due.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.quiet_since.map(|since| since.max(self.seen_at.unwrap_or(since)))
+    }
+
+    /// When the peer will count as silent, if it stays as it is.
+    pub fn silent_at(&self, timeouts: &Timeouts) -> Option<Time> {
+        self.unanswered_since().map(|since| since.saturating_add(timeouts.silence))
+    }
+
+    /// Whether it refuses to be dialled, or has owed an answer for `wait`.
+    pub fn fails_to_answer(&self, now: Time, wait: Duration) -> bool {
+        (self.refused_since.is_some() && !self.way.is_detour())
+            || self.unanswered_since().is_some_and(|since| now >= since + wait)
+    }
+
+    /// Whether it has been quiet for half of the time that makes it silent.
+    fn is_half_silent(&self, now: Time, timeouts: &Timeouts) -> bool {
+        self.quiet_since.is_some_and(|since| now >= since + timeouts.silence / 2)
+    }
+
+    /// When the peer will count as gone, if it stays as it is.
+    pub fn gone_at(&self, timeouts: &Timeouts) -> Option<Time> {
+        self.refused_since.map(|since| since + timeouts.refusal)
+    }
+
+    /// We were not running for this long, so the peer is not to blame for it.
+    pub fn excuse(&mut self, now: Time, absence: Duration) {
+        for since in [&mut self.quiet_since, &mut self.refused_since].into_iter().flatten() {
+            *since = (*since + absence).min(now);
+        }
+    }
+
+    /// Counts silence from `earliest` at most, and asks the peer again at once if that changes anything.
+    ///
+    /// Its way still counts as quiet: rounds that commit without this channel must not put off its detour.
+    pub fn reprieve(&mut self, earliest: Time) {
+        if self.quiet_since.is_some_and(|since| since < earliest) && self.seen_at < Some(earliest) {
+            (self.seen_at, self.probed_at) = (Some(earliest), None);
+        }
+    }
+
+    /// Its host's link holds frames for so long, so its silence begins that much later.
+    pub fn allow_for(&mut self, now: Time, wait: Duration) {
+        self.seen_at = self.seen_at.max(self.quiet_since.map(|since| now.min(since + wait)));
+    }
+
+    pub fn paced_bytes(&self) -> usize {
+        let sent = self.streams.iter().flat_map(|stream| &stream.unacked).map(|frame| frame.paced);
+        sent.sum::<usize>() + self.backlog.held_bytes()
+    }
+}
+
+#[cfg(test)]
+coscatter_pins::pin!(channel: Marks, super::Topic);

@@ -1,0 +1,121 @@
+//! Which peers don't answer, and the silences that are not their fault.
+
+use super::Channels;
+use super::frame::{Header, Kind, Way};
+use super::peer::{Health, Peer};
+use coscatter_base::{Incarnation, Rank, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// How late a rank is when the voters are asked to ping it. With the timeout, its slack and a heartbeat's gap, it fits the promised 2 s.
+pub const PING_WAIT: Duration = Duration::from_millis(600);
+/// A frame that takes longer has met a queue that the throttle did not foresee. A header can't tell of a much longer absence.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
+impl Channels {
+    pub fn health(&self, now: Time, rank: Rank) -> Health {
+        self.peers.get(&rank).map_or(Health::Well, |peer| peer.health(now, &self.timeouts))
+    }
+
+    /// The peers that have been slow for a second, which a busy link seldom explains.
+    pub fn quiet(&self, now: Time) -> impl Iterator<Item = Rank> {
+        let earlier = now.saturating_sub(Duration::from_secs(1));
+        let is_quiet = move |peer: &Peer| peer.health(earlier, &self.timeouts) == Health::Slow;
+        self.peers.iter().filter(move |(_, peer)| is_quiet(peer)).map(|(&rank, _)| rank)
+    }
+
+    /// Whether `rank` refuses to be dialled, or has owed an answer for `wait`.
+    pub fn fails_to_answer(&self, now: Time, rank: Rank, wait: Duration) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.fails_to_answer(now, wait))
+    }
+
+    /// Since when `rank` has owed an answer, if it does.
+    pub fn unanswered_since(&self, rank: Rank) -> Option<Time> {
+        self.peers.get(&rank)?.unanswered_since()
+    }
+
+    /// When `rank` was last heard from, if it owes no answer.
+    pub fn idle_since(&self, rank: Rank) -> Option<Time> {
+        let Some(peer) = self.peers.get(&rank) else { return Some(Time::ZERO) };
+        peer.unanswered_since().is_none().then_some(peer.heard_at)
+    }
+
+    /// This process of our own host has ended. If the news will wait in queues, it sets off sooner.
+    pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
+        if let Some(peer) = self.peers.get_mut(&rank)
+            && peer.incarnation == incarnation
+            && !std::mem::replace(&mut peer.is_dead, true)
+            && self.throttle.is_queued()
+        {
+            peer.hasten_refusal(self.timeouts.refusal * 4 / 5);
+        }
+    }
+
+    /// Whether this rank has seen `rank` end. Only one of the same host can.
+    pub fn is_dead(&self, rank: Rank) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.is_dead)
+    }
+
+    /// The peers that are silent or gone.
+    pub fn suspects(&self) -> &BTreeSet<Rank> {
+        &self.suspects
+    }
+
+    /// There is news that makes all silence from before `earliest` stale.
+    pub fn reprieve(&mut self, now: Time, earliest: Time) {
+        self.peers.values_mut().for_each(|peer| peer.reprieve(earliest));
+        if !self.suspects.is_empty() {
+            let health = |rank: &Rank| self.peers.get(rank).map(|peer| peer.health(now, &self.timeouts));
+            self.suspects.retain(|rank| health(rank) >= Some(Health::Silent));
+            self.look_by(now);
+        }
+    }
+
+    /// A frame has come from `rank`, which was to count as silent from `silent_at` on.
+    ///
+    /// A healed network comes back link by link, so once a suspect answers, all get the time that TCP needs. But not
+    /// before the voters can have judged it: another host may really have gone silent, and is due to be named on time.
+    pub(super) fn note_answer(&mut self, now: Time, rank: Rank, silent_at: Option<Time>) {
+        if !self.suspects.contains(&rank) || self.health(now, rank) >= Health::Silent {
+            return;
+        }
+        if silent_at.is_some_and(|at| at <= now && now < at + PING_WAIT) {
+            self.suspects.remove(&rank);
+        } else {
+            self.reprieve(now, (now + self.timeouts.reprieve).saturating_sub(self.timeouts.silence));
+        }
+    }
+
+    /// Takes in the header of a frame, before its channel drops what it acknowledges.
+    ///
+    /// A link that suddenly slows may need more than the timeout for what it has been given, and pings wait behind that. Frames
+    /// keep coming from its host meanwhile, ever later, so all ranks there get as much more time as those have waited.
+    /// A rank that hangs is named later by the wait at most. A host that goes silent is named a timeout after its last frame,
+    /// which is later than promised (bug 43). Counting from when frames were sent would keep that promise, but fail living hosts.
+    pub(super) fn allow_for_queue(&mut self, now: Time, header: &Header) {
+        let from = header.from.0;
+        let (Some(roster), Some(peer)) = (&self.roster, self.peers.get(&from)) else { return };
+        let acknowledged = [0, 1].map(|lane| peer.streams[lane].covered_by(header.acks[lane]).last());
+        let sent_at = acknowledged.into_iter().flatten().map(|frame| frame.timing.at).max();
+        let mut wait = now.saturating_sub(sent_at.unwrap_or(now));
+        // Only bulk counts, since that stops if its sender hears nothing. Probes would go on, and clocks drift.
+        if header.kind == Kind::Bulk {
+            let back_ms = (now.as_millis() as u32).wrapping_sub(header.clock_ms);
+            wait = wait.max(peer.backlog.path.rise(1, back_ms));
+        }
+        let was_absent = header.absence + self.throttle.absence.before(now) >= LONG_WAIT;
+        if wait <= LONG_WAIT || was_absent || header.way != Way::Usual || !self.is_far(from) {
+            return;
+        }
+        let topology = roster.topology();
+        for rank in topology.members(topology.host(from)).iter().filter(|rank| !self.suspects.contains(rank))
+        {
+            self.peers.entry(*rank).and_modify(|peer| peer.allow_for(now, wait));
+        }
+    }
+
+    /// This rank was not running for a while, which is no fault of its peers.
+    pub fn excuse(&mut self, now: Time, absence: Duration) {
+        self.peers.values_mut().for_each(|peer| peer.excuse(now, absence));
+    }
+}

@@ -1,0 +1,266 @@
+//! What is checked, and what each check must find.
+
+use crate::bounds::{Bounds, Failing, Flaw};
+use crate::finding::Finding::{
+    self, DiskForgotten, HistoryLost, LostCommit, OtherFault, ReusedNumber, Split, Stop, Unvoted,
+};
+use crate::path::Path::{
+    self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
+};
+use crate::search::{Report, explore};
+use std::fmt;
+
+/// How long a case takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Size {
+    /// A few seconds on one core. These run as tests.
+    Small,
+    /// Up to a few minutes, and a few gigabytes.
+    Large,
+}
+
+#[derive(Clone, Copy)]
+enum Expect {
+    /// The search is exhaustive. It finds just these, and takes at least those paths.
+    Exactly(&'static [Finding], &'static [Path]),
+    /// The search ends when it finds this.
+    Counterexample(Finding),
+}
+
+/// One search.
+pub struct Case {
+    /// The claim that it bears on.
+    pub claim: &'static str,
+    /// How long it takes.
+    pub size: Size,
+    bounds: Bounds,
+    expect: Expect,
+}
+
+impl Case {
+    /// Searches on so many threads.
+    pub fn run(&self, threads: usize) -> Report {
+        let goal = match self.expect {
+            Expect::Exactly(..) => None,
+            Expect::Counterexample(finding) => Some(finding),
+        };
+        explore(&self.bounds, goal, threads)
+    }
+
+    /// Whether the search has found what it must, and nothing that it must not.
+    pub fn accepts(&self, report: &Report) -> bool {
+        match &self.expect {
+            Expect::Exactly(findings, paths) => {
+                report.findings.keys().eq(*findings)
+                    && paths.iter().all(|path| report.reached.contains_key(path))
+            }
+            Expect::Counterexample(finding) => report.findings.contains_key(finding),
+        }
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.claim, self.bounds)
+    }
+}
+
+/// Every case, by claim.
+pub fn cases() -> Vec<Case> {
+    [tolerated(), handover(), failing(), mended(), lost(), bare(), gathers(), old(), flawed()]
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// Voters, restarts, proposals and elections. It takes three proposals to reuse a number: two failures
+/// that are forgotten, and a commit.
+const RUN: fn(usize, u8, u8, u8) -> Bounds = Bounds::tolerated;
+
+/// What two restarts can do to a handover.
+const RACES: &[Path] = &[Handover, Rivals, LatePendingConfig, SealedPendingConfig, EndedLog];
+
+fn exhaustive(
+    claim: &'static str,
+    (findings, paths): (&'static [Finding], &'static [Path]),
+    small: &[Bounds],
+    large: &[Bounds],
+) -> Vec<Case> {
+    let sized = small.iter().map(|it| (Size::Small, it)).chain(large.iter().map(|it| (Size::Large, it)));
+    sized
+        .map(|(size, &bounds)| Case { claim, size, bounds, expect: Expect::Exactly(findings, paths) })
+        .collect()
+}
+
+fn counterexample(claim: &'static str, bounds: Bounds, finding: Finding) -> Case {
+    Case { claim, size: Size::Small, bounds, expect: Expect::Counterexample(finding) }
+}
+
+/// Within the tolerance nothing goes wrong at all, in recoveries under seal.
+fn tolerated() -> Vec<Case> {
+    let small =
+        [RUN(1, 3, 3, 1), RUN(2, 2, 1, 0).with_old_disks(1), RUN(2, 2, 1, 1), RUN(3, 2, 1, 0).sealed()];
+    let large = [
+        RUN(2, 2, 2, 1).with_old_disks(1),
+        RUN(2, 3, 1, 0).with_old_disks(2),
+        RUN(2, 4, 1, 0),
+        RUN(3, 1, 1, 2),
+        RUN(3, 1, 2, 1),
+        RUN(3, 2, 1, 1),
+        RUN(3, 2, 2, 0),
+        RUN(3, 1, 1, 1).with_old_disks(1),
+        RUN(3, 2, 1, 0).with_old_disks(1),
+        RUN(3, 3, 1, 0),
+        RUN(3, 2, 1, 0).with_non_voter(),
+        RUN(3, 2, 1, 1).bare(),
+        RUN(4, 1, 1, 1),
+        RUN(4, 2, 1, 0).with_old_disks(1),
+        RUN(5, 2, 1, 0),
+    ];
+    exhaustive("tolerated", (&[], &[]), &small, &large.map(Bounds::sealed))
+}
+
+/// Nor does it when logs hand over.
+fn handover() -> Vec<Case> {
+    let once = [RUN(3, 1, 1, 1), RUN(3, 1, 1, 0).with_old_disks(1), RUN(3, 2, 1, 0).bare()];
+    let twice = [RUN(3, 2, 1, 0), RUN(2, 2, 1, 0).with_non_voter().with_renames()];
+    let large = [RUN(3, 2, 2, 0), RUN(3, 2, 0, 1), RUN(3, 3, 0, 0), RUN(4, 2, 0, 0), RUN(5, 2, 0, 0)];
+    let old = [RUN(2, 2, 1, 0).with_non_voter(), RUN(1, 3, 1, 0).with_non_voter(), RUN(3, 2, 1, 0)];
+    let thrice =
+        [RUN(1, 3, 2, 0).with_non_voter().with_renames(), RUN(2, 3, 1, 0).with_non_voter().with_renames()];
+    // It takes four restarts for a process to wake in a pending config that no other rank has stored.
+    let forgotten = [RUN(1, 4, 0, 0).with_non_voter().with_sleeper()];
+    let woken = [RUN(1, 2, 1, 0).with_non_voter().with_old_disks(1)];
+    [
+        exhaustive("handover", (&[], &[Handover]), &once, &[RUN(5, 1, 1, 0)]),
+        exhaustive("handover", (&[], RACES), &twice, &large),
+        exhaustive("handover", (&[], &[Rivals, Woken]), &woken, &old.map(|it| it.with_old_disks(1))),
+        exhaustive("handover", (&[], &[Rivals, Skip]), &[], &thrice),
+        exhaustive("handover", (&[], &[SealedPendingConfig, Woken]), &[], &forgotten),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
+}
+
+/// Nor if disks fail, and count as bad ones while they do.
+fn failing() -> Vec<Case> {
+    let failing = |bounds: Bounds| bounds.with_failing(Failing::AsBad);
+    let large = [RUN(2, 2, 3, 0), RUN(2, 1, 2, 1), RUN(3, 1, 2, 0), RUN(3, 2, 1, 0)];
+    exhaustive("failing", (&[], &[Unsaved]), &[failing(RUN(2, 2, 2, 0))], &large.map(failing))
+}
+
+/// If all disks fail and come back intact, one reason can change. With a lost disk besides, still no commit does.
+fn mended() -> Vec<Case> {
+    let intact = |bounds: Bounds| bounds.with_failing(Failing::All).with_bad_voters(0);
+    let small = [RUN(1, 2, 3, 0), RUN(2, 1, 3, 0), RUN(1, 2, 1, 0).with_non_voter()].map(intact);
+    let large = [
+        RUN(1, 2, 3, 0).with_non_voter(),
+        RUN(1, 2, 2, 1).with_non_voter(),
+        RUN(2, 1, 3, 1),
+        RUN(2, 1, 3, 0).with_non_voter(),
+        RUN(3, 1, 1, 1),
+        RUN(3, 1, 2, 0),
+        RUN(3, 2, 1, 0),
+    ];
+    let mut cases =
+        exhaustive("mended", (&[DiskForgotten], &[Unsaved, HeardOnly]), &small, &large.map(intact));
+    let findings = &[DiskForgotten, OtherFault, ReusedNumber];
+    cases.extend(exhaustive(
+        "mended",
+        (findings, &[Unsaved]),
+        &[],
+        &[RUN(2, 2, 3, 0).with_failing(Failing::All)],
+    ));
+    cases
+}
+
+/// However many disks are empty or damaged, no commit is lost or made up.
+fn lost() -> Vec<Case> {
+    let beyond = Bounds::beyond_tolerance;
+    let (small, large) = ([RUN(1, 2, 3, 0).with_non_voter()], [RUN(2, 2, 3, 0).with_non_voter().sealed()]);
+    let mut cases =
+        exhaustive("lost", (&[Stop, OtherFault, ReusedNumber], &[]), &small.map(beyond), &large.map(beyond));
+    let sealed =
+        [RUN(3, 3, 1, 0), RUN(3, 2, 1, 1), RUN(3, 2, 1, 0).with_non_voter()].map(|it| beyond(it).sealed());
+    cases.extend(exhaustive("lost", (&[Stop, OtherFault], &[]), &[], &sealed));
+    cases.extend(exhaustive("lost", (&[Stop, OtherFault], RACES), &[beyond(RUN(3, 2, 1, 0))], &[]));
+    // With both of two ranks gone, no witness is left.
+    cases.extend(exhaustive("lost", (&[Stop], &[]), &[], &[beyond(RUN(2, 4, 1, 0))]));
+    cases
+}
+
+/// A bare job never stops, and is told if it may have lost a commit.
+fn bare() -> Vec<Case> {
+    let small = [RUN(1, 2, 3, 0).with_non_voter()].map(|it| it.bare().beyond_tolerance());
+    let large =
+        [RUN(3, 2, 3, 0).sealed(), RUN(2, 2, 3, 0).with_non_voter()].map(|it| it.bare().beyond_tolerance());
+    exhaustive("bare", (&[HistoryLost, OtherFault, ReusedNumber], &[]), &small, &large)
+}
+
+/// A gather is as safe as a scatter, though no block's label tells of it.
+fn gathers() -> Vec<Case> {
+    const ALL: u16 = !0;
+    const EVEN: u16 = 0x5555;
+    let tolerated = [RUN(1, 3, 3, 1), RUN(2, 2, 1, 0).with_old_disks(1), RUN(3, 1, 1, 1)];
+    let large = [RUN(3, 2, 2, 0).sealed(), RUN(3, 2, 1, 0), RUN(2, 2, 2, 0).with_failing(Failing::AsBad)];
+    let mended = RUN(2, 1, 3, 0).with_failing(Failing::All).with_bad_voters(0);
+    let lost = RUN(1, 2, 3, 0).with_non_voter().beyond_tolerance();
+    let cases = |gathers: u16| {
+        let with = |bounds: Bounds| bounds.with_gathers(gathers);
+        [
+            exhaustive("gathers", (&[], &[]), &tolerated.map(with), &large.map(with)),
+            exhaustive("gathers", (&[DiskForgotten], &[Unsaved]), &[with(mended)], &[]),
+            exhaustive("gathers", (&[Stop, OtherFault, ReusedNumber], &[]), &[with(lost)], &[]),
+        ]
+    };
+    let mixed = cases(EVEN).into_iter().flatten().map(|case| Case { size: Size::Large, ..case });
+    let mut all: Vec<Case> = cases(ALL).into_iter().flatten().chain(mixed).collect();
+    all.push(counterexample(
+        "gathers",
+        RUN(2, 1, 1, 0).with_gathers(ALL).with_flaw(Flaw::NoTail),
+        LostCommit,
+    ));
+    all
+}
+
+/// One bad disk too many can give a wrong answer unnoticed, if one of them is old.
+fn old() -> Vec<Case> {
+    let beyond = |bounds: Bounds| bounds.with_bad_voters(bounds.bad_voters + 1).with_old_disks(1);
+    let runs = [
+        (RUN(1, 1, 1, 0), LostCommit),
+        (RUN(2, 2, 1, 0), LostCommit),
+        (RUN(3, 2, 1, 0).sealed(), LostCommit),
+        (RUN(2, 3, 1, 0), Split),
+    ];
+    runs.map(|(bounds, finding)| counterexample("old", beyond(bounds), finding)).into()
+}
+
+/// Each part of the protocol is needed. Without its flaw, none of these finds the same.
+fn flawed() -> Vec<Case> {
+    let flaws = [
+        (Flaw::Trusting, RUN(2, 2, 1, 0).beyond_tolerance(), LostCommit),
+        (Flaw::CarelessWitness, RUN(1, 2, 1, 0).with_non_voter().beyond_tolerance(), LostCommit),
+        (Flaw::NoPromise, RUN(2, 4, 1, 0).with_sleeper().sealed(), LostCommit),
+        (Flaw::NoSeal, RUN(2, 1, 1, 0), LostCommit),
+        (Flaw::NoTail, RUN(2, 1, 1, 0), LostCommit),
+        (Flaw::EarlyAck, RUN(2, 2, 1, 0), LostCommit),
+        (Flaw::MissingVote, RUN(2, 1, 1, 0), Unvoted),
+        (Flaw::PendingConfigAfterSeal, RUN(2, 2, 1, 0).with_non_voter(), LostCommit),
+        (Flaw::ThinLabel, RUN(1, 2, 1, 0).with_non_voter(), Stop),
+        (Flaw::EarlyJoin, RUN(3, 3, 0, 0), Stop),
+        (Flaw::TwoUnsaved, RUN(1, 1, 3, 0).with_failing(Failing::All), ReusedNumber),
+        (Flaw::UnsavedTimeout, RUN(1, 1, 1, 0).with_failing(Failing::All), OtherFault),
+        (
+            Flaw::SaidSaved,
+            RUN(1, 1, 1, 0).with_non_voter().with_failing(Failing::All).with_bad_voters(0),
+            Stop,
+        ),
+    ];
+    let mut cases =
+        Vec::from(flaws.map(|(flaw, bounds, found)| counterexample("flawed", bounds.with_flaw(flaw), found)));
+    // Two epochs then get one number. The job stops for that, where the same bounds with no flaw find nothing.
+    let hasty = RUN(1, 3, 1, 0).with_non_voter().with_flaw(Flaw::HastyHandover);
+    cases.push(Case { size: Size::Large, ..counterexample("flawed", hasty, Stop) });
+    cases
+}

@@ -1,0 +1,26 @@
+//! An exhaustive check of commit and epoch recovery at small sizes: `cargo xtask model`.
+//!
+//! Every decision about a commit state is taken by the production code, which `real` calls. The rest is
+//! abstracted: `coordinator` is the votes and the majority log, `recovery` and `handover` the two ways to begin
+//! an epoch, and `restart` what happens to processes and disks. Where the model differs from the code, it
+//! allows more. journal/recovery.md says what is left out.
+
+mod bounds;
+mod cases;
+mod coordinator;
+mod digits;
+mod finding;
+mod handover;
+mod path;
+mod real;
+mod recovery;
+mod restart;
+mod search;
+mod state;
+mod step;
+mod tidy;
+
+pub use cases::{Case, Size, cases};
+pub use finding::Finding;
+pub use path::Path;
+pub use search::Report;

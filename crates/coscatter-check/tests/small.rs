@@ -1,0 +1,58 @@
+//! The small cases of the model check. `cargo xtask model` runs the large ones too.
+
+use coscatter_check::{Size, cases};
+
+fn check(claim: &str) {
+    let mut cases = cases();
+    cases.retain(|case| case.claim == claim && case.size == Size::Small);
+    assert!(!cases.is_empty());
+    for case in cases {
+        let report = case.run(2);
+        assert!(case.accepts(&report), "{case} found {:#?}", report.findings);
+    }
+}
+
+#[test]
+fn within_the_tolerance_all_hear_the_same_and_no_recovery_stops() {
+    check("tolerated");
+}
+
+#[test]
+fn the_same_holds_when_logs_hand_over_to_rival_pending_configs() {
+    check("handover");
+}
+
+#[test]
+fn failing_disks_within_the_tolerance_forget_nothing() {
+    check("failing");
+}
+
+#[test]
+fn disks_that_all_fail_and_come_back_forget_one_reason_at_most() {
+    check("mended");
+}
+
+#[test]
+fn any_number_of_empty_disks_gives_the_right_commits_or_an_error() {
+    check("lost");
+}
+
+#[test]
+fn a_bare_job_is_told_if_it_may_have_lost_a_commit() {
+    check("bare");
+}
+
+#[test]
+fn a_gather_that_any_rank_heard_commit_is_a_commit_everywhere() {
+    check("gathers");
+}
+
+#[test]
+fn an_old_disk_beyond_the_tolerance_can_lose_a_commit() {
+    check("old");
+}
+
+#[test]
+fn each_flaw_gives_a_counterexample() {
+    check("flawed");
+}

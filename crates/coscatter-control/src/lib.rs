@@ -1,0 +1,20 @@
+//! The control protocol of coscatter: who is in the job, and what has been decided. Nothing here knows of cells.
+//!
+//! Each module imports only from those before it: [`history`], `liveness`, `commit`, `membership`, `recovery`, and
+//! `control`, which joins them into one rank's [`Control`]. Programs use `coscatter`.
+
+#![allow(missing_docs)]
+
+mod commit;
+mod control;
+pub mod history;
+mod liveness;
+mod membership;
+mod recovery;
+
+pub use control::{ClosedStore, Control, Output, Tombstone};
+pub use liveness::watch::Heartbeat;
+pub use membership::members::last_writer;
+
+/// The digests of sample messages of this crate, which its tests keep up to date.
+pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");

@@ -1,0 +1,52 @@
+//! Whom a post is for. A dead process's port may pass to a rank of another job that has the same key.
+//!
+//! Only their seeds tell such jobs apart. So a process learns of another job's ranks neither by a post to their dead
+//! rank, nor by one to their seed.
+
+use super::*;
+use coscatter_base::codec::{append, decode, decode_prefix, encode};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Addressee {
+    Process(Incarnation),
+    /// Whoever holds the seed that has this port.
+    Seed(u16),
+}
+
+impl Directory {
+    pub(super) fn post(&mut self, to: &MemberInfo, post: &Announcement) {
+        self.out.push_back((to.address, self.seal(post, Addressee::Process(to.incarnation))));
+    }
+
+    pub(super) fn post_to_seeds(&mut self, post: &Announcement) {
+        let sealed = |seed: &SocketAddr| (*seed, self.seal(post, Addressee::Seed(seed.port())));
+        self.out.extend(Vec::from_iter(self.seeds.iter().map(sealed)));
+    }
+
+    /// What the sender knows of its world comes last, if it knows anything. A refusal must cross between worlds.
+    fn seal(&self, post: &Announcement, addressee: Addressee) -> Bytes {
+        let mut bytes = encode(&(post, addressee));
+        let worlds::World { answers, cases, .. } = &self.world;
+        // Whoever passes claims on passes on their cases too.
+        let is_relay = matches!(post, Announcement::Hello { others, .. } if !others.is_empty());
+        let cases = if is_relay { cases } else { &cases[..cases.len().min(1)] };
+        if (!answers.is_empty() || !cases.is_empty()) && !matches!(post, Announcement::OtherWorld(_)) {
+            append(&(answers, cases), &mut bytes);
+        }
+        bytes.into()
+    }
+
+    /// Gives nothing for a post that is malformed, or meant for somebody else or for another world.
+    pub(super) fn open(&mut self, bytes: &[u8]) -> Option<Announcement> {
+        let ((post, addressee), rest) = decode_prefix(bytes).ok()?;
+        let told = if rest.is_empty() { worlds::Told::default() } else { decode(rest).ok()? };
+        let is_mine = match addressee {
+            Addressee::Process(name) => self.own.has_been_called(name),
+            // A seed may be forwarded from another port, so an unknown one proves nothing.
+            Addressee::Seed(port) => {
+                port != self.member_info().address.port() || self.seeds.iter().any(|seed| seed.port() == port)
+            }
+        };
+        (is_mine && self.admits(&post, told)).then_some(post)
+    }
+}

@@ -1,0 +1,150 @@
+//! What a rank posts to the seeds, and how often.
+//!
+//! Half of a job's ranks can lose their parents at once. So each posts only a digest of its roster, and a few claims that
+//! are not on it. A receiver that lacks the roster asks for all claims, no more often than it can take them in.
+
+use super::*;
+
+/// How often a rank of a small job may post all the claims that it knows: the more there are, the more seldom.
+const GAP_PER_CLAIM: Duration = Duration::from_millis(30);
+/// The same for how often a rank may ask any other for them.
+const ASK_GAP_PER_CLAIM: Duration = Duration::from_micros(200);
+const CHALLENGE_GAP: Duration = Duration::from_millis(100);
+
+impl Directory {
+    pub(super) fn greeting(&self, now: Time, others: Vec<Claim>) -> Announcement {
+        let (claim, store) = (self.own.claim(now), self.store);
+        Announcement::Hello {
+            claim,
+            others,
+            impatient: false,
+            away: vec![],
+            store,
+            roster: None,
+            given: self.vetting.given(),
+        }
+    }
+
+    /// Greets another process of this rank, which answers if it is alive.
+    pub(super) fn challenge(&mut self, now: Time, rival: &Claim) {
+        if now >= self.challenge_at {
+            self.challenge_at = now + CHALLENGE_GAP;
+            self.post(&rival.member_info, &self.greeting(now, Vec::new()));
+        }
+    }
+
+    /// Some ranks that the job is waiting for before it can begin.
+    pub fn missing(&self) -> Vec<Rank> {
+        let others: Vec<Rank> =
+            self.waiting_for.iter().copied().filter(|&rank| rank != self.member_info().rank).collect();
+        if others.is_empty() { self.absent(others) } else { others }
+    }
+
+    pub(super) fn absent(&self, mut away: Vec<Rank>) -> Vec<Rank> {
+        let is_absent = |rank: &Rank| *rank != self.member_info().rank && !self.seats.contains_key(rank);
+        away.extend((0..self.member_info().job_config.size).map(Rank).filter(is_absent));
+        away.truncate(Fault::MAX_LISTED);
+        away
+    }
+
+    pub(super) fn roster_digest(&self) -> u64 {
+        self.enrolled.iter().fold(0, |digest, name| mix(digest ^ name.0))
+    }
+
+    /// Asks the process with this `member_info` for all its claims, if it has another roster.
+    pub(super) fn compare_rosters(&mut self, now: Time, member_info: &MemberInfo, theirs: Option<u64>) {
+        if now >= self.ask_at
+            && theirs.is_some_and(|it| self.enrolled.is_empty() || it != self.roster_digest())
+        {
+            self.ask_at = now + ASK_GAP_PER_CLAIM * self.member_info().job_config.size;
+            self.post(member_info, &Announcement::Lacking(self.member_info().clone().into()));
+        }
+    }
+
+    pub(super) fn post_all_claims(&mut self, now: Time, to: &MemberInfo) {
+        let claims = self.seats.values().flat_map(|seat| seat.claims(now)).collect();
+        self.post(to, &self.greeting(now, claims));
+    }
+
+    /// The next few claims that a rank with the same roster may lack.
+    fn next_new_claims(&mut self, now: Time) -> Vec<Claim> {
+        let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
+        let new = ring.filter(|(_, seat)| !self.is_enrolled(seat.member_info()) || seat.has_unseated());
+        let few: Vec<Claim> = new.take(FEW_MEMBER_INFOS).flat_map(|(_, seat)| seat.claims(now)).collect();
+        self.turn = few.last().map_or(self.turn, |last| last.member_info.rank);
+        few
+    }
+
+    fn is_small(&self) -> bool {
+        self.member_info().job_config.size as usize <= FEW_MEMBER_INFOS
+    }
+
+    fn next_few_claims(&mut self, now: Time) -> Vec<Claim> {
+        let ring = self.seats.range(self.turn..).chain(self.seats.range(..self.turn));
+        let few: Vec<Claim> = ring.take(FEW_MEMBER_INFOS).map(|(_, seat)| seat.claim(now)).collect();
+        self.turn = few.last().map_or(self.turn, |last| last.member_info.rank);
+        few
+    }
+
+    /// Those in dispute always go. All the others go unasked only in a small job.
+    fn all_claims_if_due(&mut self, now: Time) -> Vec<Claim> {
+        let disputed: Vec<Claim> = self.disputed.iter().map(|held| held.at(now)).collect();
+        let is_due = self.is_small() && now >= self.all_claims_at;
+        let new = if self.is_small() { Vec::new() } else { self.next_new_claims(now) };
+        if is_due {
+            self.all_claims_at = now + GAP_PER_CLAIM * self.member_info().job_config.size;
+        }
+        let goes = |rank: Rank| is_due || disputed.iter().any(|claim| claim.member_info.rank == rank);
+        let known = self.seats.iter().filter(|(rank, _)| goes(**rank)).flat_map(|(_, seat)| seat.claims(now));
+        known.chain(new).chain(disputed.iter().cloned()).collect()
+    }
+
+    pub(super) fn announce(
+        &mut self,
+        now: Time,
+        voice: Voice,
+        founder: Option<&MemberInfo>,
+        away: Option<Vec<Rank>>,
+    ) {
+        let others = match voice {
+            Voice::OwnMemberInfo => self.next_few_claims(now),
+            Voice::AllMemberInfos => self.all_claims_if_due(now),
+            Voice::Quiet => Vec::new(),
+        };
+        // Each answer is a connection of the seed's, and is of use only to a rank that has not joined.
+        // Its store may have taken most of its timeout to open, so its age counts too.
+        let impatient = away.is_none() && (self.gap > 30 * FIRST_GAP || now > 60 * FIRST_GAP);
+        let away = away.unwrap_or_default();
+        let roster = (voice == Voice::AllMemberInfos && !self.is_small()).then(|| self.roster_digest());
+        let hello = match &self.refusal {
+            Some((stop, _)) if self.has_withdrawn => Announcement::Withdrawn(stop.clone()),
+            _ => Announcement::Hello {
+                claim: self.own.claim(now),
+                others,
+                impatient,
+                away,
+                store: self.store,
+                roster,
+                given: self.vetting.given(),
+            },
+        };
+        self.owes_hello = false;
+        self.post_to_seeds(&hello);
+        if let Some(founder) = founder {
+            self.post(founder, &hello);
+        }
+        // The seeds take about a thousand posts a second from the whole job, however large it is.
+        let per_rank = Duration::from_millis(self.member_info().job_config.size.into());
+        self.gap = (2 * self.gap).max(per_rank / 4).min(per_rank.max(Duration::from_millis(500)));
+        let jitter = (mix(self.member_info().incarnation.0 ^ now.as_nanos() as u64) % 512) as u32;
+        (self.announced_at, self.hello_at) = (now, Some(now + self.gap * (768 + jitter) / 1024));
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let owed = self.owes_hello.then_some(self.announced_at + FIRST_GAP);
+        [owed, self.hello_at, self.forward_at, self.refusal.as_ref().map(|(_, until)| *until)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}

@@ -1,0 +1,399 @@
+//! Committed results: keeping them, reading them, and getting them back after a restart.
+
+mod assembly;
+mod block_store;
+mod deaths;
+mod debts;
+mod durability_check;
+mod extra_replicas;
+mod holders;
+mod loads;
+mod message;
+mod reader;
+mod repair;
+mod replies;
+mod rewrite;
+mod shortage;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use block_store::{BlockStore, Label};
+pub(crate) use holders::Holders;
+pub(crate) use reader::Reading;
+
+use assembly::Quantum;
+use bytes::Bytes;
+use coscatter_base::codec::{decode, encode};
+use coscatter_base::{
+    BlockId, Bug, CommitState, Durability, Fault, Incarnation, Layout, Malformed, Outcome, Rank, Record,
+    Settings, Time,
+};
+use coscatter_channel::{Lane, Mail, Topic};
+use coscatter_data::combine::{Block, Recycler};
+use deaths::Deaths;
+use durability_check::DurabilityCheck;
+use extra_replicas::ExtraReplicas;
+use loads::{Load, Loads, Purpose};
+use message::{Message, Nonce, Refusal, Words};
+use reader::Reader;
+use repair::Repair;
+use replies::Replies;
+use shortage::Shortage;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) struct Results {
+    settings: Settings,
+    pub block_store: BlockStore,
+    /// Known once this rank has been in an epoch.
+    holders: Option<Holders>,
+    commit_state: Arc<CommitState>,
+    /// The commit state keeps more rounds than this job does. That ends with its first commit, or its first full disk.
+    pub has_surplus: bool,
+    reader: Reader,
+    replies: Replies,
+    repair: Repair,
+    shortage: Shortage,
+    extra_replicas: ExtraReplicas,
+    durability_check: DurabilityCheck,
+    loads: Loads,
+    recycler: Recycler,
+    /// Records for ranks that are catching up, waiting for room on the links.
+    outbox: VecDeque<(Rank, Message)>,
+}
+
+impl Results {
+    pub fn new(settings: &Settings, block_store: BlockStore, recycler: Recycler) -> Results {
+        // The disk is idle while the rank waits to be taken in, and these are likely to be kept.
+        let (mut loads, own) =
+            (Loads::default(), block_store.sealed.iter().filter(|id| id.owner == settings.rank));
+        own.rev().take(settings.job_config.keep as usize).for_each(|&id| _ = loads.want(id));
+        Results {
+            settings: *settings,
+            block_store,
+            holders: None,
+            commit_state: Arc::default(),
+            has_surplus: false,
+            reader: Reader::new(settings),
+            replies: Replies::default(),
+            repair: Repair::default(),
+            shortage: Shortage::default(),
+            extra_replicas: ExtraReplicas::default(),
+            durability_check: DurabilityCheck::default(),
+            loads,
+            recycler,
+            outbox: VecDeque::new(),
+        }
+    }
+
+    /// An epoch begins.
+    pub fn start(&mut self, mail: &mut Mail, holders: Holders, commit_state: Arc<CommitState>) {
+        self.block_store.prune(&commit_state, true);
+        self.note_surplus(&commit_state);
+        self.repair.restart(mail.me, &holders, &commit_state, &mut self.block_store);
+        self.extra_replicas = ExtraReplicas::default();
+        self.reader.deaths = Deaths::new(holders.roster.clone());
+        (self.holders, self.commit_state) = (Some(holders), commit_state);
+        self.mend(mail);
+    }
+
+    pub fn decided(&mut self, commit_state: Arc<CommitState>) {
+        if self.holders.is_none() {
+            self.block_store.withhold_expired(&commit_state);
+        }
+        // The disk that is full may be one that this rank shares.
+        if self.holders.is_some()
+            && matches!(
+                commit_state.outcome(commit_state.decided()),
+                Some(Outcome::Failed(Fault::Disk { .. }))
+            )
+        {
+            self.block_store.release_withheld(self.repair.lost() > 0);
+        }
+        self.block_store.prune(&commit_state, false);
+        self.note_surplus(&commit_state);
+        self.repair.decided(&commit_state);
+        self.commit_state = commit_state;
+    }
+
+    fn note_surplus(&mut self, commit_state: &CommitState) {
+        let surplus = commit_state.kept().iter().rev().skip(self.settings.job_config.keep as usize);
+        self.block_store.surplus = surplus.map(|record| record.block(self.settings.rank)).collect();
+        self.has_surplus = !self.block_store.surplus.is_empty();
+        self.block_store.surplus.iter().for_each(|id| _ = self.block_store.blocks.remove(id));
+    }
+
+    /// Loads those of this rank's blocks that are surplus, and gives up on the lost. True if there is more to do at once.
+    pub fn load_own(&mut self, wanted: impl Iterator<Item = BlockId>) -> bool {
+        let mut has_lost = false;
+        for id in wanted {
+            if self.repair.is_lost(id) {
+                has_lost |= self.block_store.surplus.remove(&id);
+            } else if self.block_store.is_unloaded(id.round) && self.block_store.sealed.contains(&id) {
+                self.loads.want(id);
+            }
+        }
+        has_lost || self.loads.can_begin()
+    }
+
+    /// The kept blocks that this rank should hold, and that no rank has.
+    pub fn lost_blocks(&self) -> &BTreeSet<BlockId> {
+        self.repair.lost_blocks()
+    }
+
+    /// Whether any rank has such a block, once all have caught up.
+    pub fn has_loss(&self) -> Option<bool> {
+        self.durability_check.has_loss(self.holders.as_ref()?)
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.holders.is_some() && self.repair.is_done()
+    }
+
+    /// Whether this rank's disk lacks a block or a copy of a kept round.
+    pub fn is_short_of_copies(&self) -> bool {
+        self.repair.wanted() + self.repair.lost() > 0
+    }
+
+    /// Whether this rank has tried for a whole timeout to get its own blocks into its memory.
+    pub fn has_no_room_for_blocks(&self) -> bool {
+        self.repair.lacked_memory.is_some_and(|[first, last]| last - first >= self.settings.timeout)
+    }
+
+    /// Whether a block that this rank lacks waits for another try.
+    pub fn has_put_off_a_repair(&self) -> bool {
+        self.repair.wake_at().is_some()
+    }
+
+    /// Whether the disk has refused a fetched block since [`take_refusal`](Results::take_refusal).
+    pub fn has_refusal(&self) -> bool {
+        self.shortage.has_refusal()
+    }
+
+    pub fn take_refusal(&mut self) -> Option<&str> {
+        self.shortage.take_refusal()
+    }
+
+    /// Has damaged files and withheld blocks deleted once all kept blocks are durable again, or kept if they never will be.
+    pub fn settle_damaged(&mut self, mail: &mut Mail, is_state_saved: bool) {
+        let Some(holders) = self.holders.as_ref().filter(|it| it.durability == Durability::Stored) else {
+            return;
+        };
+        if self.repair.is_done() {
+            self.durability_check.report(mail, holders, self.repair.lost() > 0);
+        }
+        let has_loss = self.durability_check.has_loss(holders);
+        if self.repair.lost() > 0 || has_loss == Some(true) {
+            self.block_store.keep_damaged();
+            self.block_store.release_withheld(true);
+        } else if has_loss == Some(false) && is_state_saved && self.repair.is_done() {
+            self.block_store.drop_damaged();
+            self.block_store.release_withheld(false);
+        }
+    }
+
+    fn mend(&mut self, mail: &mut Mail) {
+        let Some(holders) = &self.holders else { return };
+        if let Some(id) = self.repair.advance(mail, holders, &mut self.block_store, &self.recycler) {
+            self.loads.want(id);
+        }
+    }
+
+    pub fn read(&mut self, mail: &mut Mail, id: u64, record: Record, layout: &Layout, cells: Vec<Vec<u64>>) {
+        // The record came from a peer or a disk, and the read takes its sizes from it.
+        let is_kept =
+            self.commit_state.kept().contains(&record) && record.spec.components == layout.components();
+        match self.holders.as_ref().filter(|_| is_kept) {
+            Some(holders) => self.reader.begin(mail, holders, id, record, layout, cells),
+            None => self.reader.done.push_back((id, Reading::Expired(record.round))),
+        }
+    }
+
+    pub fn excuse(&mut self, now: Time, absence: Duration) {
+        self.reader.excuse(now, absence);
+    }
+
+    pub fn died(&mut self, rank: Rank, incarnation: Incarnation) {
+        self.reader.deaths.died(rank, incarnation);
+    }
+
+    pub fn give_up(&mut self, id: u64) {
+        self.reader.give_up(id);
+    }
+
+    pub fn handle(&mut self, mail: &mut Mail, from: Rank, bytes: &[u8]) -> Result<(), Malformed> {
+        match (decode(bytes)?, &self.holders) {
+            (question @ (Message::Read { .. } | Message::Fetch(..)), _) => self.serve(mail, from, question),
+            (Message::Values(nonce, values), Some(holders)) => {
+                self.reader.values(mail, holders, from, nonce, &values)
+            }
+            (Message::Refusal(nonce, refusal), _) => self.reader.refusal(mail, from, nonce, refusal),
+            (Message::Record(nonce, record), _) => self.repair.record(from, nonce, record),
+            (Message::End(nonce, total), _) => {
+                self.repair.end_batch(from, nonce, total);
+                self.hear_about_extra_replica(mail.me, from, nonce, total);
+            }
+            (Message::Inquiry(rank), _) => self.reader.deaths.answer(mail, from, rank),
+            (Message::Died(rank, incarnation), _) => self.died(rank, incarnation),
+            (Message::FirstIndex(id, first), _) => {
+                self.block_store.index(BlockId { owner: from, ..id }, first)
+            }
+            (Message::NoRoom, _) => self.block_store.release_withheld(self.repair.lost() > 0),
+            (Message::CaughtUp(count), _) => self.durability_check.hear_subtree(from, count),
+            (Message::AllCaughtUp(total), Some(holders)) => {
+                self.durability_check.hear_total(mail, holders, total)
+            }
+            (Message::Values(..) | Message::AllCaughtUp(_), None) | (Message::Nudge, _) => {}
+        }
+        Ok(())
+    }
+
+    /// Answers a read or a fetch, or has it wait for the disk.
+    ///
+    /// Whoever names a block has heard that its round committed, even if this rank has not yet.
+    fn serve(&mut self, mail: &mut Mail, from: Rank, question: Message) {
+        let reply = match question {
+            Message::Fetch(nonce, id, first) if self.block_store.sealed.contains(&id) => {
+                return self.load_in_turn(Load { id, first, purpose: Purpose::Fetch(from, nonce) });
+            }
+            Message::Fetch(nonce, id, first) if self.will_store(id) => {
+                self.repair.hurry(id);
+                return self.loads.wait(mail.now, Load { id, first, purpose: Purpose::Fetch(from, nonce) });
+            }
+            Message::Fetch(nonce, ..) => Message::End(nonce, 0),
+            // Before its first epoch a rank knows neither what has expired nor what it will fetch.
+            Message::Read { nonce, block, .. }
+                if self.holders.is_none() && !self.block_store.sealed.contains(&block) =>
+            {
+                Message::Refusal(nonce, Refusal::NotYet)
+            }
+            Message::Read { nonce, block: id, components, ref places } => {
+                let newest = self
+                    .block_store
+                    .blocks
+                    .values()
+                    .next_back()
+                    .filter(|_| self.settings.has(Bug::UncommittedRead));
+                let count = places.len().saturating_mul(components as usize);
+                match newest.or(self.block_store.block(id)) {
+                    Some(_) if from != mail.me && !self.replies.has_room_for(count) => {
+                        Message::Refusal(nonce, Refusal::NotYet)
+                    }
+                    Some(block) => values(block, nonce, components, places),
+                    None if self.block_store.sealed.contains(&id) => {
+                        return self.loads.want(id).push((from, question));
+                    }
+                    None if self.commit_state.has_expired(id.round) => {
+                        Message::Refusal(nonce, Refusal::Expired)
+                    }
+                    None if self.repair.wants(id) => Message::Refusal(nonce, Refusal::NotYet),
+                    None => Message::Refusal(nonce, Refusal::Missing),
+                }
+            }
+            _ => return,
+        };
+        // Values are data, and must not hold up votes or signs of life.
+        if matches!(reply, Message::Values(..)) && from != mail.me {
+            mail.channels.reply(mail.now, from, self.replies.count(encode(&(Topic::Results, reply))));
+        } else {
+            mail.send(from, Topic::Results, &reply);
+        }
+    }
+
+    /// Whether this rank's own block is in its memory, and on its way to its disk. Nobody must take it for lost.
+    fn will_store(&self, id: BlockId) -> bool {
+        self.block_store.blocks.contains_key(&id) && self.repair.wants(id)
+    }
+
+    /// Stores the blocks that are only in memory and due `by` then, without waiting for the end of a round.
+    pub fn hurry(&mut self, by: Time) {
+        self.repair.hurry_all(by, &self.block_store);
+    }
+
+    pub fn is_storing_again(&self) -> bool {
+        self.repair.is_rewriting()
+    }
+
+    /// Goes on storing the blocks that are in memory and not on the disk. `memory` is for their labels. True if there is more to do at once.
+    pub fn store_again(&mut self, memory: impl FnOnce() -> Bytes) -> bool {
+        self.repair.rewrite(&mut self.block_store, &self.commit_state, memory)
+    }
+
+    pub fn sealed(&mut self, mail: &mut Mail, id: BlockId, result: &Result<(), String>) {
+        let was_fetched = self.repair.end_sealing(id) && !self.settings.has(Bug::FailedRepair);
+        if result.is_err() && self.block_store.written.contains(&id) {
+            // Without their room this rank may never catch up, and so never hear whether a block is lost.
+            self.block_store.release_withheld(self.repair.lost() > 0);
+            if was_fetched {
+                self.ask_for_room(mail);
+            }
+            self.ask_about_extra_replicas(mail);
+        }
+        match result {
+            Ok(()) => self.block_store.mark_sealed(id),
+            // The store need not finish a block that has been removed since.
+            Err(_) if !self.block_store.written.contains(&id) => {}
+            Err(error) if was_fetched => {
+                self.shortage.refused(error);
+                self.repair.retry(mail.now, id);
+            }
+            Err(error) => {
+                tracing::warn!("cannot store the block of rank {} of round {}: {error}", id.owner, id.round)
+            }
+        }
+        self.mend(mail);
+    }
+
+    /// Runs what is due, and a quantum of decoding and of freeing. True if there is more to do at once.
+    pub fn work(&mut self, mail: &mut Mail, is_in_round: bool) -> bool {
+        self.reader.tick(mail);
+        if self.holders.as_ref().is_some_and(|it| self.repair.tick(mail, it, &self.block_store, is_in_round))
+        {
+            self.mend(mail);
+        }
+        self.shortage.watch(mail.now, &self.repair);
+        self.reload(mail);
+        let mut quantum = Quantum::new();
+        self.build(mail, &mut quantum);
+        if self
+            .holders
+            .as_ref()
+            .is_some_and(|it| self.repair.work(mail, it, &mut self.block_store, &mut quantum))
+        {
+            self.mend(mail);
+        }
+        while let Some((to, message)) = self.outbox.pop_front_if(|_| mail.channels.room_bytes() > 0) {
+            mail.send_bytes(to, Lane::Bulk, self.loads.under_way.count(encode(&(Topic::Results, message))));
+        }
+        self.serve_line(mail);
+        self.recycler.free_some() || quantum.is_spent() || self.loads.can_begin()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        [self.reader.wake_at, self.repair.wake_at(), self.repair.look_at, self.loads.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// The next read that has ended.
+    pub fn poll(&mut self) -> Option<(u64, Reading)> {
+        self.reader.done.pop_front()
+    }
+}
+
+fn values(block: &Block, nonce: Nonce, components: u32, places: &Words) -> Message {
+    let (count, width) = (places.len(), components as usize);
+    let mut raw = vec![0; count.saturating_mul(width).min(1 << 20)];
+    places.copy_to(&mut raw);
+    if width > 1 {
+        for at in (0..raw.len()).rev() {
+            raw[at] = raw[at / width].saturating_mul(width as u64).saturating_add((at % width) as u64);
+        }
+    }
+    match block.look_up(&mut raw) {
+        true => Message::Values(nonce, Words::new(&raw, 0)),
+        false => Message::Refusal(nonce, Refusal::Missing),
+    }
+}

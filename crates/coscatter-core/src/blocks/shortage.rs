@@ -1,0 +1,64 @@
+//! Tells the user while kept blocks have one copy too few, because this rank's disk lacks them.
+
+use super::repair::Repair;
+use coscatter_base::Time;
+use std::time::Duration;
+
+const REMINDER_GAP: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    Fetching,
+    Disk,
+    NoHolder,
+}
+
+#[derive(Default)]
+pub(super) struct Shortage {
+    /// Why the disk last refused a fetched block, until the repair is done.
+    error: Option<String>,
+    /// No round has been failed for that refusal yet.
+    is_news: bool,
+    warned: Option<(Cause, Time)>,
+}
+
+impl Shortage {
+    pub fn refused(&mut self, error: &str) {
+        (self.error, self.is_news) = (Some(error.to_owned()), true);
+    }
+
+    pub fn has_refusal(&self) -> bool {
+        self.is_news
+    }
+
+    /// Each refusal fails at most one round, so callers that retry at once don't spin.
+    pub fn take_refusal(&mut self) -> Option<&str> {
+        self.error.as_deref().filter(|_| std::mem::take(&mut self.is_news))
+    }
+
+    /// Warns when a shortage begins, when its cause changes, and now and then while it lasts.
+    pub fn watch(&mut self, now: Time, repair: &Repair) {
+        let (cause, blocks) = match (repair.wanted(), repair.lost()) {
+            (0, lost) => {
+                (self.error, self.is_news) = (None, false);
+                (Cause::NoHolder, lost)
+            }
+            (wanted, _) => (if self.error.is_some() { Cause::Disk } else { Cause::Fetching }, wanted),
+        };
+        if blocks == 0 {
+            self.warned = None;
+        } else if self.warned.is_none_or(|(last, at)| last != cause || now >= at + REMINDER_GAP) {
+            self.warned = Some((cause, now));
+            let why = match (cause, &self.error) {
+                (Cause::NoHolder, _) => "no other rank has them either".into(),
+                (_, None) => "fetching them".into(),
+                (_, Some(error)) => {
+                    format!("cannot store them: {error}; trying again, so free or mend the disk")
+                }
+            };
+            tracing::warn!(
+                "{blocks} block(s) of kept rounds are a copy short, which this rank should hold: {why}"
+            );
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Merges the writes to one tile, under any operation.
+
+use super::element::{Element, fills};
+use super::fold;
+use super::fold::{Add, And, Extreme, Folded, Or, Xor};
+use super::located::Winners;
+use super::run::{Entry, Run};
+use super::sum::{self, ExactSum};
+use super::table::{Dense, NoMemory, Table};
+use super::writes::Writes;
+use coscatter_base::{Op, Type};
+use coscatter_os::cpu::at_full_speed;
+
+/// Merges the writes to one tile. It is meant to be reused: emptying it costs only what was added.
+///
+/// After an error it holds some of the refused writes, and must be cleared.
+pub struct Accumulator {
+    op: Op,
+    ty: Type,
+    slots: usize,
+    table: AnyTable,
+    is_populated: bool,
+}
+
+enum AnyTable {
+    Exact(Box<ExactSum>),
+    Inexact(Folded<Add<true>>),
+    Wrapping(Folded<Add<false>>),
+    FloatExtreme(Folded<Extreme<true>>),
+    Extreme(Folded<Extreme<false>>),
+    Or(Folded<Or>),
+    And(Folded<And>),
+    Xor(Folded<Xor>),
+    Winners(Winners),
+}
+
+macro_rules! with_table {
+    ($any:expr, $table:ident => $work:expr) => {
+        match $any {
+            AnyTable::Exact($table) => $work,
+            AnyTable::Inexact($table) => $work,
+            AnyTable::Wrapping($table) => $work,
+            AnyTable::FloatExtreme($table) => $work,
+            AnyTable::Extreme($table) => $work,
+            AnyTable::Or($table) => $work,
+            AnyTable::And($table) => $work,
+            AnyTable::Xor($table) => $work,
+            AnyTable::Winners($table) => $work,
+        }
+    };
+}
+
+/// The most bytes that an accumulator holds for each slot, at any moment, when the bits of all finite
+/// terms lie within `span_bits` binary places. Those of any doubles lie within 2,098.
+pub fn slot_bytes(op: Op, ty: Type, span_bits: u32) -> usize {
+    if op == Op::Sum && ty.is_float() { sum::slot_bytes(span_bits) } else { fold::SLOT_BYTES }
+}
+
+impl Accumulator {
+    /// An empty accumulator. `slots` is a power of two from 64 to 65,536.
+    ///
+    /// The tables of a float sum start at 20 bytes a slot, and grow to no more than `most_slot_bytes`. Terms
+    /// that would need more wait in a list, which counts in [`bytes`](Self::bytes). The sums stay exact.
+    ///
+    /// `inexact` plants a bug for the checkers to find: float sums that depend on their order. Only
+    /// builds with debug assertions honour it.
+    pub fn new(
+        op: Op,
+        ty: Type,
+        slots: usize,
+        most_slot_bytes: usize,
+        inexact: bool,
+    ) -> Result<Accumulator, NoMemory> {
+        assert!(slots.is_power_of_two() && (64..=1 << 16).contains(&slots), "a tile of {slots} slots");
+        let inexact = inexact && cfg!(debug_assertions);
+        let table = match (op, ty.is_float()) {
+            (Op::Sum, true) if inexact => AnyTable::Inexact(Folded::new(Add(ty), slots)?),
+            (Op::Sum, true) => AnyTable::Exact(Box::new(ExactSum::new(ty, slots, most_slot_bytes)?)),
+            (Op::Sum, false) => AnyTable::Wrapping(Folded::new(Add(ty), slots)?),
+            (Op::Max | Op::Min, true) => AnyTable::FloatExtreme(Folded::new(Extreme::new(op, ty), slots)?),
+            (Op::Max | Op::Min, false) => AnyTable::Extreme(Folded::new(Extreme::new(op, ty), slots)?),
+            (Op::Or, _) => AnyTable::Or(Folded::new(Or, slots)?),
+            (Op::And, _) => AnyTable::And(Folded::new(And, slots)?),
+            (Op::Xor, _) => AnyTable::Xor(Folded::new(Xor, slots)?),
+            (Op::MinLoc | Op::MaxLoc, _) => AnyTable::Winners(Winners::new(op, ty, slots)?),
+        };
+        Ok(Accumulator { op, ty, slots, table, is_populated: false })
+    }
+
+    /// The number of slots.
+    pub fn slots(&self) -> usize {
+        self.slots
+    }
+
+    /// Adds entries, in any order. Slots are taken modulo [`slots`](Self::slots).
+    ///
+    /// A slot is masked at every use, and any word is safe. So the entries may lie in shared memory.
+    ///
+    /// # Panics
+    /// If the operation takes pairs, and the number of entries is odd.
+    pub fn add(&mut self, entries: &[Entry]) -> Result<(), NoMemory> {
+        with_table!(&mut self.table, table => table.add(entries))
+    }
+
+    /// Starts to fetch the first of some entries. Call it a page ahead, or each [`add`](Self::add) begins by waiting for DRAM.
+    pub fn prefetch(entries: &[Entry]) {
+        entries.fetch_start();
+    }
+
+    /// Replaces `run` with the lowest touched slots, and clears them. Returns whether nothing is left.
+    ///
+    /// The entries are merged but not rounded: adding them elsewhere preserves the exact sum. There are
+    /// at most `max_entries`, which must be 64 or more so that any one slot fits. A slot that was
+    /// written once gives one entry.
+    pub fn drain(&mut self, max_entries: usize, run: &mut Run) -> bool {
+        run.clear();
+        with_table!(&mut self.table, table => table.drain(max_entries, run))
+    }
+
+    /// Replaces `run` with the final words of the touched slots, and clears them. The run has no extras.
+    pub fn finish(&mut self, run: &mut Run) {
+        run.clear();
+        with_table!(&mut self.table, table => table.finish(run));
+    }
+
+    /// Writes the final values, and clears all slots. Those beyond `values` are dropped.
+    ///
+    /// `values` holds up to [`slots`](Self::slots) values of the round's type, and is aligned for it. Untouched ones
+    /// get the raw bits `fill`. `touched` gets a word for each 64 values or part of them, with a bit for each value.
+    pub fn finish_dense(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
+        assert!(values.len() <= self.slots * self.ty.bytes(), "more values than slots");
+        match self.op.word_type(self.ty) {
+            _ if values.is_empty() => self.clear(),
+            Type::F32 => self.finish_as::<f32>(values, fill, touched),
+            Type::I32 | Type::U32 => self.finish_as::<u32>(values, fill, touched),
+            Type::F64 | Type::I64 | Type::U64 => self.finish_as::<u64>(values, fill, touched),
+        }
+    }
+
+    fn finish_as<T: Element>(&mut self, values: &mut [u8], fill: u64, touched: &mut [u64]) {
+        let fill = fills(self.op, self.ty, fill).map(T::from_raw);
+        let out = &mut Dense { values: bytemuck::cast_slice_mut(values), fill, touched };
+        with_table!(&mut self.table, table => at_full_speed(#[inline(always)] || table.finish_dense(out)));
+    }
+
+    /// Faults in the pages of an empty table, which are otherwise touched one by one as writes reach them.
+    pub fn populate(&mut self) -> Result<(), NoMemory> {
+        // A float sum lists a few writes and ranks them, in other arrays than it has for many.
+        for (slots, ranks) in [(self.slots / 4, true), (self.slots, false)] {
+            for first in (0..slots).step_by(16) {
+                self.add(&std::array::from_fn::<_, 16, _>(|at| Entry {
+                    slot: (first + at) as u16,
+                    word: 0,
+                }))?;
+            }
+            if ranks {
+                self.drain(64, &mut Run::default());
+            }
+            self.clear();
+        }
+        self.is_populated = true;
+        Ok(())
+    }
+
+    /// Whether [`populate`](Self::populate) has been called.
+    pub fn is_populated(&self) -> bool {
+        self.is_populated
+    }
+
+    /// Forgets all writes.
+    pub fn clear(&mut self) {
+        with_table!(&mut self.table, table => table.clear());
+    }
+
+    /// The memory held now.
+    pub fn bytes(&self) -> usize {
+        with_table!(&self.table, table => table.bytes())
+    }
+}

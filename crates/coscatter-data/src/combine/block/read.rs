@@ -1,0 +1,177 @@
+//! The ways to read a block that leave it sparse.
+
+use super::dense::{Dense, View};
+use super::{Block, SPAN_VALUES, Span, with_element};
+use crate::combine::element::Element;
+use crate::combine::run::Run;
+use crate::combine::touched::{count_ones, list_ones};
+use coscatter_os::cpu::{at_full_speed, prefetch, with_simd};
+use std::cell::Cell;
+use std::ops::Range;
+
+/// A walk copies so many values of a thick span at a time, so that a short walk is cheap and a long one in cache.
+const WALK_VALUES: usize = 1024;
+
+/// Reads many values of a block, at any places, without a search of its spans for each.
+pub struct Lookup<'a, T> {
+    block: &'a Block,
+    /// Some plain parts of the block, in order, each with its start. The longest is tried first.
+    stretches: Vec<(u64, &'a [T])>,
+    longest: (u64, &'a [T]),
+}
+
+impl<T: Element> Lookup<'_, T> {
+    /// Gives `take` each number below `count` with the value at its `place`, which lies in the block.
+    #[inline(always)]
+    pub fn for_each(&self, count: usize, place: impl Fn(usize) -> u64, mut take: impl FnMut(usize, T)) {
+        /// Nearly every value is a cache miss, and the processor looks only a few ahead by itself.
+        const AHEAD: usize = 48;
+        // All stretches lie in one array.
+        let array = self.longest.1.as_ptr().wrapping_sub(self.longest.0 as usize);
+        (0..AHEAD.min(count)).for_each(|nth| prefetch(array, place(nth) as usize));
+        for nth in 0..count {
+            prefetch(array, place((nth + AHEAD).min(count - 1)) as usize);
+            take(nth, self.get(place(nth)));
+        }
+    }
+
+    #[inline(always)]
+    fn get(&self, at: u64) -> T {
+        let inside = |&(start, values): &(u64, &[T])| values.get(at.wrapping_sub(start) as usize).copied();
+        inside(&self.longest).unwrap_or_else(|| {
+            let last = self.stretches.partition_point(|&(start, _)| start <= at).wrapping_sub(1);
+            self.stretches.get(last).and_then(inside).unwrap_or_else(|| self.search(at))
+        })
+    }
+
+    #[cold]
+    fn search(&self, at: u64) -> T {
+        T::from_raw(self.block.raw(at).unwrap_or(0))
+    }
+}
+
+impl Block {
+    /// For about so many `values`, of the block's type.
+    pub fn lookup<T: Element>(&self, values: usize) -> Lookup<'_, T> {
+        let stretches = self.stretches(values);
+        let longest = stretches.iter().copied().max_by_key(|(_, values)| values.len()).unwrap_or((0, &[]));
+        Lookup { block: self, stretches, longest }
+    }
+
+    /// Replaces each place with the bits of its value, unless one lies outside the block.
+    pub fn look_up(&self, places: &mut [u64]) -> bool {
+        let is_inside = places.iter().fold(true, |all, &at| all & (at < self.len));
+        if is_inside {
+            with_element!(self.ty, T => {
+                let (count, places) = (places.len(), Cell::from_mut(places).as_slice_of_cells());
+                let put = |nth: usize, value: T| places[nth].set(value.to_raw());
+                self.lookup(count).for_each(count, |nth| places[nth].get(), put)
+            });
+        }
+        is_inside
+    }
+
+    /// The bits of the value at `at`, if there is one.
+    pub fn raw(&self, at: u64) -> Option<u64> {
+        let fill = self.fill[at as usize % 2];
+        (at < self.len).then(|| with_element!(self.ty, T => self.get::<T>(at).map_or(fill, T::to_raw)))
+    }
+
+    /// None stands for the fill.
+    fn get<T: Element>(&self, at: u64) -> Option<T> {
+        if let Some(values) = self.dense.get().and_then(Dense::complete) {
+            return Some(values[at as usize]);
+        }
+        let (&start, &span) = self.spans.range(..=at).next_back()?;
+        let slot = u16::try_from(at - start).ok()?;
+        self.view(start, span, |view| match view {
+            View::Thin(slots, values) => slots.binary_search(&slot).ok().map(|nth| values.get(nth)),
+            View::Thick(_, values) => values.get(usize::from(slot)).copied(),
+        })
+    }
+
+    /// The number of touched values.
+    pub fn touched_count(&self) -> u64 {
+        let in_bitmaps = at_full_speed(
+            #[inline(always)]
+            || count_ones(&self.bits),
+        );
+        (self.slots.len() + in_bitmaps) as u64
+    }
+
+    /// The touched values from position `from` on, with their positions, in order.
+    ///
+    /// # Panics
+    /// If `T` is not their type.
+    pub fn touched<T: Element>(&self, from: u64) -> impl Iterator<Item = (u64, T)> {
+        let parts = self.spans_in(from..self.len).flat_map(|(start, span, part)| {
+            let step = if matches!(span, Span::Thin { .. }) { SPAN_VALUES } else { WALK_VALUES };
+            part.clone().step_by(step).map(move |at| (start, span, at..part.end.min(at + step)))
+        });
+        parts.flat_map(|(start, span, part)| {
+            let (mut slots, mut values) = (Vec::new(), Vec::new());
+            self.view(start, span, |view| copy(view, part, 0, (&mut slots, &mut values), |value: T| value));
+            slots.into_iter().map(move |slot| start + u64::from(slot)).zip(values)
+        })
+    }
+
+    /// Replaces `run` with the touched values of a range of at most 2^32, with slots that count from `offset`.
+    pub fn extract(&self, offset: u64, width: usize, run: &mut Run) {
+        debug_assert!(width as u64 <= 1 << u32::BITS);
+        run.clear();
+        for (start, span, part) in self.spans_in(offset..offset.saturating_add(width as u64)) {
+            let (shift, out) = (start.wrapping_sub(offset) as u32, (&mut run.slots, &mut run.words));
+            with_element!(self.word_type, T => self.view(start, span, |view| copy(view, part, shift, out, T::to_word)));
+        }
+    }
+
+    /// A position from `from` on before which no value is touched. It is near the next touched one, or the end.
+    pub fn untouched_until(&self, from: u64) -> u64 {
+        let next = self.spans_in(from..self.len).find(|(_, _, part)| !part.is_empty());
+        next.map_or(self.len, |(start, _, _)| start.max(from))
+    }
+
+    /// The spans that may reach into `range`: the start of each, and those of its slots that would lie inside.
+    fn spans_in(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Span, Range<usize>)> {
+        let first = self.spans.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);
+        self.spans.range(first..range.end.max(first)).map(move |(&start, &span)| {
+            let width = if let Span::Thick { width, .. } = span { width as usize } else { SPAN_VALUES };
+            let slot = |at: u64| at.saturating_sub(start).min(width as u64) as usize;
+            (start, span, slot(range.start)..slot(range.end))
+        })
+    }
+}
+
+/// Appends the touched slots in `part` of a span, plus `shift`, and their converted values.
+fn copy<T: Element, Out: bytemuck::Pod>(
+    view: View<T>,
+    part: Range<usize>,
+    shift: u32,
+    (out_slots, out_values): (&mut Vec<u32>, &mut Vec<Out>),
+    convert: impl Fn(T) -> Out,
+) {
+    match view {
+        _ if part.is_empty() => {}
+        View::Thin(slots, values) => {
+            let nth = |bound: usize| slots.partition_point(|&slot| usize::from(slot) < bound);
+            let taken = nth(part.start)..nth(part.end);
+            out_slots.extend(slots[taken.clone()].iter().map(|&slot| shift.wrapping_add(slot.into())));
+            out_values.extend(taken.map(|nth| convert(values.get(nth))));
+        }
+        View::Thick(bits, values) => with_simd(
+            #[inline(always)]
+            move |simd| {
+                let (first, words) = (out_slots.len(), part.start / 64..part.end.div_ceil(64));
+                list_ones(simd, &bits[words.clone()], shift.wrapping_add(64 * words.start as u32), out_slots);
+                // The words at either end may reach beyond the part.
+                let [start, end] = [part.start, part.end].map(|bound| {
+                    first + out_slots[first..].partition_point(|slot| slot.wrapping_sub(shift) < bound as u32)
+                });
+                out_slots.truncate(end);
+                out_slots.drain(first..start);
+                let value = |&slot: &u32| convert(values[slot.wrapping_sub(shift) as usize]);
+                out_values.extend(out_slots[first..].iter().map(value));
+            },
+        ),
+    }
+}

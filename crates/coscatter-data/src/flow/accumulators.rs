@@ -1,0 +1,226 @@
+//! Empty tables of accumulators, kept from bucket to bucket and from round to round, so that a steady job maps no memory.
+//!
+//! How many are open at once is up to the scheduler, and their sizes are up to the plan. So after a round that has filled
+//! tables, the next *prefaults* what any such round may need.
+//!
+//! Invariant: a spare table is kept only while there is room for it beside the most that those in use can grow to.
+
+use super::budget::{COMBINING_SLOT_BYTES, LISTED_SLOT_BYTES};
+use super::context::{Context, QUANTUM};
+use super::error::ExchangeError;
+use crate::combine::{Accumulator, REMEMBERED_ROUNDS, Run};
+use crate::plan::FEWEST_SLOTS;
+use coscatter_base::{Bug, JobConfig, Op, Policy, Type};
+use coscatter_os::Allowance;
+use std::collections::BTreeMap;
+
+/// A moved range cuts the tiles at its ends into buckets of any size. So many of each size are stocked, beside those that were seen.
+const CUT_TABLES: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Use {
+    /// Before the merger, where it can stop at any time.
+    Combining,
+    /// Holds any sum.
+    Merging,
+}
+
+/// Tables of one kind can stand in for each other. The number is that of their slots.
+type Kind = (usize, Use, Op, Type);
+
+/// The spare tables of one kind.
+#[derive(Default)]
+struct Spares {
+    tables: Vec<Accumulator>,
+    last_round: usize,
+    /// The buckets of this round that have needed one before their end. Behind a slow host, all would be open at once.
+    filled: usize,
+    /// How many there should be, and how many of those are still to be made.
+    wanted: usize,
+    lacking: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Accumulators {
+    spare: BTreeMap<Kind, Spares>,
+    spare_bytes: usize,
+    /// By [`Use`].
+    used_slots: [usize; 2],
+    round: usize,
+    /// Whether [`prefault`](Self::prefault) has work left.
+    is_stocking: bool,
+    /// The room that each of the last rounds had. The memory bound is that of the largest blocks.
+    rooms: [u64; REMEMBERED_ROUNDS],
+}
+
+/// An empty table keeps the digits that it has grown, which may be more than this round's values leave room for.
+fn is_too_wide(context: &Context, table: &Accumulator) -> bool {
+    table.bytes() as u64 > table.slots() as u64 * (context.budget.slot_bytes - LISTED_SLOT_BYTES as u64)
+}
+
+fn new_table(context: &Context, (slots, usage, op, ty): Kind) -> Result<Accumulator, ExchangeError> {
+    let most_slot_bytes = if usage == Use::Combining { COMBINING_SLOT_BYTES / 4 * 3 } else { usize::MAX };
+    Ok(Accumulator::new(op, ty, slots, most_slot_bytes, context.settings.has(Bug::InexactSum))?)
+}
+
+impl Accumulators {
+    pub fn begin_round(&mut self, context: &Context) {
+        let (job_config, layout) = (&context.settings.job_config, context.routes.tiling.layout());
+        let room =
+            job_config.accumulator_bytes(layout.largest_block().saturating_mul(layout.components().into()));
+        // A failed round does not return the tables that it was using.
+        (self.round, self.used_slots) = (self.round + 1, [0; 2]);
+        self.rooms[self.round % REMEMBERED_ROUNDS] = room.saturating_add(job_config.spare_bytes() as u64);
+    }
+
+    /// Says what is to be stocked. Rounds that differ by less than twice want the same, so a steady job prefaults once.
+    pub fn end_round(&mut self, context: &Context) {
+        let is_small = self.rooms.iter().all(|&room| room <= JobConfig::UNSTOCKED_BYTES as u64);
+        if is_small || self.spare.values().all(|spares| spares.filled == 0) {
+            return;
+        }
+        let may_move = context.topology().size() > 1 && context.settings.job_config.policy != Policy::Direct;
+        let (tile, cut) = (context.routes.tiling.slots(), if may_move { CUT_TABLES } else { 0 });
+        let sizes = (FEWEST_SLOTS.ilog2()..=tile.ilog2()).map(|shift| (1 << shift, Use::Merging, cut));
+        // The source has one, and the aggregator another while the link is slow.
+        let combining = 1 + usize::from(context.topology().hosts() > 1);
+        for (slots, usage, more) in sizes.chain([(tile, Use::Combining, combining)]) {
+            let most = if usage == Use::Merging { context.band_slots() as usize / slots } else { more };
+            let spares = self.spares(context, slots, usage);
+            let needed = (std::mem::take(&mut spares.filled) + more).min(most);
+            if needed > 2 * spares.wanted {
+                (spares.wanted, spares.lacking) = (needed, needed.saturating_sub(spares.tables.len()));
+                self.is_stocking = true;
+            }
+        }
+        self.spare.values_mut().for_each(|spares| spares.filled = 0);
+    }
+
+    /// Makes and populates a quantum of tables ahead of need, if there is room, and address space is not scarce.
+    pub fn prefault(&mut self, context: &Context) -> Result<(), ExchangeError> {
+        if !self.is_stocking || !Allowance::is_unlimited() {
+            return Ok(());
+        }
+        let mut effort = 0;
+        let tables = self.spare.values_mut().filter(|it| it.wanted > 0).flat_map(|it| &mut it.tables);
+        for table in tables.filter(|table| !table.is_populated()) {
+            table.populate()?;
+            effort += table.slots();
+            if effort >= QUANTUM {
+                break;
+            }
+        }
+        while self.is_stocking && effort < QUANTUM {
+            if let Some((&kind, spares)) = self.spare.iter_mut().find(|(_, it)| it.lacking > 0) {
+                (spares.lacking, spares.last_round) = (spares.lacking - 1, self.round);
+                let mut table = new_table(context, kind)?;
+                let is_real = self.spare_bytes < context.real_room_bytes();
+                if is_real && self.has_room(context, table.bytes() + JobConfig::UNSTOCKED_BYTES) {
+                    table.populate()?;
+                    effort += table.slots();
+                    self.spare_bytes += table.bytes();
+                    self.spare.entry(kind).or_default().tables.push(table);
+                } else {
+                    self.spare.entry(kind).or_default().lacking = 0;
+                }
+            } else {
+                self.is_stocking = false;
+            }
+        }
+        Ok(())
+    }
+
+    /// Frees spares until they leave a gather half of the room.
+    pub fn make_room(&mut self, context: &Context) {
+        let (job_config, layout) = (&context.settings.job_config, context.routes.tiling.layout());
+        let room = job_config.accumulator_bytes(layout.largest_block() * u64::from(layout.components())) / 2;
+        while self.spare_bytes as u64 > room + job_config.spare_bytes() as u64 {
+            self.free_oldest();
+        }
+    }
+
+    pub fn take(
+        &mut self,
+        context: &Context,
+        slots: usize,
+        usage: Use,
+    ) -> Result<Accumulator, ExchangeError> {
+        self.used_slots[usage as usize] += slots;
+        let (round, spares) = (self.round, self.spares(context, slots, usage));
+        spares.last_round = round;
+        let spare = spares.tables.pop().inspect(|table| self.spare_bytes -= table.bytes());
+        self.shed(context);
+        if let Some(table) = spare.filter(|table| usage == Use::Combining || !is_too_wide(context, table)) {
+            return Ok(table);
+        }
+        let table = new_table(context, (slots, usage, context.spec.op, context.spec.ty))?;
+        debug_assert!(!is_too_wide(context, &table), "the budget has room for a new table");
+        Ok(table)
+    }
+
+    /// Moves the sums of a merger's table into another, if it is wider than the plan allows. `run` is scratch.
+    pub fn narrow(
+        &mut self,
+        context: &Context,
+        table: &mut Accumulator,
+        run: &mut Run,
+    ) -> Result<(), ExchangeError> {
+        if !is_too_wide(context, table) {
+            return Ok(());
+        }
+        self.used_slots[Use::Merging as usize] -= table.slots();
+        let mut wide = std::mem::replace(table, self.take(context, table.slots(), Use::Merging)?);
+        let (mut entries, mut is_empty) = (Vec::new(), false);
+        while !is_empty {
+            is_empty = wide.drain(context.settings.job_config.scratch_entries(), run);
+            entries.clear();
+            run.append_to(&mut entries);
+            table.add(&entries)?;
+        }
+        Ok(())
+    }
+
+    /// Takes back an empty table. It `was_filled` if its bucket had it while more entries could come.
+    pub fn put(&mut self, context: &Context, table: Accumulator, usage: Use, was_filled: bool) {
+        self.used_slots[usage as usize] -= table.slots();
+        self.spare_bytes += table.bytes();
+        let spares = self.spares(context, table.slots(), usage);
+        spares.filled += usize::from(was_filled);
+        spares.tables.push(table);
+    }
+
+    fn spares(&mut self, context: &Context, slots: usize, usage: Use) -> &mut Spares {
+        self.spare.entry((slots, usage, context.spec.op, context.spec.ty)).or_default()
+    }
+
+    fn has_room(&self, context: &Context, more_bytes: usize) -> bool {
+        let ([combining, merging], listed) = (self.used_slots.map(|it| it as u64), LISTED_SLOT_BYTES as u64);
+        let slot_bytes = context.budget.slot_bytes - listed;
+        let tables = combining * COMBINING_SLOT_BYTES as u64 + merging * slot_bytes;
+        let bytes =
+            (tables + (self.spare_bytes + more_bytes) as u64).saturating_add(context.band_slots() * listed);
+        self.rooms.iter().any(|&room| bytes <= room)
+    }
+
+    /// Frees spares until the invariant holds: those that have been idle longest, and of those the smallest.
+    pub fn shed(&mut self, context: &Context) {
+        while self.spare_bytes > 0 && !self.has_room(context, 0) {
+            self.free_oldest();
+        }
+    }
+
+    fn free_oldest(&mut self) {
+        let oldest =
+            self.spare.values_mut().filter(|it| !it.tables.is_empty()).min_by_key(|it| it.last_round);
+        self.spare_bytes -= oldest.and_then(|it| it.tables.pop()).expect("spares have those bytes").bytes();
+    }
+
+    /// Whether a table for combining must be drained before more is added.
+    pub fn is_crowded(table: &Accumulator) -> bool {
+        table.bytes() > table.slots() * COMBINING_SLOT_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.spare_bytes
+    }
+}

@@ -1,0 +1,18 @@
+//! The state of a rank's link and tree, as a turn of an exchange sees it.
+
+/// What the rest of the node knows, and an exchange needs.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    /// See `Channels::is_fast`.
+    pub link_is_fast: bool,
+    /// Whether that has been measured, and is no guess.
+    pub is_known_fast: bool,
+    /// See `Channels::is_throttled`.
+    pub is_throttled: bool,
+    /// What this rank may have in flight on its link.
+    pub window_bytes: usize,
+    /// Whether the parent in the tree is ready to hear of this round.
+    pub can_report: bool,
+    /// The bulk that this rank still holds for ranks of its host. No window limits that.
+    pub near_unacked_bytes: usize,
+}

@@ -1,0 +1,60 @@
+//! Why an exchange stops, and the fault that its round then reports.
+
+use crate::combine::{BlockError, NoMemory};
+use coscatter_base::{BadInput, Fault, Layout, Malformed, Rank};
+
+#[derive(Clone, Debug)]
+pub enum ExchangeError {
+    Malformed(Malformed),
+    NoMemory(usize),
+    /// The array has more tiles than can be numbered. This rank owns its largest block.
+    TooLarge(Rank),
+    BadInput(BadInput),
+    /// A gather is asked for a block that the caller has taken back.
+    Withdrawn,
+}
+
+impl From<Malformed> for ExchangeError {
+    fn from(error: Malformed) -> ExchangeError {
+        ExchangeError::Malformed(error)
+    }
+}
+
+impl From<NoMemory> for ExchangeError {
+    fn from(NoMemory(bytes): NoMemory) -> ExchangeError {
+        ExchangeError::NoMemory(bytes)
+    }
+}
+
+impl From<BlockError> for ExchangeError {
+    fn from(error: BlockError) -> ExchangeError {
+        match error {
+            BlockError::Malformed(error) => ExchangeError::Malformed(error),
+            BlockError::NoMemory(bytes) => ExchangeError::NoMemory(bytes),
+        }
+    }
+}
+
+impl From<BadInput> for ExchangeError {
+    fn from(what: BadInput) -> ExchangeError {
+        ExchangeError::BadInput(what)
+    }
+}
+
+impl ExchangeError {
+    pub fn too_large(layout: &Layout) -> ExchangeError {
+        let largest =
+            (0..layout.ranks()).max_by_key(|&rank| layout.block(rank).end - layout.block(rank).start);
+        ExchangeError::TooLarge(Rank(largest.unwrap_or(0) as u32))
+    }
+
+    pub fn fault(self, rank: Rank) -> Fault {
+        match self {
+            ExchangeError::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },
+            ExchangeError::NoMemory(bytes) => Fault::OutOfMemory { rank, bytes: bytes as u64 },
+            ExchangeError::TooLarge(rank) => Fault::OutOfMemory { rank, bytes: u64::MAX },
+            ExchangeError::Withdrawn => Fault::GaveUp { rank },
+            ExchangeError::BadInput(what) => Fault::BadInput { rank, what },
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! The reader's side of shared pages: a k-way merge of the lists of spans that the sources of this host have lent.
+//!
+//! Each source sends each stage of this rank its spans in the order of their [`Turn`]s, a window at a time (`source::lender`).
+//! So a reader's memory depends neither on the skew, nor on how many ranks its host has.
+//!
+//! A source keeps lent entries unchanged while the round can commit. A dead or restarted one may leave anything in
+//! them, so only their bounds matter to safety, and those are checked against a mapping that we keep alive.
+//!
+//! Invariant: a source's spans are read in the order sent, so a count says which have come back.
+
+use super::context::Context;
+use super::message::{Extent, Handoff, Message, Span, Stage, take_record};
+use super::outbox::Outbox;
+use crate::combine::{Accumulator, Entry};
+use bytes::{Buf, Bytes};
+use coscatter_base::{Malformed, Rank};
+use coscatter_os::Region;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+/// The order of buckets: by sweep, and then from the next host on, so that each host is sending to a different one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub sweep: u32,
+    hosts_on: u32,
+    pub position: u64,
+}
+
+impl Turn {
+    /// No bucket of that sweep comes earlier.
+    pub fn first_of(sweep: u32) -> Turn {
+        Turn { sweep, hosts_on: 0, position: 0 }
+    }
+
+    pub fn of(context: &Context, position: u64, merger: Rank) -> Turn {
+        let (hosts, to) = (context.topology().hosts() as u32, context.topology().host(merger).0);
+        let hosts_on = if to >= context.host.0 { to } else { to + hosts } - context.host.0;
+        Turn { sweep: context.routes.tiling.sweep(position), hosts_on, position }
+    }
+}
+
+/// What one source has lent to one stage.
+#[derive(Default)]
+struct Feed {
+    pool: Option<Arc<Region>>,
+    lists: VecDeque<(Handoff, Bytes)>,
+    /// The first span, or what is left of it.
+    head: Option<(Turn, Extent)>,
+    /// The header of the list that is being read, or was read last, and that of the last to come.
+    reading: Option<Handoff>,
+    latest: Option<Handoff>,
+    /// All its spans of the sweeps before this have been read.
+    read_until: u32,
+    /// The spans that have been read, and that the source has not been told of.
+    unreturned: u32,
+}
+
+impl Feed {
+    fn until(&self) -> u32 {
+        self.reading.map_or(0, |handoff| handoff.until)
+    }
+
+    /// Whether its source has sent its last list, and so has no use for more pages or for more room.
+    fn has_ended(&self, context: &Context) -> bool {
+        self.latest.is_some_and(|it| it.is_last && it.until == context.sweeps())
+    }
+
+    fn is_starved(&self) -> bool {
+        self.head.is_none() && self.reading.is_some_and(|it| !it.is_last)
+    }
+
+    fn is_at(&self, turn: Turn) -> bool {
+        self.head.is_some_and(|(head, _)| head == turn)
+    }
+
+    /// Moves on to the next span that has come.
+    fn advance(&mut self, context: &Context) -> Result<(), Malformed> {
+        let last = self.head.take().map(|(turn, _)| turn);
+        while let Some((handoff, spans)) = self.lists.front_mut() {
+            self.reading = Some(*handoff);
+            let Some(bytes) = spans.get(..size_of::<Span>()) else {
+                self.read_until = if handoff.is_last { handoff.until } else { self.read_until };
+                self.lists.pop_front();
+                continue;
+            };
+            let Span { position, extent } = bytemuck::pod_read_unaligned(bytes);
+            spans.advance(size_of::<Span>());
+            let room = self.pool.as_ref().map_or(0, |pool| pool.bytes() / size_of::<Entry>());
+            if extent.len == 0 || extent.start as usize + extent.len as usize > room {
+                return Err(Malformed("a span lies outside its pool"));
+            }
+            context.check_whole(extent.len as usize)?;
+            let turn = match last.filter(|last| last.position == position) {
+                Some(same) => same,
+                None => Turn::of(context, position, context.bucket(position)?.merger),
+            };
+            (self.head, self.read_until) = (Some((turn, extent)), turn.sweep.min(handoff.until));
+            break;
+        }
+        Ok(())
+    }
+
+    /// The entries of its head, or of a part of an earlier head.
+    fn entries(&self, Extent { start, len }: Extent) -> &[Entry] {
+        let pool = self.pool.as_ref().expect("the extent was checked against it");
+        // SAFETY: `advance` has checked the extent against this mapping, which is never replaced and cannot shrink.
+        // Any bytes are entries. Should they change while we read, no index is taken from them unmasked.
+        unsafe { std::slice::from_raw_parts(pool.as_ptr().cast::<Entry>().add(start as usize), len as usize) }
+    }
+
+    /// The lengths of the spans that it has next for `turn`.
+    fn lengths(&self, turn: Turn) -> impl Iterator<Item = usize> {
+        let head = self.head.map(|(turn, extent)| Span { position: turn.position, extent });
+        let lists = self.lists.iter().flat_map(|(_, spans)| spans.chunks_exact(size_of::<Span>()));
+        let spans = head.into_iter().chain(lists.map(bytemuck::pod_read_unaligned));
+        spans.take_while(move |span| span.position == turn.position).map(|span| span.extent.len as usize)
+    }
+}
+
+/// What waits for one stage of this rank.
+pub(crate) struct Inbox {
+    /// By local rank, with the one that was read last.
+    feeds: Vec<Feed>,
+    local_rank: usize,
+    /// How many feeds have a head, and how many are starved. Each turn of the engine asks, and most find nothing.
+    heads: usize,
+    starved: usize,
+    /// Whether a span has been read since the sources were last told.
+    has_read: bool,
+}
+
+impl Inbox {
+    fn new(local_ranks: usize) -> Inbox {
+        let feeds = std::iter::repeat_with(Feed::default).take(local_ranks).collect();
+        Inbox { feeds, local_rank: 0, heads: 0, starved: 0, has_read: false }
+    }
+
+    fn advance(&mut self, context: &Context, local_rank: usize) -> Result<(), Malformed> {
+        let feed = &mut self.feeds[local_rank];
+        self.heads -= usize::from(feed.head.is_some());
+        self.starved -= usize::from(feed.is_starved());
+        let outcome = feed.advance(context);
+        self.heads += usize::from(feed.head.is_some());
+        self.starved += usize::from(feed.is_starved());
+        outcome
+    }
+
+    /// Whether no span waits to be read.
+    pub fn is_empty(&self) -> bool {
+        self.heads == 0
+    }
+
+    /// Whether every source has begun to hand over.
+    pub fn has_heard_all(&self) -> bool {
+        self.feeds.iter().all(|feed| feed.reading.is_some())
+    }
+
+    /// Whether some source's next span is still to come, so that its turn is unknown.
+    pub fn is_starved(&self) -> bool {
+        self.starved > 0
+    }
+
+    /// Whether some source needs its spans back, or has a later lot behind them, which may go back to an earlier sweep.
+    pub fn is_urgent(&self, context: &Context) -> bool {
+        let can_wait = |feed: &Feed| feed.has_ended(context) && feed.until() == context.sweeps();
+        !self.is_empty() && self.feeds.iter().any(|feed| feed.head.is_some() && !can_wait(feed))
+    }
+
+    /// The spans of the sweeps before this come in order, and no source will add to them.
+    pub fn until(&self) -> u32 {
+        self.feeds.iter().map(Feed::until).min().unwrap_or(0)
+    }
+
+    /// All of the sweeps before this has been read.
+    pub fn read_until(&self) -> u32 {
+        self.feeds.iter().map(|feed| feed.read_until).min().unwrap_or(0)
+    }
+
+    /// The first turn before sweep `until`, or before `streamed_until` if its source has not closed its sweep. True in that case.
+    pub fn first(&self, until: u32, streamed_until: u32) -> Option<(Turn, bool)> {
+        if self.is_empty() {
+            return None;
+        }
+        let heads = self
+            .feeds
+            .iter()
+            .filter_map(|feed| feed.head.map(|(turn, _)| (turn, turn.sweep >= feed.until())));
+        heads
+            .filter(|&(turn, is_streamed)| turn.sweep < if is_streamed { streamed_until } else { until })
+            .min()
+    }
+
+    /// How many entries [`take`](Self::take) can give for `turn`, up to `most`.
+    pub fn count(&self, turn: Turn, most: usize) -> usize {
+        let mut count = 0;
+        for length in self.feeds.iter().filter(|feed| feed.is_at(turn)).flat_map(|feed| feed.lengths(turn)) {
+            count += length;
+            if count >= most {
+                break;
+            }
+        }
+        count.min(most)
+    }
+
+    /// The local rank whose entries [`take`](Self::take) gives next.
+    pub fn next_feed(&self, turn: Turn) -> Option<usize> {
+        (self.local_rank..self.feeds.len())
+            .chain(0..self.local_rank)
+            .find(|&local_rank| self.feeds[local_rank].is_at(turn))
+    }
+
+    /// Up to `most` more entries for `turn`. They count as read. `most` must not part a pair.
+    pub fn take(
+        &mut self,
+        context: &Context,
+        turn: Turn,
+        most: usize,
+    ) -> Result<Option<&[Entry]>, Malformed> {
+        let Some(local_rank) = self.next_feed(turn) else { return Ok(None) };
+        let feed = &mut self.feeds[local_rank];
+        let (_, rest) = feed.head.as_mut().expect("it is at this turn");
+        let extent = rest.split_off((rest.len as usize).min(most) as u32);
+        if rest.len == 0 {
+            feed.unreturned += 1;
+            self.has_read = true;
+            self.advance(context, local_rank)?;
+        }
+        self.local_rank = local_rank;
+        let next = &self.feeds[self.next_feed(turn).unwrap_or(local_rank)];
+        next.head.inspect(|&(_, extent)| Accumulator::prefetch(next.entries(extent)));
+        Ok(Some(self.feeds[local_rank].entries(extent)))
+    }
+
+    fn bytes(&self) -> usize {
+        let lists = self.feeds.iter().flat_map(|feed| &feed.lists).map(|(_, spans)| spans.len());
+        lists.sum::<usize>()
+    }
+}
+
+/// An inbox for each [`Stage`].
+pub(crate) struct Inboxes([Inbox; Stage::ALL.len()]);
+
+impl Index<Stage> for Inboxes {
+    type Output = Inbox;
+
+    fn index(&self, stage: Stage) -> &Inbox {
+        &self.0[stage as usize]
+    }
+}
+
+impl IndexMut<Stage> for Inboxes {
+    fn index_mut(&mut self, stage: Stage) -> &mut Inbox {
+        &mut self.0[stage as usize]
+    }
+}
+
+impl Inboxes {
+    pub fn new(context: &Context) -> Inboxes {
+        Inboxes(Stage::ALL.map(|_| Inbox::new(context.neighbours().len())))
+    }
+
+    /// Whether the aggregator can't tell which bucket comes next.
+    pub fn is_starved(&self) -> bool {
+        self.0[..Stage::Merger as usize].iter().any(Inbox::is_starved)
+    }
+
+    /// Takes the lists of a handoff from a source of this host.
+    pub fn accept(
+        &mut self,
+        context: &Context,
+        (from, pool): (Rank, Option<Arc<Region>>),
+        mut records: Bytes,
+    ) -> Result<(), Malformed> {
+        while !records.is_empty() {
+            let (handoff, spans, _) = take_record::<Handoff>(&mut records)?;
+            let (inbox, local_rank) = (&mut self[handoff.stage], context.topology().local_rank(from));
+            let feed = &mut inbox.feeds[local_rank];
+            let follows = |last: Handoff| match last.is_last {
+                true => last.until < context.sweeps() && last.until <= handoff.until,
+                false => last.until == handoff.until,
+            };
+            if handoff.until > context.sweeps() || !feed.latest.replace(handoff).is_none_or(follows) {
+                return Err(Malformed("sweeps out of order"));
+            } else if !spans.len().is_multiple_of(size_of::<Span>()) {
+                return Err(Malformed("a list ends inside a span"));
+            }
+            feed.pool = feed.pool.take().or_else(|| pool.clone());
+            feed.lists.push_back((handoff, spans));
+            if feed.head.is_none() {
+                inbox.advance(context, local_rank)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the sources what has been read, unless they have no use for more pages or for more room.
+    pub fn give_back(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.0.each_mut().map(|inbox| std::mem::take(&mut inbox.has_read)) == [false; _] {
+            return;
+        }
+        for (local_rank, &source) in context.neighbours().iter().enumerate() {
+            let spans = self.0.each_mut().map(|Inbox { feeds, .. }| {
+                if feeds[local_rank].has_ended(context) {
+                    0
+                } else {
+                    std::mem::take(&mut feeds[local_rank].unreturned)
+                }
+            });
+            if spans.iter().any(|&spans| spans > 0) {
+                outbox.tell(source, &Message::Return(spans));
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Inbox::bytes).sum()
+    }
+}

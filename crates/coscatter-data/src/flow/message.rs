@@ -1,0 +1,164 @@
+//! The messages of an exchange. Each is a [`Message`] followed by its data.
+
+use crate::combine::Entry;
+use bytemuck::{Pod, Zeroable};
+use bytes::{Buf, Bytes};
+use coscatter_base::codec::{append, decode_prefix};
+use coscatter_base::{Malformed, Rank};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Source to a rank of its host: records follow, each a [`Handoff`] with a list of [`Span`]s.
+    Handoff,
+    /// The answer: so many more spans have been read by each [`Stage`], and their pages can be used again.
+    Return([u32; Stage::ALL.len()]),
+    /// Aggregator to merger, along a rail: records follow, each with a [`Header`]. It brings credit for the other way,
+    /// whose bytes are filled in as it leaves.
+    Data([u8; 4]),
+    /// Gateway or relay to a host, and on within it: the same, for any of its mergers and without credit.
+    Thin,
+    /// To a relay: the same, for the hosts of its column.
+    Relay,
+    /// Merger to aggregator: records that cost so much credit have been merged.
+    Credit(u32),
+    /// Merger to an owner or its partner: records follow, each a [`Receipt`] with a finished piece of a block.
+    Results,
+    /// Up the tree, and down: the counts of the steps before `until`. See `tally`.
+    Sent {
+        until: u32,
+        counts: Vec<(u64, u64)>,
+    },
+    Expected {
+        until: u32,
+        counts: Vec<(u64, u64)>,
+    },
+    /// A gather's records follow: requests, which cost credit and bring some as [`Message::Data`] does, or any others.
+    Requests([u8; 4]),
+    Gather,
+}
+
+/// The part of a rank that reads a span.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// The aggregator, which sends it by way of a third host; with all else for the merger's host; or straight to the merger.
+    Relay,
+    Gateway,
+    Rail,
+    Merger,
+}
+
+impl Stage {
+    pub const ALL: [Stage; 4] = [Stage::Relay, Stage::Gateway, Stage::Rail, Stage::Merger];
+}
+
+/// What a reader must know of a list of spans.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Handoff {
+    pub stage: Stage,
+    /// With the list that `is_last` of its lot, the source has handed over all of the sweeps before this.
+    pub until: u32,
+    pub is_last: bool,
+}
+
+/// Consecutive entries of one page, by their places in the pool.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Extent {
+    pub start: u32,
+    pub len: u32,
+}
+
+impl Extent {
+    pub const EMPTY: Extent = Extent { start: 0, len: 0 };
+
+    /// Takes `len` entries off the front.
+    pub fn split_off(&mut self, len: u32) -> Extent {
+        (self.start, self.len) = (self.start + len, self.len - len);
+        Extent { start: self.start - len, len }
+    }
+}
+
+/// Entries of the tile or bucket that begins at `position`.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Span {
+    pub position: u64,
+    pub extent: Extent,
+}
+
+/// What a merger must know of a record of entries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Where its bucket begins.
+    pub position: u64,
+    /// How many of the entries that the sources counted are delivered with it. Merging leaves fewer.
+    pub counted: u64,
+    pub form: Form,
+    /// Its source is streaming, so it must be merged as soon as its band is open.
+    pub is_streamed: bool,
+}
+
+/// What an owner or its partner must know of a piece.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    /// Whose block it is of.
+    pub owner: Rank,
+    /// With the last piece of a moved bucket: the entries that the sources counted for that.
+    pub counted: u64,
+}
+
+/// How the entries of a record are written.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Form {
+    /// Merged, sorted and encoded: the fewest bytes.
+    Run,
+    /// As they lay in their pages: the least work.
+    Raw,
+    /// The same two, after a pattern's [`Tag`](super::dictionary::Tag). Unless that is new, the slots are left out.
+    TaggedRun,
+    TaggedRaw,
+}
+
+impl Header {
+    /// The most that it takes, with its record's length.
+    pub const MOST_BYTES: usize = 32;
+}
+
+impl Message {
+    pub fn read(bytes: &Bytes) -> Result<(Message, Bytes), Malformed> {
+        let (message, data) = decode_prefix(bytes)?;
+        Ok((message, bytes.slice(bytes.len() - data.len()..)))
+    }
+}
+
+/// Begins a record, whose `bytes` of data must follow.
+pub(crate) fn begin_record(out: &mut impl std::io::Write, header: &impl Serialize, bytes: usize) {
+    append(&(header, bytes as u32), out);
+}
+
+/// Takes the first record off `bytes`. Gives its header, its data and its whole length.
+pub(crate) fn take_record<H: DeserializeOwned>(bytes: &mut Bytes) -> Result<(H, Bytes, usize), Malformed> {
+    let (before, ((header, length), rest)) = (bytes.len(), decode_prefix::<(H, u32)>(bytes)?);
+    if length as usize > rest.len() {
+        return Err(Malformed("a message ends inside a record"));
+    }
+    bytes.advance(before - rest.len());
+    let data = bytes.split_to(length as usize);
+    Ok((header, data, before - bytes.len()))
+}
+
+/// The entries of a raw record.
+pub(crate) fn entries(data: &[u8]) -> Result<&[Entry], Malformed> {
+    bytemuck::try_cast_slice(data).map_err(|_| Malformed("entries end in the middle of one"))
+}
+
+/// Whether a message, without its address, carries entries.
+pub fn has_entries(bytes: &Bytes) -> bool {
+    use Message::{Data, Gather, Relay, Requests, Thin};
+    matches!(Message::read(bytes), Ok((Data(_) | Thin | Relay | Requests(_) | Gather, data)) if !data.is_empty())
+}
+
+#[cfg(test)]
+coscatter_pins::pin!(exchange: Message, Handoff, Header, Receipt, super::dictionary::Tag, crate::combine::Piece);

@@ -1,0 +1,312 @@
+//! What an exchange has to send.
+//!
+//! Records for one receiver are gathered into messages while they wait, so a busy link carries few and large ones.
+//!
+//! Invariant: a stream's records leave in the order in which they came.
+
+use super::conservation::Balance;
+use super::context::Context;
+use super::credit::{Credit, WAITING_RECORD_BYTES};
+use super::dictionary::Dictionary;
+use super::message::Message;
+use super::pace::{Backlog, Link, Pace};
+use bytes::Bytes;
+use coscatter_base::codec::append;
+use coscatter_base::{Bug, Rank, Stats};
+use coscatter_channel::{Buffers, Lane, Payload};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A message with less than this waits for more, while more is being made.
+const LEAST_MESSAGE_BYTES: usize = 16 << 10;
+
+/// What a stream carries. Results go first, or they would pile up on a few links at the end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    Results,
+    Relay,
+    Thin,
+    Data,
+    /// A gather's: the records that others wait for, requests, and answers. Those go last, or requests would be late.
+    Prompt,
+    Requests,
+    Answers,
+}
+
+impl Kind {
+    fn needs_credit(self) -> bool {
+        matches!(self, Kind::Data | Kind::Requests)
+    }
+
+    fn message(self) -> Message {
+        match self {
+            Kind::Results => Message::Results,
+            Kind::Relay => Message::Relay,
+            Kind::Thin => Message::Thin,
+            Kind::Data => Message::Data([0; 4]),
+            Kind::Requests => Message::Requests([0; 4]),
+            Kind::Prompt | Kind::Answers => Message::Gather,
+        }
+    }
+
+    /// Its queue, if it is for another host.
+    fn queue(self) -> usize {
+        match self {
+            Kind::Results | Kind::Prompt => RESULTS,
+            Kind::Relay | Kind::Thin | Kind::Data | Kind::Requests => ENTRIES,
+            Kind::Answers => ANSWERS,
+        }
+    }
+}
+
+/// The queues, in the order in which they are served.
+const NEAR: usize = 0;
+const RESULTS: usize = 1;
+const ENTRIES: usize = 2;
+const ANSWERS: usize = 3;
+
+#[derive(Default)]
+struct Stream {
+    /// Only the last is still added to. Each comes with the credit that it costs.
+    messages: VecDeque<(Payload, usize)>,
+    is_ready: bool,
+    is_waiting_for_more: bool,
+}
+
+pub(crate) struct Outbox {
+    me: Rank,
+    /// What the node needs at the start of each message, to bring it to the peer's exchange.
+    address: Vec<u8>,
+    pub buffers: Buffers,
+    /// Messages that need not wait for room on a link, and those for this rank itself.
+    prompt: VecDeque<(Rank, Bytes)>,
+    pub own: VecDeque<Bytes>,
+    streams: BTreeMap<(Rank, Kind), Stream>,
+    /// By queue: the streams whose first message can leave.
+    ready: [VecDeque<(Rank, Kind)>; 4],
+    waiting_for_more: Vec<(Rank, Kind)>,
+    near: Vec<Rank>,
+    /// By the queue of their kind.
+    held_bytes: [usize; 4],
+    limit_bytes: usize,
+    result_limit_bytes: usize,
+    /// See `Conditions`.
+    pub near_unacked_bytes: usize,
+    credit: Credit,
+    pub link: Link,
+    pub balance: Balance,
+    /// The slots that need not be sent, or come, again.
+    pub dictionary: Dictionary,
+    pub stats: Stats,
+}
+
+impl Outbox {
+    pub fn new(context: &Context, address: Vec<u8>, buffers: Buffers) -> Outbox {
+        let is_planted = context.settings.has(Bug::NoCredit);
+        Outbox {
+            me: context.me(),
+            address,
+            buffers,
+            prompt: VecDeque::new(),
+            own: VecDeque::new(),
+            streams: BTreeMap::new(),
+            ready: Default::default(),
+            waiting_for_more: Vec::new(),
+            near: context.neighbours().to_vec(),
+            held_bytes: [0; 4],
+            limit_bytes: if is_planted { usize::MAX / 2 } else { context.settings.job_config.outbox_bytes() },
+            result_limit_bytes: context.result_limit_bytes(),
+            near_unacked_bytes: 0,
+            credit: Credit::new(&context.settings, context.topology().hosts()),
+            link: Link::default(),
+            balance: Balance::new(context.me()),
+            dictionary: Dictionary::default(),
+            stats: Stats::default(),
+        }
+    }
+
+    /// The start of a message.
+    pub fn begin(&self, message: &Message) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(128);
+        bytes.extend_from_slice(&self.address);
+        append(message, &mut bytes);
+        bytes
+    }
+
+    /// Sends a message that is small, or stays within the host.
+    pub fn send_now(&mut self, to: Rank, bytes: Vec<u8>) {
+        let bytes = Bytes::from(bytes);
+        if to == self.me {
+            self.own.push_back(bytes.slice(self.address.len()..))
+        } else {
+            self.prompt.push_back((to, bytes))
+        }
+    }
+
+    pub fn tell(&mut self, to: Rank, message: &Message) {
+        self.send_now(to, self.begin(message));
+    }
+
+    /// The most in a message of data, and so in a record.
+    pub fn message_bytes(&self) -> usize {
+        (self.credit.most_cost - WAITING_RECORD_BYTES).min(self.link.most_message_bytes())
+    }
+
+    /// Has `write` add a record of up to `most_bytes` to a stream.
+    pub fn add<T>(
+        &mut self,
+        key: (Rank, Kind),
+        most_bytes: usize,
+        write: impl FnOnce(&mut Payload) -> T,
+    ) -> T {
+        let (start, limit) = (self.start_bytes(key.1), self.message_bytes());
+        let open = self.streams.get(&key).and_then(|stream| stream.messages.back());
+        let surcharge = if key.1.needs_credit() { WAITING_RECORD_BYTES } else { 0 };
+        let is_full = |(open, cost): &(Payload, usize)| {
+            open.len() - start + most_bytes > limit || cost + most_bytes + surcharge > self.credit.most_cost
+        };
+        let fresh = open.is_none_or(is_full).then(|| self.begin(&key.1.message()));
+        let stream = self.streams.entry(key).or_default();
+        stream.messages.extend(fresh.map(|message| (message.into(), 0)));
+        let (message, cost) = stream.messages.back_mut().expect("one is open or has just been begun");
+        let before = message.len();
+        if before + most_bytes > message.capacity() {
+            let mut larger = self.buffers.take((before + most_bytes).max((2 * before).min(start + limit)));
+            larger.extend_from_slice(message);
+            *message = larger;
+        }
+        let written = write(message);
+        debug_assert!(message.len() - before <= most_bytes);
+        *cost += message.len() - before + surcharge;
+        self.held_bytes[key.1.queue()] += message.len() - before;
+        if stream.messages[0].0.len() >= LEAST_MESSAGE_BYTES || stream.messages.len() > 1 {
+            self.offer(key);
+        } else if !std::mem::replace(&mut stream.is_waiting_for_more, true) {
+            self.waiting_for_more.push(key);
+        }
+        // Were each to wait for its own length, all hosts would send to the heaviest mergers first, and flood them.
+        if !self.link.is_fast && self.backlog(ENTRIES).is_worth_sending() {
+            self.flush();
+        }
+        written
+    }
+
+    fn start_bytes(&self, kind: Kind) -> usize {
+        self.address.len() + 1 + if kind.needs_credit() { size_of::<u32>() } else { 0 }
+    }
+
+    /// Lets short messages leave, in the order in which they were begun.
+    pub fn flush(&mut self) {
+        for key in std::mem::take(&mut self.waiting_for_more) {
+            self.streams.entry(key).and_modify(|stream| stream.is_waiting_for_more = false);
+            self.offer(key);
+        }
+    }
+
+    /// Lists a stream as ready, if its credit covers its first message.
+    fn offer(&mut self, key @ (to, kind): (Rank, Kind)) {
+        let Some(stream) = self.streams.get_mut(&key).filter(|stream| !stream.is_ready) else { return };
+        let Some(&(_, cost)) = stream.messages.front() else { return };
+        stream.is_ready = !kind.needs_credit() || self.credit.covers(to, cost, self.link.is_fast);
+        let queue = if self.near.contains(&to) { NEAR } else { kind.queue() };
+        self.ready[queue].extend(stream.is_ready.then_some(key));
+        self.stats.credit_stalls += u64::from(!stream.is_ready);
+    }
+
+    pub fn take_credit(&mut self, from: Rank, bytes: u32) {
+        if bytes > 0 {
+            self.credit.regain(from, bytes);
+            [Kind::Data, Kind::Requests].into_iter().for_each(|kind| self.offer_if_long((from, kind)));
+        }
+    }
+
+    /// Offers a stream, unless its only message is waiting for more.
+    fn offer_if_long(&mut self, key: (Rank, Kind)) {
+        if self
+            .streams
+            .get(&key)
+            .is_some_and(|stream| !stream.is_waiting_for_more || stream.messages.len() > 1)
+        {
+            self.offer(key);
+        }
+    }
+
+    /// Records of that cost, from an aggregator, have been merged.
+    pub fn give_credit(&mut self, to: Rank, cost: usize) {
+        if self.credit.earn(to, cost, if self.link.is_throttled { LEAST_MESSAGE_BYTES } else { usize::MAX }) {
+            let message = Message::Credit(self.credit.grant(to));
+            self.tell(to, &message);
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.held_bytes[ENTRIES] >= self.limit_bytes
+    }
+
+    /// Whether another bucket may be finished. Results need no credit, so the links alone make this room.
+    pub fn has_room_for_results(&self) -> bool {
+        self.result_bytes() < self.result_limit_bytes
+    }
+
+    pub fn result_bytes(&self) -> usize {
+        self.held_bytes[RESULTS] + self.near_unacked_bytes
+    }
+
+    /// Requests that wait for credit take none of this room, or two ranks could each wait for the other's answers.
+    pub fn has_room_for_answers(&self) -> bool {
+        self.link.has_room_for_answers(&self.backlog(ANSWERS))
+    }
+
+    pub fn pace(&self) -> Pace {
+        self.link.pace(&self.backlog(ENTRIES))
+    }
+
+    fn backlog(&self, queue: usize) -> Backlog {
+        let ready = &self.ready[queue];
+        let (bytes, limit_bytes) = (self.held_bytes[queue], self.limit_bytes);
+        Backlog { bytes, limit_bytes, ready: ready.len(), short: self.waiting_for_more.len() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held_bytes[ENTRIES] + self.held_bytes[ANSWERS]
+    }
+
+    /// The mergers whose credit is being waited for.
+    pub fn debtors(&self) -> impl Iterator<Item = Rank> {
+        let is_stalled = |it: &Stream| !it.is_ready && !it.is_waiting_for_more && !it.messages.is_empty();
+        self.streams.iter().filter(move |(_, stream)| is_stalled(stream)).map(|((rank, _), _)| *rank)
+    }
+
+    /// The next message. Records for other hosts come only if the links have room.
+    pub fn poll(&mut self, room_bytes: usize) -> Option<(Rank, Lane, Bytes)> {
+        if let Some((to, bytes)) = self.prompt.pop_front() {
+            return Some((to, Lane::Control, bytes));
+        }
+        self.link.is_full = room_bytes == 0;
+        let open_queues = if self.link.is_full { 1 } else { self.ready.len() };
+        let (key @ (to, kind), (mut message, cost)) = loop {
+            let key @ (to, kind) = self.ready[..open_queues].iter_mut().find_map(VecDeque::pop_front)?;
+            let stream = self.streams.get_mut(&key).expect("only streams are listed");
+            stream.is_ready = false;
+            // It may have outgrown its credit while it was listed.
+            match stream.messages.pop_front_if(|(_, cost)| {
+                !kind.needs_credit() || self.credit.covers(to, *cost, self.link.is_fast)
+            }) {
+                Some(first) => break (key, first),
+                None => self.stats.credit_stalls += 1,
+            }
+        };
+        let start = self.start_bytes(kind);
+        if kind.needs_credit() {
+            self.credit.spend(to, cost);
+            // Credit that waited with the message would stop the other rank's link too.
+            let mut grant = self.credit.grant(to);
+            if self.link.is_throttled && grant as usize >= LEAST_MESSAGE_BYTES / 4 {
+                self.tell(to, &Message::Credit(std::mem::take(&mut grant)));
+            }
+            message[start - size_of::<u32>()..start].copy_from_slice(&grant.to_le_bytes());
+        }
+        self.held_bytes[kind.queue()] -= message.len() - start;
+        self.offer_if_long(key);
+        Some((to, Lane::Bulk, message.freeze()))
+    }
+}

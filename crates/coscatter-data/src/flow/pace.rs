@@ -1,0 +1,73 @@
+//! How far the aggregator runs ahead of the link, and whether it spends its core on saving bytes.
+
+/// A slow link takes several times as long over so much as a core takes over a message.
+const LEAST_MEAN_BYTES: usize = 4 << 10;
+/// The longest message on a slow link, where control waits behind it, and on a fast one, where each costs a system call.
+const MOST_MESSAGE_BYTES: [usize; 2] = [64 << 10, 256 << 10];
+/// So many keep a slow link busy, beside those in flight.
+const LEAD_MESSAGES: usize = 8;
+/// What may wait for a fast link. More would leave the cache before it is sent.
+const FAST_BACKLOG_BYTES: usize = 256 << 10;
+
+/// What the aggregator should do with its next bucket.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pace {
+    /// The link takes bytes faster than a core can save them.
+    Raw,
+    /// It is backed up.
+    Merge,
+    Wait,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    pub is_fast: bool,
+    pub is_throttled: bool,
+    /// As of the last poll.
+    pub is_full: bool,
+}
+
+/// The entries that wait for the link.
+pub(crate) struct Backlog {
+    pub bytes: usize,
+    pub limit_bytes: usize,
+    /// Streams with a message that can leave, and those whose only message waits for more.
+    pub ready: usize,
+    pub short: usize,
+}
+
+impl Backlog {
+    /// Whether the messages are, on average, long enough for a slow link.
+    pub fn is_worth_sending(&self) -> bool {
+        self.bytes >= (self.ready + self.short) * LEAST_MEAN_BYTES
+    }
+}
+
+impl Link {
+    pub fn most_message_bytes(&self) -> usize {
+        MOST_MESSAGE_BYTES[usize::from(self.is_fast)]
+    }
+
+    /// Whether to make more of a gather's answers. Those that wait can no longer be overtaken by more urgent ones.
+    pub fn has_room_for_answers(&self, backlog: &Backlog) -> bool {
+        let has_enough = match self.is_fast {
+            true => backlog.bytes >= 4 * FAST_BACKLOG_BYTES,
+            false => backlog.bytes >= 2 * self.most_message_bytes() && backlog.is_worth_sending(),
+        };
+        !has_enough && backlog.bytes < backlog.limit_bytes
+    }
+
+    pub fn pace(&self, backlog: &Backlog) -> Pace {
+        match self.is_fast {
+            true if backlog.bytes < FAST_BACKLOG_BYTES.min(backlog.limit_bytes) => Pace::Raw,
+            // It is the receivers that are behind, and encoding would only give them more to do.
+            true if !self.is_full && backlog.limit_bytes < usize::MAX / 2 => Pace::Wait,
+            // A slow link has enough to go on with. Running further ahead would only take cores from ranks that have
+            // yet to start theirs.
+            false if self.is_full && backlog.ready >= LEAD_MESSAGES && backlog.is_worth_sending() => {
+                Pace::Wait
+            }
+            _ => Pace::Merge,
+        }
+    }
+}

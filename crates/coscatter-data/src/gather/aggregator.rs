@@ -1,0 +1,166 @@
+//! Unites what the sources of this host want of a part into one request, and gives each its share of the answer.
+//!
+//! Sources go through their tiles in the same order, and say how far they have come. A part is asked for when all have passed it.
+//!
+//! The receiver paces the link, as in Homa (Montazeri et al., SIGCOMM 2018): it asks for a window of answers at a time. With all its
+//! requests out at once, everyone would answer the earliest host first, overflow its queue, and leave the other hosts idle.
+//!
+//! Invariant: all wishes of the source that is furthest behind are due. So its window opens again, and nobody waits for ever.
+
+use super::wire::{self, Part, Record, Ticket};
+use super::{Tools, turn_of};
+use crate::flow::context::{Context, QUANTUM};
+use crate::flow::inbox::Turn;
+use crate::flow::outbox::Kind;
+use coscatter_base::{Malformed, Rank};
+use std::collections::BTreeMap;
+
+/// The slots that one source wants of a part.
+struct Wish {
+    source: Rank,
+    number: u64,
+    set: Box<[u8]>,
+}
+
+/// A request that has not been answered.
+struct Open {
+    part: Part,
+    set: Box<[u8]>,
+    wishes: Vec<Wish>,
+    /// Those of its answer, if that crosses the link.
+    bytes: usize,
+}
+
+pub(super) struct Aggregator {
+    /// By local rank: the first turn that its source has not closed.
+    closed: Vec<Turn>,
+    /// A streamed wish has no turn to wait for.
+    waiting: BTreeMap<(Option<Turn>, Part, Rank), Vec<Wish>>,
+    open: BTreeMap<u64, Open>,
+    requests: u64,
+    bits: Vec<u64>,
+    table: Vec<u8>,
+    held_bytes: usize,
+    pub(super) awaited_bytes: usize,
+}
+
+impl Aggregator {
+    pub fn new(context: &Context) -> Aggregator {
+        Aggregator {
+            closed: vec![Turn::first_of(0); context.neighbours().len()],
+            waiting: BTreeMap::new(),
+            open: BTreeMap::new(),
+            requests: 0,
+            bits: Vec::new(),
+            table: Vec::new(),
+            held_bytes: 0,
+            awaited_bytes: 0,
+        }
+    }
+
+    pub fn wish(
+        &mut self,
+        context: &Context,
+        (source, number): (Rank, u64),
+        (part, answerer, is_streamed): (Part, Rank, bool),
+        set: &[u8],
+    ) -> Result<(), Malformed> {
+        if answerer.index() >= context.topology().size() {
+            return Err(Malformed("a wish for no rank"));
+        }
+        self.held_bytes += size_of::<Wish>() + set.len();
+        let turn = (!is_streamed).then(|| turn_of(context, part.position));
+        self.waiting.entry((turn, part, answerer)).or_default().push(Wish {
+            source,
+            number,
+            set: set.into(),
+        });
+        Ok(())
+    }
+
+    pub fn close(&mut self, context: &Context, source: Rank, until: Turn) {
+        self.closed[context.topology().local_rank(source)] = until;
+    }
+
+    /// Makes one quantum of requests, while their answers fit the window. True if there were any.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        window_bytes: usize,
+    ) -> Result<bool, Malformed> {
+        let (until, mut effort) = (self.closed.iter().copied().min(), 0);
+        // Waiting for a quarter of the window keeps the messages long.
+        let has_room = self.awaited_bytes <= window_bytes / 4 * 3;
+        while has_room
+            && self.awaited_bytes < window_bytes
+            && effort < 8 * QUANTUM
+            && let Some(first) = self.waiting.first_entry().filter(|first| first.key().0 < until)
+        {
+            let ((_, part, answerer), wishes) = first.remove_entry();
+            self.bits.clear();
+            self.bits.resize(part.words(), 0);
+            for wish in &wishes {
+                tools.sets.unite(part, &wish.set, &mut self.bits)?;
+            }
+            let (slots, is_far) = (wire::count(&self.bits), !context.is_near(answerer));
+            tools.outbox.stats.entries_sent += if is_far { slots as u64 } else { 0 };
+            let (number, is_coded) = (self.requests, is_far && !tools.outbox.link.is_fast);
+            let (set, key) = (
+                tools.sets.encode(&self.bits, is_coded),
+                (part.position, [context.me(), answerer], is_coded),
+            );
+            let (request, data) = match is_far.then(|| tools.outbox.dictionary.offer_set(key, set)).flatten()
+            {
+                Some(is_new) => {
+                    (Record::Tagged { number, part, is_coded, is_new }, if is_new { set } else { &[] })
+                }
+                None => (Record::Request(Ticket::Aggregator(number), part), set),
+            };
+            request.send(&mut tools.outbox, (answerer, Kind::Requests), data);
+            effort += 256 * wishes.len() + slots;
+            self.held_bytes += size_of::<Open>() + set.len();
+            let bytes = if is_far { slots * context.spec.ty.bytes() } else { 0 };
+            self.awaited_bytes += bytes;
+            self.open.insert(self.requests, Open { part, set: set.into(), wishes, bytes });
+            self.requests += 1;
+        }
+        Ok(effort > 0)
+    }
+
+    /// Passes an answer on. The sources have room for it, and their windows together bound what waits here.
+    pub fn answered(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        number: u64,
+        values: &[u8],
+    ) -> Result<(), Malformed> {
+        let Open { part, set, wishes, bytes } =
+            self.open.remove(&number).ok_or(Malformed("an answer to no request"))?;
+        self.held_bytes -= size_of::<Open>() + set.len();
+        self.awaited_bytes -= bytes;
+        if wishes.len() > 1 {
+            self.table.resize(self.table.len().max(part.slots().end * context.spec.ty.bytes()), 0);
+            tools.answers.spread(values, tools.sets.decode(part, &set)?, &mut self.table)?;
+        }
+        for Wish { source, number, set } in &wishes {
+            let share = match wishes.len() {
+                1 => values,
+                _ => tools.answers.pick(&self.table, tools.sets.decode(part, set)?, false),
+            };
+            Record::Answer(Ticket::Source(*number)).send(&mut tools.outbox, (*source, Kind::Answers), share);
+            self.held_bytes -= size_of::<Wish>() + set.len();
+        }
+        Ok(())
+    }
+
+    /// Whether a source waits for values that it has asked for here.
+    pub fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty() || !self.open.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held_bytes + self.table.len()
+    }
+}

@@ -1,0 +1,227 @@
+//! Answers requests: as an owner from the caller's block, and as an intermediate from a read-through cache of its moved ranges.
+//!
+//! Requests wait under credit, which is given back as they are answered. An intermediate's own need none, and the owner answers
+//! them at once, so credit cannot deadlock. They are for a cell at most once, and so for no more than the owner's block.
+//!
+//! Invariant: an owner's answers for one part come in the order of their requests.
+
+use super::Tools;
+use super::wire::{self, Part, Record, Ticket};
+use crate::flow::context::{Context, QUANTUM};
+use crate::flow::error::ExchangeError;
+use crate::flow::inbox::Turn;
+use crate::flow::outbox::Kind;
+use bytes::Bytes;
+use coscatter_base::{Bug, Malformed, Rank};
+use coscatter_os::Allowance;
+use std::collections::{BTreeMap, VecDeque};
+
+pub(super) struct Request {
+    pub from: Rank,
+    pub ticket: Ticket,
+    pub part: Part,
+    pub set: Bytes,
+    /// The credit that it has cost, if any.
+    pub cost: usize,
+}
+
+const _: () = assert!(size_of::<Request>() <= crate::flow::credit::WAITING_RECORD_BYTES);
+
+/// A part of another rank's block, as far as it has been asked for.
+struct Cached {
+    part: Part,
+    requests: usize,
+    /// The slots that the owner has been asked for.
+    fetched: Vec<u64>,
+    table: Vec<u8>,
+    /// The sets that it has yet to answer, each with the requests that wait for that.
+    awaited: VecDeque<(Box<[u8]>, Vec<Request>)>,
+}
+
+/// The requests that can be answered: by sweep, and then from the next host on, as a scatter's buckets are sent.
+///
+/// In the order of their arrival all would answer the earliest host first, flood its link, and leave the others' idle.
+#[derive(Default)]
+struct Due(BTreeMap<(Turn, u64), Request>, u64);
+
+impl Due {
+    fn push(&mut self, context: &Context, request: Request) {
+        self.1 += 1;
+        self.0.insert((Turn::of(context, request.part.position, request.from), self.1), request);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Answerer {
+    due: Due,
+    cache: Vec<Cached>,
+    numbers: BTreeMap<Part, usize>,
+    cached_values: u64,
+    bits: Vec<u64>,
+    held_bytes: usize,
+}
+
+impl Answerer {
+    pub fn requested(
+        &mut self,
+        context: &Context,
+        (tools, block): (&mut Tools, Option<&[u8]>),
+        mut request: Request,
+    ) -> Result<(), ExchangeError> {
+        self.held_bytes += request.cost;
+        let (owner, _) = context.routes.tiling.place(request.part.position);
+        match (owner == context.me(), request.ticket) {
+            (true, Ticket::Intermediate(_)) => _ = self.answer(context, (tools, block), request)?,
+            (true, _) => self.due.push(context, request),
+            (false, Ticket::Aggregator(_)) => {
+                let number = self.number(context, request.part)?;
+                self.fetch(context, tools, (owner, number), &request.set)?;
+                match self.cache[number]
+                    .awaited
+                    .back_mut()
+                    .filter(|_| !context.settings.has(Bug::HastyAnswer))
+                {
+                    Some((_, waiting)) => {
+                        // It must not keep the rest of its message alive, whose credit has been given back.
+                        request.set = Bytes::copy_from_slice(&request.set);
+                        waiting.push(request)
+                    }
+                    None => self.due.push(context, request),
+                }
+            }
+            (false, _) => return Err(Malformed("a request that only the owner may answer").into()),
+        }
+        Ok(())
+    }
+
+    /// A part's place in the cache. No plan gives a rank more than one largest block.
+    fn number(&mut self, context: &Context, part: Part) -> Result<usize, ExchangeError> {
+        if let Some(&number) = self.numbers.get(&part) {
+            return Ok(number);
+        }
+        let layout = context.routes.tiling.layout();
+        self.cached_values += u64::from(part.width);
+        if self.cached_values > layout.largest_block() * u64::from(layout.components()) {
+            return Err(Malformed("an intermediate is asked for more than a block").into());
+        }
+        let (mut table, bytes) = (Vec::new(), part.slots().end * context.spec.ty.bytes());
+        Allowance::take(bytes).ok_or(ExchangeError::NoMemory(bytes))?;
+        table.try_reserve_exact(bytes).map_err(|_| ExchangeError::NoMemory(bytes))?;
+        table.resize(bytes, 0);
+        let fetched = vec![0; part.words()];
+        self.cache.push(Cached { part, requests: 0, fetched, table, awaited: VecDeque::new() });
+        self.numbers.insert(part, self.cache.len() - 1);
+        Ok(self.cache.len() - 1)
+    }
+
+    /// Asks the owner for the slots of a set that are new.
+    ///
+    /// Hosts that want the same cells cost it only those. If each wants others, at a rate at which they will cover the part, it
+    /// is asked for all the rest, which saves it a message for each of them.
+    fn fetch(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        (owner, number): (Rank, usize),
+        set: &[u8],
+    ) -> Result<(), Malformed> {
+        let Cached { part, requests, fetched, awaited, .. } = &mut self.cache[number];
+        *requests += 1;
+        let rest = usize::from(part.width) - wire::count(fetched);
+        if rest == 0 {
+            return Ok(());
+        }
+        self.bits.clear();
+        self.bits.resize(part.words(), 0);
+        tools.sets.unite(*part, set, &mut self.bits)?;
+        let keep_new = |bits: &mut [u64]| {
+            bits.iter_mut().zip(&*fetched).for_each(|(word, fetched)| *word &= !fetched);
+            part.trim(bits);
+            wire::count(bits)
+        };
+        let (new, hosts_to_come) =
+            (keep_new(&mut self.bits), context.topology().hosts().saturating_sub(*requests));
+        if new == 0 {
+            return Ok(());
+        } else if *requests > 1 && new * hosts_to_come >= rest {
+            self.bits.fill(u64::MAX);
+            keep_new(&mut self.bits);
+        }
+        fetched.iter_mut().zip(&self.bits).for_each(|(fetched, word)| *fetched |= word);
+        let set = tools.sets.encode(&self.bits, !tools.outbox.link.is_fast);
+        let request = Record::Request(Ticket::Intermediate(number as u64), *part);
+        request.send(&mut tools.outbox, (owner, Kind::Prompt), set);
+        awaited.push_back((set.into(), Vec::new()));
+        Ok(())
+    }
+
+    /// An owner has answered.
+    pub fn fetched(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        number: u64,
+        values: &[u8],
+    ) -> Result<(), Malformed> {
+        let unasked = Malformed("an answer to no request");
+        let cached = self.cache.get_mut(number as usize).ok_or(unasked)?;
+        let (set, waiting) = cached.awaited.pop_front().ok_or(unasked)?;
+        waiting.into_iter().for_each(|request| self.due.push(context, request));
+        tools.answers.spread(values, tools.sets.decode(cached.part, &set)?, &mut cached.table)
+    }
+
+    /// Makes one quantum of answers, while the outbox has room for them. True if there were any.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (tools, block): (&mut Tools, Option<&[u8]>),
+    ) -> Result<bool, ExchangeError> {
+        let mut effort = 0;
+        while effort < 2 * QUANTUM
+            && tools.outbox.has_room_for_answers()
+            && let Some((_, request)) = self.due.0.pop_first()
+        {
+            effort += 64 + self.answer(context, (tools, block), request)?;
+        }
+        Ok(effort > 0)
+    }
+
+    /// Gives the number of values.
+    fn answer(
+        &mut self,
+        context: &Context,
+        (tools, block): (&mut Tools, Option<&[u8]>),
+        Request { from, ticket, part, set, cost }: Request,
+    ) -> Result<usize, ExchangeError> {
+        let table = match context.routes.tiling.place(part.base()) {
+            (owner, offset) if owner == context.me() => {
+                &block.ok_or(ExchangeError::Withdrawn)?[offset as usize * context.spec.ty.bytes()..]
+            }
+            _ => &self.cache[self.numbers[&part]].table,
+        };
+        let (slots, outbox) = (tools.sets.decode(part, &set)?, &mut tools.outbox);
+        let is_slow = !context.is_near(from) && !outbox.link.is_fast;
+        let values = tools.answers.pick(table, slots, is_slow);
+        let (kind, count) = match ticket {
+            Ticket::Intermediate(_) => (Kind::Prompt, &mut outbox.stats.entries_forwarded),
+            _ => (Kind::Answers, &mut outbox.stats.entries_merged),
+        };
+        *count += slots.len() as u64;
+        wire::send_answer(outbox, (from, kind), (ticket, is_slow), values);
+        if cost > 0 {
+            outbox.give_credit(from, cost);
+            self.held_bytes -= cost;
+        }
+        Ok(slots.len())
+    }
+
+    /// Each request that waits, for its turn or for an owner, holds credit.
+    pub fn is_awaited(&self) -> bool {
+        self.held_bytes > 0
+    }
+
+    /// Without the cache, which counts as a block.
+    pub fn bytes(&self) -> usize {
+        self.held_bytes
+    }
+}

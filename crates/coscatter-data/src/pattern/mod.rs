@@ -1,0 +1,99 @@
+//! Fixed patterns, as in an inspector-executor scheme: indices are examined once, and later rounds move values alone.
+//!
+//! A pattern has two parts. Its [`Order`] is made from this rank's indices and never changes. Its [`Memory`] of earlier
+//! rounds is a cache of what depends on the other ranks: the plan, and a [`dictionary`](super::flow::dictionary) of the slots that crossed a link.
+//! journal/patterns.md has the options.
+
+mod memory;
+
+pub(crate) use memory::PatternUse;
+
+use super::flow::error::ExchangeError;
+use super::source::{MOST_COMPONENTS, Order};
+use coscatter_base::{BadInput, Cells, Host, JobConfig, Layout};
+use memory::{Kind, Memory};
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+/// One rank's indices, prepared for any number of rounds, of any operation and type.
+pub struct Pattern {
+    job_config: JobConfig,
+    host: Host,
+    layout: Layout,
+    first_index: u64,
+    /// What is wrong with the indices fails each round that uses them.
+    order: Result<Arc<Order>, ExchangeError>,
+    /// Only the node locks it.
+    memories: Mutex<BTreeMap<Kind, Memory>>,
+    remembered_bytes: AtomicUsize,
+}
+
+impl Pattern {
+    /// Sorts and samples the `cells` of a rank on `host`. It takes time in proportion to them, so no node does it.
+    pub fn new(job: (&JobConfig, Host), layout: &Layout, cells: Cells, first_index: u64) -> Pattern {
+        let number = |first, out: &mut [u64]| layout.number(cells, first_index, first, out);
+        Pattern::of(job, (layout.clone(), first_index), |job| {
+            Order::new(job, layout, layout.checked_count(cells)?, number)
+        })
+    }
+
+    /// The same indices, for cells of so many `components`. It takes about as long as [`new`](Self::new).
+    pub fn with_components(&self, components: u32) -> Pattern {
+        let layout = &self.layout.clone().with_components(components);
+        Pattern::of((&self.job_config, self.host), (layout.clone(), self.first_index), |job| {
+            let cells = self.order()?.cells()?;
+            Order::new(job, layout, cells.len(), |first, out| {
+                out.copy_from_slice(&cells[first..][..out.len()]);
+                Ok(())
+            })
+        })
+    }
+
+    fn of(
+        (&job_config, host): (&JobConfig, Host),
+        (layout, first_index): (Layout, u64),
+        order: impl FnOnce((&JobConfig, Host)) -> Result<Order, ExchangeError>,
+    ) -> Pattern {
+        let checked = check_layout(&layout, job_config.size).map_err(ExchangeError::from);
+        let order = checked.and_then(|()| order((&job_config, host))).map(Arc::new);
+        let (memories, remembered_bytes) = Default::default();
+        Pattern { job_config, host, layout, first_index, order, memories, remembered_bytes }
+    }
+
+    /// The layout of its cells.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The index that means cell 0.
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    /// The memory that it holds, as of the last round that used it.
+    pub fn bytes(&self) -> usize {
+        self.order.as_ref().map_or(0, |order| order.bytes()) + self.remembered_bytes.load(Relaxed)
+    }
+
+    /// How many cells it names. None if they are bad.
+    pub fn indices(&self) -> usize {
+        self.order.as_ref().map_or(0, |order| order.indices)
+    }
+
+    pub(crate) fn order(&self) -> Result<&Arc<Order>, ExchangeError> {
+        self.order.as_ref().map_err(ExchangeError::clone)
+    }
+}
+
+/// All that can be wrong with a layout, in a job of so many ranks.
+pub(crate) fn check_layout(layout: &Layout, ranks: u32) -> Result<(), BadInput> {
+    if layout.ranks() != ranks as usize {
+        Err(BadInput::LayoutRanks { blocks: layout.ranks() as u64, ranks })
+    } else if !(1..=MOST_COMPONENTS).contains(&(layout.components() as usize)) {
+        Err(BadInput::Components { components: layout.components() })
+    } else {
+        Ok(())
+    }
+}

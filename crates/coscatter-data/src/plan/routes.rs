@@ -1,0 +1,183 @@
+//! A plan, laid over the tiles. A *bucket* is a tile, or a part of one that a moved range cuts off, and has one merger.
+//!
+//! Invariant: in any one sweep, the buckets that a merger takes from others fit its allowance of slots.
+
+use super::moves::Plan;
+use super::tiling::Tiling;
+use coscatter_base::{HotRange, Malformed, Rank};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The smallest table of accumulators.
+pub const FEWEST_SLOTS: u64 = 64;
+
+/// Consecutive values of one tile that one rank merges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bucket {
+    /// The position of its first value, from which its slots count.
+    pub position: u64,
+    /// The number of its values.
+    pub width: usize,
+    /// The owner of the values.
+    pub owner: Rank,
+    /// Where the first of them is in the owner's block.
+    pub offset: u64,
+    /// The rank where their writes meet.
+    pub merger: Rank,
+}
+
+impl Bucket {
+    /// The size of its table of accumulators.
+    pub fn slots(&self) -> usize {
+        table_slots(self.width as u64) as usize
+    }
+}
+
+fn table_slots(width: u64) -> u64 {
+    width.next_power_of_two().max(FEWEST_SLOTS)
+}
+
+/// Values of one block that another rank merges.
+#[derive(Clone, Debug)]
+struct Move {
+    owner: Rank,
+    offsets: Range<u64>,
+    merger: Rank,
+}
+
+/// Every position's bucket. The same on all ranks.
+#[derive(Clone, Debug)]
+pub struct Routes {
+    /// The tiles.
+    pub tiling: Tiling,
+    /// In the order of their cells.
+    moves: Vec<Move>,
+    most_moved_slots: u64,
+}
+
+impl Routes {
+    /// Every tile is merged by its owner.
+    pub fn direct(tiling: Tiling) -> Routes {
+        Routes { tiling, moves: Vec::new(), most_moved_slots: 0 }
+    }
+
+    /// The routes of `plan`. What would give a merger more than `allowed_slots` of others' in a sweep stays with its owner.
+    pub fn new(tiling: Tiling, plan: &Plan, allowed_slots: u64) -> Result<Routes, Malformed> {
+        let (layout, sweep_values) = (tiling.layout(), tiling.sweep_values());
+        let (mut moves, mut taken) = (Vec::<Move>::new(), BTreeMap::<(Rank, u64), u64>::new());
+        for HotRange { start, end, merger } in plan.ranges(layout)? {
+            let owner = layout.owner(start).ok_or(Malformed("a moved range is outside the layout"))?;
+            let offset = |cell: u64| (cell - layout.block(owner).start) * u64::from(layout.components());
+            let (owner, mut from) = (Rank(owner as u32), offset(start));
+            while from < offset(end) {
+                let sweep = from / sweep_values;
+                let offsets = from..offset(end).min((sweep + 1) * sweep_values);
+                let (taken, slots) = (taken.entry((merger, sweep)).or_default(), slots_of(&tiling, &offsets));
+                from = offsets.end;
+                if *taken + slots > allowed_slots {
+                    continue;
+                }
+                *taken += slots;
+                // Only the parts of one range are joined. Two within a tile could need a larger table than their sum.
+                match moves.last_mut() {
+                    Some(last)
+                        if offsets.start > offset(start)
+                            && (last.owner, last.offsets.end) == (owner, offsets.start)
+                            && last.merger == merger =>
+                    {
+                        last.offsets.end = offsets.end
+                    }
+                    _ => moves.push(Move { owner, offsets, merger }),
+                }
+            }
+        }
+        Ok(Routes { tiling, moves, most_moved_slots: taken.into_values().max().unwrap_or(0) })
+    }
+
+    /// Whether every tile is merged by its owner.
+    pub fn is_direct(&self) -> bool {
+        self.moves.is_empty()
+    }
+
+    /// The most slots that any merger needs for one sweep.
+    pub fn sweep_slots(&self) -> u64 {
+        self.tiling.sweep_values() + self.most_moved_slots
+    }
+
+    /// The bucket that holds `position`, if the layout has a value there.
+    pub fn bucket(&self, position: u64) -> Option<Bucket> {
+        let ((owner, offset), slots) = (self.tiling.place(position), self.tiling.slots() as u64);
+        let values = Some(self.tiling.layout().values_of(owner)).filter(|&values| offset < values)?;
+        let at = self.moves.partition_point(|it| (it.owner, it.offsets.end) <= (owner, offset));
+        let of_owner = |at: usize| self.moves.get(at).filter(|it| it.owner == owner);
+        let (offsets, merger) = match of_owner(at) {
+            Some(moved) if moved.offsets.contains(&offset) => (moved.offsets.clone(), moved.merger),
+            next => {
+                let start = of_owner(at.wrapping_sub(1)).map_or(0, |before| before.offsets.end);
+                (start..next.map_or(values, |next| next.offsets.start), owner)
+            }
+        };
+        let tile_start = offset & !(slots - 1);
+        let (start, end) = (offsets.start.max(tile_start), offsets.end.min(tile_start + slots));
+        let position = position - (offset - start);
+        Some(Bucket { position, width: (end - start) as usize, owner, offset: start, merger })
+    }
+
+    /// The buckets of the tile that begins at `position`, in order.
+    pub fn buckets(&self, position: u64) -> impl Iterator<Item = Bucket> + '_ {
+        let end = position + self.tiling.slots() as u64;
+        std::iter::successors(self.bucket(position), move |last| {
+            Some(last.position + last.width as u64)
+                .filter(|&next| next < end)
+                .and_then(|next| self.bucket(next))
+        })
+    }
+
+    /// The ranges that cover `owner`'s block, in order, each with its merger.
+    pub fn ranges_of(&self, owner: Rank) -> Vec<(Range<u64>, Rank)> {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for moved in self.moves_from(owner) {
+            ranges.extend([(start..moved.offsets.start, owner), (moved.offsets.clone(), moved.merger)]);
+            start = moved.offsets.end;
+        }
+        ranges.push((start..self.tiling.layout().values_of(owner), owner));
+        ranges.retain(|(offsets, _)| !offsets.is_empty());
+        ranges
+    }
+
+    /// Whether others merge any of `owner`'s block.
+    pub fn relieves(&self, owner: Rank) -> bool {
+        self.moves_from(owner).next().is_some()
+    }
+
+    fn moves_from(&self, owner: Rank) -> impl Iterator<Item = &Move> {
+        let first = self.moves.partition_point(|it| it.owner < owner);
+        self.moves[first..].iter().take_while(move |it| it.owner == owner)
+    }
+
+    /// The cells of `owner`'s block that others merge, in order.
+    pub fn moved_from(&self, owner: Rank) -> Vec<HotRange> {
+        let layout = self.tiling.layout();
+        let cell = |offset: u64| layout.block(owner.index()).start + offset / u64::from(layout.components());
+        let range = |it: &Move| HotRange {
+            start: cell(it.offsets.start),
+            end: cell(it.offsets.end),
+            merger: it.merger,
+        };
+        self.moves_from(owner).map(range).collect()
+    }
+
+    /// The memory that the table takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.moves[..])
+    }
+}
+
+/// The slots of the tables for a range: a part of a tile at each end, and whole ones between them.
+fn slots_of(tiling: &Tiling, offsets: &Range<u64>) -> u64 {
+    let tile = tiling.slots() as u64;
+    let head_end = offsets.start.next_multiple_of(tile).min(offsets.end);
+    let tail_start = (offsets.end / tile * tile).max(head_end);
+    let parts = [head_end - offsets.start, offsets.end - tail_start].into_iter().filter(|&width| width > 0);
+    parts.map(table_slots).sum::<u64>() + (tail_start - head_end)
+}

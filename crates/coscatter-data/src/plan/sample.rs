@@ -1,0 +1,197 @@
+//! Distinct sampling, after Gibbons: keep the cells whose hash has enough leading zeros.
+//!
+//! A cell is kept or not however often and in whatever order it is written, so a sample shows what is
+//! left *after* combining. The ranks of a host share a hash, so their samples can be united exactly.
+//! Hosts don't, so their errors cancel.
+
+use coscatter_base::{Host, Round, mix};
+use serde::{Deserialize, Serialize};
+
+const FEWEST_CELLS: usize = 64;
+const MOST_CELLS_OF_RANK: usize = 4096;
+const MOST_CELLS_OF_HOST: usize = 65_536;
+/// A rank combines any tile that has more than this many writes for each of its cells.
+const MOST_UNCOMBINED: u8 = 3;
+/// At this level a sample stands for more writes than any rank can hold.
+const TOP_LEVEL: u8 = 48;
+/// No cell has this index, since a layout's cells are counted in 64 bits.
+const VACANT: u64 = u64::MAX;
+
+/// Only the high bits are used, and two rounds of multiplying are enough to hide a stride in those.
+#[inline]
+fn hash(cell: u64, salt: u64) -> u64 {
+    let x = (cell ^ salt).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (x ^ (x >> 32)).wrapping_mul(0x94d0_49bb_1331_11eb)
+}
+
+fn survives(hash: u64, level: u8) -> bool {
+    hash <= u64::MAX >> level
+}
+
+/// What some ranks of one host do with one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub writers: u16,
+    /// About how many entries they hand to their aggregator.
+    pub handed: u16,
+}
+
+/// Takes one rank's sample.
+#[derive(Debug)]
+pub struct Sampler {
+    salt: u64,
+    /// One cell in `2^level` is kept.
+    level: u8,
+    /// The kept cells, by open addressing. At most half full.
+    table: Vec<u64>,
+    /// The writes to each cell of the table, up to [`MOST_UNCOMBINED`].
+    writes: Vec<u8>,
+    kept: usize,
+}
+
+impl Sampler {
+    /// A sampler for a rank of `host` that is about to show it `writes` cells.
+    pub fn new(host: Host, round: Round, writes: usize) -> Sampler {
+        let room = (writes / 16).clamp(FEWEST_CELLS, MOST_CELLS_OF_RANK).next_power_of_two();
+        // The lowest levels would only be filled and thrown away, unless cells repeat over 8 times.
+        // Then the sample is smaller than it could be, but so is the traffic that it describes.
+        let level = ((writes / room / 8).max(1).ilog2() as u8).min(TOP_LEVEL);
+        let salt = mix(mix(round.0).wrapping_add(u64::from(host.0) + 1));
+        Sampler { salt, level, table: vec![VACANT; 2 * room], writes: vec![0; 2 * room], kept: 0 }
+    }
+
+    /// Looks at some more cells.
+    #[inline(always)]
+    pub fn add_all(&mut self, cells: &[u64]) {
+        for cells in cells.chunks(64) {
+            // Without a branch for each cell, so that it vectorises.
+            let (salt, level) = (self.salt, self.level);
+            let bit = |(at, &cell): (usize, &u64)| u64::from(survives(hash(cell, salt), level)) << at;
+            let mut survivors = cells.iter().enumerate().map(bit).fold(0, |all, bit| all | bit);
+            while survivors != 0 {
+                self.keep(cells[survivors.trailing_zeros() as usize]);
+                survivors &= survivors - 1;
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn keep(&mut self, cell: u64) {
+        if !survives(hash(cell, self.salt), self.level) {
+            return;
+        }
+        if self.kept < self.table.len() / 2 {
+            self.insert(cell, 1);
+        }
+        while self.kept >= self.table.len() / 2 && self.level < TOP_LEVEL {
+            self.level += 1;
+            let survivors = self.survivors();
+            self.table.fill(VACANT);
+            self.kept = 0;
+            survivors.into_iter().for_each(|(cell, writes)| self.insert(cell, writes));
+        }
+    }
+
+    fn insert(&mut self, cell: u64, writes: u8) {
+        let mask = self.table.len() - 1;
+        let mut at = (hash(cell, self.salt) << self.level >> 48) as usize & mask;
+        while self.table[at] != cell {
+            if self.table[at] == VACANT {
+                (self.table[at], self.writes[at]) = (cell, writes);
+                self.kept += 1;
+                return;
+            }
+            at = (at + 1) & mask;
+        }
+        self.writes[at] = (self.writes[at] + writes).min(MOST_UNCOMBINED);
+    }
+
+    /// The cells in the table that belong at this level. Each is a coin toss, so there is no branch.
+    fn survivors(&self) -> Vec<(u64, u8)> {
+        let (mut cells, mut count) = (vec![(0, 0); self.kept + 1], 0);
+        for (&cell, &writes) in self.table.iter().zip(&self.writes) {
+            cells[count] = (cell, writes);
+            count += usize::from((cell != VACANT) & survives(hash(cell, self.salt), self.level));
+        }
+        cells.truncate(count);
+        cells
+    }
+
+    /// The sample of all the cells shown.
+    pub fn finish(self) -> Sample {
+        let mut cells = self.survivors();
+        cells.sort_unstable_by_key(|&(cell, _)| cell);
+        let tally = |(cell, writes): (u64, u8)| (cell, Tally { writers: 1, handed: writes.into() });
+        Sample::new(self.salt, self.level, cells.into_iter().map(tally))
+    }
+}
+
+/// A fair share of the distinct cells that some ranks of one host write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    salt: u64,
+    level: u8,
+    /// For each cell in order: its distance from the one before, and its tally.
+    gaps: Vec<(u64, Tally)>,
+    /// About how many binades the writes spread over, which decides how long their exact sums are.
+    pub binades: u16,
+}
+
+impl Sample {
+    pub(super) fn new(salt: u64, level: u8, sorted: impl Iterator<Item = (u64, Tally)>) -> Sample {
+        let mut last = 0;
+        let gaps = sorted.map(|(cell, tally)| (cell - std::mem::replace(&mut last, cell), tally));
+        Sample { salt, level, gaps: gaps.collect(), binades: 0 }
+    }
+
+    /// How many cells a host may keep at `level`. The most are worth uniting only if each stands for many.
+    pub(super) fn room_of_host(level: u8) -> usize {
+        (64 << level.min(16)).clamp(MOST_CELLS_OF_HOST / 4, MOST_CELLS_OF_HOST)
+    }
+
+    /// Adds the sample of other ranks of the same host and round. The result is of bounded size.
+    pub fn unite(&mut self, other: Sample) {
+        let salt = if self.gaps.is_empty() { other.salt } else { self.salt };
+        let mut level = self.level.max(other.level).min(TOP_LEVEL);
+        let mut cells: Vec<(u64, Tally)> = self.cells().chain(other.cells()).collect();
+        cells.retain(|&(cell, _)| survives(hash(cell, salt), level));
+        // The stable sort finds the two runs and only merges them.
+        cells.sort_by_key(|&(cell, _)| cell);
+        cells.dedup_by(|(next, more), (kept, tally)| {
+            let same = next == kept;
+            tally.writers = tally.writers.saturating_add(if same { more.writers } else { 0 });
+            tally.handed = tally.handed.saturating_add(if same { more.handed } else { 0 });
+            same
+        });
+        while cells.len() > Sample::room_of_host(level) && level < TOP_LEVEL {
+            level += 1;
+            cells.retain(|&(cell, _)| survives(hash(cell, salt), level));
+        }
+        let binades = self.binades.max(other.binades);
+        *self = Sample { binades, ..Sample::new(salt, level, cells.into_iter().take(MOST_CELLS_OF_HOST)) };
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.gaps[..])
+    }
+
+    /// The sampled cells in order.
+    pub(super) fn cells(&self) -> impl Iterator<Item = (u64, Tally)> + '_ {
+        let mut cell = 0u64;
+        self.gaps.iter().map(move |&(gap, tally)| {
+            cell = cell.saturating_add(gap);
+            (cell, tally)
+        })
+    }
+
+    /// How many distinct cells each sampled one stands for.
+    pub(super) fn weight(&self) -> f64 {
+        (1u64 << self.level.min(TOP_LEVEL)) as f64
+    }
+
+    /// A number that differs between hosts and rounds.
+    pub(super) fn salt(&self) -> u64 {
+        self.salt
+    }
+}

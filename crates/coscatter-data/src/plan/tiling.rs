@@ -1,0 +1,219 @@
+//! Cuts every block into tiles, and gives each value a position from which its tile is one shift away.
+//!
+//! Tiles are numbered across the blocks: first the first tile of every block, then the second, and so on. A
+//! value's *position* is its tile's number followed by the bits of its slot. A *sweep* is the same few tiles of every
+//! block, so it is one range of positions, and it loads the links as evenly as the whole round does.
+
+use coscatter_base::{Layout, Rank};
+use std::ops::Range;
+
+/// Each sweep costs every merger a count in the tree, so very large blocks have several tiles in each.
+const MOST_SWEEPS: u64 = 128;
+/// The owners' table has so many entries for each rank. Most then name one owner, and the rest two.
+const TABLE_ENTRIES_A_RANK: u64 = 8;
+
+/// A range of values that is merged in one table, and is the unit of partitioning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tile(pub u64);
+
+/// How a cell's owner is found.
+#[derive(Clone, Debug)]
+enum Owners {
+    /// Equal blocks, and numbers of 32 bits: division by a multiplication, which vector units can do.
+    Divided { block: u32, reciprocal: u32, shift: u32 },
+    /// The owner of the first cell of each of some equal ranges.
+    Listed { first: Vec<u32>, shift: u32 },
+}
+
+/// The tiles of a layout. The same on all ranks.
+#[derive(Clone, Debug)]
+pub struct Tiling {
+    layout: Layout,
+    shift: u32,
+    tiles_a_block: u64,
+    /// How many tiles of one block a sweep has.
+    depth: u64,
+    owners: Owners,
+}
+
+impl Tiling {
+    /// Tiles of `2^shift` values, unless the layout has more positions than 63 bits can count.
+    pub fn new(layout: &Layout, shift: u32) -> Option<Tiling> {
+        let values = layout.largest_block().checked_mul(layout.components().into())?;
+        let tiles_a_block = values.div_ceil(1 << shift).max(1);
+        let depth = Tiling::depth(values, shift);
+        let tiles = (tiles_a_block + depth).checked_mul(layout.ranks() as u64)?;
+        let owners = Owners::of(layout);
+        (tiles.leading_zeros() > shift).then(|| Tiling {
+            layout: layout.clone(),
+            shift,
+            tiles_a_block,
+            depth,
+            owners,
+        })
+    }
+
+    /// How many tiles of a block of so many values a sweep has.
+    pub fn depth(block_values: u64, shift: u32) -> u64 {
+        block_values.div_ceil(MOST_SWEEPS << shift).max(1)
+    }
+
+    /// The layout that it cuts.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The bits of a slot.
+    pub fn shift(&self) -> u32 {
+        self.shift
+    }
+
+    /// The values in a whole tile.
+    pub fn slots(&self) -> usize {
+        1 << self.shift
+    }
+
+    /// The number of sweeps: at least one.
+    pub fn sweeps(&self) -> u32 {
+        self.tiles_a_block.div_ceil(self.depth) as u32
+    }
+
+    /// The values of one block in one sweep.
+    pub fn sweep_values(&self) -> u64 {
+        self.depth << self.shift
+    }
+
+    /// The tiles of all blocks in one sweep.
+    pub fn tiles_a_sweep(&self) -> u64 {
+        self.depth * self.ranks()
+    }
+
+    fn ranks(&self) -> u64 {
+        self.layout.ranks() as u64
+    }
+
+    /// The positions of some sweeps.
+    pub fn positions(&self, sweeps: &Range<u32>) -> Range<u64> {
+        let start = |sweep: u32| (u64::from(sweep) * self.tiles_a_sweep()) << self.shift;
+        start(sweeps.start)..start(sweeps.end)
+    }
+
+    /// The tile of a position.
+    pub fn tile(&self, position: u64) -> Tile {
+        Tile(position >> self.shift)
+    }
+
+    /// The sweep of a position, or the number of sweeps if it is beyond them all.
+    pub fn sweep(&self, position: u64) -> u32 {
+        (self.tile(position).0 / self.tiles_a_sweep()).min(self.sweeps().into()) as u32
+    }
+
+    /// The position of the value at `offset` of `owner`'s block.
+    #[inline(always)]
+    pub fn position(&self, owner: Rank, offset: u64) -> u64 {
+        let slot = offset & ((1 << self.shift) - 1);
+        (offset - slot) * self.ranks() + (u64::from(owner.0) << self.shift) + slot
+    }
+
+    /// The inverse of [`position`](Self::position). The offset may lie beyond the block.
+    pub fn place(&self, position: u64) -> (Rank, u64) {
+        let (Tile(tile), slot) = (self.tile(position), position & ((1 << self.shift) - 1));
+        (Rank((tile % self.ranks()) as u32), (tile / self.ranks()) << self.shift | slot)
+    }
+
+    /// Gives each component of each cell its position. The cells must lie in the layout.
+    #[inline(always)]
+    pub fn locate(&self, cells: &[u64], positions: &mut [u64]) {
+        let components = self.layout.components() as usize;
+        if let (Owners::Divided { block, reciprocal, shift }, 1) = (&self.owners, components) {
+            let times = |a: u64, b: u32| u64::from(a as u32) * u64::from(b);
+            let (ranks, slot_bits) = (self.ranks() as u32, self.shift);
+            for (position, &cell) in positions.iter_mut().zip(cells) {
+                let (owner, offset) = divide(cell, *block, *reciprocal, *shift);
+                let tile = times(offset >> slot_bits, ranks) + owner;
+                *position = tile << slot_bits | offset & ((1 << slot_bits) - 1);
+            }
+            return;
+        }
+        // Three simple loops, of which only a table's look-ups do not vectorise. Between them, an owner lies above an offset.
+        let offset_bits = (self.tiles_a_block << self.shift).next_power_of_two().ilog2();
+        let join = |(owner, offset): (u64, u64)| owner << offset_bits | (offset * components as u64);
+        let firsts = positions.iter_mut().zip(cells);
+        match self.owners {
+            Owners::Divided { block, reciprocal, shift } => {
+                firsts.for_each(|(first, &cell)| *first = join(divide(cell, block, reciprocal, shift)))
+            }
+            Owners::Listed { ref first, shift } => {
+                let (owners, bounds) = (&first[..], self.layout.bounds());
+                for (first, &cell) in firsts {
+                    *first = join(look_up(cell, owners[(cell >> shift) as usize] as usize, bounds));
+                }
+            }
+        }
+        let positions = &mut positions[..cells.len() * components];
+        match components {
+            1 => {}
+            2 => spread(positions, 2),
+            3 => spread(positions, 3),
+            4 => spread(positions, 4),
+            _ => spread(positions, components),
+        }
+        for joined in positions {
+            *joined =
+                self.position(Rank((*joined >> offset_bits) as u32), *joined & ((1 << offset_bits) - 1));
+        }
+    }
+}
+
+/// Turns each of the first numbers into a run of `components` consecutive ones. A constant count is unrolled.
+#[inline(always)]
+fn spread(numbers: &mut [u64], components: usize) {
+    for at in (0..numbers.len() / components).rev() {
+        let first = numbers[at];
+        numbers[at * components..][..components]
+            .iter_mut()
+            .zip(0..)
+            .for_each(|(number, nth)| *number = first + nth);
+    }
+}
+
+/// The owner and the offset of a cell, which lies in the block of `owner` or a later one. It is rarely beyond the next.
+#[inline(always)]
+fn look_up(cell: u64, mut owner: usize, bounds: &[u64]) -> (u64, u64) {
+    owner += usize::from(cell >= bounds[owner + 1]);
+    if cell >= bounds[owner + 1] {
+        std::hint::cold_path();
+        owner += bounds[owner + 1..].partition_point(|&end| end <= cell);
+    }
+    (owner as u64, cell - bounds[owner])
+}
+
+/// The quotient and the remainder. The reciprocal is rounded down, so the first guess may be one short.
+#[inline(always)]
+fn divide(cell: u64, by: u32, reciprocal: u32, shift: u32) -> (u64, u64) {
+    let guess = (u64::from(cell as u32) * u64::from(reciprocal)) >> shift;
+    let rest = cell.wrapping_sub(u64::from(guess as u32) * u64::from(by));
+    let is_short = rest as i64 >= i64::from(by);
+    (guess + u64::from(is_short), if is_short { rest - u64::from(by) } else { rest })
+}
+
+impl Owners {
+    fn of(layout: &Layout) -> Owners {
+        let (cells, block) = (layout.cells(), layout.largest_block());
+        let is_in_place = |rank: usize| layout.block(rank).start == (block * rank as u64).min(cells);
+        if (1..1 << 32).contains(&cells) && (0..layout.ranks()).all(is_in_place) {
+            let shift = 32 + block.ilog2();
+            let reciprocal = ((1 << shift) / block).min(u32::MAX.into()) as u32;
+            return Owners::Divided { block: block as u32, reciprocal, shift };
+        }
+        let shift = (cells / (TABLE_ENTRIES_A_RANK * layout.ranks().max(1) as u64)).max(1).ilog2();
+        let mut owner = 0;
+        let first = (0..cells.div_ceil(1 << shift)).map(|range| {
+            while layout.block(owner).end <= range << shift {
+                owner += 1;
+            }
+            owner as u32
+        });
+        Owners::Listed { first: first.collect(), shift }
+    }
+}

@@ -1,0 +1,493 @@
+//! The third stage: the writes of all hosts for a bucket meet here, and are rounded once.
+//!
+//! Sweeps take turns, so that the tables in use stay in the cache. Only *urgent* entries are added before their turn, if there is
+//! memory for their tables: pages that a source needs back, streamed records, and encoded ones, whose link is slow. Were
+//! those to wait, a source or a link would stand idle until the slowest host of all had caught up.
+//!
+//! Invariant: only a band's worth of sweeps have tables, and a sweep is finished only when all of it is added.
+
+use super::owner::Owner;
+use super::thin::{self, Thin, Write};
+use crate::combine::{Accumulator, Entry, Piece, Run};
+use crate::flow::accumulators::{Accumulators, Use};
+use crate::flow::budget::LISTED_SLOT_BYTES;
+use crate::flow::context::{Context, QUANTUM};
+use crate::flow::credit::WAITING_RECORD_BYTES;
+use crate::flow::error::ExchangeError;
+use crate::flow::inbox::{Inbox, Turn};
+use crate::flow::message::{Form, Header, Receipt, entries, take_record};
+use crate::flow::outbox::Outbox;
+use crate::flow::tally::{Step, Tally};
+use crate::plan::Bucket;
+use bytes::Bytes;
+use coscatter_base::{Bug, Malformed, Rank};
+use coscatter_channel::Buffers;
+use coscatter_os::Allowance;
+use std::collections::{BTreeMap, VecDeque, btree_map};
+
+/// A bucket's entries are only listed until they are one for so many slots. A sparse array then needs no table for each.
+const SLOTS_A_LISTED_ENTRY: usize = 16;
+/// A shorter list would soon be moved.
+const FIRST_LISTED_ENTRIES: usize = 64;
+
+/// Thin tiles are finished together while their slots, counted from the first, have 31 bits.
+const WIDEST_THIN_RANGE: u64 = 1 << 31;
+
+/// A record from another host, which waits to be added.
+struct Delivery {
+    bucket: Bucket,
+    header: Header,
+    data: Bytes,
+    /// What it takes here, and the aggregator that gets so much credit for it, if it came along a rail.
+    bytes: usize,
+    creditor: Option<Rank>,
+}
+
+const _: () = assert!(size_of::<Delivery>() <= WAITING_RECORD_BYTES);
+
+/// A bucket that has had entries, and is not finished.
+struct Open {
+    bucket: Bucket,
+    listed: Vec<Entry>,
+    table: Option<Accumulator>,
+    entries: usize,
+    counted: u64,
+    /// How long its list may grow before it is [compacted](Open::compact), if memory is short.
+    compact_at: usize,
+}
+
+/// What a merger works with.
+pub(super) struct Tools<'a> {
+    pub outbox: &'a mut Outbox,
+    pub accumulators: &'a mut Accumulators,
+    pub owner: &'a mut Owner,
+}
+
+#[derive(Default)]
+pub(super) struct Merger {
+    /// By whether they are urgent, and by sweep.
+    waiting: BTreeMap<(bool, u32), VecDeque<Delivery>>,
+    oldest: u32,
+    has_finished_any: bool,
+    fits_plan: bool,
+    /// The tables of the merger whose routes the plan has replaced.
+    void: Vec<Accumulator>,
+    /// By position.
+    open: BTreeMap<u64, Open>,
+    thin: Thin,
+    entries: Vec<Entry>,
+    slots: Vec<u32>,
+    run: Run,
+    held_bytes: usize,
+}
+
+impl Open {
+    fn bytes(&self) -> usize {
+        self.listed.capacity() * size_of::<Entry>() + self.table.as_ref().map_or(0, Accumulator::bytes)
+    }
+
+    /// Its table, with what was listed.
+    fn table(
+        &mut self,
+        context: &Context,
+        accumulators: &mut Accumulators,
+    ) -> Result<&mut Accumulator, ExchangeError> {
+        let table = match &mut self.table {
+            Some(table) => table,
+            none => none.insert(accumulators.take(context, self.bucket.slots(), Use::Merging)?),
+        };
+        if !self.listed.is_empty() {
+            table.add(&self.listed)?;
+            self.listed.clear();
+        }
+        Ok(table)
+    }
+
+    /// Merges its repeats. If few entries are left, they are listed again and it keeps no table. `run` is scratch.
+    fn compact(
+        &mut self,
+        context: &Context,
+        accumulators: &mut Accumulators,
+        run: &mut Run,
+    ) -> Result<(), ExchangeError> {
+        let most = self.bucket.width / SLOTS_A_LISTED_ENTRY;
+        self.compact_at = usize::MAX;
+        if most < FIRST_LISTED_ENTRIES {
+            return Ok(());
+        }
+        let is_sparse = self.table(context, accumulators)?.drain(most, run);
+        self.listed = Vec::new();
+        run.append_to(&mut self.listed);
+        if !is_sparse {
+            return self.table(context, accumulators).map(drop);
+        }
+        self.table.take().into_iter().for_each(|table| accumulators.put(context, table, Use::Merging, false));
+        (self.entries, self.compact_at) =
+            (self.listed.len(), 2 * self.listed.len().max(2 * FIRST_LISTED_ENTRIES));
+        Ok(())
+    }
+
+    /// Counts `entries` in, and says whether they are to be listed. The list then has room for them.
+    ///
+    /// Streamed entries come a few at a time for all buckets of a band, whose tables no cache holds. So they wait
+    /// until there are several for each cache line of the table.
+    fn lists(&mut self, entries: usize, is_streamed: bool) -> Result<bool, ExchangeError> {
+        self.entries += entries;
+        let len = self.listed.len() + entries;
+        let lists = match is_streamed {
+            true => len <= self.bucket.slots() * LISTED_SLOT_BYTES / size_of::<Entry>(),
+            false => self.entries < self.bucket.width / SLOTS_A_LISTED_ENTRY,
+        };
+        if lists {
+            let least = FIRST_LISTED_ENTRIES.min(self.bucket.width / SLOTS_A_LISTED_ENTRY);
+            // Under even input the lists of a whole band double in the same turn, which no turn has room set aside for.
+            let more = len.max(least).next_power_of_two() - self.listed.len();
+            let room = Allowance::take_for(&self.listed, more)
+                .and_then(|()| self.listed.try_reserve_exact(more).ok());
+            room.ok_or(ExchangeError::NoMemory(more * size_of::<Entry>()))?;
+        }
+        Ok(lists)
+    }
+}
+
+/// Whether a record is urgent, and its sweep.
+fn queue_of(context: &Context, header: &Header) -> (bool, u32) {
+    let is_urgent = header.is_streamed || matches!(header.form, Form::Run | Form::TaggedRun);
+    (is_urgent, context.routes.tiling.sweep(header.position))
+}
+
+impl Merger {
+    /// The bucket at `position` and its sweep, if it is still to be merged here.
+    fn bucket(&self, context: &Context, position: u64) -> Result<(Bucket, u32), Malformed> {
+        let (bucket, sweep) = (context.bucket(position)?, context.routes.tiling.sweep(position));
+        let is_awaited = sweep >= self.oldest && bucket.merger == context.me();
+        is_awaited
+            .then_some((bucket, sweep))
+            .ok_or(Malformed("entries for a finished sweep, or for another merger"))
+    }
+
+    /// Takes records from another host.
+    pub fn received(
+        &mut self,
+        context: &Context,
+        (tally, buffers): (&mut Tally, &Buffers),
+        creditor: Option<Rank>,
+        mut records: Bytes,
+    ) -> Result<(), Malformed> {
+        // A slice keeps its whole message, long after the credit for the rest has gone back. So only records that wait
+        // in one queue, and are nearly all of their message, stay in it.
+        let (whole, mut rest, mut queues) = (records.len(), records.clone(), BTreeMap::<_, usize>::new());
+        while !rest.is_empty() {
+            let (header, _, bytes) = take_record::<Header>(&mut rest)?;
+            *queues.entry(queue_of(context, &header)).or_default() += bytes;
+        }
+        while !records.is_empty() {
+            let (header, mut data, bytes) = take_record::<Header>(&mut records)?;
+            let queue = queue_of(context, &header);
+            if queues[&queue] < whole - whole / 16 {
+                let mut copy = buffers.take(data.len());
+                copy.extend_from_slice(&data);
+                data = copy.freeze();
+            }
+            let ((bucket, sweep), bytes) =
+                (self.bucket(context, header.position)?, bytes + WAITING_RECORD_BYTES);
+            if matches!(header.form, Form::Raw) {
+                entries(&data)?;
+            }
+            self.held_bytes += bytes;
+            self.waiting.entry(queue).or_default().push_back(Delivery {
+                bucket,
+                header,
+                data,
+                bytes,
+                creditor,
+            });
+            tally.receive(Step::Sweep(sweep), header.counted);
+        }
+        Ok(())
+    }
+
+    /// Takes the place of one that began before a plan that moves something.
+    pub fn succeed(&mut self, void: Merger) {
+        self.void = Vec::from_iter(void.open.into_values().flat_map(|open| open.table));
+    }
+
+    /// Before the plan, a table had room for any values. The plan's band has room only for tables as wide as its values.
+    pub fn fit_plan(
+        &mut self,
+        context: &Context,
+        accumulators: &mut Accumulators,
+    ) -> Result<(), ExchangeError> {
+        if context.is_planned && !std::mem::replace(&mut self.fits_plan, true) {
+            for mut table in self.void.drain(..) {
+                table.clear();
+                accumulators.put(context, table, Use::Merging, true);
+            }
+            for table in self.open.values_mut().flat_map(|open| &mut open.table) {
+                self.held_bytes -= table.bytes();
+                accumulators.narrow(context, table, &mut self.run)?;
+                self.held_bytes += table.bytes();
+            }
+        }
+        Ok(())
+    }
+
+    /// Does one quantum of work, if there is any. The `inbox` has the entries of this host.
+    /// Unless it `may_lead`, other hosts' entries wait until their sweep is the oldest.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (tally, inbox, may_lead): (&Tally, &mut Inbox, bool),
+        tools: &mut Tools,
+    ) -> Result<bool, ExchangeError> {
+        let mut effort = 0;
+        while effort < 2 * QUANTUM && !self.is_done(context) {
+            let (next, band) = (self.oldest + 1, self.oldest + context.budget.band);
+            let remote_end = if may_lead { band } else { next };
+            effort += 64
+                + if let Some(effort) = self.add_first(context, inbox, tools, [next; 2])? {
+                    effort
+                } else if self.has_oldest_sweep(context, tally, inbox)? && tools.outbox.has_room_for_results()
+                {
+                    self.finish(context, tools)?
+                } else if let Some(effort) = self.add_first(context, inbox, tools, [band, remote_end])? {
+                    effort
+                } else {
+                    break;
+                };
+        }
+        Ok(effort > 0)
+    }
+
+    fn has_oldest_sweep(&self, context: &Context, tally: &Tally, inbox: &Inbox) -> Result<bool, Malformed> {
+        let is_alone = context.topology().hosts() == 1;
+        Ok(inbox.read_until() > self.oldest && (is_alone || tally.is_complete(Step::Sweep(self.oldest))?))
+    }
+
+    /// Adds something of the earliest sweep that has any: the oldest, or if it is urgent, any before its end. Gives the effort.
+    fn add_first(
+        &mut self,
+        context: &Context,
+        inbox: &mut Inbox,
+        tools: &mut Tools,
+        [end, remote_end]: [u32; 2],
+    ) -> Result<Option<usize>, ExchangeError> {
+        let due = [(false, 0)..(false, self.oldest + 1), (true, 0)..(true, remote_end)];
+        let remote = due.into_iter().find_map(|keys| self.waiting.range(keys).next()).map(|(&key, _)| key);
+        let end = remote.map_or(end, |(_, sweep)| sweep + 1);
+        let local_end = if inbox.is_urgent(context) { end } else { self.oldest + 1 };
+        if let Some((turn @ Turn { position, .. }, is_streamed)) = inbox.first(local_end, local_end) {
+            let ((bucket, _), mut effort) = (self.bucket(context, position)?, 0);
+            while effort < QUANTUM
+                && let Some(entries) = inbox.take(context, turn, QUANTUM)?
+            {
+                let header = Header { position, counted: entries.len() as u64, form: Form::Raw, is_streamed };
+                effort += 64 + self.add(context, tools, (bucket, header), entries)?;
+            }
+            return Ok(Some(effort));
+        }
+        let Some(btree_map::Entry::Occupied(mut first)) = remote.map(|key| self.waiting.entry(key)) else {
+            return Ok(None);
+        };
+        let Delivery { bucket, header, data, bytes, creditor } =
+            first.get_mut().pop_front().expect("no empty queue is kept");
+        if first.get().is_empty() {
+            first.remove();
+        }
+        let mut decoded = std::mem::take(&mut self.entries);
+        let entries = match header.form {
+            Form::Raw => entries(&data)?,
+            Form::Run => {
+                self.run.decode(context.spec.ty, &data)?;
+                decoded.clear();
+                self.run.append_to(&mut decoded);
+                &decoded
+            }
+            Form::TaggedRun | Form::TaggedRaw => {
+                let scratch = (&mut self.run, &mut decoded);
+                tools.outbox.dictionary.read((context.spec.ty, context.me()), (&header, &data), scratch)?
+            }
+        };
+        context.check_whole(entries.len())?;
+        if context.settings.has(Bug::DoubledFrame) && header.counted % 3 == 0 {
+            self.add(context, tools, (bucket, Header { counted: 0, ..header }), entries)?;
+        }
+        let decoding = if matches!(header.form, Form::Run | Form::TaggedRun) { 2 * entries.len() } else { 0 };
+        let effort = self.add(context, tools, (bucket, header), entries)? + decoding;
+        self.entries = decoded;
+        self.held_bytes -= bytes;
+        creditor.inspect(|&to| tools.outbox.give_credit(to, bytes));
+        Ok(Some(effort))
+    }
+
+    fn add(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        (bucket, Header { counted, is_streamed, .. }): (Bucket, Header),
+        entries: &[Entry],
+    ) -> Result<usize, ExchangeError> {
+        let tiling = &context.routes.tiling;
+        let sweep = tiling.sweep(bucket.position);
+        tools.outbox.stats.entries_merged += entries.len() as u64;
+        tools.outbox.balance.count_merged(sweep.into(), counted);
+        let is_own_tile = bucket.owner == context.me() && bucket.width == tiling.slots();
+        // Several sources write to a tile, so a part of a crowd promises a whole one.
+        if !is_own_tile
+            || 4 * entries.len() >= thin::crowd(tiling)
+            || self.open.contains_key(&bucket.position)
+        {
+            return self.add_to_open(context, tools, (bucket, counted, is_streamed), entries);
+        }
+        let crowded = self.thin.add((tiling, context.spec.op), (bucket.position, sweep), entries);
+        self.open_tiles(context, tools, &crowded)?;
+        Ok(entries.len())
+    }
+
+    /// Moves writes of thin tiles, which are in order, to those tiles' buckets.
+    fn open_tiles(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        writes: &[Write],
+    ) -> Result<(), ExchangeError> {
+        let mask = context.routes.tiling.slots() as u64 - 1;
+        for tile in writes.chunk_by(|a, b| a.0 & !mask == b.0 & !mask) {
+            let entries =
+                Vec::from_iter(tile.iter().map(|&(at, word)| Entry { slot: (at & mask) as u16, word }));
+            self.add_to_open(context, tools, (context.bucket(tile[0].0 & !mask)?, 0, false), &entries)?;
+        }
+        Ok(())
+    }
+
+    fn add_to_open(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        (bucket, counted, is_streamed): (Bucket, u64, bool),
+        entries: &[Entry],
+    ) -> Result<usize, ExchangeError> {
+        let open = self.open.entry(bucket.position).or_insert(Open {
+            bucket,
+            listed: Vec::new(),
+            table: None,
+            entries: 0,
+            counted: 0,
+            compact_at: 4 * FIRST_LISTED_ENTRIES,
+        });
+        open.counted = open.counted.saturating_add(counted);
+        let (bytes_before, listed_before) = (open.bytes(), open.listed.len());
+        match open.lists(entries.len(), is_streamed)? {
+            true => open.listed.extend_from_slice(entries),
+            false => open.table(context, tools.accumulators)?.add(entries)?,
+        }
+        let mut effort = entries.len() + listed_before.saturating_sub(open.listed.len());
+        if self.held_bytes > context.real_room_bytes() && open.entries >= open.compact_at {
+            effort += open.entries.min(bucket.width);
+            open.compact(context, tools.accumulators, &mut self.run)?;
+        }
+        self.held_bytes = self.held_bytes + open.bytes() - bytes_before;
+        Ok(effort)
+    }
+
+    /// Finishes the thin tiles that follow `position` closely, up to position `end`, in one table with a slot for each cell written.
+    fn finish_thin(
+        &mut self,
+        context: &Context,
+        tools: &mut Tools,
+        position: u64,
+        end: u64,
+    ) -> Result<usize, ExchangeError> {
+        let tiling = &context.routes.tiling;
+        let first = context.bucket(position & !(tiling.slots() as u64 - 1))?;
+        let end_offset =
+            tools.owner.end_of_range(first.owner, first.offset).min(first.offset + WIDEST_THIN_RANGE);
+        let writes = self.thin.take(end.min(tiling.position(first.owner, end_offset)));
+        self.entries.clear();
+        self.slots.clear();
+        let (operand, width) = (thin::operand(context.spec.op), context.spec.op.operand_entries() as u32);
+        for same in writes.chunk_by(|a, b| operand(a) == operand(b)) {
+            let (start, slot) = (operand(&same[0]), self.slots.len() as u64);
+            self.entries
+                .extend(same.iter().map(|&(at, word)| Entry { slot: (slot + at - start) as u16, word }));
+            let offset = (tiling.place(start).1 - first.offset) as u32;
+            self.slots.extend(offset..offset + width);
+        }
+        let mut table = tools.accumulators.take(context, tiling.slots(), Use::Merging)?;
+        table.add(&self.entries)?;
+        table.finish(&mut self.run);
+        tools.accumulators.put(context, table, Use::Merging, false);
+        std::mem::swap(&mut self.run.slots, &mut self.slots);
+        let width = self.run.slots.last().map_or(0, |&last| (last + 1).next_multiple_of(1 << tiling.shift()));
+        let piece =
+            (Receipt { owner: first.owner, counted: 0 }, Piece { offset: first.offset, width: width.into() });
+        tools.owner.deliver_run(context, tools.outbox, piece, &self.run)?;
+        Ok(16 * self.entries.len())
+    }
+
+    /// Finishes one bucket of the oldest sweep, or some thin tiles, or closes that sweep.
+    fn finish(&mut self, context: &Context, tools: &mut Tools) -> Result<usize, ExchangeError> {
+        self.has_finished_any = true;
+        let end = context.routes.tiling.positions(&(self.oldest..self.oldest + 1)).end;
+        let next = self.open.values().next().map(|open| open.bucket).filter(|next| next.position < end);
+        match (self.thin.first(context.spec.op, end).first(), next) {
+            (Some(&(position, _)), None) => return self.finish_thin(context, tools, position, end),
+            (Some(&(position, _)), Some(next)) if position < next.position => {
+                return self.finish_thin(context, tools, position, next.position);
+            }
+            (Some(_), Some(next)) => {
+                let writes = self.thin.take(next.position + next.width as u64).to_vec();
+                self.open_tiles(context, tools, &writes)?;
+            }
+            (None, _) => {}
+        }
+        let first = next.and_then(|_| self.open.first_entry());
+        let Some(mut open) = first.map(|first| first.remove()) else {
+            self.oldest += 1;
+            if self.is_done(context) {
+                debug_assert!(self.open.is_empty() && self.bytes() == 0, "all that came has been merged");
+                tools.owner.deliver_the_rest(context, tools.outbox)?;
+            }
+            return Ok(0);
+        };
+        self.held_bytes -= open.bytes();
+        let (&Open { bucket, entries, counted, .. }, was_filled) = (&open, open.table.is_some());
+        tools.owner.deliver(
+            context,
+            tools.outbox,
+            (&bucket, entries, counted),
+            (open.table(context, tools.accumulators)?, &mut self.run),
+        )?;
+        open.table
+            .into_iter()
+            .for_each(|table| tools.accumulators.put(context, table, Use::Merging, was_filled));
+        Ok(2 * entries.min(bucket.width))
+    }
+
+    #[cfg(test)]
+    pub fn waiting_deliveries(&self) -> usize {
+        self.waiting.values().map(VecDeque::len).sum()
+    }
+
+    #[cfg(test)]
+    pub fn open_buckets(&self) -> usize {
+        self.open.len()
+    }
+
+    #[cfg(test)]
+    pub fn table_bytes(&self) -> usize {
+        self.open.values().flat_map(|open| &open.table).map(Accumulator::bytes).sum()
+    }
+
+    pub fn has_finished_any(&self) -> bool {
+        self.has_finished_any
+    }
+
+    pub fn is_done(&self, context: &Context) -> bool {
+        self.oldest == context.sweeps()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held_bytes + self.thin.bytes()
+    }
+}

@@ -1,0 +1,64 @@
+//! Inputs that stay close together in a rank's own block, whose writes the source adds as it reads them.
+
+use super::harness::{Job, Link};
+use super::{USUAL, total};
+use coscatter_base::Stats;
+
+/// Moves through the array with 16 writes a cell, give or take 300 cells. One write in a hundred goes anywhere.
+fn drifting(position: u64, random: u64) -> u64 {
+    if random.is_multiple_of(100) { random >> 8 } else { position / 16 + (random >> 8) % 600 }
+}
+
+/// The pool holds two thirds of these writes, and all of their sums.
+const MESH: Job = Job {
+    ranks: 3,
+    host: |rank| rank,
+    writes: |_| 320_000,
+    cells: 60_000,
+    aim: drifting,
+    budget_bytes: 8 << 20,
+    ..USUAL
+};
+
+#[test]
+fn writes_that_stay_close_together_at_home_leave_only_their_sums_in_the_pool() {
+    // With one rank, nothing else would combine them.
+    let left = |aim| total(&Job { ranks: 1, aim, ..MESH }.run(), |stats| stats.entries_combined);
+    let aims: [fn(u64, u64) -> u64; 3] = [drifting, |position, _| 59_999 - position / 8, |_, _| 7];
+    assert!(aims.map(left).iter().all(|&entries| entries < 320_000 / 3), "{:?}", aims.map(left));
+    assert_eq!(left(USUAL.aim), 320_000);
+}
+
+#[test]
+fn a_long_input_takes_only_the_passes_that_its_sums_need() {
+    let job = Job { ranks: 1, writes: |_| 1_500_000, cells: 100_000, ..MESH };
+    let passes = |aim| total(&Job { aim, ..job }.run(), |stats| stats.passes);
+    let [few, many] = [drifting, USUAL.aim].map(passes);
+    assert!(few <= 2 && many > 3, "{few} and {many}");
+}
+
+#[test]
+fn their_sums_are_exact_for_any_values_whatever_the_plan_moves_and_however_many_passes_there_are() {
+    let aims: [fn(u64, u64) -> u64; 4] = [
+        drifting,
+        |position, _| position / 3,
+        // The first sweeps overflow the pool, while a window is open.
+        |position, random| match position / 4096 % 4 {
+            0 => 3000 + random % 300,
+            _ => random % 3 * 20_000 + (random >> 8) % 5000,
+        },
+        |position, random| if position / 5000 % 2 == 0 { position / 20 } else { random },
+    ];
+    let sizes: [fn(u32) -> u64; 2] = [MESH.writes, |rank| if rank == 0 { 1_100_000 } else { 100 }];
+    let job = |seed: usize| Job {
+        aim: aims[seed % 4],
+        binades: [0, 100, 2040][seed / 4 % 3],
+        writes: sizes[seed / 12],
+        moves: seed % 5 < 2,
+        link: [Link::Fast, Link::Slow, Link::Changing][seed % 3],
+        seed: seed as u64,
+        ..MESH
+    };
+    let stats: Vec<Stats> = (0..24).flat_map(|seed| job(seed).run()).collect();
+    assert!(stats.iter().any(|it| it.narrowings > 0) && stats.iter().any(|it| it.entries_streamed > 0));
+}

@@ -1,0 +1,135 @@
+//! Inputs that come a chunk at a time, and whose size is only guessed until they have been read once.
+
+use super::harness::{Held, Job, Link, Running};
+use super::{USUAL, total};
+use crate::ExchangeError;
+use crate::combine::Element;
+use coscatter_base::{BadInput, Cells, Input, Next, Stats, Writes};
+
+const CHUNK: usize = 1000;
+/// Its pool holds 209,715 entries, and it has a buffer for each tile.
+const ROOMY: Job = Job { ranks: 4, budget_bytes: 4 << 20, ..USUAL };
+
+/// The first reading gives `states[0]`, and all later ones `states[1]`.
+struct Chunked {
+    states: [Held; 2],
+    readings: usize,
+    /// None between readings.
+    first: Option<usize>,
+    expected: usize,
+}
+
+impl Chunked {
+    fn state(&self) -> &Held {
+        &self.states[self.readings.min(1)]
+    }
+}
+
+impl Input for Chunked {
+    fn writes(&self) -> Writes<'_> {
+        let Held(cells, values) = self.state();
+        let range = self.first.map_or(0..0, |first| first..cells.len().min(first + CHUNK));
+        Writes {
+            cells: Cells::U64(&cells[range.clone()]),
+            values: f64::values(&values[range]),
+            first_index: 0,
+        }
+    }
+
+    fn expected_values(&self) -> Option<usize> {
+        Some(self.expected)
+    }
+
+    fn next_chunk(&mut self) -> Result<Next, BadInput> {
+        let next = self.first.map_or(0, |first| first + CHUNK);
+        self.first = Some(next).filter(|&first| first < self.state().0.len());
+        self.readings += usize::from(self.first.is_none());
+        Ok(if self.first.is_some() { Next::Chunk } else { Next::End })
+    }
+}
+
+fn start(job: Job, guess: fn(usize) -> usize, change: fn(&mut [Held; 2])) -> Running {
+    Running::new(job, job.workspaces(), |rank| {
+        let mut states = [job.input(rank), job.input(rank)];
+        change(&mut states);
+        Box::new(Chunked { expected: guess(states[0].0.len()), states, readings: 0, first: Some(0) })
+    })
+}
+
+/// The counts of all ranks, with and without moved ranges, and with guesses that are right, low and high.
+fn runs(job: Job) -> Vec<Stats> {
+    let guesses: [fn(usize) -> usize; 3] = [|values| values, |_| CHUNK, |values| 100 * values];
+    let run = |seed: usize| {
+        let job = Job { seed: seed as u64, moves: seed % 2 == 1, may_start_early: seed >= 3, ..job };
+        start(job, guesses[seed % 3], |_| {}).finish().0
+    };
+    (0..6).flat_map(run).collect()
+}
+
+fn passes(all: &[Stats]) -> Vec<u64> {
+    all.iter().map(|stats| stats.passes).collect()
+}
+
+#[test]
+fn writes_on_demand_that_fit_the_pool_are_read_once_whatever_the_guess() {
+    for link in [Link::Fast, Link::Slow] {
+        let all = runs(Job { link, writes: |_| 160_000, ..ROOMY });
+        assert!(all.iter().all(|it| (it.passes, it.writes) == (1, 160_000)), "{:?}", passes(&all));
+    }
+    for job in [
+        Job { writes: |rank| 700 * u64::from(rank), ..ROOMY },
+        Job { writes: |_| 5000, cells: 1 << 40, budget_bytes: 8 << 20, ..ROOMY },
+    ] {
+        assert!(runs(job).iter().all(|it| it.passes == 1), "{job:?}");
+    }
+}
+
+#[test]
+fn a_few_pools_on_demand_take_fewer_readings_on_a_fast_link_and_fewer_entries_on_a_slow_one() {
+    let job = Job { writes: |_| 800_000, cells: 100_000, ..ROOMY };
+    let run = |link| start(Job { link, ..job }, |values| values, |_| {}).finish().0;
+    let ([fast, slow], arrays) = ([Link::Fast, Link::Slow].map(run), Job { link: Link::Fast, ..job }.run());
+    assert!(fast[0].passes < arrays[0].passes && fast[0].entries_streamed > 0, "{:?}", fast[0]);
+    let sent = |stats: &[Stats]| total(stats, |stats| stats.entries_sent);
+    assert!(10 * sent(&slow) < 11 * sent(&Job { link: Link::Slow, ..job }.run()), "{:?}", slow[0]);
+}
+
+#[test]
+fn writes_on_demand_far_beyond_the_pool_are_read_once_and_once_more_for_each_band() {
+    let all = runs(Job { writes: |_| 1_100_000, ranks: 2, cells: 4000, ..ROOMY });
+    assert!(all.iter().all(|it| (it.passes, it.writes) == (2, 1_100_000)), "{:?}", passes(&all));
+    let job = Job { writes: |_| 1_100_000, ranks: 2, cells: 400_000, ..ROOMY };
+    assert_eq!(passes(&start(job, |_| CHUNK, |_| {}).finish().0), passes(&job.run()));
+}
+
+#[test]
+fn a_later_reading_with_other_writes_or_another_count_is_bad_input() {
+    let changes: [fn(&mut [Held; 2]); 6] = [
+        |[_, it]| it.0[77_777] ^= 1,
+        |[_, it]| _ = (it.0.pop(), it.1.pop()),
+        |[_, it]| *it = Held(Vec::new(), Vec::new()),
+        |[_, it]| *it = Held(it.0.repeat(3), it.1.repeat(3)),
+        |[_, it]| _ = (it.0.push(0), it.1.push(0.0)),
+        // Zeros leave no trace in the checksum.
+        |both| *both = [100_000, 100_001].map(|count| Held(vec![0; count], vec![0.0; count])),
+    ];
+    for (change, link) in changes.into_iter().flat_map(|it| [(it, Link::Fast), (it, Link::Slow)]) {
+        let job = Job { ranks: 4, writes: |_| 120_000, cells: 600_000, link, ..USUAL };
+        let ended = start(job, |values| values, change).settle(&mut |_, _| {});
+        assert!(matches!(ended, Err(ExchangeError::BadInput(BadInput::Changed))), "{ended:?}");
+    }
+}
+
+#[test]
+#[ignore = "it prints the counts for journal/on-demand.md"]
+fn readings_and_entries_on_the_link() {
+    let sizes: [fn(u32) -> u64; 5] = [|_| 300_000, |_| 600_000, |_| 1_200_000, |_| 1_900_000, |_| 6_000_000];
+    for (writes, cells) in sizes.into_iter().flat_map(|it| [(it, 600_000), (it, 6_000_000)]) {
+        for link in [Link::Fast, Link::Slow] {
+            let job = Job { writes, cells, link, budget_bytes: 8 << 20, ..USUAL };
+            let counts = |stats: Vec<Stats>| (stats[0].passes, total(&stats, |stats| stats.entries_sent));
+            let (arrays, on_demand) = (counts(job.run()), counts(start(job, |it| it, |_| {}).finish().0));
+            println!("{} writes, {cells} cells, {link:?}: {arrays:?} {on_demand:?}", writes(0));
+        }
+    }
+}

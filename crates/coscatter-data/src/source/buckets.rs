@@ -1,0 +1,193 @@
+//! Turns a tile's entries into those of its buckets: combined if its cells repeat, and cut where the plan cuts it.
+//!
+//! Both are done in the tile's own pages, so neither can run out of them.
+
+use super::pool::Pool;
+use crate::combine::{Entry, Run};
+use crate::flow::accumulators::{Accumulators, Use};
+use crate::flow::context::Context;
+use crate::flow::error::ExchangeError;
+use crate::flow::message::{Extent, Span};
+use crate::plan::Bucket;
+
+/// Combining costs about as much as moving an entry does, so it must leave under a third.
+pub(super) const LEAST_REPEATS: usize = 3;
+const FEWEST_COMBINED: usize = 64;
+/// The most entries in which repeats are looked for, before they are counted.
+const GLANCE: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Cutter {
+    run: Run,
+    entries: Vec<Entry>,
+    sorted: Vec<Entry>,
+    /// By slot: the number of its bucket within the tile.
+    numbers: Vec<u16>,
+}
+
+fn entries_in(spans: &[Span]) -> usize {
+    spans.iter().map(|span| span.extent.len as usize).sum()
+}
+
+/// Whether `spans` have several entries for each slot that they write.
+pub(super) fn has_many_repeats(pool: &mut Pool, spans: &[Span], slots: usize) -> bool {
+    let count = entries_in(spans);
+    if count < FEWEST_COMBINED || count >= LEAST_REPEATS * slots {
+        return count >= FEWEST_COMBINED;
+    }
+    // The birthday problem: entries on so few slots would collide this often in a glance. Most tiles stop here.
+    let glance = (3 * count.isqrt()).min(GLANCE);
+    let (mut recent, mut collisions, mut unseen) = ([u16::MAX; 4 * GLANCE], 0, glance);
+    for span in spans.iter().take(glance) {
+        for &Entry { slot, .. } in pool.entries(span.extent).iter().take(unseen) {
+            let place = &mut recent[(u32::from(slot).wrapping_mul(0x9e37_79b1) >> 22) as usize];
+            (collisions, unseen) =
+                (collisions + usize::from(std::mem::replace(place, slot) == slot), unseen - 1);
+        }
+    }
+    if collisions * count < glance * glance / 2 {
+        return false;
+    }
+    // New slots turn up ever more rarely, so the latest rate bounds what the rest can add. Dense tiles stop early too.
+    let (mut seen, mut read, mut distinct, mut judged) = ([0u64; 1 << 10], 0, 0, (0, 0));
+    for (at, span) in spans.iter().enumerate() {
+        pool.prefetch(&spans[at + 1..]);
+        for &Entry { slot, .. } in &*pool.entries(span.extent) {
+            let (word, bit) = (&mut seen[usize::from(slot / 64)], 1 << (slot % 64));
+            distinct += usize::from(*word & bit == 0);
+            *word |= bit;
+        }
+        read += span.extent.len as usize;
+        if LEAST_REPEATS * distinct >= count {
+            return false;
+        }
+        if read >= judged.0 + 4 * GLANCE {
+            let to_come = (distinct - judged.1) * (count - read) / (read - judged.0);
+            if LEAST_REPEATS * (distinct + to_come) < count {
+                break;
+            }
+            judged = (read, distinct);
+        }
+    }
+    true
+}
+
+impl Cutter {
+    /// Appends to `out` the spans of the combined entries, or the same ones if that would not shorten them.
+    pub fn combine(
+        &mut self,
+        context: &Context,
+        (pool, accumulators): (&mut Pool, &mut Accumulators),
+        spans: &[Span],
+        out: &mut Vec<Span>,
+    ) -> Result<(), ExchangeError> {
+        if context.budget.source_has_no_table {
+            out.extend(spans);
+            return Ok(());
+        }
+        let mut table = accumulators.take(context, context.routes.tiling.slots(), Use::Combining)?;
+        let (mut added, mut count) = (0, 0);
+        while added < spans.len() && !Accumulators::is_crowded(&table) {
+            pool.prefetch(&spans[added + 1..]);
+            table.add(pool.entries(spans[added].extent))?;
+            (count, added) = (count + spans[added].extent.len as usize, added + 1);
+        }
+        // A sum can take more words than its terms did.
+        let most = count.min(context.settings.job_config.scratch_entries());
+        // A tile's worth is touched at once, or each round that combines a little more than any before would take fresh pages.
+        let tile = table.slots().min(context.settings.job_config.scratch_entries());
+        if self.entries.capacity() < tile {
+            self.entries = vec![Entry { slot: u16::MAX, word: 0 }; tile];
+        }
+        self.entries.clear();
+        if table.drain(most, &mut self.run) && self.run.entries() <= most {
+            self.run.append_to(&mut self.entries);
+            let mut rest = Rewriter::new(&spans[..added]);
+            rest.write(pool, spans[0].position, &self.entries, out);
+            rest.release(pool);
+            out.extend(&spans[added..]);
+        } else {
+            table.clear();
+            out.extend(spans);
+        }
+        accumulators.put(context, table, Use::Combining, false);
+        Ok(())
+    }
+
+    /// A counting sort by bucket. It appends the spans of each to `out`, with slots that count from the bucket's start.
+    pub fn cut(
+        &mut self,
+        context: &Context,
+        pool: &mut Pool,
+        buckets: &[Bucket],
+        mut spans: &[Span],
+        out: &mut Vec<Span>,
+    ) {
+        self.numbers.clear();
+        for (number, bucket) in buckets.iter().enumerate() {
+            self.numbers.resize(self.numbers.len() + bucket.width, number as u16);
+        }
+        while !spans.is_empty() {
+            self.entries.clear();
+            let mut taken = 0;
+            while taken < spans.len()
+                && self.entries.len() < context.settings.job_config.scratch_entries() / 2
+            {
+                self.entries.extend_from_slice(pool.entries(spans[taken].extent));
+                taken += 1;
+            }
+            // Shared memory is never trusted with an index, not even our own.
+            let last = (self.numbers.len() - 1) as u16;
+            self.entries.iter_mut().for_each(|entry| entry.slot = last.min(entry.slot));
+            let mut ends = vec![0; buckets.len() + 1];
+            self.entries
+                .iter()
+                .for_each(|entry| ends[usize::from(self.numbers[usize::from(entry.slot)]) + 1] += 1);
+            (1..ends.len()).for_each(|number| ends[number] += ends[number - 1]);
+            self.sorted.resize(self.entries.len(), Entry { slot: 0, word: 0 });
+            for &Entry { slot, word } in &self.entries {
+                let number = usize::from(self.numbers[usize::from(slot)]);
+                let first_slot = (buckets[number].position - buckets[0].position) as u16;
+                self.sorted[ends[number]] = Entry { slot: slot - first_slot, word };
+                ends[number] += 1;
+            }
+            let (mut rewriter, mut start) = (Rewriter::new(&spans[..taken]), 0);
+            for (bucket, &end) in buckets.iter().zip(&ends) {
+                rewriter.write(pool, bucket.position, &self.sorted[start..end], out);
+                start = end;
+            }
+            spans = &spans[taken..];
+        }
+    }
+}
+
+/// Writes over the entries of some spans, from the front.
+pub(super) struct Rewriter<'a> {
+    current: Extent,
+    later: &'a [Span],
+}
+
+impl Rewriter<'_> {
+    pub fn new(spans: &[Span]) -> Rewriter<'_> {
+        Rewriter { current: Extent { start: 0, len: 0 }, later: spans }
+    }
+
+    pub fn write(&mut self, pool: &mut Pool, position: u64, mut entries: &[Entry], out: &mut Vec<Span>) {
+        while !entries.is_empty() {
+            if self.current.len == 0 {
+                (self.current, self.later) = (self.later[0].extent, &self.later[1..]);
+            }
+            let (some, rest) = entries.split_at(entries.len().min(self.current.len as usize));
+            let extent = self.current.split_off(some.len() as u32);
+            pool.entries(extent).copy_from_slice(some);
+            out.push(Span { position, extent });
+            entries = rest;
+        }
+    }
+
+    /// Frees what has not been written.
+    pub fn release(self, pool: &mut Pool) {
+        pool.release(self.current);
+        self.later.iter().for_each(|span| pool.release(span.extent));
+    }
+}

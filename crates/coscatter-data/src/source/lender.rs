@@ -1,0 +1,89 @@
+//! Lends a source's spans to the ranks of its host, under a sliding window for each reader and stage.
+//!
+//! All of a host's sources may have everything for one reader. So the lists wait here, where the pool bounds them.
+//!
+//! Invariant: no more than a window of spans has been sent to a stage and not been returned.
+
+use crate::flow::context::Context;
+use crate::flow::message::{Extent, Handoff, Message, Span, Stage, begin_record};
+use crate::flow::outbox::Outbox;
+use coscatter_base::{Bug, Malformed};
+use std::collections::VecDeque;
+
+/// The spans in one list, so that a message passes a ring in one piece.
+const MOST_SPANS: usize = 4096;
+
+#[derive(Default)]
+struct Queue {
+    /// The spans of each lot that have not been sent, with the sweep before which that lot closes all.
+    unsent: VecDeque<(VecDeque<Span>, u32)>,
+    sent: VecDeque<Extent>,
+}
+
+/// By local rank and stage.
+pub(super) struct Lender(Vec<[Queue; Stage::ALL.len()]>);
+
+impl Lender {
+    pub fn new(context: &Context) -> Lender {
+        Lender(context.neighbours().iter().map(|_| Default::default()).collect())
+    }
+
+    /// Lends the reader in `local_rank` a lot's spans for each stage, which are in the order of their turns.
+    pub fn lend(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        local_rank: usize,
+        (lists, until): ([Vec<Span>; Stage::ALL.len()], u32),
+    ) {
+        self.0[local_rank]
+            .iter_mut()
+            .zip(lists)
+            .for_each(|(queue, spans)| queue.unsent.push_back((spans.into(), until)));
+        self.send(context, outbox, local_rank);
+    }
+
+    /// The reader in `local_rank` has read so many more spans for each stage. Gives `free` their entries.
+    pub fn take_back(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        (local_rank, counts): (usize, [u32; Stage::ALL.len()]),
+        mut free: impl FnMut(Extent),
+    ) -> Result<(), Malformed> {
+        for (queue, count) in self.0[local_rank].iter_mut().zip(counts) {
+            if count as usize > queue.sent.len() {
+                return Err(Malformed("entries came back that were not lent"));
+            }
+            queue.sent.drain(..count as usize).for_each(&mut free);
+        }
+        self.send(context, outbox, local_rank);
+        Ok(())
+    }
+
+    fn send(&mut self, context: &Context, outbox: &mut Outbox, local_rank: usize) {
+        let bytes = context.settings.job_config.handoff_bytes() / (Stage::ALL.len() * self.0.len());
+        let window =
+            if context.settings.has(Bug::NoCredit) { usize::MAX } else { (bytes / size_of::<Span>()).max(2) };
+        loop {
+            let mut message = None;
+            for (queue, stage) in self.0[local_rank].iter_mut().zip(Stage::ALL) {
+                let Some((spans, until)) = queue.unsent.front_mut() else { continue };
+                let count = spans.len().min(window - queue.sent.len()).min(MOST_SPANS);
+                // Waiting for half of the window keeps the lists long.
+                if count < spans.len().min(window / 2).min(MOST_SPANS) {
+                    continue;
+                }
+                let handoff = Handoff { stage, until: *until, is_last: count == spans.len() };
+                let out = message.get_or_insert_with(|| outbox.begin(&Message::Handoff));
+                begin_record(out, &handoff, count * size_of::<Span>());
+                out.reserve(count * size_of::<Span>());
+                for span in spans.drain(..count) {
+                    out.extend_from_slice(bytemuck::bytes_of(&span));
+                    queue.sent.push_back(span.extent);
+                }
+                queue.unsent.pop_front_if(|_| handoff.is_last);
+            }
+            let Some(message) = message else { return };
+            outbox.send_now(context.neighbours()[local_rank], message);
+        }
+    }
+}

@@ -1,0 +1,404 @@
+//! The first stage: a rank partitions its writes by tile, combines where that pays, and lends the pages to its host.
+//!
+//! Partitioning needs no plan, so the first pass also checks and samples the input. Each lot of pages is then routed:
+//! sorted into buckets, and counted for the [`Tally`]. Until the plan comes, that is done as if it moved nothing.
+//!
+//! Invariant: every entry that is handed over for another host has been counted, under the same routes.
+
+mod buckets;
+mod early;
+mod input;
+mod lender;
+mod order;
+mod output;
+mod partitioner;
+mod passes;
+mod pool;
+mod radix;
+mod refiner;
+mod replay;
+mod sieve;
+mod stager;
+mod stripes;
+#[cfg(test)]
+mod tests;
+mod words;
+
+pub(crate) use input::MOST_COMPONENTS;
+pub(crate) use order::Order;
+pub(crate) use passes::Staged;
+pub(crate) use stager::Stager;
+
+use super::flow::accumulators::Accumulators;
+use super::flow::context::{Context, QUANTUM};
+use super::flow::error::ExchangeError;
+use super::flow::gateway;
+use super::flow::inbox::Turn;
+use super::flow::message::{Span, Stage};
+use super::flow::outbox::Outbox;
+use super::flow::pattern_version::PatternVersion;
+use super::flow::tally::{Step, Tally};
+use crate::combine::Combiner;
+use crate::plan::{Bucket, Exponents, Sample, Sampler};
+use buckets::Cutter;
+use coscatter_base::{BadInput, Host, Input, Malformed, Op, Policy, Rank, Round, Stats};
+use coscatter_os::Region;
+use early::Neighbourhood;
+use input::Observer;
+use lender::Lender;
+use partitioner::Partitioner;
+use pool::Pool;
+use radix::Buffer;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use stripes::Claims;
+
+/// What the first pass found out.
+#[derive(Default)]
+pub struct SourceReport {
+    /// None if the rank has set off without a plan.
+    pub sample: Option<Sample>,
+    pub exponents: Exponents,
+    pub needs_plan: bool,
+    /// The hosts that the rank writes to, if it knows that they are few.
+    pub neighbours: Option<BTreeSet<Host>>,
+    pub pattern_version: PatternVersion,
+}
+
+/// What a source leaves for that of the next round.
+#[derive(Default)]
+pub(crate) struct Kept {
+    buffers: (Vec<Buffer>, Combiner),
+    claims: Claims,
+    cutter: Cutter,
+    neighbourhood: Neighbourhood,
+    /// Gathers keep their own, so that steps of both kinds don't undo each other's.
+    gather_claims: Claims,
+    gather_neighbourhood: Neighbourhood,
+}
+
+/// Pages on their way from the partitioner to their readers.
+struct Lot {
+    /// By tile: those that are not yet routed.
+    staged: Staged,
+    next: usize,
+    /// By bucket, each with its merger.
+    routed: Vec<(Span, Rank)>,
+    /// Its ways to the hosts for which it has little, once it is counted.
+    thin: Option<BTreeMap<Host, Stage>>,
+    /// It has been handed over before there was a plan.
+    has_left: bool,
+}
+
+pub(crate) struct Source {
+    input: Option<Box<dyn Input>>,
+    round: Round,
+    observer: Observer,
+    /// Of writes that are made on demand, the first chunk stands for all.
+    binades: Option<u16>,
+    source_report: Option<SourceReport>,
+    /// Whether it may hand over before there is a plan.
+    pub is_early: bool,
+    neighbourhood: Neighbourhood,
+    partitioner: Partitioner,
+    pool: Pool,
+    cutter: Cutter,
+    lender: Lender,
+    lot: Option<Lot>,
+    /// Whether the findings have been made, and whether any lot has left.
+    has_found: bool,
+    has_handed_over: bool,
+}
+
+impl Source {
+    pub fn new(
+        context: &Context,
+        (round, input, may_start_early): (Round, Box<dyn Input>, bool),
+        pattern: Option<(Arc<Order>, bool)>,
+        (region, Kept { buffers, claims, cutter, neighbourhood, .. }): (Arc<Region>, &mut Kept),
+    ) -> Source {
+        let (job_config, spec) = (&context.settings.job_config, &context.spec);
+        let expected = input.expected_values();
+        let values = expected.unwrap_or_else(|| input.writes().values.shape().1);
+        let is_early =
+            may_start_early && job_config.policy == Policy::Adaptive && values <= early::MOST_VALUES;
+        let pool_bytes = job_config.pool_bytes(context.topology().hosts()).min(region.bytes());
+        let (is_sampled, pool_entries) =
+            (pattern.is_none() && (!is_early || expected.is_some()), Pool::capacity(pool_bytes));
+        let (partitioner, page_entries) =
+            Partitioner::new(context, (values, expected.is_some()), pattern, pool_entries, buffers);
+        let observer = Observer {
+            // A rank that may need no plan samples only once it knows that it does, unless that would run a callback again.
+            sampler: if is_sampled { sampler(context, round, values) } else { None },
+            exponents: (spec.op == Op::Sum && spec.ty.is_float()).then(Exponents::default),
+        };
+        Source {
+            binades: expected.map(|_| input::binades(input.writes().values)),
+            input: Some(input),
+            round,
+            observer,
+            source_report: None,
+            is_early,
+            neighbourhood: neighbourhood.next_round(),
+            partitioner,
+            pool: Pool::new(
+                (region, pool_bytes),
+                (page_entries, values),
+                (claims.clone(), context.neighbours().len()),
+            ),
+            cutter: std::mem::take(cutter),
+            lender: Lender::new(context),
+            lot: None,
+            has_found: false,
+            has_handed_over: false,
+        }
+    }
+
+    /// Does one quantum of work, if there is any.
+    pub fn work(
+        &mut self,
+        context: &Context,
+        (outbox, tally, accumulators): (&mut Outbox, &mut Tally, &mut Accumulators),
+        link_is_fast: bool,
+    ) -> Result<bool, ExchangeError> {
+        self.pool.prefault();
+        let mut worked = false;
+        if let Some(input) = self.input.as_deref_mut().filter(|_| self.lot.is_none()) {
+            let observer = Some(&mut self.observer).filter(|_| !self.has_found);
+            let to = (&mut self.pool, &mut outbox.stats);
+            let staged;
+            (worked, staged) = match &mut self.partitioner {
+                Partitioner::Passes(it) => {
+                    it.work((context, outbox.link.is_fast), (input, observer, None), to)?
+                }
+                Partitioner::Replay(it, _) => it.scatter(
+                    context,
+                    (input.writes().values, observer.and_then(|it| it.exponents.as_mut())),
+                    to,
+                ),
+            };
+            let Some(staged) = staged else { return Ok(worked) };
+            let until = staged.until;
+            self.is_early &= until == context.sweeps()
+                && self.partitioner.passes().is_none_or(|it| it.written <= early::MOST_VALUES);
+            self.lot = Some(Lot { staged, next: 0, routed: Vec::new(), thin: None, has_left: false });
+            // The plan is on the critical path, so the findings go before the routing.
+            if !self.is_early && self.finish_reading(context, until)? {
+                return Ok(true);
+            }
+        }
+        let Some(mut lot) = self.lot.take() else { return Ok(worked) };
+        if lot.thin.is_none() {
+            worked = true;
+            self.route(context, accumulators, &mut lot)?;
+            if lot.next == lot.staged.spans.len() {
+                // Should a plan move anything after all, the lot will need as many pages again.
+                self.is_early = self.is_early
+                    && lot.routed.len() <= self.pool.free_pages()
+                    && !self.neighbourhood.needs_plan(context, &lot.routed, link_is_fast);
+                self.finish_reading(context, lot.staged.until)?;
+                self.count(context, outbox, tally, &mut lot);
+            }
+        }
+        if lot.thin.is_some() && !lot.has_left && (context.is_planned || self.is_early) {
+            (worked, lot.has_left) = (true, true);
+            self.hand_over(context, outbox, &lot);
+        }
+        // A lot that left early is kept, in case the plan turns out to move something.
+        self.has_handed_over |= lot.thin.is_some() && context.is_planned;
+        self.lot = Some(lot).filter(|lot| lot.thin.is_none() || !context.is_planned);
+        Ok(worked)
+    }
+
+    /// Makes the findings, unless it has, and says so. With the last sweep, it lets go of the input.
+    fn finish_reading(&mut self, context: &Context, until: u32) -> Result<bool, BadInput> {
+        let is_first = !std::mem::replace(&mut self.has_found, true);
+        if let Some(input) = self.input.as_deref().filter(|_| is_first) {
+            let (writes, Observer { sampler: mut taken, exponents }) =
+                (input.writes(), std::mem::take(&mut self.observer));
+            if taken.is_none()
+                && !self.is_early
+                && let Some(passes) = self.partitioner.passes()
+            {
+                let empty = sampler(context, self.round, passes.written);
+                taken = empty.map(|it| input::sample(&writes, &context.routes.tiling, it)).transpose()?;
+            }
+            let mut sample = match &self.partitioner {
+                _ if self.is_early => None,
+                Partitioner::Passes(_) => taken.map(Sampler::finish),
+                Partitioner::Replay(replay, _) => replay.sample(),
+            };
+            if let Some(sample) = &mut sample {
+                sample.binades = self.binades.unwrap_or_else(|| input::binades(writes.values));
+            }
+            let exponents = exponents.unwrap_or_default();
+            self.source_report = Some(SourceReport {
+                sample,
+                exponents,
+                needs_plan: !self.is_early,
+                neighbours: self.neighbourhood.named.clone(),
+                pattern_version: PatternVersion::Mixed,
+            });
+        }
+        self.input.take_if(|_| until == context.sweeps());
+        Ok(is_first)
+    }
+
+    /// What the first pass found, once.
+    pub fn take_source_report(&mut self) -> Option<SourceReport> {
+        self.source_report.take()
+    }
+
+    /// The plan says that no host was named by more ranks than this.
+    pub fn adopt_neighbours(&mut self, fan_in: u32) {
+        self.neighbourhood.adopt(fan_in);
+    }
+
+    /// The plan has moved something, so the first lot is routed again.
+    pub fn reroute(&mut self, context: &Context, stats: &mut Stats) {
+        self.lender = Lender::new(context);
+        if let Some(lot) = &mut self.lot {
+            // Routing writes over the pages, and ranks that have yet to hear of the plan may still be reading them.
+            for (span, _) in lot.routed.iter_mut().filter(|_| lot.has_left) {
+                stats.entries_rerouted += u64::from(span.extent.len);
+                span.extent =
+                    self.pool.copy(span.extent).expect("only a lot with room for a copy leaves early");
+            }
+            lot.staged.spans.splice(..lot.next, lot.routed.drain(..).map(|(span, _)| span));
+            (lot.next, lot.thin, lot.has_left) = (0, None, false);
+        }
+    }
+
+    /// Routes one quantum of tiles.
+    fn route(
+        &mut self,
+        context: &Context,
+        accumulators: &mut Accumulators,
+        lot: &mut Lot,
+    ) -> Result<(), ExchangeError> {
+        let (mut effort, mut buckets, mut combined, mut cut) =
+            (0, Vec::<Bucket>::new(), Vec::new(), Vec::new());
+        while let Some(first) = lot.staged.spans.get(lot.next).filter(|_| effort < QUANTUM) {
+            // A scalding tile is combined a part at a time, so that heartbeats are answered meanwhile.
+            let rest =
+                lot.staged.spans[lot.next..].iter().take(16 * QUANTUM / self.pool.page_entries() as usize);
+            let count = rest.take_while(|span| span.position == first.position).count();
+            let mut spans = &lot.staged.spans[lot.next..][..count];
+            let entries = spans.iter().map(|span| span.extent.len as usize).sum::<usize>();
+            (lot.next, effort) = (lot.next + count, effort + 64);
+            self.pool.prefetch(&lot.staged.spans[lot.next..]);
+            buckets.clear();
+            buckets.extend(context.routes.buckets(spans[0].position));
+            // A coarse partition's tiles were read from the pool, where a replaced process may find anything.
+            if buckets.is_empty() {
+                return Err(Malformed("a staged entry lies in no block").into());
+            }
+            let width = buckets.iter().map(|bucket| bucket.width).sum();
+            let stays = matches!(buckets[..], [only] if only.merger == context.me());
+            if !stays && buckets::has_many_repeats(&mut self.pool, spans, width) {
+                combined.clear();
+                self.cutter.combine(context, (&mut self.pool, accumulators), spans, &mut combined)?;
+                (spans, effort) = (&combined, effort + entries);
+            }
+            if let [only] = buckets[..] {
+                lot.routed.extend(spans.iter().map(|&span| (span, only.merger)));
+            } else {
+                self.cutter.cut(context, &mut self.pool, &buckets, spans, &mut cut);
+                let merger =
+                    |span: &Span| buckets[buckets.partition_point(|it| it.position < span.position)].merger;
+                lot.routed.extend(cut.drain(..).map(|span| (span, merger(&span))));
+                effort += entries;
+            }
+        }
+        Ok(())
+    }
+
+    /// Chooses the ways, and tells the tally what each relay, each merger and each owner has to expect.
+    fn count(&mut self, context: &Context, outbox: &mut Outbox, tally: &mut Tally, lot: &mut Lot) {
+        let is_everything = !self.has_handed_over && self.input.is_none();
+        let thin = if is_everything { gateway::thin_ways(context, &lot.routed) } else { BTreeMap::new() };
+        for same in lot.routed.chunk_by(|a, b| a.0.position == b.0.position) {
+            let (sweep, merger) = (context.routes.tiling.sweep(same[0].0.position), same[0].1);
+            let entries = same.iter().map(|(span, _)| u64::from(span.extent.len)).sum();
+            outbox.stats.entries_combined += entries;
+            outbox.balance.count_sent(merger, sweep.into(), entries);
+            if !context.is_near(merger) {
+                tally.add(Step::Sweep(sweep), merger, entries);
+            }
+            let (owner, _) = context.routes.tiling.place(same[0].0.position);
+            if owner != merger {
+                context.keepers(owner).for_each(|keeper| tally.add(Step::Moved, keeper, entries));
+            }
+            let host = context.topology().host(merger);
+            if thin.get(&host) == Some(&Stage::Relay) {
+                tally.add(Step::Relay, gateway::relay(context, host), entries);
+                outbox.stats.entries_relayed += entries;
+            }
+        }
+        tally.close(lot.staged.until);
+        lot.thin = Some(thin);
+    }
+
+    /// Gives each rank of the host the spans that it merges or aggregates, and says how far this source has come.
+    fn hand_over(&mut self, context: &Context, outbox: &mut Outbox, lot: &Lot) {
+        let mut buckets = Vec::from_iter(lot.routed.chunk_by(|a, b| a.0.position == b.0.position));
+        buckets.sort_by_cached_key(|spans| Turn::of(context, spans[0].0.position, spans[0].1));
+        let mut lists = vec![Stage::ALL.map(|_| Vec::new()); context.neighbours().len()];
+        for spans in buckets {
+            let merger = spans[0].1;
+            let thin = lot.thin.as_ref().and_then(|thin| thin.get(&context.topology().host(merger)).copied());
+            let stage = thin.unwrap_or(if context.is_near(merger) { Stage::Merger } else { Stage::Rail });
+            let local_rank = context.topology().local_rank(gateway::reader(context, stage, merger));
+            lists[local_rank][stage as usize].extend(spans.iter().map(|&(span, _)| span));
+        }
+        // Once the input is read, pages are not used again, and need no account.
+        if self.holds_input() {
+            lot.routed.iter().for_each(|(span, _)| self.pool.lend(span.extent));
+        }
+        for (local_rank, lists) in lists.into_iter().enumerate() {
+            self.lender.lend((context, outbox), local_rank, (lists, lot.staged.until));
+        }
+    }
+
+    /// A rank of this host has read so many more spans for each stage.
+    pub fn take_back(
+        &mut self,
+        (context, outbox): (&Context, &mut Outbox),
+        reader: Rank,
+        counts: [u32; Stage::ALL.len()],
+    ) -> Result<(), Malformed> {
+        let (local_rank, needs_pages) = (context.topology().local_rank(reader), self.holds_input());
+        self.lender.take_back((context, outbox), (local_rank, counts), |extent| {
+            if needs_pages {
+                self.pool.take_back(extent)
+            }
+        })
+    }
+
+    pub fn holds_input(&self) -> bool {
+        self.input.is_some()
+    }
+
+    /// Whether everything has been lent.
+    pub fn is_done(&self) -> bool {
+        self.input.is_none() && self.lot.as_ref().is_none_or(|lot| lot.has_left)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pool.bytes()
+            + if let Partitioner::Passes(it) = &self.partitioner { it.combiner.bytes() } else { 0 }
+    }
+
+    pub fn end(self, kept: &mut Kept) {
+        (kept.buffers, kept.neighbourhood) = (self.partitioner.into_buffers(), self.neighbourhood);
+        (kept.claims, kept.cutter) = (self.pool.into_claims(), self.cutter);
+    }
+}
+
+/// An empty sampler for about so many `values`, if a plan has any use for one.
+fn sampler(context: &Context, round: Round, values: usize) -> Option<Sampler> {
+    let job_config = &context.settings.job_config;
+    let is_used = job_config.policy == Policy::Adaptive && job_config.size > 1;
+    let writes = values / context.spec.components as usize;
+    is_used.then(|| Sampler::new(context.host, round, writes))
+}

@@ -1,0 +1,384 @@
+//! Partitions an input of any size within a fixed pool, in passes that each take a window of sweeps.
+//!
+//! A pass that fits the pool gives all of a rank's writes to a tile at once, so its host can merge them all. A pass
+//! that overflows narrows its window. Where that would take too many passes, or can't help, the pass *streams*: it gives
+//! up its pages as they fill, and the mergers keep a whole *band* of sweeps open. So time is linear in the input.
+//!
+//! Writes that are made on demand cost a callback for each reading, and only the first reading counts them. So that pass
+//! takes all sweeps until it overflows, and unless a slow link would pay for it, the rest streams if that takes fewer readings.
+//!
+//! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
+//! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
+
+use super::input::{Batch, Checksum, Observer};
+use super::pool::Pool;
+use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
+use super::refiner::Refiner;
+use super::sieve::Sieve;
+use crate::combine::Combiner;
+use crate::flow::context::{Context, QUANTUM};
+use crate::flow::error::ExchangeError;
+use crate::flow::message::Span;
+use coscatter_base::{BadInput, Input, Next, Op, Stats, Writes};
+use coscatter_os::cpu::{Simd, with_simd};
+use std::ops::Range;
+
+/// Each pass reads all of the input, for about a tenth of what a write costs otherwise. An input of more pools streams.
+const MOST_POOLS: usize = 6;
+/// A slow link must send one pass's pages while the next fills its own, so each aims at this part of the capacity: three fifths of the pool.
+const OVERLAPPED: f64 = 0.75;
+/// It is idle throughout the first, which therefore takes only enough to keep it busy during the second.
+const FIRST: f64 = OVERLAPPED / 2.0;
+/// Longer pages would only waste more of the last of each partition.
+const MOST_PAGE_ENTRIES: usize = 2048;
+/// What a span of a coarse partition takes: while it is sorted, while its lot is routed, and while the last lot's is lent.
+pub(super) const SPAN_BYTES: usize = 200;
+/// The buffers of more coarse partitions would leave the cache, and those of emptier ones would cost more than their writes.
+const MOST_COARSE_PARTITIONS: usize = 2048;
+const LEAST_COARSE_VALUES: usize = 256;
+/// The pages of an input of up to so many values are still in the cache when they are read.
+const CACHED_VALUES: usize = 256 << 10;
+
+/// Partitioned entries, for the next stage.
+pub(crate) struct Staged {
+    /// In the order of their tiles.
+    pub spans: Vec<Span>,
+    /// No more will come for the sweeps before this one.
+    pub until: u32,
+}
+
+struct Pass {
+    window: Range<u32>,
+    streams: bool,
+    /// The writes of earlier chunks, and those that have been read of the chunk in hand.
+    earlier: usize,
+    read: usize,
+    has_last_chunk: bool,
+    /// The entries that have been put since pages were last given up.
+    held: usize,
+    /// The entries, in any window, that the combiner has made of those writes.
+    seen: usize,
+    /// Whether its last quantum ran out of pages.
+    is_stalled: bool,
+    /// Whether it is giving up its pages, and whether those are its last.
+    is_emptying: bool,
+    has_ended: bool,
+    /// None if it should be the only pass.
+    checksum: Option<Checksum>,
+}
+
+pub(super) struct Passes {
+    pub combiner: Combiner,
+    radix: Radix,
+    refiner: Refiner,
+    /// The most spans in a lot of coarse partitions.
+    most_spans: usize,
+    batch: Box<Batch>,
+    /// The most entries that a pass should expect, and the most sweeps that it can take.
+    capacity: usize,
+    widest: u32,
+    /// The entries that no pass has given up yet, of so many. The first pass shows how many the combiner leaves.
+    left: usize,
+    values: usize,
+    /// The values of the input. If they are made on demand, that is a guess until the first pass has ended.
+    pub written: usize,
+    is_on_demand: bool,
+    pass: Option<Pass>,
+    until: u32,
+    count: u64,
+    /// That of the first pass, with its count. Were a later one to read anything else, writes would be doubled or dropped.
+    checksum: Option<(Checksum, usize)>,
+}
+
+impl Passes {
+    /// For an input of so many `values`. Also gives the size that the pool's pages should have.
+    pub fn new(
+        context: &Context,
+        (values, is_on_demand): (usize, bool),
+        pool_entries: usize,
+        (buffers, combiner): &mut (Vec<Buffer>, Combiner),
+    ) -> (Passes, usize) {
+        let (tiling, table_bytes) = (&context.routes.tiling, context.settings.job_config.partition_bytes());
+        let (sweeps, tiles) = (tiling.sweeps(), tiling.tiles_a_sweep() * u64::from(tiling.sweeps()));
+        let mut partitions = (table_bytes / PARTITION_BYTES).min(radix::MOST_PARTITIONS);
+        let mut widest = (partitions as u64 / tiling.tiles_a_sweep()).min(sweeps.into()) as u32;
+        // The rest of the pool is for pages that are not full, and for the next pass to begin in.
+        let mut capacity = pool_entries / 5 * 4;
+        let (mut sweep_partitions, mut page_entries) = (tiling.tiles_a_sweep(), MOST_PAGE_ENTRIES);
+        let most_spans = (table_bytes / 4 * 3 / SPAN_BYTES).max(BUFFER_ENTRIES);
+        let most_passes = if is_on_demand && values <= capacity / 2 { 1 } else { MOST_POOLS };
+        if widest as usize * most_passes < sweeps as usize || tiles > 4 * values as u64 + 256 {
+            partitions = (partitions / 4).clamp(1, MOST_COARSE_PARTITIONS);
+            // A long input takes as many passes as it would with fewer tiles. That makes its spans so many times longer.
+            let passes =
+                if values > MOST_POOLS * capacity / 2 && !is_on_demand { MOST_POOLS as u32 } else { 1 };
+            widest = sweeps.div_ceil(passes).min(partitions as u32);
+            sweep_partitions =
+                (partitions.min(values / LEAST_COARSE_VALUES) as u64 / u64::from(widest)).max(1);
+            (capacity, page_entries) = (capacity / 2, page_entries.min(most_spans / 2));
+        }
+        let sweep_partitions = sweep_partitions.min(tiling.tiles_a_sweep());
+        let buffer_bytes = buffers.len().max(widest as usize * sweep_partitions as usize) * PARTITION_BYTES;
+        let radix = Radix::new(std::mem::take(buffers), tiling, sweep_partitions, values > CACHED_VALUES);
+        // The combiner has what the buffers leave of their share, if the refiner needs none. Cached pages cost less than it does.
+        let (spec, layout) = (&context.spec, tiling.layout());
+        let is_float_sum =
+            !context.is_gather && spec.op == Op::Sum && spec.ty.is_float() && layout.components() == 1;
+        let home =
+            if is_float_sum && values > CACHED_VALUES { layout.block(context.me().index()) } else { 0..0 };
+        combiner.prepare(
+            tiling.slots(),
+            if radix.is_coarse() { 0 } else { table_bytes.saturating_sub(buffer_bytes) },
+            home,
+        );
+        // A guess that is too low must not cut a full pool into so many pages that their lists exceed the budget.
+        let paged = if is_on_demand { values.max(capacity) } else { values };
+        let share = (paged as u64 / (u64::from(sweeps) * sweep_partitions))
+            .min(pool_entries as u64 / (u64::from(widest) * sweep_partitions) * 2);
+        let page_entries = page_entries.min(share as usize / 4).max(BUFFER_ENTRIES);
+        let (batch, pass, left) = (Batch::new(), None, values);
+        let passes = Passes {
+            combiner: std::mem::take(combiner),
+            radix,
+            refiner: Refiner::default(),
+            most_spans,
+            batch,
+            capacity,
+            widest,
+            left,
+            values,
+            written: values,
+            is_on_demand,
+            pass,
+            until: 0,
+            count: 0,
+            checksum: None,
+        };
+        (passes, 1 << page_entries.ilog2())
+    }
+
+    fn begin(&mut self, context: &Context, overlaps: bool) -> Pass {
+        let (start, sweeps_left) = (self.until, context.sweeps() - self.until);
+        let is_long = self.values > MOST_POOLS * self.capacity;
+        let passes = |part: f64| (self.left as f64 / (part * self.capacity as f64)).ceil().max(1.0) as u32;
+        let bands = (context.sweeps() - 1) / context.budget.band + 1 - start / context.budget.band;
+        let streams = is_long || (self.is_on_demand && !overlaps && bands < passes(1.0));
+        let width = match (streams, self.count) {
+            (_, 0) if self.is_on_demand => sweeps_left,
+            (true, 0) => 0,
+            (true, _) => context.band_end(start) - start,
+            (false, 0) if overlaps => (sweeps_left / passes(FIRST)).max(1),
+            (false, _) => sweeps_left.div_ceil(passes(if overlaps { OVERLAPPED } else { 1.0 })),
+        };
+        let window = start..start + width.min(self.widest);
+        self.radix.begin(&window, |tile| context.reader(tile));
+        self.combiner.restart();
+        self.count += 1;
+        let is_only = self.count == 1 && window.end == context.sweeps() && self.values <= self.capacity;
+        Pass {
+            window,
+            streams: streams && self.count > 1,
+            earlier: 0,
+            read: 0,
+            has_last_chunk: !self.is_on_demand,
+            held: 0,
+            seen: 0,
+            is_stalled: false,
+            is_emptying: false,
+            has_ended: false,
+            checksum: (!is_only || self.is_on_demand).then(Checksum::default),
+        }
+    }
+
+    /// Does one quantum. Says whether it could, and gives pages if any are ready.
+    pub fn work(
+        &mut self,
+        (context, link_is_fast): (&Context, bool),
+        (input, observer, sieve): (&mut dyn Input, Option<&mut Observer>, Option<&mut Sieve>),
+        (pool, stats): (&mut Pool, &mut Stats),
+    ) -> Result<(bool, Option<Staged>), ExchangeError> {
+        let writes = &input.writes();
+        let overlaps = !link_is_fast && context.topology().hosts() > 1 && self.values > self.capacity;
+        pool.set_awaited(overlaps);
+        if self.pass.as_ref().is_some_and(|pass| pass.is_emptying) {
+            let staged = self.give_up(context, pool);
+            return Ok((staged.is_some(), staged));
+        }
+        // Going on with each page that comes back would fetch all the write-combining buffers for a few entries.
+        if self.pass.as_ref().is_some_and(|pass| pass.is_stalled) && pool.is_refilling() {
+            return Ok((false, None));
+        }
+        let mut pass = self.pass.take().unwrap_or_else(|| self.begin(context, overlaps));
+        let before = (pass.read, pass.held);
+        let has_read_all = with_simd(
+            #[inline(always)]
+            |simd| self.read((context, simd), (writes, observer, sieve), pool, &mut pass),
+        );
+        radix::finish_writing();
+        let (has_used_up, has_read) =
+            (has_read_all.map_err(|bad| bad.after(pass.earlier))?, pass.read != before.0);
+        let has_read_all = has_used_up && pass.has_last_chunk;
+        let has_moved_on = has_used_up && !has_read_all && self.move_on(context, input, &mut pass)?;
+        (stats.writes, stats.passes) = (self.written as u64, self.count);
+        if self.radix.is_coarse() {
+            stats.entries_sorted += (pass.held - before.1) as u64;
+        }
+        let checksum = pass.checksum.map(|sum| (sum, pass.earlier + pass.read));
+        if has_read_all && checksum.is_some_and(|sum| *self.checksum.get_or_insert(sum) != sum) {
+            return Err(BadInput::Changed.into());
+        }
+        if has_read_all {
+            (self.left, self.values) = (self.left.min(pass.seen), pass.seen);
+        }
+        pass.has_ended = has_read_all && self.radix.close(pool);
+        // Lent pages always come back, so only a pass that fills the pool by itself has overflowed.
+        let overflows = (has_read_all || !self.batch.is_empty()) && pool.lent_extents() == 0;
+        // Coarse partitions free half of their pages as they are refined, so the pool need keep none for the next lot.
+        let is_due = pass.held >= if self.radix.is_coarse() { self.capacity } else { self.capacity / 2 };
+        if pass.has_ended {
+            pass.is_emptying = true;
+        } else if pass.streams && (overflows || is_due) {
+            stats.entries_streamed += std::mem::take(&mut pass.held) as u64;
+            pass.is_emptying = true;
+        } else if overflows {
+            stats.narrowings += 1;
+            self.narrow(context, pool, &mut pass);
+        }
+        let (is_emptying, worked) =
+            (pass.is_emptying, overflows || has_read || has_moved_on || before.1 != pass.held);
+        pass.is_stalled = !self.batch.is_empty();
+        self.pass = Some(pass);
+        Ok((worked || is_emptying, is_emptying.then(|| self.give_up(context, pool)).flatten()))
+    }
+
+    /// Goes on to the next chunk of writes that are made on demand. False if that is still being made.
+    fn move_on(
+        &mut self,
+        context: &Context,
+        input: &mut dyn Input,
+        pass: &mut Pass,
+    ) -> Result<bool, ExchangeError> {
+        let (next, layout) = (input.next_chunk()?, context.routes.tiling.layout());
+        match next {
+            Next::NotYet => return Ok(false),
+            Next::NoMemory(bytes) => return Err(ExchangeError::NoMemory(bytes)),
+            Next::Chunk | Next::End => {}
+        }
+        input.writes().check_lengths(layout)?;
+        (pass.earlier, pass.read, pass.has_last_chunk) = (pass.earlier + pass.read, 0, next == Next::End);
+        if self.count == 1 {
+            let expected = input.expected_values().filter(|_| next != Next::End).unwrap_or(0);
+            self.written = expected.max(pass.earlier * layout.components() as usize);
+            (self.left, self.values) = (self.written, self.written);
+        }
+        Ok(true)
+    }
+
+    /// True once all of the chunk in hand is in the partitions.
+    #[inline(always)]
+    fn read(
+        &mut self,
+        (context, simd): (&Context, Simd),
+        (writes, mut observer, mut sieve): (&Writes, Option<&mut Observer>, Option<&mut Sieve>),
+        pool: &mut Pool,
+        pass: &mut Pass,
+    ) -> Result<bool, BadInput> {
+        let tiling = &context.routes.tiling;
+        let (window, takes_all) = (tiling.positions(&pass.window), pass.window == (0..context.sweeps()));
+        let components = tiling.layout().components() as usize;
+        let values = if context.spec.op.takes_pairs() { writes.values.bits() } else { writes.values };
+        let writes = &Writes { values, ..*writes };
+        let end = pass.read + (2 * QUANTUM).div_ceil(components);
+        loop {
+            self.batch.offer(
+                #[inline(always)]
+                |positions, words| {
+                    let taken = self.radix.put(simd, pool, positions, words);
+                    pass.held += taken;
+                    taken
+                },
+            );
+            if !self.batch.is_empty() || pass.read >= end {
+                return Ok(false);
+            }
+            let read = self.batch.read(
+                (writes, pass.read, pass.has_last_chunk),
+                (simd, tiling, &mut self.combiner),
+                (observer.as_deref_mut(), sieve.as_deref_mut()),
+            );
+            let Some(read) = read? else { return Ok(true) };
+            (pass.read, pass.seen) = (pass.read + read, pass.seen + self.batch.len());
+            if let Some(checksum) = &mut pass.checksum {
+                self.batch.add_to(checksum);
+            }
+            if !takes_all {
+                self.batch.retain(simd, &window);
+            }
+        }
+    }
+
+    /// Keeps the first sweeps of the window, as many as should fit if the rest of the input is like what has been read.
+    fn narrow(&mut self, context: &Context, pool: &mut Pool, pass: &mut Pass) {
+        let (tiling, start) = (&context.routes.tiling, pass.window.start);
+        let mut counts = vec![0; pass.window.len()];
+        for (position, entries) in self.radix.counts() {
+            counts[(tiling.sweep(position) - start) as usize] += entries;
+        }
+        let held = counts.iter().sum::<usize>() as f64;
+        let (read, writes) = (pass.earlier + pass.read, self.written / context.spec.components as usize);
+        let mut room = held * 0.8 * read as f64 / writes.max(read) as f64;
+        let fit = counts[..counts.len() - 1].iter().take_while(|&&entries| {
+            room -= entries as f64;
+            room >= 0.0
+        });
+        pass.window.end = match fit.count() as u32 {
+            // Nothing vouches for what it has read, so it keeps none of that, and begins again for the checksum's sake.
+            _ if pass.checksum.is_none() => {
+                (pass.read, pass.seen, pass.checksum) = (0, 0, Some(Checksum::default()));
+                self.combiner.restart();
+                start
+            }
+            0 if self.count > 1 => {
+                // A cell may cross the link once for every lot, so only the sweep that must be streamed is.
+                pass.streams = true;
+                start + 1
+            }
+            fit => start + fit,
+        };
+        let window = tiling.positions(&pass.window);
+        for span in self.radix.take(pool, window.end) {
+            pool.release(span.extent);
+        }
+        self.radix.truncate(window.end);
+        self.batch.retain(Simd::Plain, &window);
+    }
+
+    /// The next lot of a pass that is giving up its pages, unless too many spans are lent.
+    fn give_up(&mut self, context: &Context, pool: &mut Pool) -> Option<Staged> {
+        let (tiling, pass) = (&context.routes.tiling, self.pass.as_mut()?);
+        let spans = match self.radix.is_coarse() {
+            false => self.radix.take(pool, tiling.positions(&pass.window).start),
+            true if pool.lent_extents() > self.most_spans => return None,
+            true => self.refiner.take(tiling, (&mut self.radix, pool), self.most_spans),
+        };
+        // A changed input can make a streaming pass find more than there is, before its checksum shows that.
+        self.left = self.left.saturating_sub(spans.iter().map(|span| span.extent.len as usize).sum());
+        let next = self.radix.first_filled().map(|(positions, _)| tiling.sweep(positions.start));
+        pass.is_emptying = next.is_some();
+        if pass.has_ended {
+            self.until = next.unwrap_or(if self.left == 0 { context.sweeps() } else { pass.window.end });
+            self.pass.take_if(|pass| !pass.is_emptying);
+        }
+        Some(Staged { spans, until: self.until })
+    }
+
+    /// Lends the write-combining buffers after the last pass, or takes them back.
+    pub fn swap_buffers(&mut self, buffers: Vec<Buffer>) -> Vec<Buffer> {
+        std::mem::replace(&mut self.radix.buffers, buffers)
+    }
+
+    /// The write-combining buffers and the combiner, for the next round.
+    pub fn into_buffers(self) -> (Vec<Buffer>, Combiner) {
+        (self.radix.buffers, self.combiner)
+    }
+}

@@ -1,0 +1,217 @@
+//! The allocator of a rank's pages. They lie in shared memory, where the other ranks of its host read them in place.
+//!
+//! Invariant: each entry of a page in use is either held by the source or lent to one reader. A lent entry is
+//! never written, and a page is used again only when all its entries have come back.
+
+use super::stripes::{Claims, Stripes};
+use crate::combine::{Accumulator, Entry};
+use crate::flow::message::{Extent, Span};
+use coscatter_os::{Region, cpu};
+use std::sync::Arc;
+
+/// The TLB covers so much in small pages. A pool that grows beyond it asks for huge ones.
+const SMALL_PAGED_BYTES: usize = 4 << 20;
+
+const MOST_ENTRIES: usize = u32::MAX as usize / 2;
+const LEAF_PAGES: usize = 1024;
+
+#[derive(Clone, Copy, Default)]
+struct Page {
+    /// The entries that are held or lent, and those of them that are lent.
+    live: u32,
+    lent: u32,
+    /// For whoever chains pages together.
+    link: u32,
+    /// The local rank whose stripe it lies in.
+    arena: u32,
+}
+
+pub(super) struct Pool {
+    region: Arc<Region>,
+    shift: u32,
+    /// A table of two levels, so that a small round pays only for the pages that it uses, however far apart they lie.
+    pages: Vec<Vec<Page>>,
+    stripes: Stripes,
+    most_pages: usize,
+    used_pages: usize,
+    /// The last reader for whom there was no page.
+    starved: usize,
+    lent_extents: usize,
+}
+
+impl Pool {
+    /// The entries that so many bytes can hold.
+    pub fn capacity(bytes: usize) -> usize {
+        (bytes / size_of::<Entry>()).min(MOST_ENTRIES)
+    }
+
+    /// Takes over the first `pool_bytes` of the region. No earlier round can commit any more, so nobody needs what it held.
+    ///
+    /// The `readers` are the claims of the last round, and the number of local ranks.
+    pub fn new(
+        (region, pool_bytes): (Arc<Region>, usize),
+        (page_entries, input_entries): (usize, usize),
+        readers: (Claims, usize),
+    ) -> Pool {
+        assert!(page_entries.is_power_of_two() && pool_bytes <= region.bytes());
+        let (shift, most_pages) = (page_entries.ilog2(), Pool::capacity(pool_bytes) / page_entries);
+        let bytes = |entries: usize| entries.min(MOST_ENTRIES) * size_of::<Entry>();
+        let pool_bytes = pool_bytes.min(bytes(MOST_ENTRIES));
+        let stripes = Stripes::new(readers, [pool_bytes, bytes(page_entries), bytes(input_entries)]);
+        let pages = vec![Vec::new(); most_pages.div_ceil(LEAF_PAGES)];
+        Pool { region, shift, pages, stripes, most_pages, used_pages: 0, starved: 0, lent_extents: 0 }
+    }
+
+    /// Who has which stripe, for the next round.
+    pub fn into_claims(self) -> Claims {
+        self.stripes.claims
+    }
+
+    /// Touches one stripe's worth of the pages that a later round like this one may need.
+    pub fn prefault(&mut self) {
+        self.stripes.prefault().into_iter().for_each(|range| self.region.populate(range));
+    }
+
+    /// Says whether a slow link will run dry unless the pass ends in time.
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        self.stripes.is_awaited = is_awaited;
+    }
+
+    pub fn page_entries(&self) -> u32 {
+        1 << self.shift
+    }
+
+    /// A whole page for the reader in `local_rank`, which remembers `link`.
+    pub fn allocate(&mut self, local_rank: usize, link: u32) -> Option<Extent> {
+        let Some((number, arena)) = self.stripes.take(local_rank) else {
+            self.starved = local_rank;
+            return None;
+        };
+        self.used_pages += 1;
+        if let Some(bytes) =
+            self.stripes.huge_bytes(self.bytes()).filter(|_| self.bytes() > SMALL_PAGED_BYTES)
+        {
+            self.region.prefer_huge_pages(bytes);
+        }
+        let (len, at) = (self.page_entries(), number as usize % LEAF_PAGES);
+        let leaf = &mut self.pages[number as usize / LEAF_PAGES];
+        leaf.resize(leaf.len().max(at + 1), Page::default());
+        leaf[at] = Page { live: len, lent: 0, link, arena: arena as u32 };
+        Some(Extent { start: number << self.shift, len })
+    }
+
+    /// The page that holds entry `at`.
+    fn held(&mut self, at: u32) -> &mut Page {
+        let number = (at >> self.shift) as usize;
+        &mut self.pages[number / LEAF_PAGES][number % LEAF_PAGES]
+    }
+
+    /// At least so many pages can be had while nothing is lent. Each stripe may lose one at its end.
+    pub fn free_pages(&self) -> usize {
+        (self.most_pages - self.used_pages).saturating_sub(self.stripes.count())
+    }
+
+    /// The same entries in a page of their own. The old ones stay as they are.
+    pub fn copy(&mut self, from: Extent) -> Option<Extent> {
+        let local_rank = self.held(from.start).arena as usize;
+        let (mut page, entries) = (self.allocate(local_rank, 0)?, self.entries(from).to_vec());
+        let to = page.split_off(from.len);
+        self.release(page);
+        self.entries(to).copy_from_slice(&entries);
+        Some(to)
+    }
+
+    /// The link of the page that holds entry `at`.
+    pub fn link(&mut self, at: u32) -> u32 {
+        self.held(at).link
+    }
+
+    /// Frees entries that the source holds.
+    pub fn release(&mut self, extent: Extent) {
+        if extent.len > 0 {
+            let page = self.held(extent.start);
+            debug_assert!(page.live >= page.lent + extent.len, "only what is held is released");
+            page.live -= extent.len;
+            if let Page { live: 0, arena, .. } = *page {
+                self.stripes.free(extent.start >> self.shift, arena as usize);
+                self.used_pages -= 1;
+            }
+        }
+    }
+
+    /// Freezes entries until their reader gives them back.
+    pub fn lend(&mut self, extent: Extent) {
+        let page = self.held(extent.start);
+        page.lent += extent.len;
+        let arena = page.arena as usize;
+        self.stripes.count_lent(arena, 1);
+        self.lent_extents += 1;
+    }
+
+    pub fn take_back(&mut self, extent: Extent) {
+        self.pattern_version(extent);
+        self.release(extent);
+    }
+
+    /// Ends the loan of some entries, which the source then holds again.
+    pub fn pattern_version(&mut self, extent: Extent) {
+        let page = self.held(extent.start);
+        page.lent -= extent.len;
+        let arena = page.arena as usize;
+        self.stripes.count_lent(arena, -1);
+        self.lent_extents -= 1;
+    }
+
+    pub fn lent_extents(&self) -> usize {
+        self.lent_extents
+    }
+
+    /// Whether the last reader who had no page still has few, and will get more back.
+    pub fn is_refilling(&self) -> bool {
+        self.stripes.is_refilling(self.starved)
+    }
+
+    /// The memory of the pages in use.
+    pub fn bytes(&self) -> usize {
+        (self.used_pages << self.shift) * size_of::<Entry>()
+    }
+
+    /// Starts to fetch the first of some spans that the source holds.
+    pub fn prefetch(&mut self, spans: &[Span]) {
+        if let Some(span) = spans.first() {
+            Accumulator::prefetch(self.entries(span.extent));
+        }
+    }
+
+    /// Starts to fetch room that is about to be written.
+    #[inline(always)]
+    pub fn prefetch_all(&self, Extent { start, len }: Extent) {
+        let bytes = start as usize * size_of::<Entry>()..(start + len) as usize * size_of::<Entry>();
+        bytes.step_by(64).for_each(|at| cpu::prefetch::<u8>(self.region.as_ptr(), at));
+    }
+
+    /// Starts to fetch as much room as `written` took: behind it and, if it began a page, in one that will soon be begun.
+    #[inline(always)]
+    pub fn prefetch_after(&self, written: Extent) {
+        const PAGES_AHEAD: usize = 4;
+        let (start, end) = (written.start as usize, (written.start + written.len) as usize);
+        let fresh = start.is_multiple_of(1 << self.shift).then_some(start + (PAGES_AHEAD << self.shift));
+        for first in fresh.into_iter().chain(Some(end).filter(|end| !end.is_multiple_of(1 << self.shift))) {
+            for at in (0..written.len as usize * size_of::<Entry>()).step_by(64) {
+                cpu::prefetch::<u8>(self.region.as_ptr(), first * size_of::<Entry>() + at);
+            }
+        }
+    }
+
+    /// Entries that the source holds.
+    #[inline(always)]
+    pub fn entries(&mut self, Extent { start, len }: Extent) -> &mut [Entry] {
+        assert!(start as usize + len as usize <= self.most_pages << self.shift);
+        // SAFETY: the range lies in the region, which is writable and outlives the borrow, and any bytes are entries.
+        // One pool at a time has the region, and readers look only at what is lent.
+        unsafe {
+            let first = self.region.as_ptr().cast::<Entry>().add(start as usize);
+            std::slice::from_raw_parts_mut(first, len as usize)
+        }
+    }
+}

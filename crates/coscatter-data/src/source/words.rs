@@ -1,0 +1,96 @@
+//! What a pattern's entries carry: a scatter's values, or their places in a gather's output. These are `replay`'s inner loops.
+
+use super::order::Pick;
+use crate::combine::{Element, Entry};
+use crate::plan::Exponents;
+use coscatter_os::cpu;
+use std::ops::Range;
+
+/// Each method gets the range of one chunk's values.
+pub(super) trait Words {
+    /// Whether the cells of the rank's own block go to [`answer`](Self::answer), and not into pages.
+    const ANSWERS_OWN: bool;
+
+    /// A lot is about to take some of a chunk, or all. Gives the effort.
+    fn look_over(&mut self, chunk: Range<usize>, takes_all: bool) -> usize;
+
+    /// Makes an entry for each pick, with a slot under `mask`.
+    fn put(&self, chunk: Range<usize>, picks: (&[Pick], u16), entries: &mut [Entry]);
+
+    /// Serves picks of the tile that begins at `offset` of the rank's own block.
+    fn answer(&mut self, chunk: Range<usize>, picks: &[Pick], offset: u64);
+}
+
+pub(super) struct Deposit<'a, T> {
+    pub all: &'a [T],
+    pub exponents: Option<&'a mut Exponents>,
+}
+
+impl<T: Element> Words for Deposit<'_, T> {
+    const ANSWERS_OWN: bool = false;
+
+    /// Reading from front to back is the quickest way into the cache.
+    #[inline(always)]
+    fn look_over(&mut self, chunk: Range<usize>, takes_all: bool) -> usize {
+        const BATCH: usize = 128;
+        const AHEAD: usize = 4 * BATCH;
+        if !takes_all && self.exponents.is_none() {
+            return 0;
+        }
+        let mut words = [0; BATCH];
+        for batch in self.all[chunk.clone()].chunks(BATCH) {
+            (0..BATCH).step_by(64 / size_of::<T>()).for_each(|at| cpu::prefetch(batch.as_ptr(), AHEAD + at));
+            if let Some(exponents) = self.exponents.as_deref_mut() {
+                words.iter_mut().zip(batch).for_each(|(word, value)| *word = value.to_word());
+                exponents.add_all(&words[..batch.len()]);
+            }
+        }
+        chunk.len() / 4
+    }
+
+    #[inline(always)]
+    fn put(&self, chunk: Range<usize>, (picks, mask): (&[Pick], u16), entries: &mut [Entry]) {
+        let values = &self.all[chunk];
+        for (entry, &Pick { place, offset }) in entries.iter_mut().zip(picks) {
+            *entry = Entry { slot: offset & mask, word: values[usize::from(place)].to_word() };
+        }
+    }
+
+    fn answer(&mut self, _: Range<usize>, _: &[Pick], _: u64) {
+        unreachable!("a scatter puts all its values into pages")
+    }
+}
+
+/// For values of so many bytes.
+pub(super) struct Places<'a, const BYTES: usize> {
+    block: &'a [[u8; BYTES]],
+    output: &'a mut [[u8; BYTES]],
+}
+
+impl<'a, const BYTES: usize> Places<'a, BYTES> {
+    pub fn new(block: &'a [u8], output: &'a mut [u8]) -> Self {
+        Places { block: block.as_chunks().0, output: output.as_chunks_mut().0 }
+    }
+}
+
+impl<const BYTES: usize> Words for Places<'_, BYTES> {
+    const ANSWERS_OWN: bool = true;
+
+    fn look_over(&mut self, _: Range<usize>, _: bool) -> usize {
+        0
+    }
+
+    #[inline(always)]
+    fn put(&self, chunk: Range<usize>, (picks, mask): (&[Pick], u16), entries: &mut [Entry]) {
+        for (entry, &Pick { place, offset }) in entries.iter_mut().zip(picks) {
+            *entry = Entry { slot: offset & mask, word: (chunk.start + usize::from(place)) as u64 };
+        }
+    }
+
+    #[inline(always)]
+    fn answer(&mut self, chunk: Range<usize>, picks: &[Pick], offset: u64) {
+        // No tile crosses a multiple of 2^16, so the low bits of a pick's offset count from there.
+        let (block, output) = (&self.block[offset as usize & !0xffff..], &mut self.output[chunk]);
+        picks.iter().for_each(|pick| output[usize::from(pick.place)] = block[usize::from(pick.offset)]);
+    }
+}

@@ -1,0 +1,193 @@
+//! What goes up the tree before a round moves any data: who called what, and a sketch of the writes.
+
+use super::flow::pattern_version::PatternVersion;
+use super::source::SourceReport;
+use crate::plan::{Exponents, Finishes, Sample, Summary};
+use coscatter_base::{Fault, Field, Host, Layout, Op, Rank, Round, Spec, Topology};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// More kinds of call than this are not told apart: the round fails anyway.
+const MAX_CAMPS: usize = 4;
+
+/// What a rank's caller asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    Scatter(Spec),
+    Close,
+    Gather(Spec),
+}
+
+impl Intent {
+    fn name(self) -> String {
+        let name = match self {
+            Intent::Scatter(_) => "scatter",
+            Intent::Gather(_) => "gather",
+            Intent::Close => "close",
+        };
+        name.to_owned()
+    }
+}
+
+/// The ranks that share an intent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Camp {
+    intent: Intent,
+    lowest: Rank,
+    count: u32,
+}
+
+/// The calls of all ranks in a subtree.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    camps: Vec<Camp>,
+    /// The fault of the lowest rank that has one.
+    fault: Option<Fault>,
+    /// The sample of this host's ranks, on its way to the first of them.
+    sample: Option<Sample>,
+    /// The summary of whole hosts.
+    summary: Option<Summary>,
+    /// Some rank has not set off without a plan.
+    pub needs_plan: bool,
+    /// How many ranks have named each host as a neighbour, unless some rank writes to too many to name them.
+    writers: BTreeMap<Host, u32>,
+    writes_widely: bool,
+    pub exponents: Exponents,
+    /// Those of the round before.
+    pub finishes: Finishes,
+    /// What the ranks' patterns remember, once any rank has called.
+    pub pattern_version: Option<PatternVersion>,
+}
+
+impl Report {
+    pub fn called(
+        rank: Rank,
+        intent: Intent,
+        SourceReport { sample, exponents, needs_plan, neighbours, pattern_version }: SourceReport,
+    ) -> Report {
+        let camps = vec![Camp { intent, lowest: rank, count: 1 }];
+        let writes_widely = neighbours.is_none();
+        let writers = neighbours.into_iter().flatten().map(|host| (host, 1)).collect();
+        let pattern_version = Some(pattern_version);
+        Report {
+            camps,
+            sample,
+            exponents,
+            needs_plan,
+            writers,
+            writes_widely,
+            pattern_version,
+            ..Report::default()
+        }
+    }
+
+    /// `intent` is what `rank` was asked for, if that was sound.
+    pub fn faulty(rank: Rank, intent: Option<Intent>, fault: Fault) -> Report {
+        let camps = Vec::from_iter(intent.map(|intent| Camp { intent, lowest: rank, count: 1 }));
+        Report { camps, fault: Some(fault), ..Report::default() }
+    }
+
+    pub fn merge(&mut self, other: Report) {
+        for camp in other.camps {
+            if let Some(ours) = self.camps.iter_mut().find(|ours| ours.intent == camp.intent) {
+                (ours.lowest, ours.count) =
+                    (ours.lowest.min(camp.lowest), ours.count.saturating_add(camp.count));
+            } else {
+                self.camps.push(camp);
+            }
+        }
+        self.camps.sort_by_key(|camp| (std::cmp::Reverse(camp.count), camp.lowest));
+        self.camps.truncate(MAX_CAMPS);
+        self.fault = self.fault.take().into_iter().chain(other.fault).min_by(|a, b| a.ranks().cmp(b.ranks()));
+        self.needs_plan |= other.needs_plan;
+        self.writes_widely |= other.writes_widely;
+        for (host, ranks) in other.writers {
+            let ours = self.writers.entry(host).or_default();
+            *ours = ours.saturating_add(ranks);
+        }
+        if self.writes_widely {
+            self.writers.clear();
+        }
+        self.exponents.merge(other.exponents);
+        self.finishes.merge(other.finishes);
+        merge_into(&mut self.pattern_version, other.pattern_version, PatternVersion::merge);
+        merge_into(&mut self.sample, other.sample, Sample::unite);
+        merge_into(&mut self.summary, other.summary, Summary::merge);
+    }
+
+    /// Readies the report of `rank`'s whole subtree for its parent, or for the planner.
+    pub fn conclude(&mut self, rank: Rank, round: Round, layout: Option<&Layout>, topology: &Topology) {
+        let Some(layout) = layout.filter(|_| self.verdict().is_ok()) else {
+            (self.sample, self.summary) = (None, None);
+            return;
+        };
+        if topology.local_rank(rank) == 0 {
+            let is_float_sum = |spec: Spec| spec.op == Op::Sum && spec.ty.is_float();
+            let remainders = matches!(self.verdict(), Ok(Intent::Scatter(spec)) if is_float_sum(spec));
+            let host = topology.host(rank);
+            let own =
+                self.sample.take().map(|all| Summary::of_host(&all, host, layout, topology, remainders));
+            merge_into(&mut self.summary, own, Summary::merge);
+            if let Some(summary) = self.summary.as_mut().filter(|_| topology.parent(rank).is_some()) {
+                summary.shrink(topology.size(), round.0 << 32 ^ u64::from(rank.0));
+            }
+        }
+    }
+
+    /// What all ranks intend, or why the round can't go on. A mismatch is blamed on the minority.
+    pub fn verdict(&self) -> Result<Intent, Fault> {
+        // A layout that no memory could hold is more likely one rank's mistake. Other shortages may hide their rank's call.
+        let is_side_effect = |fault: &Fault| {
+            matches!(fault, Fault::OutOfMemory { bytes: u64::MAX, .. }) && self.camps.len() > 1
+        };
+        if let Some(fault) = self.fault.as_ref().filter(|fault| !is_side_effect(fault)) {
+            return Err(fault.clone());
+        }
+        let (most, odd) = match self.camps[..] {
+            [] => return Err(Fault::Inconsistent { rank: Rank(0), what: "an empty report".into() }),
+            [all] => return Ok(all.intent),
+            [most, .., odd] => (most, odd),
+        };
+        let difference = match (odd.intent, most.intent) {
+            (Intent::Scatter(its), Intent::Scatter(others))
+            | (Intent::Gather(its), Intent::Gather(others)) => its.difference(&others),
+            _ => None,
+        };
+        let (field, [its, others]) =
+            difference.unwrap_or((Field::Call, [odd.intent.name(), most.intent.name()]));
+        Err(Fault::Mismatch { rank: odd.lowest, field, its, other: most.lowest, others })
+    }
+
+    /// On a host's first rank, before it concludes: the cells of other hosts that its host writes.
+    pub fn remote_cells(&self, rank: Rank, layout: &Layout, topology: &Topology) -> Option<u64> {
+        let sample = self.sample.as_ref().filter(|_| topology.local_rank(rank) == 0)?;
+        Some(sample.remote_cells(topology.host(rank), layout, topology))
+    }
+
+    /// The most ranks that have named one host. A round of another kind, such as a reduction, leaves the neighbourhoods as they are.
+    pub fn fan_in(&self, topology: &Topology) -> Option<u32> {
+        self.writers.values().copied().max().filter(|&ranks| (ranks as usize) < topology.size())
+    }
+
+    pub fn into_summary(self) -> Summary {
+        self.summary.unwrap_or_default()
+    }
+}
+
+fn merge_into<T>(ours: &mut Option<T>, theirs: Option<T>, merge: fn(&mut T, T)) {
+    match (ours.as_mut(), theirs) {
+        (Some(ours), Some(theirs)) => merge(ours, theirs),
+        (None, theirs) => *ours = theirs,
+        (Some(_), None) => {}
+    }
+}
+
+#[test]
+fn a_rank_without_room_is_named_though_the_calls_of_two_others_differ() {
+    let fault = Fault::OutOfMemory { rank: Rank(0), bytes: 1 << 20 };
+    let mut report = Report::faulty(Rank(0), None, fault.clone());
+    let spec = Spec::new(&Layout::blocks(9, 3), Op::Sum, coscatter_base::Type::F64, 0, 0);
+    report.merge(Report::called(Rank(1), Intent::Close, SourceReport::default()));
+    report.merge(Report::called(Rank(2), Intent::Scatter(spec), SourceReport::default()));
+    assert_eq!(report.verdict(), Err(fault));
+}

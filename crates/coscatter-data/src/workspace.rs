@@ -1,0 +1,29 @@
+//! The pools and tables that outlast a round.
+
+use crate::combine::Recycler;
+use crate::flow::accumulators::Accumulators;
+use crate::source::Kept;
+use coscatter_channel::Buffers;
+use coscatter_os::Region;
+use std::sync::Arc;
+
+/// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
+pub struct Workspace {
+    pub pool: Arc<Region>,
+    pub(crate) messages: Buffers,
+    pub(crate) source: Kept,
+    pub(crate) accumulators: Accumulators,
+    pub recycler: Recycler,
+}
+
+impl Workspace {
+    pub fn new(pool: Arc<Region>, messages: Buffers) -> Workspace {
+        Workspace {
+            pool,
+            messages,
+            source: Kept::default(),
+            accumulators: Accumulators::default(),
+            recycler: Recycler::default(),
+        }
+    }
+}

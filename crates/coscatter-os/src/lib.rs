@@ -1,0 +1,20 @@
+//! What the protocol needs of the kernel and the processor: mapped memory, forks and vector instructions.
+//!
+//! The crates of the protocol make no system call but through this one. Programs use `coscatter`.
+
+#![allow(missing_docs)]
+
+mod allowance;
+pub mod cpu;
+pub mod fork;
+pub mod memory;
+mod memory_file;
+mod mman;
+mod region;
+pub mod standard_streams;
+
+pub use allowance::Allowance;
+pub use memory::{before_unmap, expect_copies, shield_locks};
+pub use memory_file::ask_for_spare_descriptors;
+pub use region::{Access, HUGE_PAGE_BYTES, Region};
+pub use rustix::param::page_size;

@@ -1,0 +1,4 @@
+//! Faults that strike while others are being decided.
+
+mod overlaps;
+mod twins;

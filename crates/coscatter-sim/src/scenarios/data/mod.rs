@@ -1,0 +1,5 @@
+//! What the data path puts on the links.
+
+mod patterns;
+mod stragglers;
+mod weights;

@@ -1,0 +1,60 @@
+//! A link that stops in mid-step can't make that up, so no host may wait for a slower one between its passes.
+
+use crate::scenarios::*;
+
+const HOSTS: usize = 8;
+const SLOW: usize = 5;
+const TICK_BYTES: u64 = 2500;
+
+/// Runs a step of several passes. Gives the bytes that each host has given its link after every tick.
+fn progress(tick: Duration) -> Vec<Vec<u64>> {
+    let size = Size { hosts: HOSTS, writes: 600_000, policy: Policy::Direct, planted: None };
+    let mut scenario = size.scenario((0..HOSTS).collect());
+    scenario.cells = HOSTS as u64 * 16_000;
+    scenario.hardware.link_bytes_per_s = 1_000_000 / tick.as_micros() as u64 * TICK_BYTES;
+    scenario.job_config.durability = Durability::Bare;
+    let mut trial = Trial::start(scenario).unwrap();
+    trial.job.net.machines[SLOW].turn = Some(48 * tick);
+    let (round, mut sent) = (trial.call(), vec![Vec::new(); HOSTS]);
+    while trial.job.judge.witnesses.iter().any(|witness| witness.decided < round) {
+        assert!(trial.now() < ms(60_000), "the round is jammed");
+        trial.pass_time(tick).unwrap();
+        sent.iter_mut().zip(&trial.job.net.machines).for_each(|(sent, it)| sent.push(it.sent_bytes));
+    }
+    trial.commit(round).unwrap();
+    sent
+}
+
+/// The ticks in which a link was busy, and was idle, from its host's first entries until it had carried the last.
+fn busy_and_idle(sent: &[u64]) -> (u64, u64) {
+    // Heartbeats and counts never fill a tick with so many bytes.
+    let has_entries = |tick: &[u64]| tick[1] - tick[0] > 4 << 10;
+    let [first, last] = [sent.windows(2).position(has_entries), sent.windows(2).rposition(has_entries)];
+    let (mut queued, mut idle) = (0, 0);
+    for tick in sent[first.unwrap()..last.unwrap() + 2].windows(2) {
+        queued += tick[1] - tick[0];
+        idle += u64::from(queued < TICK_BYTES);
+        queued = queued.saturating_sub(TICK_BYTES);
+    }
+    (sent[sent.len() - 1] / TICK_BYTES, idle)
+}
+
+fn the_others_do_not_stop(tick: Duration) {
+    let mut links = Vec::from_iter(progress(tick).iter().map(|sent| busy_and_idle(sent)));
+    let (busy, idle) = links.remove(SLOW);
+    assert!(idle >= busy, "the slow host's link is busy for {busy} ticks, and idle for {idle}");
+    assert!(links.iter().all(|&(busy, idle)| 50 * idle <= busy), "busy and idle ticks: {links:?}");
+}
+
+/// The links carry 400 Mbit/s.
+#[test]
+fn the_links_of_the_others_do_not_stop_for_a_host_at_half_speed() {
+    the_others_do_not_stop(us(50));
+}
+
+/// For the sake of news, a rank keeps too little on such a link to bridge the slow host's turns.
+#[test]
+#[should_panic(expected = "busy and idle ticks")]
+fn known_issue_links_of_2_mbit_stop_for_a_host_at_half_speed() {
+    the_others_do_not_stop(ms(10));
+}

@@ -1,0 +1,57 @@
+//! Rounds with many buckets take millions of steps. That is no spinning, but a rank that never sleeps still is.
+
+use crate::Options;
+use crate::disk::Health;
+use crate::scenarios::*;
+use crate::spin::Spin;
+
+fn many_buckets() -> Scenario {
+    let any = Scenario::new(0, &Options { many_buckets: true, ..Options::default() });
+    let (size, budget_bytes) = (24, 128 << 10);
+    Scenario {
+        fault_mix: FaultMix::Storm,
+        faults: 0,
+        places: Vec::from_iter((0..size).map(|rank| rank / 4)),
+        seeds: vec![0],
+        job_config: JobConfig {
+            size: size as u32,
+            budget_bytes,
+            durability: Durability::Stored,
+            policy: Policy::Dealt,
+            ..any.job_config
+        },
+        habits: Habits { depth: 1, rest_after: Some(Round(0)), ..Habits::default() },
+        cells: size as u64 * budget_bytes / 12,
+        writes: 500 * size,
+        ..any
+    }
+}
+
+#[test]
+fn a_round_of_many_buckets_makes_up_for_its_steps_also_if_it_fails_on_a_full_disk() {
+    let mut trial = Trial::start(many_buckets()).unwrap();
+    // The first round also makes the links.
+    let round = trial.call();
+    trial.commit(round).unwrap();
+    trial.job.processes[8].disk.health = Health::Full;
+    trial.job.judge.bad_disks.insert(Rank(8));
+    trial.call();
+    let (mut spin, mut steps) = (Spin::default(), 0);
+    spin.step(&trial.job);
+    while trial.job.judge.failures == 0 {
+        trial.advance().unwrap();
+        spin.step(&trial.job);
+        steps += 1;
+    }
+    assert!(steps > 100_000 && spin.steps_ahead < steps / 4, "{} of {steps} steps", spin.steps_ahead);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs are planted only with debug assertions")]
+fn a_busy_wait_among_many_buckets_is_caught_though_rounds_go_on_committing() {
+    // The faults keep the job going for some seconds.
+    let habits = Habits { depth: 1, think: ms(600), ..Habits::default() };
+    let (fault_mix, planted) = (FaultMix::Single, Some(Bug::BusyWait));
+    let report = crate::run_scenario(Scenario { fault_mix, faults: 8, habits, planted, ..many_buckets() }, 0);
+    assert!(report.commits > 0 && format!("{:#}", report.verdict.unwrap_err()).contains("spinning"));
+}

@@ -1,0 +1,215 @@
+//! Jobs whose stores have been copied, and whose epochs must not pass for those of a tested backup, nor the other way about.
+
+use super::backups::{images, join_all, last_commit, start_restored, test_the_backup};
+use super::*;
+use crate::disk::Image;
+use coscatter_base::Predecessor;
+use coscatter_base::codec::decode_prefix;
+use coscatter_control::history::state::Memory;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Past {
+    Stayed,
+    /// To other folders, or on machines of other names.
+    Moved,
+    /// The same folders, on devices of other numbers.
+    Renumbered,
+    /// It has stayed, but one voter is restored from a backup that was never started, just as the round fails.
+    Restored,
+    /// It moves in the very recovery that fails the round.
+    Moving,
+}
+
+fn start_at(trial: &mut Trial, rank: usize, image: &Image, place: u64, is_displaced: bool) {
+    let mut disk = Disk::of(image.clone());
+    (disk.lock.place, disk.is_displaced, disk.predecessor) = (place, is_displaced, Predecessor::Gone);
+    trial.job.start(Rank(rank as u32), trial.job.scenario.places[rank], disk);
+}
+
+fn has_logged(image: &Image, round: Round) -> bool {
+    decode_prefix::<Memory>(image.saved.as_ref().unwrap()).unwrap().0.tail.commit_state.last_commit() == round
+}
+
+/// Only the first host logs a commit, as all crash. A spare stands in for it, the round fails, and `more` commit. At the
+/// next start that host has its own disks again.
+fn bring_back_an_overruled_commit(places: &[usize], past: Past, more: usize) {
+    let (trial, commit) = start_with_an_overruled_commit(places, past, more);
+    let found = (trial.stop_of(trial.job.newest(Rank(0))), last_commit(&trial));
+    assert_eq!(found, (None, commit), "{places:?}, {past:?}, with {more} more commit(s)");
+}
+
+/// Gives the job's last commit too.
+fn start_with_an_overruled_commit(
+    places: &[usize],
+    past: Past,
+    more: usize,
+) -> (Trial, Option<(Round, Outcome)>) {
+    let (mut trial, place) = (job(places, 0), u64::from(past == Past::Moved));
+    let is_first = |rank: usize| places[rank] == 0;
+    for (rank, image) in trial.power_off().iter().enumerate() {
+        start_at(&mut trial, rank, image, place, past == Past::Renumbered);
+    }
+    trial.commit_among(&trial.newest());
+    trial.pass(ms(100));
+    let backup = images(&trial);
+    trial.commit_among(&trial.newest());
+    trial.pass(ms(100));
+    let (round, mut crashed) = (trial.call(), images(&trial));
+    // The others' disks are taken as they were before any had logged it.
+    while !images(&trial).iter().any(|it| has_logged(it, round)) {
+        crashed = images(&trial);
+        trial.advance().unwrap();
+    }
+    let others = trial.newest().into_iter().enumerate().filter(|&(rank, _)| !is_first(rank));
+    others.for_each(|(_, pid)| trial.job.kill(pid));
+    trial.pass(ms(20));
+    trial.job.habits.rest_after = Some(Round(0));
+    let own = trial.power_off();
+    assert!(has_logged(&own[0], round));
+    let place = place + u64::from(past == Past::Moving);
+    for (rank, image) in crashed.iter().enumerate() {
+        match rank {
+            _ if is_first(rank) => _ = trial.start_afresh(rank as u32, 0),
+            1 if past == Past::Restored => {
+                start_at(&mut trial, rank, &backup[rank], 1, false);
+                trial.job.lose_disk(Rank(1), true);
+            }
+            _ => start_at(&mut trial, rank, image, place, false),
+        }
+    }
+    join_all(&mut trial);
+    (0..more).for_each(|_| _ = trial.commit_among(&trial.newest()));
+    trial.job.habits.rest_after = Some(Round(0));
+    let commit = last_commit(&trial);
+    assert_ne!(commit.as_ref().unwrap().0, round);
+    for (rank, image) in trial.power_off().iter().enumerate() {
+        start_at(&mut trial, rank, if is_first(rank) { &own[rank] } else { image }, place, false);
+        if is_first(rank) {
+            trial.job.lose_disk(Rank(rank as u32), true);
+        }
+    }
+    trial.pass(ms(5000));
+    (trial, commit)
+}
+
+#[test]
+fn a_job_that_has_once_moved_takes_no_later_epoch_of_its_own_for_a_tested_backup() {
+    for places in [&[0, 1][..], &[0, 0, 1, 1], &[0, 1, 2], &[0, 0, 1, 1, 2, 2], &[0, 1, 2, 3, 4]] {
+        for past in [Past::Stayed, Past::Moved, Past::Renumbered] {
+            [0, 4].into_iter().for_each(|more| bring_back_an_overruled_commit(places, past, more));
+        }
+    }
+}
+
+#[test]
+fn one_restored_voter_among_originals_does_not_make_an_epoch_that_of_a_tested_backup() {
+    for places in [&[0, 1, 2, 3][..], &[0, 1, 2, 3, 4]] {
+        [0, 4].into_iter().for_each(|more| bring_back_an_overruled_commit(places, Past::Restored, more));
+    }
+}
+
+#[test]
+fn a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters() {
+    for places in [&[0, 1, 2][..], &[0, 1, 2, 3], &[0, 0, 1, 1, 2, 2], &[0, 1, 2, 3, 4]] {
+        [0, 1].into_iter().for_each(|more| bring_back_an_overruled_commit(places, Past::Moving, more));
+    }
+}
+
+#[test]
+fn a_job_that_has_stopped_for_an_overruled_commit_goes_on_without_the_old_disks() {
+    for more in [0, 1] {
+        let (mut trial, commit) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, more);
+        let stores = trial.power_off();
+        (0..2).for_each(|rank| _ = trial.start_afresh(rank, 0));
+        (2..4).for_each(|rank| start_at(&mut trial, rank, &stores[rank], 1, false));
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), commit);
+    }
+}
+
+/// The same disks are left if that commit was decided, and the second host is restored from a backup that was tested alone.
+#[test]
+#[should_panic(expected = "the old disks of one host stop the job: Some(LogLost")]
+fn known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_just_moved() {
+    let (trial, _) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, 0);
+    let stop = trial.stop_of(trial.job.newest(Rank(0)));
+    assert!(stop.is_none(), "the old disks of one host stop the job: {stop:?}");
+}
+
+/// So they are if that test has made a scatter.
+#[test]
+#[should_panic(expected = "the old disks of one host stop the job: Some(Forked { ranks: [Rank(2), Rank(3)]")]
+fn known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_moved_and_made_a_scatter() {
+    let (trial, _) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, 1);
+    let stop = trial.stop_of(trial.job.newest(Rank(0)));
+    assert!(stop.is_none(), "the old disks of one host stop the job: {stop:?}");
+}
+
+#[test]
+fn a_job_that_has_moved_and_lost_the_states_of_most_voters_names_those_and_not_its_sound_store() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.commit_among(&trial.newest());
+    trial.job.habits.rest_after = Some(Round(0));
+    for (rank, image) in trial.power_off().iter().enumerate() {
+        start_at(&mut trial, rank, image, 0, true);
+    }
+    join_all(&mut trial);
+    // The labels of their blocks are from before the last commit, as are the stores of a job that has not been tested.
+    let mut stores = trial.power_off();
+    for (rank, image) in stores[..2].iter_mut().enumerate() {
+        (image.id, image.saved, image.given) = (rank as u64, None, None);
+        trial.job.lose_disk(Rank(rank as u32), false);
+    }
+    assert_eq!(trial.refuse(&stores), Stop::LogLost { round: Round(4), voters: vec![0, 1] });
+}
+
+/// The test finishes the round that the crash has left open, as the job must.
+#[test]
+fn a_host_is_restored_from_a_backup_that_was_made_and_tested_after_a_crash_in_a_round() {
+    for (places, gather_percent) in
+        [&[0, 1, 2][..], &[0, 0, 1, 1, 2, 2]].into_iter().flat_map(|it| [(it, 0), (it, 100)])
+    {
+        let mut trial = job(places, 0);
+        trial.pass(ms(100));
+        let scenario = Scenario { gather_percent, ..Scenario::clone(&trial.job.scenario) };
+        trial.job.judge.prescribe(Round(2), Shape::of(&scenario, Round(2)));
+        let round = trial.call();
+        while !has_logged(&images(&trial)[0], round) {
+            trial.advance().unwrap();
+        }
+        trial.job.habits.rest_after = Some(Round(0));
+        let (stores, first) = (trial.power_off(), places.iter().position(|&it| it == 2).unwrap());
+        let tested = test_the_backup(&trial, &stores);
+        assert_eq!(tested[first].given.as_ref().map(|it| it.0), Some(round));
+        trial.start_all_on(&stores[..first]);
+        (first..places.len()).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), tested[first].given);
+        trial.commit_among(&trial.newest());
+    }
+}
+
+#[test]
+fn voters_on_a_tested_backup_of_the_running_epoch_fail_no_round_that_their_hung_predecessors_can_commit() {
+    let mut stops = 0;
+    for delay in (0..80).map(|nth| us(250 * nth)) {
+        let mut trial = job(&[0, 0, 1], 1);
+        trial.pass(ms(100));
+        let tested = test_the_backup(&trial, &images(&trial));
+        (0..2).for_each(|_| _ = trial.commit_among(&trial.newest()));
+        trial.pass(ms(100));
+        let round = trial.call();
+        trial.pass_time(delay).unwrap();
+        (0..2).for_each(|pid| trial.job.set_paused(pid, true));
+        trial.pass(ms(1500));
+        (0..2).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        trial.pass(ms(5000));
+        (0..2).for_each(|pid| trial.job.set_paused(pid, false));
+        trial.pass(ms(5000));
+        let outcomes = trial.job.processes.iter().filter_map(|it| it.caller.commit_state.outcome(round));
+        let commits = Vec::from_iter(outcomes.map(|outcome| !matches!(outcome, Outcome::Failed(_))));
+        assert!(!(commits.contains(&true) && commits.contains(&false)), "a split outcome, after {delay:?}");
+        stops += usize::from(matches!(trial.stop_of(2), Some(Stop::LogLost { .. })));
+    }
+    assert!(stops > 0);
+}

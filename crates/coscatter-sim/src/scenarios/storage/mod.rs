@@ -1,0 +1,4 @@
+//! Slow disks, and ranks that catch up.
+
+mod catching_up;
+mod slow_disks;

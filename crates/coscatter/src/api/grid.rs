@@ -1,0 +1,248 @@
+//! Grids: learning the boxes of all ranks, and a result in the terms of its grid.
+
+use crate::api::options::Options;
+use crate::api::scattered::Scattered;
+use crate::api::world::World;
+use crate::error::{Error, Result};
+use crate::os::spare;
+use coscatter_base::{Cells, GridError, Layout, Order, Round};
+use coscatter_data::combine::Element;
+use std::ops::Range;
+use std::sync::PoisonError;
+
+/// What a rank says of one axis: its extent, whether it wraps, and where the rank's box starts and ends.
+type Axis = [u64; 4];
+
+/// What a rank says of a grid: the number of dimensions, the order and the components, and then each axis.
+type Claim = [Axis; 4];
+
+/// A gather of claims that was left in doubt. Its output is whole if it has committed.
+pub(crate) struct DoubtedClaims {
+    round: Round,
+    claims: Vec<u64>,
+}
+
+/// Grids.
+impl World {
+    /// The layout of a grid of `shape` in which this rank owns `my_box`, a range along each axis from 0. Collective.
+    ///
+    /// It is [`Layout::grid`] with the boxes of all ranks, which it learns in one [gather](World::gather), and then
+    /// [`Layout::periodic`]. A rank that is restarted alone cannot call it, since the others don't. Either all ranks call it
+    /// again after a restart, or each makes the layout by itself, with [`Layout::grid`] or [`Layout::even_grid`].
+    ///
+    /// # Errors
+    /// Those of a gather. It is bad input, on every rank, if boxes overlap, leave a gap or stick out, or if ranks
+    /// differ in the other arguments. It is a second round that then fails. If the gather was in doubt, and
+    /// [`outcome`](World::outcome) says that it committed, call this again at once: it gives the layout without a round.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Order, World};
+    /// # let world = World::join(Config::from_env()?)?;
+    /// let (rows, rank) = (10 * world.size() as u64, world.rank() as u64);
+    /// let slabs = world.grid([rows, 64], [10 * rank..10 * (rank + 1), 0..64], Order::C, [true, false])?;
+    /// assert_eq!(slabs.box_of(0), [0..10, 0..64]);
+    /// # world.close()?;
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn grid(
+        &self,
+        shape: impl AsRef<[u64]>,
+        my_box: impl AsRef<[Range<u64>]>,
+        order: Order,
+        periodic: impl AsRef<[bool]>,
+    ) -> Result<Layout> {
+        self.grid_with_components((shape.as_ref(), my_box.as_ref()), order, periodic.as_ref(), 1)
+    }
+
+    /// Like [`grid`](World::grid), with components, on which the ranks must agree too.
+    #[doc(hidden)] // For the bindings, which take them in the same call.
+    pub fn grid_with_components(
+        &self,
+        (shape, mine): (&[u64], &[Range<u64>]),
+        order: Order,
+        periodic: &[bool],
+        components: u32,
+    ) -> Result<Layout> {
+        spare::make_room();
+        if !(1..=3).contains(&shape.len()) || mine.len() != shape.len() || periodic.len() != shape.len() {
+            return Err(self.refuse(&format!(
+                "the shape {shape:?}, the box {mine:?} and the periods {periodic:?} must all have the same 1 to 3 dimensions"
+            )));
+        }
+        let mut claim: Claim =
+            [[shape.len() as u64, order as u64, components.into(), 0], [0; 4], [0; 4], [0; 4]];
+        for (axis, range) in mine.iter().enumerate() {
+            claim[1 + axis] = [shape[axis], periodic[axis].into(), range.start, range.end];
+        }
+        let (claim, ranks) = (claim.as_flattened(), Vec::from_iter(0..self.size()));
+        let table = Layout::blocks(ranks.len() as u64, ranks.len()).with_components(claim.len() as u32);
+        let claims = self.gather_claims(&table, claim, &ranks)?;
+        // All ranks come to the same verdict. A refusal makes it a failed round's, which names the rank as any bad input does.
+        judge(bytemuck::cast_slice(&claims)).map_err(|(culprit, why)| {
+            let failure = (culprit != self.rank()).then(|| self.gather(&table, claim, &ranks[..0]).err());
+            failure.map_or_else(|| self.refuse(&why), |error| error.unwrap_or(Error::Usage(why.clone())))
+        })
+    }
+
+    fn gather_claims(&self, table: &Layout, claim: &[u64], ranks: &[usize]) -> Result<Vec<u64>> {
+        let requests = &self.engine.requests;
+        // It turns a forked child away before the lock, which may be held there.
+        requests.commit_state()?;
+        let doubted = || self.doubted_claims.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_this_call = |it: &DoubtedClaims| {
+            requests.gathered_last_in_doubt(it.round)
+                && it.claims[self.rank() * claim.len()..].starts_with(claim)
+        };
+        let earlier = doubted().take();
+        if let Some(earlier) = earlier.filter(is_this_call) {
+            return Ok(earlier.claims);
+        }
+        let mut claims = requests.output(ranks.len() * claim.len())?;
+        match self.gather_into(table, claim, ranks, &mut claims, Options::new()) {
+            Err(error @ Error::InDoubt { round, .. }) => {
+                *doubted() = Some(DoubtedClaims { round, claims });
+                Err(error)
+            }
+            gathered => gathered.map(|_| claims),
+        }
+    }
+}
+
+/// The grid of all ranks' claims, or the rank to blame, and why.
+fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
+    fn axes(claim: &Claim) -> impl Iterator<Item = &Axis> {
+        claim[1..].iter().take(claim[0][0] as usize)
+    }
+    let job_config = |claim: &Claim| {
+        let order = if claim[0][1] == Order::C as u64 { Order::C } else { Order::Fortran };
+        let (shape, periodic): (Vec<u64>, Vec<bool>) =
+            axes(claim).map(|axis| (axis[0], axis[1] != 0)).unzip();
+        (shape, order, periodic, claim[0][2] as u32)
+    };
+    let agreed = job_config(&claims[0]);
+    if let Some((rank, its)) = claims.iter().map(job_config).enumerate().find(|(_, its)| *its != agreed) {
+        return Err((
+            rank,
+            format!(
+                "its grid's shape, order, periods and components are {its:?}, but rank 0's are {agreed:?}"
+            ),
+        ));
+    }
+    let (shape, order, periodic, components) = agreed;
+    let boxes = claims.iter().map(|claim| Vec::from_iter(axes(claim).map(|axis| axis[2]..axis[3])));
+    let grid = Layout::grid(shape, boxes, order);
+    grid.map(|grid| grid.periodic(periodic).with_components(components)).map_err(|error| match error {
+        GridError::Outside { rank, .. }
+        | GridError::Overlap { other: rank, .. }
+        | GridError::Gap { nearest: Some(rank), .. } => (rank, error.to_string()),
+        _ => (0, error.to_string()),
+    })
+}
+
+/// Grids. Indices count from the [first index](Scattered::first_index) along every axis.
+///
+/// ```
+/// # use coscatter::{Config, Layout, Order, Sum, World};
+/// # let world = World::join(Config::default())?;
+/// let grid = Layout::even_grid([2, 3], [world.size(), 1], Order::C)?.periodic([false, true]);
+/// let mass = world.scatter(&grid, Sum, [[1, 2], [1, -1], [0, 0]].as_flattened(), &[0.5, 0.25, 2.0])?;
+///
+/// assert_eq!((mass.local_box(), mass.local()), (vec![0..2, 0..3], &[2.0, 0.0, 0.0, 0.0, 0.0, 0.75][..]));
+/// assert_eq!(mass.local_position([1, 2]), Some(5));
+/// assert!(mass.touched_points()?.eq([([0, 0], 2.0), ([1, 2], 0.75)]));
+/// assert_eq!(mass.read(&[1, 5])?, [0.75]);
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+impl<T: Element> Scattered<T> {
+    /// The box that [`local`](Self::local) holds, as a range of indices along each axis.
+    pub fn local_box(&self) -> Vec<Range<i64>> {
+        let ranges = self.layout().box_of(self.rank()).into_iter();
+        ranges.map(|range| self.index(range.start)..self.index(range.end)).collect()
+    }
+
+    /// Where [`local`](Self::local) holds the first component of the cell with these indices, if this rank owns it.
+    ///
+    /// A loop over the box can go by [`Layout::strides`](crate::Layout::strides) instead.
+    pub fn local_position<const D: usize>(&self, indices: [i64; D]) -> Option<usize> {
+        let (layout, mut cell) = (self.layout(), [0]);
+        if D != layout.dimensions() {
+            return None;
+        }
+        layout.number(Cells::I64(&indices), self.first_index(), 0, &mut cell).ok()?;
+        let block = layout.block(self.rank());
+        let cells_before = cell[0].checked_sub(block.start).filter(|_| cell[0] < block.end)?;
+        usize::try_from(cells_before.checked_mul(layout.components().into())?).ok()
+    }
+
+    /// Like [`touched`](Self::touched), with each cell's indices in place of its number.
+    ///
+    /// # Errors
+    /// [`Error::Usage`] unless the layout has `D` dimensions.
+    pub fn touched_points<const D: usize>(&self) -> Result<impl Iterator<Item = ([i64; D], T)>> {
+        let (round, dimensions) = (self.round(), self.layout().dimensions());
+        if D != dimensions {
+            return Err(Error::Usage(format!(
+                "the cells of round {round} have {dimensions} indices, not {D}"
+            )));
+        }
+        Ok(self.touched().map(|(cell, value)| {
+            let indices = self.indices_of(cell);
+            (std::array::from_fn(|axis| indices[axis]), value)
+        }))
+    }
+
+    /// The indices of a cell that [`touched`](Self::touched) gave. Those beyond its dimensions mean nothing.
+    #[doc(hidden)] // For the bindings, which know the dimensions only at run time.
+    pub fn indices_of(&self, cell: u64) -> [i64; 3] {
+        if !self.layout().is_grid() {
+            return [cell as i64, 0, 0];
+        }
+        self.layout()
+            .point(cell.wrapping_sub(self.first_index()))
+            .unwrap_or_default()
+            .map(|at| self.index(at))
+    }
+
+    fn index(&self, coordinate: u64) -> i64 {
+        coordinate.wrapping_add(self.first_index()) as i64
+    }
+}
+
+#[test]
+fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
+    use coscatter_core::node::Answer;
+    let world = World::join(crate::Config::default()).unwrap();
+    let make = || world.grid([4, 2], [0..4, 0..2], Order::C, [false; 2]).unwrap();
+    // No real doubt can be made to end in a commit every time, so this stages one after the gather.
+    let claim = [[2, Order::C as u64, 1, 0], [4, 0, 0, 4], [2, 0, 0, 2], [0; 4]];
+    let layout = make();
+    world.engine.requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
+    *world.doubted_claims.lock().unwrap() = Some(DoubtedClaims { round: Round(1), claims: claim.concat() });
+    for rounds in [1, 2] {
+        assert_eq!(
+            (make(), world.engine.requests.commit_state().unwrap().decided()),
+            (layout.clone(), Round(rounds))
+        );
+    }
+}
+
+#[test]
+fn a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_rank() {
+    use coscatter_base::{Fault, Outcome};
+    use coscatter_core::node::{Answer, Call, Request};
+    let world = World::join(crate::Config::default()).unwrap();
+    world.grid([4], std::slice::from_ref(&(0..4)), Order::C, [false]).unwrap();
+    // A request queue of its own, whose commit state no engine replaces.
+    let (poll, mut commit_state) =
+        (mio::Poll::new().unwrap(), (*world.engine.requests.commit_state().unwrap()).clone());
+    let requests = crate::progress::requests::RequestQueue::new(
+        mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into(),
+        None,
+    );
+    commit_state.push(Outcome::Failed(Fault::Forgotten), 4);
+    requests.set_commit_state(commit_state.into());
+    requests.hand_over(Answer::InDoubt(Round(1), Vec::new()));
+    assert!(requests.gathered_last_in_doubt(Round(1)));
+    requests.open(|ticket| Request::Begin(ticket, Call::Close)).unwrap();
+    assert!(!requests.gathered_last_in_doubt(Round(1)));
+}

@@ -1,0 +1,15 @@
+//! The public calls.
+
+pub(crate) mod checked_input;
+pub(crate) mod element;
+pub(crate) mod gather;
+pub(crate) mod grid;
+pub(crate) mod input;
+pub(crate) mod item;
+pub(crate) mod on_demand;
+pub(crate) mod options;
+pub(crate) mod pattern;
+pub(crate) mod pending;
+pub(crate) mod read;
+pub(crate) mod scattered;
+pub(crate) mod world;

@@ -1,0 +1,283 @@
+//! What a callback writes into: a buffer of fixed size, which goes to the engine whenever it is full.
+//!
+//! The round begins with the first of them, so that the engine has an estimate of the input's size from the start.
+
+use super::queue::{Buffer, Queue, Reader};
+use super::ranges::Ranges;
+use crate::api::input::Index;
+use crate::api::options::Options;
+use crate::api::world::World;
+use crate::error::Result;
+use crate::os::signals::Blocked;
+use crate::progress::requests::RequestQueue;
+use coscatter_base::{BadInput, Layout, Next, Op};
+use coscatter_core::node::{Call, Request, Ticket};
+use coscatter_data::combine::Element;
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How often a caller who waits for the engine looks whether it has been interrupted.
+const SLICE: Duration = Duration::from_millis(50);
+
+/// The ticket of a round, and its input.
+type Begun<I, T> = (Result<Ticket>, Arc<Queue<I, T>>);
+
+/// Takes the writes that a callback of [`World::scatter_from`] makes, any number of them.
+///
+/// When it is full it hands them to the round, and waits if the round is behind. Once the round has failed, or the
+/// deadline has passed, it drops what it is given, and the callback is not called again.
+pub struct Chunk<'a, I, T> {
+    buffer: Buffer<I, T>,
+    /// The indices and the values of one write, and the writes of a full buffer.
+    width: (usize, usize),
+    most_writes: usize,
+    /// The values of this reading's earlier buffers.
+    values_before: usize,
+    ranges: Ranges,
+    call: (&'a World, &'a Layout, Op, Options<T>),
+    began: Instant,
+    is_interrupted: &'a mut dyn FnMut() -> bool,
+    /// From the first buffer on.
+    round: Option<Begun<I, T>>,
+    has_stopped: bool,
+}
+
+impl<I: Index, T: Element> Chunk<'_, I, T> {
+    /// Adds one write, where a cell has one index and one component.
+    #[inline]
+    pub fn push(&mut self, cell: I, value: T) {
+        self.extend(&[cell], &[value]);
+    }
+
+    /// Adds one write or many, from slices like those of [`World::scatter`]. Lengths that don't match are bad input.
+    #[inline]
+    pub fn extend(&mut self, cells: &[I], values: &[T]) {
+        self.extend_widening(cells, values);
+    }
+
+    #[doc(hidden)] // For the bindings, whose callbacks may give indices of any type.
+    #[inline]
+    pub fn extend_widening<J: Copy + Into<I>>(&mut self, cells: &[J], values: &[T]) {
+        let fits = self.buffer.values.len() + values.len() <= self.most_writes * self.width.1;
+        if fits && self.are_whole(cells.len(), values.len()) && self.has_room(cells.len(), values.len()) {
+            self.buffer.cells.extend(cells.iter().map(|&cell| cell.into()));
+            self.buffer.values.extend_from_slice(values);
+        } else {
+            self.spill(cells, values);
+        }
+    }
+
+    /// Whether so many indices and values make whole writes, as many of each.
+    #[inline]
+    fn are_whole(&self, cells: usize, values: usize) -> bool {
+        let (indices, components) = self.width;
+        cells * components == values * indices && (indices == 1 || cells.is_multiple_of(indices))
+    }
+
+    /// Makes room in the buffer for so many more indices and values, if there is memory.
+    #[inline]
+    fn has_room(&mut self, cells: usize, values: usize) -> bool {
+        let fits = self.buffer.cells.spare_capacity_mut().len() >= cells
+            && self.buffer.values.spare_capacity_mut().len() >= values;
+        fits || self.grow(cells, values)
+    }
+
+    /// The engine frees these buffers, for which it needs the lock of this thread's arena. So no handler may interrupt `malloc`.
+    #[cold]
+    fn grow(&mut self, cells: usize, values: usize) -> bool {
+        let _blocked = Blocked::new();
+        self.buffer.cells.try_reserve(cells).is_ok() && self.buffer.values.try_reserve(values).is_ok()
+    }
+
+    #[cold]
+    fn spill<J: Copy + Into<I>>(&mut self, mut cells: &[J], mut values: &[T]) {
+        let (indices, components) = self.width;
+        if !cells.len().is_multiple_of(indices) {
+            return self
+                .fail(BadInput::PartOfACell { indices: cells.len() as u64, dimensions: indices as u8 });
+        }
+        if !self.are_whole(cells.len(), values.len()) {
+            let (indices, values) = (cells.len() as u64, values.len() as u64);
+            return self.fail(BadInput::UnequalLengths { indices, values, components: components as u32 });
+        }
+        while !self.has_stopped {
+            let rooms = [(indices, self.buffer.cells.len()), (components, self.buffer.values.len())];
+            let [for_cells, for_values] = rooms.map(|(width, used)| self.most_writes * width - used);
+            let (some_cells, some_values);
+            (some_cells, cells) = cells.split_at(for_cells.min(cells.len()));
+            (some_values, values) = values.split_at(for_values.min(values.len()));
+            if !self.has_room(some_cells.len(), some_values.len()) {
+                return self.stop(Ok(Next::NoMemory(self.call.0.job_config.chunk_bytes())));
+            }
+            self.buffer.cells.extend(some_cells.iter().map(|&cell| cell.into()));
+            self.buffer.values.extend_from_slice(some_values);
+            if values.is_empty() {
+                return;
+            }
+            self.hand_over(false);
+        }
+        self.empty();
+    }
+}
+
+impl<T: Element> Chunk<'_, i64, T> {
+    /// Like [`extend`](Self::extend), with indices that name the same cells as they would in a scatter.
+    #[doc(hidden)] // For the bindings, whose callbacks may give indices of any type.
+    pub fn extend_unsigned(&mut self, cells: &[u64], values: &[T]) {
+        const PIECE: usize = 256;
+        let ((indices, components), (_, layout, _, options)) = (self.width, self.call);
+        // Only along a periodic axis is a vast index another cell than the negative one of the same bits.
+        let wraps = layout.periods().contains(&true) && options.first_index.cast_signed() >= 0;
+        if !wraps || !self.are_whole(cells.len(), values.len()) || cells.iter().all(|&it| it >> 63 == 0) {
+            return self.extend(bytemuck::cast_slice(cells), values);
+        }
+        let (shape, periods) = (layout.shape(), layout.periods());
+        let signed = |(at, &index): (usize, &u64)| match (shape[at % indices], periods[at % indices]) {
+            (extent @ 1.., true) => (index % extent).cast_signed(),
+            _ => index.cast_signed(),
+        };
+        for (cells, values) in cells.chunks(PIECE * indices).zip(values.chunks(PIECE * components)) {
+            self.extend(&Vec::from_iter(cells.iter().enumerate().map(signed)), values);
+        }
+    }
+}
+
+impl<'a, I: Index, T: Element> Chunk<'a, I, T> {
+    pub(super) fn new(
+        call: (&'a World, &'a Layout, Op, Options<T>),
+        is_interrupted: &'a mut dyn FnMut() -> bool,
+    ) -> Self {
+        let width = (call.1.dimensions(), call.1.components().max(1) as usize);
+        let write_bytes = width.0 * size_of::<I>() + width.1 * size_of::<T>();
+        Chunk {
+            buffer: Buffer::default(),
+            width,
+            most_writes: (call.0.job_config.chunk_bytes() / write_bytes).max(1),
+            values_before: 0,
+            ranges: Ranges::new(0),
+            call,
+            began: Instant::now(),
+            is_interrupted,
+            round: None,
+            has_stopped: false,
+        }
+    }
+
+    fn requests(&self) -> &'a RequestQueue {
+        &self.call.0.engine.requests
+    }
+
+    /// What is left of the deadline, if there is one.
+    pub(super) fn time_left(&self) -> Option<Duration> {
+        let deadline = self.call.3.deadline.or(self.requests().default_deadline)?;
+        Some(deadline.saturating_sub(self.began.elapsed()))
+    }
+
+    /// Reads all `items` as often as the round wants, and gives its ticket.
+    pub(super) fn fill(
+        &mut self,
+        items: usize,
+        mut callback: impl FnMut(std::ops::Range<usize>, &mut Self) -> Result<(), BadInput>,
+    ) -> Result<Ticket> {
+        (self.ranges, self.values_before) = (Ranges::new(items), 0);
+        while !self.has_stopped {
+            if let Some(range) = self.ranges.next(self.values_before + self.buffer.values.len()) {
+                callback(range, self).unwrap_or_else(|failure| self.fail(failure));
+            } else {
+                self.hand_over(true);
+                (self.ranges, self.values_before) = (Ranges::new(items), 0);
+            }
+            self.await_room();
+        }
+        // A caller who gives up has still made its call.
+        self.begin(false).0.clone()
+    }
+
+    /// Waits until the round takes another buffer, or stops.
+    fn await_room(&mut self) {
+        while !self.has_stopped {
+            let patience = self.time_left().map_or(SLICE, |left| left.min(SLICE));
+            if patience.is_zero() || self.requests().is_forked() {
+                self.has_stopped = true;
+            } else if let Some(wants_more) =
+                self.round.as_ref().map_or(Some(true), |it| it.1.wants_more(patience))
+            {
+                self.has_stopped = !wants_more;
+                return;
+            } else {
+                self.has_stopped = (self.is_interrupted)();
+            }
+        }
+    }
+
+    fn hand_over(&mut self, is_last: bool) {
+        self.values_before += self.buffer.values.len();
+        self.buffer.expected_values = self.ranges.expected_values(self.values_before);
+        self.buffer.is_last = is_last;
+        if self.round.is_none() {
+            self.begin(is_last);
+            // The round keeps an only chunk, and needs nothing more.
+            self.has_stopped |= is_last;
+        } else {
+            self.await_room();
+            if let Some((_, queue)) = self.round.as_ref().filter(|_| !self.has_stopped) {
+                let must_wake;
+                (self.buffer, must_wake) = queue.put(std::mem::take(&mut self.buffer));
+                must_wake.then(|| self.requests().wake_engine());
+            }
+        }
+        self.empty();
+    }
+
+    fn empty(&mut self) {
+        self.buffer.cells.clear();
+        self.buffer.values.clear();
+        if !self.has_stopped {
+            // If this fails, the next write finds out.
+            let _blocked = Blocked::new();
+            let _ = self.buffer.cells.try_reserve_exact(self.most_writes * self.width.0);
+            let _ = self.buffer.values.try_reserve_exact(self.most_writes * self.width.1);
+            crate::os::spare::make_room();
+        }
+    }
+
+    /// Begins the round with what the buffer holds, unless it has begun.
+    fn begin(&mut self, is_whole: bool) -> &Begun<I, T> {
+        let ((world, layout, op, options), requests) = (self.call, self.requests());
+        self.round.get_or_insert_with(|| {
+            let _blocked = Blocked::new();
+            // The buffer may have taken the last bytes.
+            crate::os::spare::make_room();
+            let (queue, in_hand) = (Queue::new(!is_whole), std::mem::take(&mut self.buffer));
+            world.expect_scatter(layout, in_hand.expected_values);
+            let first_index = options.first_index;
+            let input =
+                Box::new(Reader { queue: queue.clone(), in_hand, first_index, is_whole, has_ended: false });
+            let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
+            let ticket = requests.open(|ticket| Request::Begin(ticket, call));
+            // A caller who has nothing more to make may drive the engine itself.
+            (!is_whole).then(|| requests.wake_engine());
+            (ticket, queue)
+        })
+    }
+
+    /// Fails the round everywhere, unless it needs no more writes.
+    fn fail(&mut self, failure: BadInput) {
+        self.stop(Err(failure));
+    }
+
+    fn stop(&mut self, failure: Result<Next, BadInput>) {
+        if !std::mem::replace(&mut self.has_stopped, true) && !self.requests().is_forked() {
+            self.empty();
+            self.begin(false).1.fail(failure);
+            self.requests().wake_engine();
+        }
+    }
+}
+
+impl<I, T> fmt::Debug for Chunk<'_, I, T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Chunk").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,82 @@
+//! The less common arguments of a scatter.
+
+use crate::api::item::Item;
+use coscatter_base::{Layout, Op, Spec};
+use coscatter_data::combine::{Element, identity};
+use std::time::Duration;
+
+/// The less common arguments of a scatter or a gather of `T`s. All ranks must give the same tag and fill.
+///
+/// ```
+/// # use std::time::Duration;
+/// let options = coscatter::Options::new().tag(42).fill(-1.0).deadline(Duration::from_secs(60));
+/// ```
+#[derive(Clone, Copy, Debug)]
+#[must_use]
+pub struct Options<T> {
+    tag: u64,
+    fill: Option<T>,
+    pub(crate) deadline: Option<Duration>,
+    pub(crate) first_index: u64,
+    is_complex: bool,
+}
+
+impl<T: Element> Default for Options<T> {
+    fn default() -> Self {
+        Options { tag: 0, fill: None, deadline: None, first_index: 0, is_complex: false }
+    }
+}
+
+impl<T: Element> Options<T> {
+    /// Tag 0, the operation's identity as fill, the world's deadline, and indices from 0.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The caller's name for the round, such as its step and field. It is kept with the result.
+    pub fn tag(self, tag: u64) -> Self {
+        Options { tag, ..self }
+    }
+
+    /// What a cell holds if nothing was written to it. It takes no part in the other cells.
+    pub fn fill(self, fill: T) -> Self {
+        Options { fill: Some(fill), ..self }
+    }
+
+    /// How long to wait for the outcome, counted from the start of `scatter_with` or `wait`.
+    ///
+    /// When it passes, the call returns [`Error::InDoubt`](crate::Error::InDoubt). A rank that
+    /// still needs its input then votes against the round first.
+    pub fn deadline(self, deadline: Duration) -> Self {
+        Options { deadline: Some(deadline), ..self }
+    }
+
+    /// The index that means cell 0 in this rank's input: 1 for Fortran.
+    ///
+    /// The result counts cells in the same way, also when it is [opened](crate::World::open) again. A [`Layout`]
+    /// always counts from 0. Ranks may differ.
+    pub fn first_index(self, first: u64) -> Self {
+        Options { first_index: first, ..self }
+    }
+
+    /// What the numbers of a scatter stand for.
+    #[doc(hidden)] // For the bindings, which must not open a real sum as a complex one.
+    pub fn of_items(self, item: Item) -> Self {
+        Options { is_complex: matches!(item, Item::Complex(_)), ..self }
+    }
+
+    pub(crate) fn gather_spec(&self, layout: &Layout) -> Spec {
+        Spec::of_gather(layout, T::TYPE, self.tag)
+    }
+
+    pub(crate) fn spec(&self, layout: &Layout, op: Op) -> Spec {
+        let fill = self.fill.map_or_else(|| identity(op, T::TYPE), T::to_raw);
+        let spec = Spec::new(layout, op, T::TYPE, self.tag, fill);
+        if self.is_complex { Spec { layout: complex_digest(layout), ..spec } } else { spec }
+    }
+}
+
+/// What the log has for the layout of a complex sum, so that it differs from a real one of twice the components.
+pub(crate) fn complex_digest(flat: &Layout) -> u64 {
+    !flat.digest()
+}

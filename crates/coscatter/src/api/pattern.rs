@@ -1,0 +1,178 @@
+//! Indices that stay the same from round to round.
+
+use crate::api::input;
+use crate::api::options::Options;
+use crate::api::scattered::Scattered;
+use crate::error::{Error, Result};
+use crate::os::spare;
+use crate::progress::requests::RequestQueue;
+use coscatter_base::{JobConfig, Layout, Op, Rank, Stats};
+use coscatter_core::node::Call;
+use coscatter_data::combine::Element;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+/// One rank's indices, given once, for any number of rounds of any operation and type. Cloning is cheap.
+///
+/// A round of a pattern gives the same bits as one that is given the indices. It reads none, and once a round has
+/// committed in which all ranks used the same patterns, it also needs no new plan and sends values without their positions.
+/// Whatever else happens, such as a failed round or a rank that uses another pattern or none, costs only time.
+///
+/// It is the caller's memory, outside the budget: see [`bytes`](Self::bytes). A restarted rank makes it again.
+///
+/// ```
+/// # use coscatter::{Config, Layout, Max, Sum, World};
+/// # let world = World::join(Config::from_env()?)?;
+/// let mesh = world.pattern(&Layout::blocks(3, world.size()), &[0_u32, 1, 1, 2])?;
+/// assert_eq!(mesh.scatter(Sum, &[0.5, 0.5, 2.0, 2.0])?.local(), [0.5, 2.5, 2.0]);
+/// assert_eq!(mesh.scatter(Max, &[7, 7, 8, 8])?.local(), [7, 8, 8]);
+/// # world.close()?;
+/// # Ok::<(), coscatter::Error>(())
+/// ```
+#[derive(Clone)]
+pub struct Pattern {
+    requests: Arc<RequestQueue>,
+    rank: Rank,
+    job_config: JobConfig,
+    prepared: Arc<coscatter_data::Pattern>,
+    /// For the bindings: the same indices with twice the components, once a round of pairs has needed them.
+    doubled: Arc<OnceLock<Pattern>>,
+}
+
+impl Pattern {
+    pub(crate) fn new(
+        requests: Arc<RequestQueue>,
+        (rank, job_config): (Rank, JobConfig),
+        prepared: coscatter_data::Pattern,
+    ) -> Pattern {
+        spare::make_room();
+        Pattern { requests, rank, job_config, prepared: Arc::new(prepared), doubled: Arc::default() }
+    }
+
+    /// Another pattern with the same indices, for cells of so many components. Not collective.
+    ///
+    /// It takes as long to make as this one did, and remembers its own rounds.
+    #[must_use]
+    pub fn with_components(&self, components: u32) -> Pattern {
+        spare::make_room();
+        let prepared = crate::with_default_floats(|| self.prepared.with_components(components));
+        Pattern::new(self.requests.clone(), (self.rank, self.job_config), prepared)
+    }
+
+    pub(crate) fn doubled(&self) -> &Pattern {
+        self.doubled.get_or_init(|| self.with_components(self.layout().components().saturating_mul(2)))
+    }
+
+    fn expect(&self, values: usize) {
+        self.requests.expect_scatter(&self.job_config, self.layout(), values);
+    }
+
+    /// Like [`World::scatter`](crate::World::scatter), with this pattern's layout and indices. Collective.
+    ///
+    /// # Errors
+    /// The same. A bad index of the pattern fails every round that uses it.
+    pub fn scatter<T: Element>(&self, op: Op, values: &[T]) -> Result<Scattered<T>> {
+        self.scatter_with(op, values, Options::new())
+    }
+
+    /// Like [`scatter`](Self::scatter), with a tag, a fill or a deadline. The first index is the pattern's own. Collective.
+    pub fn scatter_with<T: Element>(
+        &self,
+        op: Op,
+        values: &[T],
+        options: Options<T>,
+    ) -> Result<Scattered<T>> {
+        self.scatter_while(op, values, options, None)
+    }
+
+    /// See [`gather_while`](Self::gather_while).
+    #[doc(hidden)]
+    pub fn scatter_while<T: Element>(
+        &self,
+        op: Op,
+        values: &[T],
+        options: Options<T>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Scattered<T>> {
+        self.expect(values.len());
+        let (spec, pattern) = (options.spec(self.layout(), op), self.prepared.clone());
+        let answer = input::lend::<u32, T, _>(&[], values, pattern.first_index(), |input| {
+            self.requests.call(Call::Patterned { spec, pattern, input }, options.deadline, go_on)
+        })?;
+        Scattered::new(&self.requests, self.rank, self.layout(), answer)
+    }
+
+    /// Like [`World::gather`](crate::World::gather), with this pattern's layout and indices. Collective.
+    ///
+    /// ```
+    /// # use coscatter::{Config, Layout, World};
+    /// # let world = World::join(Config::from_env()?)?;
+    /// let mesh = world.pattern(&Layout::blocks(3, world.size()), &[2_u32, 0, 2])?;
+    /// assert_eq!(mesh.gather(&[0.5, 1.5, 2.5])?, [2.5, 0.5, 2.5]);
+    /// # world.close()?;
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn gather<T: Element>(&self, block: &[T]) -> Result<Vec<T>> {
+        let mut out = self.requests.output(self.indices() * self.layout().components() as usize)?;
+        self.gather_into(block, &mut out, Options::new()).map(|_| out)
+    }
+
+    /// Like [`World::gather_into`](crate::World::gather_into). The first index is the pattern's own. Collective.
+    pub fn gather_into<T: Element>(&self, block: &[T], out: &mut [T], options: Options<T>) -> Result<Stats> {
+        self.gather_while(block, out, options, None)
+    }
+
+    /// For a binding whose waits can be interrupted. It asks `go_on` now and then, and gives up if that says no.
+    #[doc(hidden)]
+    pub fn gather_while<T: Element>(
+        &self,
+        block: &[T],
+        out: &mut [T],
+        options: Options<T>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Stats> {
+        self.expect(out.len());
+        let (spec, pattern) = (options.gather_spec(self.layout()), self.prepared.clone());
+        let answer = input::lend_to_gather::<u32, T, _>((&[], 0), block, out, |input| {
+            self.requests.call(Call::PatternedGather { spec, pattern, input }, options.deadline, go_on)
+        })?;
+        self.requests.gathered(answer)
+    }
+
+    /// How many cells it names, with their repeats. None if any is bad.
+    pub fn indices(&self) -> usize {
+        self.prepared.indices()
+    }
+
+    /// Like [`World::refuse`](crate::World::refuse), for a caller that has only the pattern at hand. Collective.
+    pub fn refuse(&self, why: &str) -> Error {
+        self.requests.refuse(why)
+    }
+
+    /// Like [`refuse`](Self::refuse), with the deadline of the call whose place it takes.
+    #[doc(hidden)] // For the bindings.
+    pub fn refuse_within(&self, why: &str, deadline: Option<std::time::Duration>) -> Error {
+        self.requests.refuse_within(why, deadline)
+    }
+
+    /// The layout that it was made for.
+    pub fn layout(&self) -> &Layout {
+        self.prepared.layout()
+    }
+
+    /// The memory that it holds between rounds.
+    ///
+    /// The indices take a little over 4 bytes for each value, and up to 28 if they lie so far apart that few share a tile.
+    /// Its rounds add 2 bytes for each position that this rank sends to another host or receives from one. That part is
+    /// at most 8 bytes for each of its values and for each of the largest block's, or 64 KiB if that is more.
+    /// The sample and the plan take up to about 64 KiB, and 24 bytes for each range that the plan moves.
+    pub fn bytes(&self) -> usize {
+        self.prepared.bytes() + self.doubled.get().map_or(0, Pattern::bytes)
+    }
+}
+
+impl fmt::Debug for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Pattern").field("bytes", &self.bytes()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,149 @@
+//! A round that has been begun, and not yet waited for.
+
+use crate::api::input::Owner;
+use crate::api::scattered::Scattered;
+use crate::api::world::World;
+use crate::error::Result;
+use crate::progress::requests::{InCallback, RequestQueue, withheld};
+use coscatter_base::{BadInput, Fault, Layout, Rank};
+use coscatter_core::node::{Answer, Call, Request, Ticket};
+use coscatter_data::combine::Element;
+use std::fmt;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How the complaint about a callback begins.
+pub(crate) const CALLBACK_FAILED: &str = "its callback failed";
+
+/// An open round, from [`World::begin`](crate::World::begin). It goes on in the background.
+///
+/// Dropping this does not stop the round. If that round fails, this rank's next call is
+/// [`Cancelled`](crate::Error::Cancelled), so the failure is never missed. If the round still needs its input,
+/// a thread is started that drops the input later.
+#[must_use = "only `wait` tells whether the round committed"]
+pub struct Pending<T> {
+    pub(crate) requests: Arc<RequestQueue>,
+    pub(crate) ticket: Ticket,
+    pub(crate) rank: Rank,
+    pub(crate) layout: Layout,
+    pub(crate) deadline: Option<Duration>,
+    /// `None` once it has been dropped.
+    pub(crate) input: Option<Owner>,
+    pub(crate) element: PhantomData<T>,
+}
+
+impl<T: Element> Pending<T> {
+    /// Waits at most `patience`, and says whether `wait` would return at once. It gives nothing up.
+    pub fn ready_within(&self, patience: Duration) -> bool {
+        self.requests.is_ready(self.ticket, patience)
+    }
+
+    /// Waits for the round's outcome, until the deadline of its options or of the world, if any.
+    /// Then it drops the round's input.
+    ///
+    /// # Errors
+    /// Those of [`World::scatter`](crate::World::scatter). In a callback that makes writes it is
+    /// [`Usage`](crate::Error::Usage), and the round goes on as if this had been dropped.
+    pub fn wait(self) -> Result<Scattered<T>> {
+        // Whether the callback's own round is cancelled behind a failure would depend on how far it has come.
+        InCallback::check()?;
+        self.end(|answer| answer)
+    }
+
+    /// Like [`wait`](Self::wait), for a caller who will not see the error. A failure waits for its next call.
+    ///
+    /// If what the caller sees instead comes `from_callback`, it has been told that a callback has failed the round. It does not matter
+    /// whose: of several that fail, the log names any one.
+    #[doc(hidden)] // For Python, which raises an interruption in its place.
+    pub fn wait_unheard(mut self, deadline: Option<Duration>, from_callback: bool) -> Result<Scattered<T>> {
+        self.deadline = deadline.or(self.deadline);
+        self.end(|answer| match &answer {
+            Answer::Failed(_, Fault::BadInput { what: BadInput::Refused { why }, .. })
+                if from_callback && why.starts_with(CALLBACK_FAILED) =>
+            {
+                answer
+            }
+            _ => withheld(answer),
+        })
+    }
+
+    fn end(mut self, heard: impl FnOnce(Answer) -> Answer) -> Result<Scattered<T>> {
+        let answer = self.requests.take(self.ticket, self.deadline).map(heard);
+        let result =
+            answer.and_then(|answer| Scattered::new(&self.requests, self.rank, &self.layout, answer));
+        drop(self.take_input());
+        result
+    }
+
+    /// Like [`wait`](Self::wait), with this deadline: [`InDoubt`](crate::Error::InDoubt) when it passes.
+    pub fn wait_for(mut self, deadline: Duration) -> Result<Scattered<T>> {
+        self.deadline = Some(deadline);
+        self.wait()
+    }
+}
+
+impl<T> Pending<T> {
+    /// A forked child leaves the input alone: no engine there would ever give it back.
+    fn take_input(&mut self) -> Option<Owner> {
+        if self.requests.is_forked() {
+            std::mem::forget(self.input.take());
+        }
+        self.input.take()
+    }
+}
+
+impl<T> Drop for Pending<T> {
+    fn drop(&mut self) {
+        self.requests.abandon(self.ticket);
+        if let Some(input) = self.take_input() {
+            input.drop_when_read();
+        }
+    }
+}
+
+impl<T> fmt::Debug for Pending<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Pending").finish_non_exhaustive()
+    }
+}
+
+/// How a round that is begun counts against the most that may be open.
+#[doc(hidden)] // For Python, which waits in slices.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stay {
+    /// It is waited for at once, and so is no more refused than a scatter is.
+    Brief,
+    Open,
+    /// Open, but its deadline has passed in [`World::await_dropped`].
+    Overdue,
+}
+
+impl World {
+    pub(crate) fn begin_call<T: Element>(
+        &self,
+        (call, stay): (Call, Stay),
+        layout: Layout,
+        deadline: Option<Duration>,
+        input: Option<Owner>,
+    ) -> Result<Pending<T>> {
+        let (requests, most_open) = (self.engine.requests.clone(), self.job_config.keep as usize - 1);
+        let patience = deadline.or(requests.default_deadline).unwrap_or(Duration::MAX);
+        let is_overdue = stay == Stay::Overdue || (stay == Stay::Open && !self.await_dropped(patience));
+        // The other ranks' calls are rounds, so an overdue one must be too. Giving it up frees its input, so none pile up.
+        let most_open = (stay != Stay::Brief).then_some(if is_overdue { usize::MAX } else { most_open });
+        let ticket = requests.begin(most_open, |ticket| Request::Begin(ticket, call))?;
+        let pending =
+            Pending { requests, ticket, rank: self.rank, layout, deadline, input, element: PhantomData };
+        if is_overdue && pending.requests.leaves_in_doubt(ticket) {
+            return Err(pending.wait().expect_err("a round in doubt has no result"));
+        }
+        Ok(pending)
+    }
+
+    /// Waits at most `patience` for what a `begin` would wait for, and says whether that is over.
+    #[doc(hidden)] // For Python, which waits in slices.
+    pub fn await_dropped(&self, patience: Duration) -> bool {
+        self.engine.requests.await_dropped(self.job_config.keep as usize - 1, patience)
+    }
+}

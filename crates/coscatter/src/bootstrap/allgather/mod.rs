@@ -1,0 +1,185 @@
+//! Joining ranks that can already talk, as those of an MPI communicator can.
+//!
+//! Two allgathers replace the seeds and the key. In the first, the ranks show their addresses. In the
+//! second, rank 0 names a seed among its own. Both also carry the `agreement` on a fresh secret.
+
+mod addresses;
+mod agreement;
+
+use crate::bootstrap::config::Config;
+use crate::bootstrap::key::Key;
+use crate::error::{Error, Result};
+use crate::os::close_on_fork::CloseOnFork;
+use addresses::Machine;
+use agreement::{Agreement, Bits};
+use coscatter_base::Fault;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+/// What each rank adds to an allgather: room for a [`Machine`], two flags and a public key, or for a complaint.
+const SLOT_BYTES: usize = 512;
+/// Keeps a nonsense size from becoming a huge allocation.
+const MAX_SIZE: usize = 1 << 20;
+
+impl Config {
+    /// Collective: settles the seeds and the key among `size` ranks that can already talk, so that they
+    /// can [`join`](crate::World::join) with neither configured.
+    ///
+    /// `allgather(mine, all)` must fill `all` with every rank's `mine`, in rank order, as `MPI_Allgather`
+    /// does. It is called on this thread, and the job's key does not pass through it.
+    ///
+    /// `config` gives all settings but the rank, size, seeds and key. It is a `Result`, as from
+    /// [`Config::partly_from_env`], so that an error on one rank fails the call on all and leaves none waiting.
+    ///
+    /// The key is new each time, so no later job could find a temporary store. Unless some rank has a
+    /// [`store`](Config::store), or has [`set`](Config::set) `COSCATTER_DURABILITY`, the world is therefore
+    /// [bare](crate::Durability::Bare), and rank 0 warns of that when it joins. A stored one needs a store.
+    pub fn introduce(
+        config: Result<Config>,
+        rank: usize,
+        size: usize,
+        allgather: impl FnMut(&[u8], &mut [u8]) -> io::Result<()>,
+    ) -> Result<Config> {
+        if rank >= size || size > MAX_SIZE {
+            return Err(Error::Usage(format!("cannot join as rank {rank} of {size}")));
+        }
+        let mut group = Group { size, allgather };
+        let agreement = Agreement::new(rank);
+        let here = config.as_ref().map_err(Error::clone).and_then(|config| {
+            let public_key = agreement.as_ref().map_err(Error::clone)?.public_key();
+            let chosen = [config.has_chosen_storage(), config.store.is_some()];
+            Ok((Machine::here(config.interface.as_deref())?, chosen, public_key))
+        });
+        let (machines, chosen, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<Bits>) =
+            group.share(here)?.into_iter().collect();
+        let (mut config, agreement) = (config?, agreement?);
+        config.is_bare_by_default = !chosen.iter().any(|[storage, _]| *storage);
+        (config.is_introduced_without_store, config.unknown_place) =
+            (!chosen.iter().any(|[_, store]| *store), None);
+
+        let reserved =
+            (rank == 0).then(|| reserve(addresses::seed(&machines)?, config.ports.clone())).transpose();
+        let invitation = reserved
+            .as_ref()
+            .map_err(Error::clone)
+            .map(|reserved| (reserved.as_ref().map(|(_, seed)| *seed), agreement.difference(&public_keys)));
+        let (seeds, differences): (Vec<_>, Vec<Bits>) = group.share(invitation)?.into_iter().unzip();
+        let (seed, secret) =
+            (seeds[0].ok_or_else(|| garbled(0))?, agreement.secret(&public_keys, &differences));
+
+        (config.rank, config.size) = (rank, size);
+        config.forget_launcher();
+        (config.seeds, config.key) = (vec![seed], Some(Key::from_secret(&secret)));
+        config.held_port = reserved?.map(|(socket, _)| Arc::new(socket));
+        Ok(config)
+    }
+}
+
+struct Group<F> {
+    size: usize,
+    allgather: F,
+}
+
+impl<F: FnMut(&[u8], &mut [u8]) -> io::Result<()>> Group<F> {
+    /// Gives every rank's value, or an error on all ranks if any had one.
+    fn share<T: Serialize + DeserializeOwned>(&mut self, mine: Result<T>) -> Result<Vec<T>> {
+        let mut slot = [0; SLOT_BYTES];
+        let said = mine.as_ref().map_err(|error| Fault::brief(&error.to_string()));
+        // What overflows its slot reads as garbled, on every rank alike.
+        if postcard::to_slice(&said, &mut slot).is_err() {
+            slot.fill(u8::MAX);
+        }
+        let mut all = vec![0; SLOT_BYTES * self.size];
+        (self.allgather)(&slot, &mut all).map_err(|error| trouble(error.to_string()))?;
+        mine?;
+        let heard = |(rank, slot)| match postcard::from_bytes::<Result<T, String>>(slot) {
+            Ok(said) => said.map_err(|complaint| trouble(format!("rank {rank} cannot join: {complaint}"))),
+            Err(_) => Err(garbled(rank)),
+        };
+        all.chunks(SLOT_BYTES).enumerate().map(heard).collect()
+    }
+}
+
+/// Holds a free port for the seed, so that no other program or world takes it before a rank listens there.
+fn reserve(ip: IpAddr, ports: Option<RangeInclusive<u16>>) -> Result<(CloseOnFork, SocketAddr)> {
+    let hold = |port| {
+        let family = if ip.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+        let socket =
+            CloseOnFork::open(|| net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None))?;
+        net::bind(&socket, &SocketAddr::new(ip, port))?;
+        // Set only now: the bind above then shares with nobody, yet a listener may follow it.
+        sockopt::set_socket_reuseaddr(&socket, true)?;
+        let held = SocketAddr::try_from(net::getsockname(&socket)?)?;
+        io::Result::Ok((socket, held))
+    };
+    let held = ports.unwrap_or(0..=0).find_map(|port| hold(port).ok());
+    held.ok_or_else(|| trouble(format!("no port is free on {ip}; widen COSCATTER_PORTS")))
+}
+
+fn garbled(rank: usize) -> Error {
+    trouble(format!("what rank {rank} sent makes no sense; do all ranks run the same version?"))
+}
+
+fn trouble(error: String) -> Error {
+    Error::from_io("introducing the ranks to each other", error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::sync::{Barrier, Mutex};
+
+    #[test]
+    fn ranks_agree_on_a_new_key_that_follows_from_no_run_of_bytes_that_they_sent() {
+        let mut known = Vec::new();
+        for size in [1, 2, 3, 7] {
+            let (sent, barrier) = (Mutex::new(vec![0; 2 * size * SLOT_BYTES]), Barrier::new(size));
+            let introduce = |rank: usize| {
+                let mut start = 0;
+                let allgather = |mine: &[u8], all: &mut [u8]| {
+                    sent.lock().unwrap()[start + rank * SLOT_BYTES..][..SLOT_BYTES].copy_from_slice(mine);
+                    barrier.wait();
+                    all.copy_from_slice(&sent.lock().unwrap()[start..][..all.len()]);
+                    start += all.len();
+                    Ok(())
+                };
+                Config::introduce(Ok(Config::default()), rank, size, allgather)
+                    .unwrap()
+                    .key
+                    .unwrap()
+                    .to_bytes()
+            };
+            let keys: Vec<_> = std::thread::scope(|scope| {
+                let ranks: Vec<_> = (0..size).map(|rank| scope.spawn(move || introduce(rank))).collect();
+                ranks.into_iter().map(|rank| rank.join().unwrap()).collect()
+            });
+            assert!(keys.iter().all(|key| *key == keys[0]) && !known.contains(&keys[0]));
+            let sent = sent.into_inner().unwrap();
+            let reveals = |run: &[u8]| run == keys[0] || Key::from_secret(run).to_bytes() == keys[0];
+            assert!(!sent.windows(32).chain(sent.windows(64)).any(reveals), "the secret was sent");
+            known.push(keys[0]);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn no_change_to_what_ranks_say_causes_a_panic(
+            rank in 0..2_usize,
+            changes in prop::collection::vec((0..2_usize, 0..96_usize, prop_oneof![0..3_u8, any::<u8>()]), 0..4),
+        ) {
+            let allgather = |mine: &[u8], all: &mut [u8]| {
+                all.copy_from_slice(&mine.repeat(2));
+                changes.iter().for_each(|&(slot, at, byte)| all[slot * SLOT_BYTES + at] = byte);
+                Ok(())
+            };
+            let introduced = Config::introduce(Ok(Config::default()), rank, 2, allgather);
+            prop_assert!(introduced.is_ok() || rank > 0 || !changes.is_empty());
+        }
+    }
+}

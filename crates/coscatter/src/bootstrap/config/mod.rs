@@ -1,0 +1,404 @@
+//! A rank's settings, and how they come from the environment.
+
+mod ancestry;
+mod launch;
+mod program;
+mod seeds;
+mod start;
+mod table;
+#[cfg(test)]
+mod tests;
+mod text;
+
+pub use ancestry::LAUNCHED_RANK;
+pub(crate) use ancestry::{ancestors_below_launcher, script_of_rank, started_at};
+pub(crate) use program::{executable, program};
+pub(crate) use seeds::MovedSeeds;
+pub(crate) use start::launchers_store;
+pub use start::{LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
+
+use crate::bootstrap::key::Key;
+use crate::bootstrap::temporary::TEMPORARY_STORE;
+use crate::error::{Error, Result};
+use crate::os::close_on_fork::CloseOnFork;
+use crate::store::MAX_NAME_BYTES;
+use ancestry::{Launcher, Nearest};
+use coscatter_base::{Bug, Durability, JobConfig, Policy, Rank, Settings};
+use coscatter_os::cpu::Simd;
+use launch::Launch;
+use start::Start;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fmt;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tracing::level_filters::LevelFilter;
+
+const TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_hours(24 * 30);
+
+/// The variables in which launchers give the rank and the size, ours first.
+///
+/// A batch script has `SLURM_PROCID` too, but only `srun` sets the number of tasks in a step.
+pub(crate) const LAUNCHERS: [(&str, &str); 4] = [
+    ("COSCATTER_RANK", "COSCATTER_SIZE"),
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ("PMI_RANK", "PMI_SIZE"),
+    ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
+];
+
+/// A rank's settings. The default is a world of one. `docs/settings.md` says more about each.
+///
+/// All ranks of a job need the same `size`, `key`, `durability`, `policy`, `budget_bytes` and `keep`.
+#[derive(Clone)]
+#[non_exhaustive]
+pub struct Config {
+    /// `COSCATTER_RANK`: which rank this is, from 0.
+    pub rank: usize,
+    /// `COSCATTER_SIZE`: the number of ranks.
+    pub size: usize,
+    /// `COSCATTER_SEEDS`: where ranks meet. The first rank on a seed's machine takes that port.
+    pub seeds: Vec<SocketAddr>,
+    /// `COSCATTER_KEY` or `COSCATTER_KEY_FILE`: the job's secret. A world of one needs none.
+    pub key: Option<Key>,
+    /// `COSCATTER_HOST`: ranks with one name on one machine share memory. Default: the machine's name.
+    pub host: Option<String>,
+    /// `COSCATTER_INTERFACE`: an address or an interface's name. Default: what routes to the seeds.
+    pub interface: Option<String>,
+    /// `COSCATTER_PORTS`: the ports on which a rank may listen. Default: any.
+    pub ports: Option<RangeInclusive<u16>>,
+    /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
+    pub store: Option<PathBuf>,
+    /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
+    /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
+    pub job: String,
+    /// `COSCATTER_FENCED`: the store may be a copy, and every process that had the original has ended. Default: no.
+    pub fenced: bool,
+    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
+    /// and no store; see also [`Config::introduce`]. To assign `Stored` leaves the default in force: insist on it with [`Config::set`].
+    pub durability: Durability,
+    /// `COSCATTER_POLICY`: how buckets get their mergers.
+    pub policy: Policy,
+    /// `COSCATTER_BUDGET`: the memory that a rank may use beside its blocks. Default: 256 MiB.
+    pub budget_bytes: u64,
+    /// `COSCATTER_KEEP`: how many committed scatters stay readable. One fewer rounds may be open. Default: 4.
+    pub keep: u32,
+    /// `COSCATTER_SIMD`: the vector instructions that the whole process uses from the join on. Default: the best.
+    pub simd: Option<Simd>,
+    /// `COSCATTER_TIMEOUT`: how long a rank may be silent before a round is refused. Default: 10 s.
+    pub timeout: Duration,
+    /// `COSCATTER_JOIN_TIMEOUT`: how long joining may take. Default: 300 s.
+    pub join_timeout: Duration,
+    /// `COSCATTER_DEADLINE`: the deadline of calls that give none. Default: none.
+    // Off, since a call that meets it is in doubt, and the program must then ask for its outcome. Set it to bound the wait
+    // for a rank that lives and never calls. No gain was measured, and it has no journal page: see docs/restart.md.
+    pub deadline: Option<Duration>,
+    /// `COSCATTER_LOG`: what goes to stderr if the program has no `tracing` subscriber. Default: warnings.
+    pub log: LevelFilter,
+    /// `COSCATTER_RECORD`: a folder in which to record each round, for `coscatter report`. Default: none.
+    // Off, since it needs a folder, and writes about 1.1 kB a rank and round. It gains no speed, and costs under 1% of
+    // a step. Turn it on to see why a job is slow. See journal/observing.md.
+    pub record: Option<PathBuf>,
+    /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank.
+    pub restarts: u32,
+    pub(crate) planted: Option<Bug>,
+    /// `COSCATTER_DURABILITY` was set, perhaps to the default.
+    durability_is_set: bool,
+    /// So was `COSCATTER_JOB`.
+    pub(crate) job_is_set: bool,
+    /// The key is one that never recurs, and no rank chose a store or a durability when it was made.
+    pub(crate) is_bare_by_default: bool,
+    /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
+    pub(crate) held_port: Option<Arc<CloseOnFork>>,
+    /// Why the launcher's rank and size can't be trusted. A communicator has its own.
+    pub(crate) unknown_place: Option<&'static str>,
+    /// It comes from [`Config::introduce`], and no rank had a store then.
+    pub(crate) is_introduced_without_store: bool,
+    /// The text of `COSCATTER_SEEDS`, and the seeds that it gave.
+    seed_names: Option<(String, Vec<SocketAddr>)>,
+    /// Why some seeds were left out. The join warns of them.
+    pub(crate) unresolved_seeds: Vec<String>,
+    /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
+    pub(crate) temporary_folder: Option<PathBuf>,
+    /// What `mpirun` or `srun` says about the job.
+    launch: Option<Launch>,
+    /// It has none if it was started by hand, or joins from a communicator.
+    pub(crate) start: Option<Start>,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            rank: 0,
+            size: 1,
+            seeds: Vec::new(),
+            key: None,
+            host: None,
+            interface: None,
+            ports: None,
+            store: None,
+            job: program::name(),
+            fenced: false,
+            durability: Durability::default(),
+            policy: Policy::default(),
+            budget_bytes: 256 << 20,
+            keep: 4,
+            simd: None,
+            timeout: Duration::from_secs(10),
+            join_timeout: Duration::from_secs(300),
+            deadline: None,
+            log: LevelFilter::WARN,
+            record: None,
+            restarts: 0,
+            planted: None,
+            durability_is_set: false,
+            job_is_set: false,
+            is_bare_by_default: false,
+            held_port: None,
+            unknown_place: None,
+            is_introduced_without_store: false,
+            seed_names: None,
+            unresolved_seeds: Vec::new(),
+            temporary_folder: None,
+            launch: None,
+            start: None,
+        }
+    }
+}
+
+impl Config {
+    /// The settings in the `COSCATTER_*` variables. An empty variable counts as not set.
+    ///
+    /// With no `COSCATTER_RANK`, the rank and the size come from `mpirun` or `srun`, and so do the
+    /// seeds and the key unless they are set: see `docs/launchers.md`. With no launcher at all, this is
+    /// a world of one.
+    ///
+    /// # Errors
+    /// [`Error::Config`] for an unknown variable, a bad value, or settings that cannot work together.
+    pub fn from_env() -> Result<Config> {
+        let config = Config::partly_from_env()?.completed()?;
+        config.settings().map(|_| config)
+    }
+
+    /// Like [`from_env`](Config::from_env), for a program that sets the rest itself, such as the key
+    /// and the seeds. Whether the settings work together is then checked when it joins.
+    pub fn partly_from_env() -> Result<Config> {
+        Config::from_variables(std::env::vars_os(), Nearest::find())
+    }
+
+    /// Sets one setting from text, by its variable's name.
+    ///
+    /// ```
+    /// let mut config = coscatter::Config::default();
+    /// config.set("COSCATTER_BUDGET", "1GiB")?;
+    /// assert_eq!(config.budget_bytes, 1 << 30);
+    /// # Ok::<(), coscatter::Error>(())
+    /// ```
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        table::find(name)?(self, value.trim()).map_err(|problem| Error::bad_setting(name, problem))
+    }
+
+    fn from_variables(
+        variables: impl Iterator<Item = (OsString, OsString)>,
+        nearest: Option<Nearest>,
+    ) -> Result<Config> {
+        let mut variables: BTreeMap<String, OsString> = variables
+            .filter(|(_, value)| !value.is_empty())
+            .map(|(name, value)| (name.to_string_lossy().into_owned(), value))
+            .collect();
+        let inherited = nearest.as_ref().map_or(Vec::new(), |nearest| nearest.inherited(&variables));
+        let is_ours_inherited = inherited.contains(&LAUNCHED_RANK)
+            && variables.get(LAUNCHED_RANK) == variables.get("COSCATTER_RANK");
+        variables.retain(|name, _| !inherited.contains(&name.as_str()));
+        let has = |name: &str| variables.contains_key(name);
+        let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
+        let start = Start::by_ours(|name| variables.get(name));
+        let mut config = Config { temporary_folder, start, ..Config::default() };
+        for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("COSCATTER_")) {
+            config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
+        }
+        if has("COSCATTER_KEY") && has("COSCATTER_KEY_FILE") {
+            return Err(Error::bad_setting(
+                "COSCATTER_KEY",
+                "is set, and so is COSCATTER_KEY_FILE; give one",
+            ));
+        }
+        if has("COSCATTER_RANK") && !has("COSCATTER_SIZE") {
+            return Err(Error::bad_setting("COSCATTER_SIZE", "is needed when COSCATTER_RANK is set"));
+        }
+        let number = |name: &str| {
+            text::number(variables[name].to_string_lossy().trim())
+                .map_err(|why| Error::bad_setting(name, why))
+        };
+        let mut given = LAUNCHERS.iter().filter(|(rank, size)| has(rank) && has(size));
+        let is_by_hand =
+            has("COSCATTER_RANK") && variables.get(LAUNCHED_RANK) != variables.get("COSCATTER_RANK");
+        // A wrong choice among larger worlds never forms one. Worlds of one would each give a wrong sum.
+        let alone_by =
+            given.next().filter(|(_, size)| !is_by_hand && number(size).is_ok_and(|it: usize| it == 1));
+        // What a launcher handed down may be past reading, since a process title is written over it.
+        let may_be_split = alone_by
+            .is_some_and(|(rank, _)| !nearest.as_ref().is_some_and(|it| it.sets(rank)))
+            && given.any(|(_, size)| number(size).is_ok_and(|it: usize| it > 1));
+        // A launcher of one process may be a rank's wrapper.
+        let is_wrapper = nearest.is_some_and(|it| it.launcher != Launcher::SlurmBatch)
+            && LAUNCHERS[1..]
+                .iter()
+                .any(|(rank, size)| has(rank) && has(size) && number(size).is_ok_and(|it: usize| it == 1));
+        if is_ours_inherited && !is_wrapper {
+            config.unknown_place = Some(
+                "is inherited from the `coscatter run` of another job, as its seeds and key may be; unset the \
+                 COSCATTER_* variables before you start a job from a rank",
+            );
+        } else if may_be_split {
+            config.unknown_place = Some(
+                "is needed, since one launcher's variables say that this rank is alone and another's that it is not, \
+                 and nothing shows which has started it; unset those that are inherited",
+            );
+        } else if has("PMI_ID")
+            && has("PMI_PORT")
+            && (alone_by.is_some() || !LAUNCHERS[..3].iter().any(|(rank, _)| has(rank)))
+        {
+            config.unknown_place = Some(
+                "is needed, since `mpiexec -pmi-port` does not say how many ranks it starts; leave that option \
+                 out, or join from a communicator",
+            );
+        }
+        match LAUNCHERS.iter().find(|(rank, size)| has(rank) && has(size)) {
+            Some((rank, size)) => {
+                (config.rank, config.size) = (number(rank)?, number(size)?);
+                let variable = |name: &str| Some(variables.get(name)?.to_string_lossy().into_owned());
+                config.launch = Launch::describe(rank, variable);
+            }
+            None if config.size > 1 => {
+                return Err(Error::bad_setting("COSCATTER_RANK", "is needed when COSCATTER_SIZE is over 1"));
+            }
+            None => {}
+        }
+        Ok(config)
+    }
+
+    /// Whether the user has chosen a store or a durability.
+    pub(crate) fn has_chosen_storage(&self) -> bool {
+        self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
+    }
+
+    /// The seeds as they were written, which is the same on all machines, wherever the names lead.
+    pub(crate) fn written_seeds(&self) -> Option<BTreeSet<&str>> {
+        let (text, _) = self.seed_names.as_ref().filter(|(_, seeds)| *seeds == self.seeds)?;
+        Some(text.split(',').map(str::trim).collect())
+    }
+
+    /// No other world can have the key of one that joins from a communicator.
+    pub(crate) fn forget_launcher(&mut self) {
+        (self.launch, self.start) = (None, None);
+    }
+
+    /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
+    pub(crate) fn completed(mut self) -> Result<Config> {
+        if let Some(problem) = self.unknown_place {
+            return Err(Error::bad_setting("COSCATTER_RANK", problem));
+        }
+        let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
+        let start = self.start.get_or_insert_default();
+        start.launch += &launch.name;
+        start.name = Some(launch.name.clone()).filter(|name| !name.is_empty() && !launch.has_parts);
+        if self.seeds.is_empty() {
+            let seeds = launch.seeds(self.ports.clone());
+            self.seeds = seeds.map_err(|problem| Error::bad_setting("COSCATTER_SEEDS", problem))?;
+            start.drawn = self.seeds.clone();
+        }
+        if self.key.is_none() {
+            let key =
+                launch.key(&self.seeds).map_err(|problem| Error::bad_setting("COSCATTER_KEY", problem))?;
+            self.key = Some(key);
+        }
+        Ok(self)
+    }
+
+    /// Makes the whole process use the vector instructions that were asked for, if any were.
+    pub(crate) fn force_simd(&self) -> Result<()> {
+        self.simd.map_or(Ok(()), Simd::force).map_err(|best| {
+            let best = format!("{best:?}").to_lowercase();
+            Error::bad_setting(
+                "COSCATTER_SIMD",
+                format!("asks for more than this processor has; its best is {best}"),
+            )
+        })
+    }
+
+    /// What the protocol needs, if the settings can work together.
+    pub(crate) fn settings(&self) -> Result<Settings> {
+        let Config { rank, size, budget_bytes, durability, keep, policy, timeout, planted, .. } = *self;
+        let refuse = |setting: &str, problem: &str| Err(Error::bad_setting(setting, problem));
+        let Ok(size @ 1..) = u32::try_from(size) else {
+            return refuse("COSCATTER_SIZE", &format!("a job cannot have {size} ranks"));
+        };
+        let least = JobConfig::min_budget_bytes(size);
+        if rank >= self.size {
+            refuse("COSCATTER_RANK", &format!("is {rank}, but {size} rank(s) count from 0 to {}", size - 1))
+        } else if budget_bytes < least {
+            let least = least.div_ceil(1 << 20);
+            let problem =
+                format!("{budget_bytes} bytes are too few for {size} rank(s); give at least {least}MiB");
+            refuse("COSCATTER_BUDGET", &problem)
+        } else if !(2..=JobConfig::MAX_KEEP).contains(&keep) {
+            refuse("COSCATTER_KEEP", &format!("is {keep}, but must be from 2 to {}", JobConfig::MAX_KEEP))
+        } else if self.job.len() > MAX_NAME_BYTES {
+            refuse("COSCATTER_JOB", &format!("is too long; give a name of up to {MAX_NAME_BYTES} bytes"))
+        } else if !TIMEOUTS.contains(&timeout) {
+            refuse("COSCATTER_TIMEOUT", &format!("is {timeout:?}, but must be from 10ms to 720h"))
+        } else if self.ports.as_ref().is_some_and(RangeInclusive::is_empty) {
+            refuse("COSCATTER_PORTS", "holds no port; put the lower one first")
+        } else if self.is_introduced_without_store && durability == Durability::Stored && self.store.is_none()
+        {
+            let problem = "is needed for a stored world that joins from a communicator, since its key is new each \
+                           time, and no restart could find a temporary store; or set COSCATTER_DURABILITY=bare";
+            refuse("COSCATTER_STORE", problem)
+        } else if size > 1 && self.key.is_none() {
+            let problem = "several ranks need a secret; give all of them the same one, here or in \
+                           COSCATTER_KEY_FILE, or start them with `coscatter run`";
+            refuse("COSCATTER_KEY", problem)
+        } else if size > 1 && self.seeds.is_empty() {
+            let problem = "several ranks need a place to meet; give all of them the same host:port on a \
+                           machine of the job, or start them with `coscatter run`";
+            refuse("COSCATTER_SEEDS", problem)
+        } else {
+            let job_config = JobConfig { size, budget_bytes, durability, keep, policy };
+            Ok(Settings {
+                rank: Rank(rank as u32),
+                job_config,
+                timeout,
+                estimates: self.record.is_some(),
+                planted,
+            })
+        }
+    }
+}
+
+/// Leaves out the key and the seeds, so that a program can log its settings.
+impl fmt::Debug for Config {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Config")
+            .field("rank", &self.rank)
+            .field("size", &self.size)
+            .field("host", &self.host)
+            .field("interface", &self.interface)
+            .field("ports", &self.ports)
+            .field("store", &self.store)
+            .field("job", &self.job)
+            .field("fenced", &self.fenced)
+            .field("durability", &self.durability)
+            .field("policy", &self.policy)
+            .field("budget_bytes", &self.budget_bytes)
+            .field("keep", &self.keep)
+            .field("simd", &self.simd)
+            .field("timeout", &self.timeout)
+            .field("join_timeout", &self.join_timeout)
+            .field("deadline", &self.deadline)
+            .field("record", &self.record)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,57 @@
+//! The start of a rank by a launcher. The rank may be a script, which runs one process after another.
+
+use std::ffi::{OsStr, OsString};
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+/// The name of the [`launch_variable`].
+pub const LAUNCH: &str = "LAUNCH_OF_COSCATTER";
+
+/// How often `coscatter run` has restarted the rank. A rank's script may raise `COSCATTER_RESTARTS` beyond that.
+pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
+
+/// What `coscatter run` puts in its ranks' environment, so that they know what their scripts have changed.
+pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
+    let mut value = OsString::from(format!("{} {size} ", &crate::Key::new_secret()[..16]));
+    value.push(store);
+    (LAUNCH, value)
+}
+
+/// The store that `coscatter run` gave, if it has started this process.
+pub(crate) fn launchers_store() -> Option<PathBuf> {
+    let value = std::env::var_os(LAUNCH)?;
+    Some(OsStr::from_bytes(value.as_bytes().splitn(3, |&byte| byte == b' ').nth(2)?).into())
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Start {
+    /// Tells this launch from others on the machine.
+    pub launch: String,
+    /// The rank and the size that `coscatter run` gave.
+    pub place: Option<(usize, usize)>,
+    /// See [`LAUNCHERS_RESTARTS`].
+    pub restarts: Option<u32>,
+    /// The store that it gave.
+    pub store: Option<PathBuf>,
+    /// See [`earlier_closes`](crate::bootstrap::temporary::earlier_closes).
+    pub earlier_closes: Option<String>,
+    /// The name that `mpirun` or `srun` has for the job, if all ranks get the same.
+    pub name: Option<String>,
+    /// The seeds that were drawn from that.
+    pub drawn: Vec<SocketAddr>,
+}
+
+impl Start {
+    /// Gives nothing unless `coscatter run` has started this rank.
+    pub(super) fn by_ours<'a>(variable: impl Fn(&str) -> Option<&'a OsString>) -> Option<Start> {
+        let rank = variable(super::LAUNCHED_RANK)?.to_str()?.parse().ok()?;
+        let mut words = variable(LAUNCH)?.as_bytes().splitn(3, |&byte| byte == b' ').map(OsStr::from_bytes);
+        let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
+        let store = std::path::absolute(words.next()?).ok();
+        let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
+        let earlier_closes = variable(crate::bootstrap::temporary::EARLIER_CLOSES)
+            .and_then(|it| Some(it.to_str()?.to_owned()));
+        Some(Start { launch, place: Some((rank, size)), restarts, store, earlier_closes, ..Start::default() })
+    }
+}

@@ -1,0 +1,9 @@
+//! What a rank finds out before it joins: its settings, its launcher, its key and its seeds.
+
+pub(crate) mod allgather;
+pub(crate) mod cases;
+pub(crate) mod config;
+pub(crate) mod intent;
+pub(crate) mod key;
+pub(crate) mod temporary;
+pub(crate) mod tombstones;

@@ -1,0 +1,363 @@
+//! A heap whose lock no signal handler can keep: Doug Lea's malloc, behind a lock that is taken only with signals blocked.
+//!
+//! A handler that interrupts the C library's `malloc` keeps an arena's lock for as long as it runs. An engine that shared
+//! that arena, or freed what the caller had allocated there, would fall silent. See journal/bug-47-slow-signal-handler.md.
+
+use crate::os::signals::Blocked;
+use dlmalloc::Dlmalloc;
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::{Cell, UnsafeCell};
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+
+/// From this size on an allocation is a mapping of its own.
+const MAPPED_BYTES: usize = 2 << 20;
+/// From this size on, the pages of a freed allocation go back to the kernel. One live neighbour would keep them resident.
+const RETURNED_BYTES: usize = 128 << 10;
+/// Smaller ones go back together, once so much more has been freed than allocated, beside what a world may keep.
+const IDLE_BYTES: usize = 1 << 20;
+/// No page is smaller.
+const PAGE_BYTES: usize = 4096;
+/// For when the heap cannot grow. The engine notices a new limit only at its next turn, and can't fail its small allocations.
+const RESERVE_BYTES: usize = 8 << 20;
+/// A caller's allocations beyond this size can fail cleanly, and must leave the reserve to those that can't.
+const CALLERS_BYTES: usize = 4 << 10;
+
+/// It is not resident until it is used.
+static mut RESERVE: [u128; RESERVE_BYTES / 16] = [0; RESERVE_BYTES / 16];
+
+struct Heaps {
+    main: Dlmalloc<Pages>,
+    reserve: Dlmalloc<Pages>,
+    /// How far the small allocations have fallen below their peak since the last purge. So much may be free and resident.
+    idle_bytes: usize,
+    /// The free chunks of the last purge. Each must be paid for by a KiB, or freeing a fragmented heap would take quadratic time.
+    purged_chunks: usize,
+}
+
+static STOCKED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Lets so much free memory stay resident, for which a world's budget has room.
+pub(crate) fn allow_idle(bytes: usize) {
+    STOCKED_BYTES.fetch_max(bytes, Relaxed);
+}
+
+impl Heaps {
+    /// Counts an allocation that has changed its size from one to another, and purges if that is due.
+    fn count(&mut self, old_bytes: usize, bytes: usize) {
+        let [old_bytes, bytes] = [old_bytes, bytes].map(|it| if it < RETURNED_BYTES { it } else { 0 });
+        self.idle_bytes = (self.idle_bytes + old_bytes).saturating_sub(bytes);
+        if self.idle_bytes > IDLE_BYTES + STOCKED_BYTES.load(Relaxed) + (self.purged_chunks << 10) {
+            (self.idle_bytes, self.purged_chunks) = (0, self.purge());
+        }
+    }
+
+    /// Gives the pages of all free chunks back to the kernel, and counts the chunks.
+    ///
+    /// dlmalloc does not list them. So this allocates them, the largest first, while the heap may not grow, and frees them again.
+    #[cold]
+    fn purge(&mut self) -> usize {
+        /// Each chunk begins with the start and the size of the one before.
+        type Link = (*mut u8, usize);
+        let (mut last, mut bytes, mut chunks): (Link, _, _) = ((null_mut(), 0), 1 << 30, 0);
+        *self.main.allocator_mut() = Pages::Refused;
+        // SAFETY: each chunk is ours from its `malloc` to its `free`, and has room for a link.
+        unsafe {
+            while bytes >= 2 * PAGE_BYTES {
+                let start = self.main.malloc(bytes, align_of::<Link>());
+                if start.is_null() {
+                    bytes -= bytes / 16;
+                    continue;
+                }
+                start.cast::<Link>().write(last);
+                return_pages(start.add(size_of::<Link>()), bytes - size_of::<Link>());
+                (last, chunks) = ((start, bytes), chunks + 1);
+            }
+            *self.main.allocator_mut() = Pages::Mapped;
+            while !last.0.is_null() {
+                let (start, bytes) = last;
+                last = start.cast::<Link>().read();
+                self.main.free(start, bytes, align_of::<Link>());
+            }
+        }
+        chunks
+    }
+}
+
+/// Gives the whole pages among these bytes back to the kernel.
+///
+/// # Safety
+/// They are an allocation of ours, whose contents are no longer needed.
+unsafe fn return_pages(start: *mut u8, bytes: usize) {
+    let page = rustix::param::page_size();
+    let skipped = start.align_offset(page);
+    let bytes = bytes.saturating_sub(skipped) / page * page;
+    // SAFETY: the caller's.
+    unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_DONTNEED) };
+}
+
+/// A forked child may find the lock held by a thread that it lacks, and the heaps half changed. It then begins new ones.
+///
+/// `fork` must not wait for the lock instead: the program's own handlers run while it would be held, and may call us.
+struct Renewable(UnsafeCell<Mutex<Heaps>>);
+
+// SAFETY: it is replaced only in a new child, which has one thread.
+unsafe impl Sync for Renewable {}
+
+static HEAPS: Renewable = Renewable(UnsafeCell::new(new_heaps(false)));
+/// The process whose threads hold the lock.
+static PROCESS: AtomicU32 = AtomicU32::new(0);
+/// Counts new beginnings. It is kept in a byte after each allocation, since memory of earlier heaps can't be freed.
+static GENERATION: AtomicU8 = AtomicU8::new(0);
+
+const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
+    Mutex::new(Heaps {
+        main: Dlmalloc::new_with_allocator(Pages::Mapped),
+        reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
+        idle_bytes: 0,
+        purged_chunks: 0,
+    })
+}
+
+fn heaps() -> &'static Mutex<Heaps> {
+    // SAFETY: no thread that holds a reference is left when it is replaced.
+    unsafe { &*HEAPS.0.get() }
+}
+
+extern "C" fn in_child() {
+    let _blocked = Blocked::new();
+    PROCESS.store(std::process::id(), Relaxed);
+    if matches!(heaps().try_lock(), Err(TryLockError::WouldBlock)) {
+        GENERATION.fetch_add(1, Relaxed);
+        // SAFETY: this is the child's only thread, and it is in no allocation.
+        unsafe { HEAPS.0.get().write(new_heaps(true)) };
+    }
+}
+
+fn is_reserved(start: *mut u8) -> bool {
+    start.addr().wrapping_sub((&raw const RESERVE).addr()) < RESERVE_BYTES
+}
+
+/// The fields are dropped in this order: the lock is free before a handler runs.
+struct Locked(MutexGuard<'static, Heaps>, Blocked);
+
+fn lock() -> Locked {
+    let blocked = Blocked::new();
+    if PROCESS.load(Relaxed) == 0 && PROCESS.swap(std::process::id(), Relaxed) == 0 {
+        // SAFETY: the handler neither unwinds nor allocates. This fails only for lack of memory.
+        _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+    }
+    if let Ok(heaps) = heaps().try_lock() {
+        return Locked(heaps, blocked);
+    }
+    // A handler of the program's may run in the child before ours.
+    if PROCESS.load(Relaxed) != std::process::id() {
+        in_child();
+    }
+    Locked(heaps().lock().unwrap_or_else(PoisonError::into_inner), blocked)
+}
+
+/// # Safety
+/// `start` must be null, or have room for a byte beyond `bytes`.
+unsafe fn marked(start: *mut u8, bytes: usize) -> *mut u8 {
+    if !start.is_null() {
+        // SAFETY: the caller's.
+        unsafe { start.add(bytes).write(GENERATION.load(Relaxed)) };
+    }
+    start
+}
+
+impl Locked {
+    /// The heap of an allocation, unless that has been given up.
+    ///
+    /// # Safety
+    /// It must have been [`marked`].
+    unsafe fn heap_of(&mut self, start: *mut u8, bytes: usize) -> Option<&mut Dlmalloc<Pages>> {
+        let heap = if is_reserved(start) { &mut self.0.reserve } else { &mut self.0.main };
+        // SAFETY: the caller's.
+        (unsafe { start.add(bytes).read() } == GENERATION.load(Relaxed)).then_some(heap)
+    }
+}
+
+/// An allocator that no signal handler can hold up. The libraries for C, Fortran and Python always use it.
+///
+/// A Rust program has one allocator, which the engine shares. If its signal handlers can run for as long as
+/// `COSCATTER_TIMEOUT`, it needs this one. On the program's threads, each small allocation then takes two system calls.
+///
+/// ```
+/// #[global_allocator]
+/// static ALLOCATOR: coscatter::Allocator = coscatter::Allocator;
+/// # fn main() { coscatter::World::join(Default::default()).unwrap().close().unwrap() }
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Allocator;
+
+fn is_mapped(bytes: usize, align: usize) -> bool {
+    bytes >= MAPPED_BYTES && align <= PAGE_BYTES
+}
+
+// SAFETY: the layout, which the caller gives back unchanged, decides whether memory is the heap's or a mapping.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let (bytes, align) = (layout.size(), layout.align());
+        if is_mapped(bytes, align) {
+            return map(bytes);
+        }
+        let Locked(heaps, blocked) = &mut lock();
+        // SAFETY: the caller's promises are those that a heap needs.
+        unsafe {
+            let start = heaps.main.malloc(bytes + 1, align);
+            heaps.count(0, bytes);
+            let may_use_reserve = bytes <= CALLERS_BYTES || blocked.was_blocked();
+            marked(
+                if start.is_null() && may_use_reserve {
+                    heaps.reserve.malloc(bytes + 1, align)
+                } else {
+                    start
+                },
+                bytes,
+            )
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as for `alloc`, and the memory has that size. A new mapping is zero already.
+        unsafe {
+            let start = self.alloc(layout);
+            if !start.is_null() && !is_mapped(layout.size(), layout.align()) {
+                start.write_bytes(0, layout.size());
+            }
+            start
+        }
+    }
+
+    unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
+        // SAFETY: it came from the same place, and is no longer used.
+        unsafe {
+            if is_mapped(layout.size(), layout.align()) {
+                libc::munmap(start.cast(), layout.size());
+                return;
+            }
+            if layout.size() >= RETURNED_BYTES && !is_reserved(start) {
+                return_pages(start, layout.size());
+            }
+            let mut locked = lock();
+            if let Some(heap) = locked.heap_of(start, layout.size()) {
+                heap.free(start, layout.size() + 1, layout.align());
+                locked.0.count(layout.size(), 0);
+            }
+        }
+    }
+
+    unsafe fn realloc(&self, start: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        let (old_bytes, align) = (layout.size(), layout.align());
+        // SAFETY: the caller says that `start` has `layout`, and that `bytes` makes a valid one.
+        unsafe {
+            let resized = match (is_mapped(old_bytes, align), is_mapped(bytes, align)) {
+                (true, true) => {
+                    return or_null(libc::mremap(start.cast(), old_bytes, bytes, libc::MREMAP_MAYMOVE));
+                }
+                (false, false) if old_bytes < RETURNED_BYTES && !is_reserved(start) => {
+                    let mut locked = lock();
+                    let resized = locked.heap_of(start, old_bytes).map_or(null_mut(), |heap| {
+                        marked(heap.realloc(start, old_bytes + 1, align, bytes + 1), bytes)
+                    });
+                    locked.0.count(old_bytes, if resized.is_null() { old_bytes } else { bytes });
+                    resized
+                }
+                _ => null_mut(),
+            };
+            if !resized.is_null() {
+                return resized;
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(bytes, align));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(start, old_bytes.min(bytes));
+                self.dealloc(start, layout);
+            }
+            moved
+        }
+    }
+}
+
+/// By way of the C library, where MPI watches for pages that come and go.
+fn map(bytes: usize) -> *mut u8 {
+    let (access, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: the kernel chooses the address, so nothing is replaced.
+    or_null(unsafe { libc::mmap(null_mut(), bytes, access, flags, -1, 0) })
+}
+
+fn or_null(start: *mut libc::c_void) -> *mut u8 {
+    if start == libc::MAP_FAILED { null_mut() } else { start.cast() }
+}
+
+/// Where a heap gets its memory.
+enum Pages {
+    Mapped,
+    /// As mapped, during a purge.
+    Refused,
+    Reserved {
+        is_given: Cell<bool>,
+    },
+}
+
+// SAFETY: it gives fresh zeros, each only once, and unmaps only what the heap gives back.
+unsafe impl dlmalloc::Allocator for Pages {
+    fn alloc(&self, bytes: usize) -> (*mut u8, usize, u32) {
+        /// A heap never frees a segment with this flag.
+        const FOREIGN: u32 = 1;
+        match self {
+            Pages::Mapped => (map(bytes), bytes, 0),
+            Pages::Refused => (null_mut(), 0, 0),
+            Pages::Reserved { is_given } if is_given.replace(true) => (null_mut(), 0, 0),
+            Pages::Reserved { .. } => ((&raw mut RESERVE).cast(), RESERVE_BYTES, FOREIGN),
+        }
+    }
+
+    fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
+        null_mut()
+    }
+
+    fn free_part(&self, start: *mut u8, bytes: usize, kept_bytes: usize) -> bool {
+        self.free(start.wrapping_add(kept_bytes), bytes - kept_bytes)
+    }
+
+    fn free(&self, start: *mut u8, bytes: usize) -> bool {
+        // SAFETY: the heap has no more use for these pages, which `alloc` mapped.
+        unsafe { libc::munmap(start.cast(), bytes) == 0 }
+    }
+
+    fn can_release_part(&self, _: u32) -> bool {
+        true
+    }
+
+    fn allocates_zeros(&self) -> bool {
+        true
+    }
+
+    fn page_size(&self) -> usize {
+        rustix::param::page_size()
+    }
+}
+
+#[test]
+fn memory_keeps_its_contents_and_alignment_as_it_moves_between_the_heap_and_mappings() {
+    for align in [1, 64, 2 * PAGE_BYTES] {
+        let mut layout = Layout::from_size_align(100, align).unwrap();
+        // SAFETY: each step has the layout of the last, and stays within it.
+        unsafe {
+            let mut start = Allocator.alloc_zeroed(layout);
+            assert_eq!(*start.cast::<[u8; 100]>(), [0; 100]);
+            start.write_bytes(7, 100);
+            for bytes in [5000, MAPPED_BYTES - 1, MAPPED_BYTES, 9 * MAPPED_BYTES + 1, 3 * MAPPED_BYTES, 100] {
+                start = Allocator.realloc(start, layout, bytes);
+                layout = Layout::from_size_align(bytes, align).unwrap();
+                assert_eq!((start.addr() % align, *start.cast::<[u8; 100]>()), (0, [7; 100]));
+                start.add(bytes - 1).write(7);
+            }
+            Allocator.dealloc(start, layout);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Living in somebody else's process: threads, signals, forks, the heap, the floating-point environment and logs.
+
+pub(crate) mod allocator;
+pub(crate) mod close_on_fork;
+pub(crate) mod floats;
+pub(crate) mod heap;
+pub(crate) mod loader;
+pub(crate) mod logs;
+pub(crate) mod signals;
+pub(crate) mod spare;
+pub(crate) mod threads;
+pub(crate) mod user;

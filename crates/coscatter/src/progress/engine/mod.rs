@@ -1,0 +1,227 @@
+//! Gives a [`Node`] its clock, its links, its store and its caller, and a thread to run on.
+
+mod affinity_hint;
+mod alarm;
+mod busy_poll;
+mod demand;
+mod drivers;
+mod headroom;
+mod opening;
+mod progress_lock;
+mod spin;
+mod turns;
+
+pub(crate) use headroom::lacking_bytes;
+
+use crate::bootstrap::cases::Attempt;
+use crate::bootstrap::config::{Config, MovedSeeds};
+use crate::bootstrap::intent::{self, Place};
+use crate::bootstrap::key::Key;
+use crate::bootstrap::temporary;
+use crate::bootstrap::tombstones::Tombstones;
+use crate::error::{Error, Result};
+use crate::observe::Observer;
+use crate::os::logs::Logs;
+use crate::os::threads;
+use crate::progress::requests::{End, Message, RequestQueue};
+use crate::store::Found;
+use crate::transport::{Net, NetConfig};
+use alarm::Alarm;
+use bytes::Bytes;
+use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Predecessor, Settings, Stop, Uptime};
+use coscatter_core::Node;
+use coscatter_core::node::{Event, StartupState};
+use coscatter_os::fork;
+use drivers::{Shared, alarm_failed};
+use headroom::Headroom;
+use opening::Opened;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+use turns::{Clock, Engine};
+
+/// How long a call that must return still waits for the disk. A sound one finishes its work in far less.
+pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A running engine. Dropping this stops it, and tells no other rank.
+pub(crate) struct Running {
+    pub requests: Arc<RequestQueue>,
+    has_discarded: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Running {
+    /// Whether it has ended before its join, to set aside the temporary store of a job that had closed.
+    pub fn has_discarded(&self) -> bool {
+        self.has_discarded.load(SeqCst)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.requests.send(Message::Halt(End::Dropped));
+        let Some(thread) = self.thread.take() else { return };
+        if self.requests.is_forked() {
+            // The thread does not exist in this process, so it can be neither joined nor detached.
+            std::mem::forget(thread);
+        } else {
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Opens the store and the sockets, and sets the node going.
+pub(crate) fn start(
+    config: &Config,
+    settings: Settings,
+    logs: &Logs,
+    attempt: Option<Attempt>,
+) -> Result<Running> {
+    // What is started from here takes this thread's subscriber.
+    let (subscriber, _relayed) = (logs.subscriber(), Logs::share(logs.subscriber()));
+    // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
+    let (clock, wall_clock) = (Clock::start(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    fork::count_forks();
+    let key = config.key.clone().unwrap_or_else(Key::random);
+    let is_stored = settings.job_config.durability == Durability::Stored;
+    let names_store = temporary::names_store(config);
+    // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
+    let (site, opened, found, (beside, closed, is_original), writers) = if is_stored {
+        let Opened { site, store, found, beside, writers } = opening::open(config, &settings, &key)?;
+        (Some(site), Some(store), found, beside, writers)
+    } else {
+        (
+            opening::bare_site(config, &settings, &key)?,
+            None,
+            Found {
+                id: random()?,
+                lock: Default::default(),
+                saved: None,
+                blocks: Vec::new(),
+                has_damaged: false,
+            },
+            Default::default(),
+            Default::default(),
+        )
+    };
+    let intent = intent::of(config, &key, site.as_ref().and_then(temporary::Site::closes), attempt.as_ref());
+    let (place, tombstones) = (Place::of(config, &key), Tombstones::of(config, &key));
+    let observer = Observer::new(config, &key)?;
+    let net = Net::bind(net_config(config, &settings, key))?;
+    let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
+    let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
+    let replies = requests.clone();
+    let report = move |reply: Result<_>| {
+        let halt = |error| Message::Halt(End::Broken(error));
+        let _ = replies.send(reply.map_or_else(halt, |reply| Message::Event(Event::Disk(reply))));
+    };
+    let store = opened.map(|store| store.serve(report)).transpose()?;
+
+    let boot = boot(config, &settings, &net, (found, writers), (&clock, wall_clock))?;
+    tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
+    let moved_seeds = MovedSeeds::of(config)?;
+    let has_discarded = Arc::<AtomicBool>::default();
+    let (engine_requests, discards) = (requests.clone(), has_discarded.clone());
+    let thread = threads::spawn("coscatter", move || {
+        let mut logs = Logs::share(subscriber);
+        let (requests, mut store) = (engine_requests, store);
+        let shared = Arc::new(Shared::new(alarm, &logs));
+        let ran = threads::contain(|| {
+            let memory = (Headroom::new(&settings.job_config), shared.reserves.clone());
+            let mut node = Node::new(settings, boot);
+            node.set_intent(intent);
+            node.set_names_store(is_stored && names_store);
+            node.set_tombstones(closed);
+            node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(beside)));
+            let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
+            engine.moved_seeds = moved_seeds;
+            *shared.progress_lock.lock() = Some(engine);
+            requests.offer(Arc::<Shared>::downgrade(&shared));
+            shared.run(&mut logs)
+        });
+        // However it ended, the node and the sockets are gone after this: to its peers, the rank is.
+        let engine = shared.progress_lock.lock().take();
+        let closed_store = engine.as_ref().and_then(|it| it.node.closed_store());
+        let tombstone = engine.as_ref().and_then(|it| it.node.tombstone());
+        let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
+        let mut end = dropped.and(ran).unwrap_or_else(End::Broken);
+        place.filter(|_| matches!(end, End::Closed)).into_iter().for_each(Place::note_close);
+        attempt.filter(|_| matches!(end, End::Closed)).iter().for_each(Attempt::note_close);
+        if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
+            store.close_after(move || {
+                tombstones.zip(tombstone).into_iter().for_each(|(tombstones, it)| tombstones.add(it));
+                site.iter().for_each(|site| site.note_close());
+            });
+            store.stop(|| requests.has_given_up(), DISK_PATIENCE);
+        } else if let (Some(store), Some(site), Some(closed), Some(tombstones)) =
+            (&store, &site, closed_store, &tombstones)
+        {
+            let folder = site.place.path().to_owned();
+            if is_original && !closed.has_promised {
+                store.run(move || crate::bootstrap::tombstones::set_aside(&folder));
+                discards.store(true, SeqCst);
+            } else if let End::Broken(Error::Stopped(Stop::CannotJoin { cause, .. })) = &mut end {
+                *cause = tombstones.explain(&folder, closed.tombstone);
+            }
+        } else if let (Some(site), End::Closed) = (site, &end) {
+            opening::note_bare_close(site);
+        }
+        crate::os::logs::flush(&logs.subscriber());
+        requests.finish(end);
+        store.into_iter().for_each(|store| store.stop(|| true, DISK_PATIENCE));
+    })?;
+    Ok(Running { requests, has_discarded, thread: Some(thread) })
+}
+
+fn net_config(config: &Config, settings: &Settings, key: Key) -> NetConfig {
+    NetConfig {
+        key,
+        rank: settings.rank,
+        job_config: settings.job_config,
+        seeds: config.seeds.clone(),
+        interface: config.interface.clone(),
+        ports: config.ports.clone(),
+        host: config.host.clone(),
+    }
+}
+
+fn boot(
+    config: &Config,
+    settings: &Settings,
+    net: &Net,
+    (found, (writer, predecessor, is_displaced)): (Found, (Bytes, Predecessor, bool)),
+    (clock, wall_clock): (&Clock, Duration),
+) -> Result<StartupState> {
+    let member_info = MemberInfo {
+        rank: settings.rank,
+        incarnation: Incarnation(wall_clock.as_nanos() as u64),
+        address: net.address(),
+        host: net.host(),
+        store: found.id,
+        job_config: settings.job_config,
+    };
+    // The name of a machine changes with each boot.
+    let uptime = Uptime { boot: member_info.host.machine, elapsed: clock.uptime_at_start() };
+    Ok(StartupState {
+        uptime,
+        member_info,
+        job: crate::store::name_digest(&config.job),
+        seeds: config.seeds.clone(),
+        lock: found.lock,
+        writer,
+        predecessor,
+        is_displaced,
+        saved: found.saved,
+        blocks: found.blocks,
+        has_damaged: found.has_damaged,
+        // The first draw of a process takes the loader's lock, so it must not be left to the engine.
+        entropy: random()?,
+        pool: net.pool(),
+    })
+}
+
+fn random() -> Result<u64> {
+    getrandom::u64().map_err(|error| Error::from_io("drawing random bits", error))
+}

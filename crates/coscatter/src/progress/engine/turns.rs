@@ -1,0 +1,299 @@
+//! One turn of the engine: events go to the node, and its actions to the links, the store and the request queue.
+
+use super::busy_poll::BusyPoll;
+use super::demand::Demand;
+use super::headroom::Headroom;
+use super::spin::{Driver, Spin};
+use crate::bootstrap::config::MovedSeeds;
+use crate::error::Error;
+use crate::observe::Observer;
+use crate::os::heap::{self, Reserve};
+use crate::progress::requests::{End, Message, RequestQueue};
+use crate::store::Serving;
+use crate::transport::Net;
+use coscatter_base::{DiskRequest, Stats, Time};
+use coscatter_core::Node;
+use coscatter_core::node::{Action, Answer, Event, Notice, Request};
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How long a rank that is done may spend on sending its last frames.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Counts the time that the machine was suspended too, so that a rank knows how long it was away.
+pub(super) struct Clock(Duration);
+
+impl Clock {
+    pub fn start() -> Clock {
+        Clock(Clock(Duration::ZERO).now())
+    }
+
+    pub fn uptime_at_start(&self) -> Duration {
+        self.0
+    }
+
+    fn now(&self) -> Time {
+        Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().saturating_sub(self.0)
+    }
+}
+
+/// Whether the system has given this rank what it needs for its first epoch.
+enum Admission {
+    Pending,
+    Begun,
+    /// The node is telling the other ranks.
+    Denied(Error),
+}
+
+pub(super) struct Engine {
+    pub node: Node,
+    net: Net,
+    pub moved_seeds: Option<MovedSeeds>,
+    pub store: Option<Serving>,
+    requests: Arc<RequestQueue>,
+    clock: Clock,
+    observer: Observer,
+    headroom: Headroom,
+    admission: Admission,
+    pub spin: Spin,
+    pub busy_poll: BusyPoll,
+    demand: Demand,
+    /// By [`Driver`], as each thread has its own arena.
+    reserves: Arc<[Reserve; 2]>,
+    rounds: u64,
+    events: Vec<Event>,
+    messages: Vec<Message>,
+    /// Why it must stop, once its last frames are sent.
+    end: Option<End>,
+    /// Why it must stop at once.
+    pub halt: Option<End>,
+}
+
+impl Engine {
+    pub fn new(
+        node: Node,
+        net: Net,
+        store: Option<Serving>,
+        requests: Arc<RequestQueue>,
+        clock: Clock,
+        observer: Observer,
+        (headroom, reserves): (Headroom, Arc<[Reserve; 2]>),
+    ) -> Engine {
+        let (spin, busy_poll, demand, events, messages) = Default::default();
+        Engine {
+            node,
+            net,
+            moved_seeds: None,
+            store,
+            requests,
+            clock,
+            observer,
+            headroom,
+            admission: Admission::Pending,
+            spin,
+            busy_poll,
+            demand,
+            reserves,
+            rounds: 0,
+            events,
+            messages,
+            end: None,
+            halt: None,
+        }
+    }
+
+    /// Takes in what has come, and works for about a millisecond at most.
+    ///
+    /// Gives how long the engine may then sleep, unless it has stopped.
+    pub fn turn(&mut self, driver: Driver) -> Option<Duration> {
+        if self.end.is_some() || self.halt.is_some() {
+            return None;
+        }
+        self.reserves[driver as usize].fill();
+        let began = self.clock.now();
+        let mut room = self.headroom.measure(began);
+        self.net.turn(&self.node, Duration::ZERO, &mut self.events);
+        self.requests.collect(&mut self.messages);
+        let (now, was_quiet) = (self.clock.now(), self.events.is_empty() && self.messages.is_empty());
+        if self.messages.iter().any(|it| matches!(it, Message::Event(Event::Request(Request::Begin(..))))) {
+            self.headroom.expire_limits();
+            room = self.headroom.measure(now);
+        }
+        let _allowance = room.allowance();
+        for message in self.events.drain(..).map(Message::Event).chain(self.messages.drain(..)) {
+            match message {
+                Message::Event(event) => self.node.handle(now, event),
+                Message::Status(reply) => drop(reply.send(self.node.status())),
+                Message::Halt(end) => {
+                    self.halt = Some(end);
+                    return None;
+                }
+            }
+        }
+        // Votes, credit and echoes leave before the computing, not a millisecond later.
+        self.carry_out(driver);
+        self.flush();
+        self.report_shortage(now, room.denied_bytes());
+        let busy = self.end.is_none() && self.node.work(self.clock.now());
+        self.carry_out(driver);
+        let (now, is_open, worked) = (self.clock.now(), self.node.has_open_call(), busy || !was_quiet);
+        self.node.note_work(self.demand.note([began, now], worked));
+        let spins = self.spin.should_spin(now, is_open.then(|| self.node.latency_bound_hops()), driver);
+        let busy_polls = self.busy_poll.note([began, now], worked, is_open);
+        if (spins || busy_polls) && !worked {
+            self.flush();
+            if spins { std::thread::yield_now() } else { self.busy_poll.give_way() }
+        }
+        Some(if busy || spins || busy_polls {
+            Duration::ZERO
+        } else {
+            self.node.wake_at().saturating_sub(now)
+        })
+    }
+
+    /// Tells the node what this process lacks. Before its first epoch that ends the join, and afterwards it fails a round.
+    fn report_shortage(&mut self, now: Time, shortage: Option<usize>) {
+        let denied_bytes = self.net.take_denied_bytes().or(shortage);
+        match (&self.admission, denied_bytes) {
+            (Admission::Begun, Some(bytes)) => self.node.handle(now, Event::OutOfMemory(bytes)),
+            (Admission::Begun, None) | (Admission::Denied(_), _) => {}
+            (Admission::Pending, _) => {
+                let cure = "out of address space; lower COSCATTER_BUDGET, or raise ulimit -v or -d";
+                let denial = denied_bytes.map(|bytes| Error::from_io(format!("mapping {bytes} bytes"), cure));
+                if let Some(error) = self.check_limits().err().or(denial) {
+                    self.node.handle(now, Event::CannotJoin(error.to_string()));
+                    self.admission = Admission::Denied(error);
+                }
+            }
+        }
+    }
+
+    /// Checks that the process's limits allow the links and pools of the latest roster, if there is one.
+    fn check_limits(&self) -> Result<(), Error> {
+        let (Some(hosts), ranks_on_host) = (self.node.hosts(), self.node.ranks_on_host()) else {
+            return Ok(());
+        };
+        self.net
+            .check_descriptors(hosts, ranks_on_host, self.node.rails().len())
+            .and(self.net.check_room_for_pools(ranks_on_host))
+    }
+
+    /// Turns on a caller's thread, for no longer than a brief round. Gives how long the engine's own may then sleep.
+    pub fn drive(&mut self, began: Instant, is_done: impl Fn() -> bool) -> Duration {
+        let mut sleep = self.turn(Driver::Caller);
+        while sleep == Some(Duration::ZERO) && !is_done() && began.elapsed() <= self.spin.allowance() {
+            sleep = self.turn(Driver::Caller);
+        }
+        if self.end.is_some() || self.halt.is_some() {
+            return Duration::ZERO;
+        }
+        // This passes the outcome on, before the caller goes back to its own work.
+        let nap = self.nap(sleep.unwrap_or_default());
+        if self.reserves[Driver::Thread as usize].is_due() { Duration::ZERO } else { nap }
+    }
+
+    /// Writes what is queued, and says how much of `sleep` the network allows.
+    pub fn nap(&mut self, sleep: Duration) -> Duration {
+        let nap = self.net.nap(&self.node, sleep);
+        if !nap.is_zero() {
+            self.demand.falls_asleep();
+        }
+        nap
+    }
+
+    fn flush(&mut self) {
+        if self.halt.is_none() {
+            self.net.flush(&self.node);
+        }
+    }
+
+    /// If the engine must stop, sends its last frames and says why.
+    pub fn finish(&mut self) -> Option<End> {
+        if self.halt.is_none() && self.end.is_some() {
+            self.net.drain(&self.node, DRAIN_PATIENCE);
+            self.halt = self.end.take();
+        }
+        self.halt.clone()
+    }
+
+    fn carry_out(&mut self, driver: Driver) {
+        let mut for_disk = Vec::new();
+        while let Some(action) = self.node.poll() {
+            match action {
+                Action::Send(to, frame, urgency) => self.net.send(&self.node, to, frame, urgency),
+                Action::Disconnect(peer) => self.net.disconnect(peer),
+                Action::Post(to, message) => {
+                    for moved in self.moved_seeds.iter_mut().flat_map(|seeds| seeds.beside(to)) {
+                        self.net.post(moved, message.clone());
+                    }
+                    self.net.post(to, message);
+                }
+                Action::Disk(request) => for_disk.push(request),
+                Action::Notice(notice) => self.pass_on(notice, driver),
+            }
+        }
+        if let Some(store) = &self.store
+            && !for_disk.is_empty()
+        {
+            // Waking the store's thread takes as long as several frames do.
+            self.net.flush(&self.node);
+            if for_disk.iter().any(|request| matches!(request, DiskRequest::Load(..))) {
+                store.set_batch_bytes(self.headroom.make_room_for_batch(self.clock.now()));
+            }
+            store.request(for_disk);
+        }
+    }
+
+    /// Counts a round of this process's. Unless address space is scarce, the second leaves each thread a reserve.
+    fn count_round(&mut self, stats: &Stats, driver: Driver) {
+        self.rounds += 1;
+        let bytes = Reserve::bytes_after(self.node.job_config(), self.rounds, stats);
+        if bytes == 0 || !self.headroom.is_unlimited() {
+            return;
+        }
+        let light_bytes = bytes.min(heap::LIGHT_BYTES);
+        for (thread, bytes) in [(Driver::Caller, light_bytes), (Driver::Thread, bytes)] {
+            if thread == driver || self.rounds == 2 {
+                self.reserves[thread as usize].want(bytes);
+            }
+        }
+        self.store.iter().filter(|_| self.rounds == 2).for_each(|store| store.reserve_heap(light_bytes));
+        self.reserves[driver as usize].fill();
+    }
+
+    fn pass_on(&mut self, notice: Notice, driver: Driver) {
+        self.observer.note(&notice, self.node.history());
+        if let Notice::Answer(_, Answer::Committed { stats, .. } | Answer::Gathered(_, stats)) = &notice
+            && **stats != Stats::default()
+        {
+            self.count_round(stats, driver);
+        }
+        match notice {
+            Notice::Roster(roster) => {
+                let is_first =
+                    !matches!(std::mem::replace(&mut self.admission, Admission::Begun), Admission::Begun);
+                self.net.set_rails(self.node.rails());
+                self.spin.share_host(self.node.ranks_on_host());
+                self.busy_poll.share_host(self.node.ranks_on_host());
+                match self.check_limits() {
+                    Err(error) if is_first => return self.end = Some(End::Broken(error)),
+                    // A limit can be raised again, so it must not end a running rank.
+                    Err(error) => tracing::warn!("rounds may fail until this is mended: {error}"),
+                    Ok(()) => {}
+                }
+                self.requests.set_roster(roster);
+            }
+            Notice::Joined { .. } if self.end.is_some() => {}
+            Notice::CommitState(commit_state) => self.requests.set_commit_state(commit_state),
+            Notice::Joined { restarted } => self.requests.set_joined(restarted),
+            // The caller may exit once it hears this, so it hears it last of all, as the request queue's end.
+            Notice::Answer(_, Answer::Closed) => self.end = Some(End::Closed),
+            Notice::Answer(ticket, answer) => self.requests.answer(ticket, answer),
+            Notice::Stopped(_) if let Admission::Denied(error) = &self.admission => {
+                self.end = Some(End::Broken(error.clone()))
+            }
+            Notice::Stopped(stop) => self.end = Some(End::Broken(Error::Stopped(stop))),
+        }
+    }
+}

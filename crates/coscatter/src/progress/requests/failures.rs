@@ -1,0 +1,121 @@
+//! Turns answers into errors, and tells the node when a caller has been given a failure.
+
+use super::{End, RequestQueue, State};
+use crate::error::Error;
+use coscatter_base::{Outcome, Rank, Round};
+use coscatter_core::node::{Answer, Request};
+
+impl RequestQueue {
+    /// The error for the answer to a collective call. It must be handed to the caller: the node is told so.
+    pub fn hand_over(&self, answer: Answer) -> Error {
+        match answer {
+            Answer::Failed(round, _) | Answer::Cancelled(round, _) => self.hear_of_failure(round),
+            Answer::InDoubt(round, _) => self.doubt(round),
+            _ => {}
+        }
+        self.error_of(answer)
+    }
+
+    /// The error for the answer to [`World::outcome`](crate::World::outcome).
+    ///
+    /// Any thread may ask about any round, and that must not change which calls are cancelled. Only for
+    /// a call that was left in doubt is this the way to hear of a failure.
+    pub fn hand_over_outcome(&self, asked: Round, answer: Answer) -> Error {
+        match answer {
+            Answer::Failed(..) | Answer::Cancelled(..)
+                if self.enter().is_ok_and(|mut state| state.doubted.remove(&asked)) =>
+            {
+                self.hand_over(answer)
+            }
+            _ => self.error_of(answer),
+        }
+    }
+
+    /// Whether the job closed in `round`, and no cancelled call was in doubt under that number.
+    pub fn closed_in(&self, round: Round) -> bool {
+        self.is_closed()
+            && self
+                .enter()
+                .is_ok_and(|it| it.commit_state.decided() == round && !it.cancelled.contains(&round))
+    }
+
+    /// Whether this is a gather that committed after it had been left in doubt, and no collective call has been made since.
+    ///
+    /// Later rounds may have failed meanwhile, without this rank.
+    pub fn gathered_last_in_doubt(&self, round: Round) -> bool {
+        self.enter().is_ok_and(|it| {
+            it.last_call_in_doubt == Some(round)
+                && matches!(it.commit_state.outcome(round), Some(Outcome::Gathered(_)))
+        })
+    }
+
+    fn doubt(&self, round: Round) {
+        let Ok(mut state) = self.enter() else { return };
+        state.last_call_in_doubt = state.last_call_in_doubt.max(Some(round));
+        let State { doubted, cancelled, commit_state, .. } = &mut *state;
+        cancelled.remove(&round);
+        doubted.retain(|&it| {
+            it > commit_state.decided() || matches!(commit_state.outcome(it), Some(Outcome::Failed(_)))
+        });
+        doubted.insert(round);
+    }
+
+    fn hear_of_failure(&self, round: Round) {
+        if let Ok(mut state) = self.enter()
+            && round > state.heard
+        {
+            (state.heard, state.given_before_failure) = (round, state.tickets_given);
+            let State { doubted, cancelled, .. } = &mut *state;
+            cancelled.append(doubted);
+            cancelled.retain(|&it| it > round);
+        }
+        self.tell(Request::Heard(round));
+    }
+
+    /// The error for an answer that is no success.
+    pub fn error_of(&self, answer: Answer) -> Error {
+        match answer {
+            Answer::Failed(round, fault) => {
+                let host = fault.ranks().first().and_then(|&rank| self.host_name(rank)).unwrap_or_default();
+                Error::Failed { round, fault, host }
+            }
+            Answer::Cancelled(behind, fault) => Error::Cancelled { behind, fault },
+            Answer::InDoubt(round, waiting_for) => Error::InDoubt { round, waiting_for },
+            Answer::Expired(round) => Error::Expired { round },
+            Answer::Closed => End::Closed.error(),
+            Answer::Committed { .. }
+            | Answer::Gathered(..)
+            | Answer::Values(_)
+            | Answer::Lost(_)
+            | Answer::Unavailable(_) => Error::Internal("an answer does not fit its request".into()),
+        }
+    }
+
+    /// Like [`RequestQueue::error_of`], for a request about the blocks of `round`.
+    pub fn error_for(&self, round: Round, answer: Answer) -> Error {
+        match answer {
+            Answer::Lost(owner) => Error::Lost { round, owner },
+            Answer::Unavailable(owner) => {
+                Error::Unavailable { round, owner, host: self.host_name(owner).unwrap_or_default() }
+            }
+            other => self.error_of(other),
+        }
+    }
+
+    fn host_name(&self, rank: Rank) -> Option<String> {
+        Some(self.roster()?.member_infos().get(rank.index())?.host.name.clone())
+    }
+}
+
+#[test]
+fn the_failure_of_a_call_in_doubt_is_heard_though_an_earlier_call_fell_in_doubt_after_it() {
+    let poll = mio::Poll::new().unwrap();
+    let requests = RequestQueue::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into(), None);
+    [2, 1].into_iter().for_each(|round| _ = requests.hand_over(Answer::InDoubt(Round(round), Vec::new())));
+    requests.hand_over_outcome(Round(2), Answer::Failed(Round(2), coscatter_base::Fault::Forgotten));
+    let mut messages = Vec::new();
+    requests.collect(&mut messages);
+    use super::Message;
+    use coscatter_core::node::Event;
+    assert!(matches!(messages[..], [Message::Event(Event::Request(Request::Heard(Round(2))))]));
+}

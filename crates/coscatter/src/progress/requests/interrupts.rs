@@ -1,0 +1,72 @@
+//! Lets a binding end any wait of a call, as Python must at Ctrl-C. The call then gives up as it does at a deadline.
+
+use super::RequestQueue;
+use crate::error::Result;
+use coscatter_core::node::{Answer, Ticket};
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+/// How long an interruption can go unnoticed.
+const SLICE: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static GO_ON: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
+}
+
+/// Runs `call`, whose waits ask `go_on` now and then, and give up if that says no.
+#[doc(hidden)] // For Python, which must run its signal handlers.
+pub fn while_wanted<T>(go_on: fn() -> bool, call: impl FnOnce() -> T) -> T {
+    with_question(Some(go_on), call)
+}
+
+fn with_question<T>(go_on: Option<fn() -> bool>, call: impl FnOnce() -> T) -> T {
+    struct Restore(Option<fn() -> bool>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            GO_ON.set(self.0);
+        }
+    }
+    let _restore = Restore(GO_ON.replace(go_on));
+    call()
+}
+
+impl RequestQueue {
+    /// [`RequestQueue::take`], if this thread is within [`while_wanted`].
+    pub(super) fn take_if_interruptible(
+        &self,
+        ticket: Ticket,
+        deadline: Option<Duration>,
+    ) -> Option<Result<Answer>> {
+        let mut go_on = GO_ON.get()?;
+        Some(with_question(None, || self.take_while(ticket, deadline, &mut go_on)))
+    }
+
+    /// Like [`RequestQueue::take`], but it also gives up when `go_on` says no.
+    pub(super) fn take_while(
+        &self,
+        ticket: Ticket,
+        deadline: Option<Duration>,
+        go_on: &mut dyn FnMut() -> bool,
+    ) -> Result<Answer> {
+        let (whole, began) = (deadline.or(self.default_deadline).unwrap_or(Duration::MAX), Instant::now());
+        loop {
+            let left = whole.saturating_sub(began.elapsed());
+            if self.is_ready(ticket, left.min(SLICE)) || left <= SLICE {
+                return self.take(ticket, Some(Duration::ZERO));
+            }
+            if !go_on() {
+                return self.take(ticket, Some(Duration::ZERO)).map(withheld);
+            }
+        }
+    }
+}
+
+/// The answer for a caller who gets a panic or an interruption in its place, and so never sees a failure.
+///
+/// It is left in doubt: its next call, or `outcome`, gives the failure, which may be a restart.
+pub(crate) fn withheld(answer: Answer) -> Answer {
+    match answer {
+        Answer::Failed(round, _) | Answer::Cancelled(round, _) => Answer::InDoubt(round, Vec::new()),
+        _ => answer,
+    }
+}

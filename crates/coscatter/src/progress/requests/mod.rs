@@ -1,0 +1,312 @@
+//! Where a world's callers and its engine meet: requests go in, in order, and answers come out.
+
+mod callbacks;
+mod failures;
+mod interrupts;
+mod permits;
+mod rounds;
+mod tickets;
+
+pub(crate) use callbacks::InCallback;
+pub use interrupts::while_wanted;
+pub(crate) use interrupts::withheld;
+pub(crate) use permits::{Permit, Permits};
+
+use crate::error::{Error, Result};
+use crate::os::signals::{Blocked, Guard, Monitor};
+use crate::os::{logs, spare};
+use coscatter_base::{CommitState, Roster, Round};
+use coscatter_core::node::{Answer, Event, Status, Ticket};
+use coscatter_os::shield_locks;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread::ThreadId;
+use std::time::Duration;
+
+/// The memory of a batch of a read. It serves batch after batch.
+#[derive(Default)]
+pub(crate) struct ReadBuffers {
+    /// By owner: the cells, in order. The engine puts their values in their place.
+    pub runs: Vec<Vec<u64>>,
+    /// For each cell, in the same order: its owner and its place in its piece.
+    pub tags: Vec<u32>,
+    /// The start of each piece, and the number of its tags.
+    pub pieces: Vec<(usize, usize)>,
+}
+
+/// What the engine is handed.
+pub(crate) enum Message {
+    /// For the node: a request, or a reply of the store.
+    Event(Event),
+    /// A question for the node's status.
+    Status(SyncSender<Status>),
+    /// An order to stop at once.
+    Halt(End),
+}
+
+/// Why the engine has stopped.
+#[derive(Clone, Debug)]
+pub(crate) enum End {
+    Closed,
+    Dropped,
+    Broken(Error),
+}
+
+impl End {
+    fn error(&self) -> Error {
+        match self {
+            End::Closed => Error::Usage("the world is closed; only local blocks can still be used".into()),
+            End::Dropped => Error::Usage("the world was dropped; only local blocks can still be used".into()),
+            End::Broken(error) => error.clone(),
+        }
+    }
+}
+
+/// When a message wakes the engine's thread.
+#[derive(PartialEq)]
+enum Wake {
+    Now,
+    /// Its sender is about to wait, and wakes the thread only if it does not drive the engine itself.
+    WhenWaiting,
+}
+
+/// The place of a ticket that is unanswered, or whose answer has not been taken.
+#[derive(Default)]
+struct Slot {
+    answer: Option<Answer>,
+    /// It was made by `begin`, and counts as an open round.
+    open: bool,
+    /// Nobody will take the answer.
+    abandoned: bool,
+    /// Its caller's deadline has passed.
+    given_up: bool,
+    /// A caller has slept for it before.
+    slept_for: bool,
+}
+
+#[derive(Default)]
+struct State {
+    inbox: Vec<Message>,
+    tickets_given: u64,
+    /// How many of them had been given when the caller last heard of a failure.
+    given_before_failure: u64,
+    slots: HashMap<Ticket, Slot>,
+    /// The last scatter was large, or was begun behind one that was.
+    is_heavy: bool,
+    roster: Option<Arc<Roster>>,
+    commit_state: Arc<CommitState>,
+    /// The last failure that a collective call has been given, and the calls since that were in doubt and may fail.
+    heard: Round,
+    doubted: BTreeSet<Round>,
+    /// The numbers after that failure under which a call was in doubt, and is cancelled.
+    cancelled: BTreeSet<Round>,
+    /// The latest round that has been in doubt since the last collective call was made.
+    last_call_in_doubt: Option<Round>,
+    /// The copies of blocks that take memory of their own: the round, the bytes, and whether the copy lives.
+    copies: Vec<(Round, usize, Weak<()>)>,
+    /// The threads that may drive the engine.
+    drivers: Vec<ThreadId>,
+    /// Once joined: whether the job has a history.
+    restarted: Option<bool>,
+    end: Option<End>,
+}
+
+/// An engine that a waiting caller can drive.
+pub(crate) trait Drive: Send + Sync {
+    /// Drives it on this thread, for at most a brief round, and no longer than until `is_done`.
+    fn drive(&self, is_done: &dyn Fn() -> bool);
+
+    /// Has the engine's thread go on with this thread's core, which is about to be idle.
+    fn lend_core(&self);
+}
+
+pub(crate) struct RequestQueue {
+    engine: OnceLock<Weak<dyn Drive>>,
+    state: Monitor<State>,
+    /// Where the engine logs.
+    logs: tracing::Dispatch,
+    waker: Arc<mio::Waker>,
+    process: u32,
+    pub default_deadline: Option<Duration>,
+    /// The buffers stay with the permits: malloc would keep a freed set for each thread that has read.
+    pub wide_read: Permits<[ReadBuffers; 2]>,
+    pub narrow_reads: Permits<[ReadBuffers; 2]>,
+    /// How many batches the wide permit has seen.
+    pub wide_batches: AtomicU64,
+}
+
+/// The engine's side.
+impl RequestQueue {
+    pub fn new(waker: Arc<mio::Waker>, default_deadline: Option<Duration>) -> RequestQueue {
+        shield_locks(|work| {
+            let _blocked = Blocked::new();
+            work();
+        });
+        spare::make_room();
+        let process = std::process::id();
+        let (engine, state) = (OnceLock::new(), Monitor::default());
+        let (logs, wide_read, narrow_reads) = (logs::current(), Permits::default(), Permits::default());
+        RequestQueue {
+            engine,
+            state,
+            logs,
+            waker,
+            process,
+            default_deadline,
+            wide_read,
+            narrow_reads,
+            wide_batches: AtomicU64::new(0),
+        }
+    }
+
+    /// From now on, callers drive `engine` while they wait.
+    pub fn offer(&self, engine: Weak<dyn Drive>) {
+        let _ = self.engine.set(engine);
+    }
+
+    /// Ends the sleep of the engine's thread.
+    pub fn wake_engine(&self) {
+        if let Err(error) = self.waker.wake() {
+            tracing::warn!("cannot wake the engine, so a call waits for its next timer: {error}");
+        }
+    }
+
+    fn lock(&self) -> Guard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Swaps the waiting messages into `empty`.
+    pub fn collect(&self, empty: &mut Vec<Message>) {
+        std::mem::swap(&mut self.lock().inbox, empty);
+    }
+
+    pub fn set_roster(&self, roster: Arc<Roster>) {
+        self.lock().roster = Some(roster);
+    }
+
+    pub fn set_commit_state(&self, commit_state: Arc<CommitState>) {
+        self.lock().commit_state = commit_state;
+    }
+
+    pub fn set_joined(&self, restarted: bool) {
+        self.lock().restarted = Some(restarted);
+        self.state.notify_all();
+    }
+
+    pub fn answer(&self, ticket: Ticket, answer: Answer) {
+        let mut state = self.lock();
+        match state.slots.get_mut(&ticket) {
+            Some(slot) if !slot.abandoned => slot.answer = Some(answer),
+            _ => drop(state.slots.remove(&ticket)),
+        }
+        drop(state);
+        self.state.notify_all();
+    }
+
+    /// Whether a caller's deadline has passed without an answer, or the engine has been told to stop.
+    pub fn has_given_up(&self) -> bool {
+        let state = self.lock();
+        state.slots.values().any(|slot| slot.given_up && slot.answer.is_none())
+            || state.inbox.iter().any(|message| matches!(message, Message::Halt(_)))
+    }
+
+    /// Wakes all who wait, and turns away all who come later.
+    pub fn finish(&self, end: End) {
+        let mut state = self.lock();
+        state.end = Some(end);
+        let unread = std::mem::take(&mut state.inbox);
+        drop(state);
+        self.state.notify_all();
+        drop(unread);
+    }
+}
+
+/// The callers' side.
+impl RequestQueue {
+    /// A forked child has no engine, and may have inherited the lock in a locked state.
+    pub fn is_forked(&self) -> bool {
+        std::process::id() != self.process
+    }
+
+    fn enter(&self) -> Result<Guard<'_, State>> {
+        if self.is_forked() {
+            let text = "this world belongs to the process that joined it, and cannot be used after a fork";
+            return Err(Error::Usage(text.into()));
+        }
+        Ok(self.lock())
+    }
+
+    /// Hands the engine a message, unless it has stopped.
+    pub fn send(&self, message: Message) -> Result<()> {
+        self.push(self.enter()?, message, Wake::Now)
+    }
+
+    fn push(&self, mut state: Guard<'_, State>, message: Message, wake: Wake) -> Result<()> {
+        if let Some(error) = state.end.as_ref().map(End::error) {
+            drop(state);
+            return Err(error);
+        }
+        state.inbox.push(message);
+        // The engine takes all messages at once, so only the first of them has to wake it.
+        let first = state.inbox.len() == 1;
+        drop(state);
+        if first && wake == Wake::Now {
+            self.wake_engine();
+        }
+        Ok(())
+    }
+
+    fn wait_until(&self, patience: Duration, done: impl Fn(&State) -> bool) -> Result<Guard<'_, State>> {
+        Ok(self.state.wait(self.enter()?, patience, done))
+    }
+
+    /// Waits until the node has joined. Gives the roster, and whether the job has a history.
+    pub fn joined_within(&self, patience: Duration) -> Result<Option<(Arc<Roster>, bool)>> {
+        let state = self.wait_until(patience, |state| state.restarted.is_some() || state.end.is_some())?;
+        match (state.roster.clone().zip(state.restarted), &state.end) {
+            (None, Some(end)) => Err(end.error()),
+            (joined, _) => Ok(joined),
+        }
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        spare::make_room();
+        let (reply, status) = sync_channel(1);
+        self.send(Message::Status(reply))?;
+        status.recv().or_else(|_| {
+            let state = self.wait_until(Duration::MAX, |state| state.end.is_some())?;
+            Err(state.end.as_ref().unwrap_or(&End::Dropped).error())
+        })
+    }
+
+    /// Charges a copy of a block to the budget, unless its share is used up. It counts until its round expires or the `lease` ends.
+    pub fn take_room_for_copy(&self, round: Round, bytes: usize, lease: Weak<()>) -> bool {
+        // A forked child is no rank, and a world that has ended keeps nothing.
+        let Ok(mut state) = self.enter() else { return true };
+        let State { copies, commit_state, roster: Some(roster), end: None, .. } = &mut *state else {
+            return true;
+        };
+        if commit_state.has_expired(round) {
+            return true;
+        }
+        copies.retain(|(round, _, lease)| lease.strong_count() > 0 && !commit_state.has_expired(*round));
+        let taken: usize = copies.iter().map(|(_, bytes, _)| bytes).sum();
+        let fits = taken.saturating_add(bytes) <= roster.member_infos()[0].job_config.copy_bytes();
+        copies.extend(fits.then_some((round, bytes, lease)));
+        fits
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.enter().is_ok_and(|state| matches!(state.end, Some(End::Closed)))
+    }
+
+    pub fn roster(&self) -> Option<Arc<Roster>> {
+        self.enter().ok()?.roster.clone()
+    }
+
+    pub fn commit_state(&self) -> Result<Arc<CommitState>> {
+        Ok(self.enter()?.commit_state.clone())
+    }
+}

@@ -1,0 +1,64 @@
+//! What the collective calls of a world and of a pattern have in common.
+
+use super::RequestQueue;
+use crate::error::{Error, Result};
+use crate::os::spare;
+use coscatter_base::{BadInput, Fault, JobConfig, Layout, Stats};
+use coscatter_core::node::{Answer, Call, Request};
+use coscatter_data::combine::Element;
+use std::time::Duration;
+
+impl RequestQueue {
+    /// Says how many values the next round has. Callers don't drive large ones: the allocator would keep
+    /// a second set of the round's buffers, for their thread.
+    pub fn expect_scatter(&self, job_config: &JobConfig, layout: &Layout, values: usize) {
+        spare::make_room();
+        let block_values = layout.largest_block().saturating_mul(layout.components().into());
+        let is_large = block_values.saturating_add(values as u64) > job_config.light_values();
+        let Ok(mut state) = self.enter() else { return };
+        state.is_heavy =
+            is_large || (state.is_heavy && state.slots.values().any(|slot| slot.answer.is_none()));
+    }
+
+    /// Makes a round, and waits for its answer. It gives up at the deadline, or when `go_on` says no.
+    pub fn call(
+        &self,
+        call: Call,
+        deadline: Option<Duration>,
+        go_on: Option<&mut dyn FnMut() -> bool>,
+    ) -> Result<Answer> {
+        let request = |ticket| Request::Begin(ticket, call);
+        match go_on {
+            Some(go_on) => self.ask_while(deadline, go_on, request),
+            None => self.ask(deadline, request),
+        }
+    }
+
+    /// Takes this rank's place in the next round, and fails it as bad input.
+    pub fn refuse(&self, why: &str) -> Error {
+        self.refuse_within(why, None)
+    }
+
+    pub fn refuse_within(&self, why: &str, deadline: Option<Duration>) -> Error {
+        spare::make_room();
+        match self.call(Call::Refuse(BadInput::Refused { why: Fault::brief(why) }), deadline, None) {
+            Ok(answer) => self.hand_over(answer),
+            Err(error) => error,
+        }
+    }
+
+    /// A gather's output. Without the memory for it, the round is refused.
+    pub fn output<T: Element>(&self, values: usize) -> Result<Vec<T>> {
+        let output = bytemuck::allocation::try_zeroed_vec(values);
+        spare::make_room();
+        output.map_err(|()| self.refuse(&format!("there is no memory for the {values} values asked for")))
+    }
+
+    /// What a gather's caller gets for its answer.
+    pub fn gathered(&self, answer: Answer) -> Result<Stats> {
+        match answer {
+            Answer::Gathered(_, stats) => Ok(*stats),
+            other => Err(self.hand_over(other)),
+        }
+    }
+}

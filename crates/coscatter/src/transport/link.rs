@@ -1,0 +1,398 @@
+//! The link to one neighbour: how it is made, used and lost.
+//!
+//! No frame is written before the acceptor's verdict, so a dial can be given up without losing any.
+
+use super::acceptor::Neighbour;
+use super::carrier::{Rings, Stream, Transport};
+use super::context::{Context, Directory, Source};
+use super::dial::{self, Dial, Reach};
+use super::handshake::{Failure, HANDSHAKE_TIMEOUT, Handshake, Message, Word};
+use super::pool::View;
+use super::queue::Queue;
+use super::reader::Reader;
+use super::socket::Socket;
+use coscatter_base::{Incarnation, MemberInfo, Rank};
+use coscatter_channel::Payload;
+use coscatter_core::node::Event;
+use coscatter_os::Region;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// The core may answer every loss with a new frame. This keeps the two from spinning.
+const BETWEEN_DIALS: Duration = Duration::from_millis(50);
+/// How long a connection keeps out lesser names on its own word. Its membership check brings a member info by then, which does so for good.
+/// Without one it may be half open, and would keep out a dead process's successor whose clock is behind.
+pub(super) const NAME_LEASE: Duration = Duration::from_secs(2);
+/// About the most that a link moves each way before the next has its turn.
+const SHARE_BYTES: usize = 512 << 10;
+
+enum State {
+    /// It is dialled when a frame waits.
+    Closed,
+    Dialling(Box<Dial>),
+    Open(Open),
+}
+
+struct Open {
+    transport: Box<dyn Transport>,
+    reader: Box<Reader>,
+    /// The pool that the handshake brought, until the core has been given it.
+    pool: Option<Arc<Region>>,
+    since: Instant,
+    /// When the verdict came, if this side dialled.
+    welcomed: Option<Instant>,
+    /// A write has failed. The peer's last frames are still read before the link counts as lost.
+    broken: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    Broken,
+    /// This incarnation is no longer at its address.
+    Refused(Incarnation),
+}
+
+pub(super) struct Link {
+    pub peer: Rank,
+    pub queue: Queue,
+    pub view: View,
+    /// Whom the connection and the queue are for.
+    incarnation: Incarnation,
+    source: Source,
+    state: State,
+    next_dial: Instant,
+    /// Since when dials have been told to give way to the peer's.
+    crossed: Option<Instant>,
+    /// A loss that the core has not been told of.
+    loss: Option<Loss>,
+    /// At the last dial, the peer was on this host, had no local socket, and nobody spoke at its address.
+    is_vacant: bool,
+}
+
+impl Link {
+    pub fn new(peer: Rank, source: Source) -> Link {
+        Link {
+            peer,
+            queue: Queue::default(),
+            view: View::default(),
+            incarnation: Incarnation(0),
+            source,
+            state: State::Closed,
+            next_dial: Instant::now(),
+            crossed: None,
+            loss: None,
+            is_vacant: false,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    pub fn is_unused(&self) -> bool {
+        matches!(self.state, State::Closed) && self.queue.is_empty()
+    }
+
+    /// Whether it has nothing to do until it is given a frame or a report from the poll.
+    pub fn is_at_rest(&self) -> bool {
+        let is_quiet = match &self.state {
+            State::Closed => true,
+            State::Dialling(_) => false,
+            State::Open(open) => !open.broken && open.pool.is_none() && open.transport.is_at_rest(),
+        };
+        is_quiet && self.queue.is_empty() && self.loss.is_none()
+    }
+
+    /// Closes the link and drops its queue, and the core is not told.
+    pub fn close(&mut self) {
+        (self.state, self.queue, self.crossed, self.loss) = (State::Closed, Queue::default(), None, None);
+    }
+
+    /// Closes the link, since its descriptor is needed. To the core it has broken.
+    pub fn evict(&mut self) {
+        self.lose(false);
+    }
+
+    fn lose(&mut self, refused: bool) {
+        self.close();
+        self.loss = Some(if refused { Loss::Refused(self.incarnation) } else { Loss::Broken });
+    }
+
+    /// The peer is known to have reached `incarnation`. A connection to an older one is lost.
+    pub fn aim_at(&mut self, incarnation: Incarnation) {
+        if self.is_unused() {
+            self.incarnation = incarnation;
+        } else if incarnation > self.incarnation {
+            self.lose(false);
+            self.incarnation = incarnation;
+        }
+    }
+
+    /// When [`run_due`](Link::run_due) next has something to do, if nothing happens before.
+    pub fn due(&self) -> Option<Instant> {
+        match &self.state {
+            State::Closed => Some(self.next_dial).filter(|_| !self.queue.is_empty()),
+            State::Dialling(dial) => Some(dial.resumes_at().unwrap_or(dial.deadline())),
+            State::Open(_) => None,
+        }
+    }
+
+    /// Starts a dial, or gives up on one.
+    pub fn run_due(&mut self, context: &Context, node: &dyn Directory) {
+        if self.due().is_none_or(|due| context.now < due) {
+            return;
+        }
+        let hopeless = self.crossed.is_some_and(|since| context.now >= since + HANDSHAKE_TIMEOUT);
+        match (&self.state, node.member_info(self.peer)) {
+            (State::Closed, Some(member_info)) if !hopeless => match self.dial(context, node, member_info) {
+                Ok(()) => self.advance_dial(context),
+                Err(error) => self.lose(dial::report(context, member_info.address, &error.into())),
+            },
+            (State::Dialling(dial), _) if context.now < dial.deadline() => self.advance_dial(context),
+            (State::Dialling(dial), _) if dial.resumes_at().is_some() => {
+                context.warn_of_passing();
+                self.lose(false);
+            }
+            _ => self.lose(false),
+        }
+    }
+
+    fn dial(&mut self, context: &Context, node: &dyn Directory, member_info: &MemberInfo) -> io::Result<()> {
+        self.next_dial = context.now + BETWEEN_DIALS;
+        self.incarnation = member_info.incarnation;
+        let nearby = (member_info.host == context.host)
+            .then(|| Socket::connect_locally(&context.key, member_info.address));
+        self.is_vacant = matches!(&nearby, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
+        let (socket, reach) = match nearby {
+            Some(Ok(socket)) => (socket, Reach::Local),
+            Some(Err(_)) => (Socket::connect(member_info.address)?, Reach::Check),
+            None => (Socket::connect(member_info.address)?, Reach::Tcp),
+        };
+        let (from, to) = (context.me(node), (self.peer, member_info.incarnation));
+        let bytes = context.job_config.ring_bytes(node.ranks_on_host()) as u32;
+        let hello = Message { from, to, bytes, ..Message::of(Word::Link) };
+        let dial = Box::new(Dial::new(context, self.source, socket, (member_info.address, reach), hello)?);
+        self.state = State::Dialling(dial);
+        Ok(())
+    }
+
+    fn advance_dial(&mut self, context: &Context) {
+        let State::Dialling(dial) = &mut self.state else { return };
+        let to = dial.to;
+        if let Err(failure) = self.hear_verdict(context) {
+            self.is_vacant &= matches!(failure, Failure::Broken(_));
+            self.lose(dial::report(context, to, &failure));
+        }
+    }
+
+    fn hear_verdict(&mut self, context: &Context) -> Result<(), Failure> {
+        let State::Dialling(dial) = &mut self.state else { return Ok(()) };
+        if !dial.advance(context)? {
+            return Ok(());
+        }
+        let verdicts = [Word::Welcome, Word::Crossed, Word::Unwelcome];
+        let Some(verdict) = dial.handshake.hear(&context.key, &verdicts)? else { return Ok(()) };
+        match (verdict.word, std::mem::replace(&mut self.state, State::Closed)) {
+            (Word::Welcome, State::Dialling(dial)) => {
+                let (Handshake { socket, files, .. }, now) = (dial.handshake, Some(context.now));
+                if dial.reach != Reach::Local {
+                    return Ok(self.open(context, Box::new(Stream::new(socket)), None, now)?);
+                }
+                let [pool, rings] = passed(files)?;
+                let pool = self.view.map(&pool, self.incarnation)?;
+                Ok(self.open(context, Box::new(Rings::new(socket, &rings, true)?), Some(pool), now)?)
+            }
+            (Word::Crossed, _) => {
+                // The peer's dial should come. In case it fails, ours is repeated, and the queue is kept.
+                // If it is only slow, more dials make it slower, so each wait is as long as all before.
+                let waited = context.now - *self.crossed.get_or_insert(context.now);
+                self.next_dial = context.now + BETWEEN_DIALS.max(waited);
+                Ok(())
+            }
+            _ => Err(ErrorKind::PermissionDenied.into()),
+        }
+    }
+
+    /// Gives the verdict on a dial from the peer, and takes over its connection if it is welcome.
+    ///
+    /// Gives the connection back if its welcome must wait: see [`Context::try_passing`].
+    pub fn admit(
+        &mut self,
+        context: &Context,
+        node: &dyn Directory,
+        mut neighbour: Neighbour,
+    ) -> Option<Neighbour> {
+        let verdict = self.judge(context, node, &neighbour);
+        if verdict != Word::Welcome {
+            let _ = neighbour.handshake.say(&context.key, &Message::of(verdict), &[]);
+            return None;
+        }
+        if neighbour.local && context.now < context.passes_at.get() {
+            return Some(neighbour);
+        }
+        if self.is_open() {
+            self.lose(false);
+        }
+        self.aim_at(neighbour.hello.from.1);
+        self.welcome(context, node, neighbour).inspect_err(|error| context.warn_if_exhausted(error)).ok()?
+    }
+
+    fn judge(&self, context: &Context, node: &dyn Directory, neighbour: &Neighbour) -> Word {
+        let incarnation = neighbour.hello.from.1;
+        let known = node.member_info(self.peer).map(|member_info| member_info.incarnation);
+        let is_held = match &self.state {
+            State::Open(open) => context.now < open.since + NAME_LEASE,
+            _ => !self.is_unused(),
+        };
+        let newest = known.max(Some(self.incarnation).filter(|_| is_held));
+        if neighbour.hello.to != context.me(node) || Some(incarnation) < newest {
+            return Word::Unwelcome;
+        }
+        let crossed = match &self.state {
+            State::Closed => false,
+            State::Dialling(_) => context.rank < self.peer,
+            // The peer gave up its own dial when it welcomed ours, but its proof may have been on the way.
+            // That cannot be so if we challenged it after the welcome: then it has lost the link.
+            State::Open(open) => open.welcomed.is_some_and(|welcomed| neighbour.challenged <= welcomed),
+        };
+        if crossed && incarnation == self.incarnation { Word::Crossed } else { Word::Welcome }
+    }
+
+    fn welcome(
+        &mut self,
+        context: &Context,
+        node: &dyn Directory,
+        mut neighbour: Neighbour,
+    ) -> io::Result<Option<Neighbour>> {
+        let Neighbour { handshake, hello, local, .. } = &mut neighbour;
+        let welcome = Message::of(Word::Welcome);
+        let Some(own_pool) = context.pool_file.as_ref().filter(|_| *local) else {
+            handshake.say(&context.key, &welcome, &[])?;
+            return self
+                .open(context, Box::new(Stream::new(neighbour.handshake.socket)), None, None)
+                .map(|()| None);
+        };
+        let [pool_file] = passed(std::mem::take(&mut handshake.files))?;
+        let pool = self.view.map(&pool_file, hello.from.1)?;
+        // Whichever side knows of more ranks on the host asks for the smaller ring.
+        let ring_bytes = context.job_config.ring_bytes(node.ranks_on_host()).min(hello.bytes as usize);
+        let rings = Rings::new_file(ring_bytes)?;
+        if !context
+            .try_passing(|| handshake.say(&context.key, &welcome, &[own_pool.as_fd(), rings.as_fd()]))?
+        {
+            handshake.files = vec![pool_file];
+            return Ok(Some(neighbour));
+        }
+        let rings = Rings::new(neighbour.handshake.socket, &rings, false)?;
+        self.open(context, Box::new(rings), Some(pool), None).map(|()| None)
+    }
+
+    pub fn open(
+        &mut self,
+        context: &Context,
+        transport: Box<dyn Transport>,
+        pool: Option<Arc<Region>>,
+        welcomed: Option<Instant>,
+    ) -> io::Result<()> {
+        let (descriptor, interest) = transport.signal();
+        context.watch(descriptor, self.source, interest)?;
+        let (reader, since) = (Box::new(Reader::new()), context.now);
+        self.state = State::Open(Open { transport, reader, pool, since, welcomed, broken: false });
+        self.crossed = None;
+        Ok(())
+    }
+
+    pub fn notify(&mut self, context: &Context, event: &mio::event::Event) {
+        match &mut self.state {
+            State::Open(open) => open.transport.notify(event),
+            _ => self.advance_dial(context),
+        }
+    }
+
+    /// Tends the connection, or gives it up if it carries nothing any more, and says so. The next read tells the core.
+    pub fn audit(&mut self, now: Instant) -> bool {
+        let State::Open(open) = &mut self.state else { return false };
+        open.transport.tend();
+        open.broken |= open.transport.is_stuck(now);
+        open.broken
+    }
+
+    /// Writes up to the link's share, and gives the number of bytes.
+    pub fn write(&mut self) -> usize {
+        let State::Open(open) = &mut self.state else { return 0 };
+        let mut moved = 0;
+        while moved < SHARE_BYTES && !self.queue.is_empty() && !open.broken && open.transport.writable() {
+            match self.queue.write(&mut *open.transport, SHARE_BYTES - moved) {
+                Ok(0) => break,
+                Ok(count) => moved += count,
+                Err(_) => open.broken = true,
+            }
+        }
+        moved
+    }
+
+    /// Reads up to the link's share, and gives the number of bytes. A loss is told in its place among the frames.
+    pub fn read(&mut self, node: &dyn Directory, scratch: &mut Payload, deliver: &mut Vec<Event>) -> usize {
+        let peer = self.peer;
+        if let Some(loss) = self.loss.take() {
+            // The core lays a refusal on the newest member info, which may have come while we dialled the old one.
+            let refused = node
+                .member_info(peer)
+                .is_some_and(|member_info| loss == Loss::Refused(member_info.incarnation));
+            deliver.push(Event::LinkLost { peer, refused });
+            if let (Loss::Refused(incarnation), true) = (loss, self.is_vacant) {
+                deliver.push(Event::Died(peer, incarnation));
+            }
+        }
+        let State::Open(open) = &mut self.state else { return 0 };
+        deliver.extend(open.pool.take().map(|pool| Event::Pool(peer, pool)));
+        let mut moved = 0;
+        let error = loop {
+            if moved >= SHARE_BYTES || !(open.broken || open.transport.readable()) {
+                return moved;
+            }
+            let mut emit = |frame| deliver.push(Event::Frame(peer, frame));
+            match open.reader.read(&mut *open.transport, scratch, node.buffers(), &mut emit) {
+                Ok(0) if open.broken => break ErrorKind::BrokenPipe.into(),
+                Ok(0) => return moved,
+                Ok(count) => moved += count,
+                Err(error) => break error,
+            }
+        };
+        tracing::debug!("the link to rank {peer} is lost: {error}");
+        self.close();
+        deliver.push(Event::LinkLost { peer, refused: false });
+        moved
+    }
+
+    /// Asks to be signalled of anything new. False if there is something to do already.
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        let State::Open(open) = &mut self.state else { return self.loss.is_none() };
+        let wants_room = !self.queue.is_empty();
+        open.transport.prepare_to_sleep(wants_room);
+        let can_move = open.transport.readable() || (wants_room && open.transport.writable());
+        !(can_move || open.broken || self.loss.is_some())
+    }
+
+    pub fn wake_up(&mut self) {
+        if let State::Open(open) = &mut self.state {
+            open.transport.wake_up();
+        }
+    }
+
+    /// Writes nothing more. An open link stays until the peer has read to the end, and closed it.
+    pub fn finish(&mut self) {
+        self.queue = Queue::default();
+        match &mut self.state {
+            State::Open(open) => open.transport.finish(),
+            _ => self.close(),
+        }
+    }
+}
+
+/// The files of a local handshake. The kernel drops those for which the receiver has no descriptor left.
+fn passed<const COUNT: usize>(files: Vec<OwnedFd>) -> io::Result<[OwnedFd; COUNT]> {
+    files.try_into().map_err(|_| io::Error::from_raw_os_error(libc::EMFILE))
+}

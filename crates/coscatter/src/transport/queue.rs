@@ -1,0 +1,76 @@
+//! The frames that wait for one link, and how they are written.
+
+use super::carrier::Transport;
+use coscatter_channel::{Frame, HEADER_BYTES, Urgency};
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+const FRAMES_A_WRITE: usize = 64;
+
+struct Waiting {
+    frame: Frame,
+    expendable: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The frame that is partly written, and how far. Nothing can overtake it.
+    begun: Option<(Waiting, usize)>,
+    urgent: VecDeque<Waiting>,
+    ordinary: VecDeque<Waiting>,
+    expendable_bytes: usize,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.begun.is_none() && self.urgent.is_empty() && self.ordinary.is_empty()
+    }
+
+    pub fn expendable_bytes(&self) -> usize {
+        self.expendable_bytes
+    }
+
+    pub fn push(&mut self, frame: Frame, Urgency { urgent, expendable }: Urgency) {
+        if expendable {
+            self.expendable_bytes += frame.bytes();
+        }
+        let lane = if urgent { &mut self.urgent } else { &mut self.ordinary };
+        lane.push_back(Waiting { frame, expendable });
+    }
+
+    /// Makes one write of whole frames, stopping once it has `enough` bytes. Gives the number written.
+    pub fn write(&mut self, transport: &mut dyn Transport, enough: usize) -> io::Result<usize> {
+        let begun = self.begun.iter().map(|(waiting, done)| (waiting, *done));
+        let fresh = self.urgent.iter().chain(&self.ordinary).map(|waiting| (waiting, 0));
+        let mut parts = [IoSlice::new(&[]); 2 * FRAMES_A_WRITE];
+        let (mut used, mut offered) = (0, 0);
+        for (Waiting { frame, .. }, done) in begun.chain(fresh).take(FRAMES_A_WRITE) {
+            parts[used] = IoSlice::new(&frame.header[done.min(HEADER_BYTES)..]);
+            parts[used + 1] = IoSlice::new(&frame.payload[done.saturating_sub(HEADER_BYTES)..]);
+            used += 2;
+            offered += frame.bytes() - done;
+            if offered >= enough {
+                break;
+            }
+        }
+        let written = transport.write(&parts[..used])?;
+        self.advance(written);
+        Ok(written)
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        while written > 0 {
+            let fresh = || Some((self.urgent.pop_front().or_else(|| self.ordinary.pop_front())?, 0));
+            let Some((waiting, done)) = self.begun.take().or_else(fresh) else { return };
+            let left = waiting.frame.bytes() - done;
+            if written < left {
+                self.begun = Some((waiting, done + written));
+                return;
+            }
+            written -= left;
+            if waiting.expendable {
+                self.expendable_bytes -= waiting.frame.bytes();
+            }
+        }
+    }
+}
