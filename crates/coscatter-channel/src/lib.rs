@@ -7,6 +7,7 @@
 
 #![allow(missing_docs)]
 
+mod backlog;
 mod buffers;
 mod distance;
 mod frame;
@@ -31,6 +32,7 @@ pub use mail::{Mail, Topic};
 pub use peer::{Health, Lane};
 pub use silence::PING_WAIT;
 
+use backlog::Timing;
 use bytes::Bytes;
 use coscatter_base::codec::{checksum, decode};
 use coscatter_base::{Incarnation, Rank, Roster, Settings, Time};
@@ -43,7 +45,7 @@ use read_window::ReadWindow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use throttle::{Throttle, Timing};
+use throttle::Throttle;
 use timeouts::Timeouts;
 
 /// The digests of sample messages of this crate, which its tests keep up to date.

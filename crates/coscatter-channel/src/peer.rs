@@ -3,8 +3,8 @@
 //! Nothing is sent again on a timer, which would make a full link fuller. A stalled sender sends a
 //! probe instead. It travels behind all earlier frames, so what its echo does not acknowledge is lost.
 
+use super::backlog::{Backlog, Timing};
 use super::frame::{Kind, Way};
-use super::throttle::{Backlog, Timing};
 use super::timeouts::Timeouts;
 use bytes::Bytes;
 use coscatter_base::{Incarnation, Rank, Time};

@@ -9,15 +9,16 @@
 //! Invariant: the fragments of a message follow each other in their lane.
 
 use super::Channels;
+use super::backlog::{Backlog, Timing};
 use super::distance::Discount;
-use super::frame::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
+use super::frame::{HEADER_BYTES, Header, Kind};
 use super::outlet::{Outlet, Place};
 use super::peer::{Lane, Peer, Unacked};
-use super::window::{AMPLE_QUEUE_TIME, Absence, LEAST_BYTES, Meter, Path, QUEUE_TIME, Speed, Trip, Window};
+use super::window::{AMPLE_QUEUE_TIME, Absence, LEAST_BYTES, Meter, QUEUE_TIME, Speed, Trip, Window};
 use bytes::Bytes;
 use coscatter_base::codec::checksum;
 use coscatter_base::{Rank, Time};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What all ranks together may send to one host before anything has been measured, but each a packet.
@@ -32,86 +33,6 @@ const FILLING: usize = 4;
 const LAG: Duration = Duration::from_millis(20);
 /// With such queues, the news of a death sets off early.
 const QUEUED: Duration = Duration::from_millis(10);
-
-/// How a frame was sent.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Timing {
-    pub at: Time,
-    place: Place,
-    /// How much of the peer's window was in use with it, if it was to be acknowledged at once.
-    in_flight: Option<usize>,
-    /// It may have waited for a new link's handshake, so only a quick trip says anything about queues.
-    is_first: bool,
-}
-
-impl Timing {
-    pub fn at(at: Time) -> Timing {
-        Timing { at, ..Timing::default() }
-    }
-}
-
-/// One peer's part.
-#[derive(Default)]
-pub(super) struct Backlog {
-    /// What is left of each message, and whether its acknowledgement is needed soon.
-    held: VecDeque<(Bytes, bool)>,
-    /// A part of the first has been sent.
-    is_cut: bool,
-    pub in_flight: usize,
-    window: Window,
-    pub path: Path,
-    discount: Discount,
-    /// What its last frame said: how late it was running, and how fast its link looks.
-    absence: Duration,
-    speed: Speed,
-    is_brisk: bool,
-    /// Its virtual time in fair queueing, and whether it is among the turns.
-    served: u64,
-    has_turn: bool,
-    /// How many messages there have been, and how many of them have arrived whole.
-    given: u32,
-    pub arrived: u32,
-    /// The fragments that have come of the peer's own next message, and when the first did.
-    partial: Vec<u8>,
-    partial_since: Time,
-}
-
-impl Backlog {
-    pub fn held_bytes(&self) -> usize {
-        self.held.iter().map(|(rest, _)| HEADER_BYTES + rest.len()).sum()
-    }
-
-    /// How long its acknowledgements take with no queue at all.
-    fn lag(&self) -> Duration {
-        self.path.base().unwrap_or_default() + self.absence
-    }
-
-    fn judge(&mut self, now: Time, trip: Trip, in_flight: usize, has_been_clear: bool) {
-        self.window.judge(now, trip, in_flight, self.path.windows(), self.speed, self.is_brisk);
-        let (had_base, windows) = (self.path.base().is_some(), self.path.windows());
-        if self.path.review(now, trip, self.speed, has_been_clear) {
-            // No more is in flight than before, and the window grows from there: the new base may be a queue after all.
-            self.window.bytes = (in_flight as f64 * windows / self.path.windows()) as usize + 1;
-            self.window.has_narrowed &= had_base;
-        }
-    }
-
-    /// Takes in the next frame of the bulk lane, and gives the message that it completes.
-    pub fn reassemble(&mut self, now: Time, payload: Bytes, has_more: bool) -> Option<Bytes> {
-        if self.partial.is_empty() && !has_more {
-            return Some(payload);
-        }
-        if self.partial.is_empty() {
-            self.partial_since = now;
-        }
-        // No sender makes a longer one. It is cut short, and its reader refuses it.
-        if self.partial.len() + payload.len() <= MAX_PAYLOAD_BYTES {
-            self.partial.reserve_exact(payload.len());
-            self.partial.extend_from_slice(&payload);
-        }
-        (!has_more).then(|| std::mem::take(&mut self.partial).into())
-    }
-}
 
 impl Peer {
     /// How long its oldest bulk has been on its way, as far as its lag explains that.

@@ -66,6 +66,7 @@ pub fn run(seed: u64, options: &Options) -> Report {
 
 fn run_scenario(scenario: Scenario, trace: u8) -> Report {
     let mut job = Job::new(scenario, trace);
+    job.store_of_another_run = Some(scenarios::Trial::store_of_another_run);
     job.say(1, || format!("{:?}", job.scenario));
     let mut nemesis = Nemesis::new(&mut job);
     let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut job, &mut nemesis))).unwrap_or_else(|panic| {

@@ -1,11 +1,11 @@
 //! A rank's writes as the library takes them, and its block as the checks take it: both as bits.
 
 use super::args::Args;
-use super::check::untouched;
 use super::memory::resident_buffer;
 use super::random::scramble;
 use super::rounds::{Position, Rounds};
 use super::workload::Operation;
+use super::workload::untouched;
 use anyhow::ensure;
 use coscatter::{Element, Layout, Op, Result, Round, Scattered, Stats, World};
 use std::borrow::Cow;

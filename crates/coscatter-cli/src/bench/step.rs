@@ -1,11 +1,12 @@
 //! One step on one rank: new writes, a barrier, the timed round, the checks, and a report to rank 0.
 
 use super::args::Args;
-use super::check::{Fingerprint, Imbalance, Reference, Verdict, untouched};
+use super::check::{Fingerprint, Imbalance, Reference, Verdict};
 use super::floor::RemoteCells;
 use super::input::Input;
 use super::memory::{Meter, Peak, page_faults};
 use super::rounds::{Phase, Rounds};
+use super::workload::untouched;
 use coscatter::observe::Finish;
 use coscatter::{Layout, Stats};
 use std::time::Instant;

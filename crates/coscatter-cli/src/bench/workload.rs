@@ -272,6 +272,16 @@ impl Aim {
     }
 }
 
+/// The bits of a cell that nobody wrote to.
+pub fn untouched(op: Operation) -> u64 {
+    match op {
+        Operation::Sum | Operation::Or | Operation::Xor => 0,
+        Operation::And => u64::MAX,
+        Operation::Max => f64::NEG_INFINITY.to_bits(),
+        Operation::Min => f64::INFINITY.to_bits(),
+    }
+}
+
 #[cfg(test)]
 pub mod tests {
     use super::*;

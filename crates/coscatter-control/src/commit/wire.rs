@@ -71,7 +71,7 @@ impl RaftMessage {
     pub fn is_possible(&self, term: u64, committed: (u64, u64), last_index: u64) -> bool {
         let (snapshot_term, snapshot_index) = self.snapshot.as_ref().map_or((0, 0), |it| (it.0, it.1));
         let numbers = [self.term, self.index, self.commit.1, self.reject.unwrap_or(0), snapshot_index];
-        let entry_job_config = self.entries.iter().map(|(term, _)| *term);
+        let entry_terms = self.entries.iter().map(|(term, _)| *term);
         let fits = match KINDS.get(usize::from(self.kind)) {
             Some(MessageType::MsgAppend) => {
                 // A leader has every committed entry, and the terms in its log never fall.
@@ -79,11 +79,7 @@ impl RaftMessage {
                     self.term < term || self.index < committed.1 || self.log_term >= committed.0;
                 is_complete
                     && (self.log_term == 0) == (self.index == 0)
-                    && [self.log_term.max(1)]
-                        .into_iter()
-                        .chain(entry_job_config)
-                        .chain([self.term])
-                        .is_sorted()
+                    && [self.log_term.max(1)].into_iter().chain(entry_terms).chain([self.term]).is_sorted()
             }
             Some(MessageType::MsgAppendResponse) => self.term != term || self.index <= last_index,
             Some(MessageType::MsgHeartbeat) => self.term < term || self.commit.1 <= last_index,

@@ -105,6 +105,8 @@ pub struct Job {
     pub job_name: u64,
     /// The frames between hosts, while they are counted.
     pub traffic: Option<Traffic>,
+    /// Makes the store that an earlier run may have left on the machine where a rank restarts.
+    pub store_of_another_run: Option<fn(&Scenario, Rank) -> Disk>,
 }
 
 impl Job {
@@ -126,6 +128,7 @@ impl Job {
             trace,
             job_name: 0,
             traffic: None,
+            store_of_another_run: None,
             scenario,
         }
     }

@@ -6,7 +6,6 @@ use crate::disk::{Disk, Fate, Health};
 use crate::judge::Witness;
 use crate::mangle;
 use crate::scenario::FaultMix;
-use crate::scenarios::Trial;
 use coscatter_base::{Round, Topology};
 
 /// Starts `old`'s rank again, unless that has been done. A living `old` keeps its disk.
@@ -32,14 +31,15 @@ pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
     let is_healthy = |it: &Witness| it.pid == old || (it.is_alive && it.committed > Round(0));
     let may_be_stale =
         job.scenario.fault_mix == FaultMix::Storm && job.scenario.seed % 4 == 3 && places.len() > 2;
-    if may_be_stale
+    if let Some(other_run) = job.store_of_another_run
+        && may_be_stale
         && stored
         && fate == Fate::Empty
         && !job.judge.may_have_forked
         && job.judge.losses.is_empty()
         && job.judge.witnesses.iter().all(is_healthy)
     {
-        (disk, job.judge.may_have_forked) = (Trial::store_of_another_run(&job.scenario, rank), true);
+        (disk, job.judge.may_have_forked) = (other_run(&job.scenario, rank), true);
     }
     if job.forger.is_some() && rng.one_in(3) {
         disk.image.saved = disk.image.saved.map(|saved| mangle::mutate(rng, &saved));

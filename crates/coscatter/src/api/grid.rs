@@ -2,10 +2,10 @@
 
 use crate::api::options::Options;
 use crate::api::scattered::Scattered;
-use crate::api::world::World;
+use crate::api::world::{DoubtedClaims, World};
 use crate::error::{Error, Result};
 use crate::os::spare;
-use coscatter_base::{Cells, GridError, Layout, Order, Round};
+use coscatter_base::{Cells, GridError, Layout, Order};
 use coscatter_data::combine::Element;
 use std::ops::Range;
 use std::sync::PoisonError;
@@ -15,12 +15,6 @@ type Axis = [u64; 4];
 
 /// What a rank says of a grid: the number of dimensions, the order and the components, and then each axis.
 type Claim = [Axis; 4];
-
-/// A gather of claims that was left in doubt. Its output is whole if it has committed.
-pub(crate) struct DoubtedClaims {
-    round: Round,
-    claims: Vec<u64>,
-}
 
 /// Grids.
 impl World {
@@ -113,14 +107,14 @@ fn judge(claims: &[Claim]) -> Result<Layout, (usize, String)> {
     fn axes(claim: &Claim) -> impl Iterator<Item = &Axis> {
         claim[1..].iter().take(claim[0][0] as usize)
     }
-    let job_config = |claim: &Claim| {
+    let grid_of = |claim: &Claim| {
         let order = if claim[0][1] == Order::C as u64 { Order::C } else { Order::Fortran };
         let (shape, periodic): (Vec<u64>, Vec<bool>) =
             axes(claim).map(|axis| (axis[0], axis[1] != 0)).unzip();
         (shape, order, periodic, claim[0][2] as u32)
     };
-    let agreed = job_config(&claims[0]);
-    if let Some((rank, its)) = claims.iter().map(job_config).enumerate().find(|(_, its)| *its != agreed) {
+    let agreed = grid_of(&claims[0]);
+    if let Some((rank, its)) = claims.iter().map(grid_of).enumerate().find(|(_, its)| *its != agreed) {
         return Err((
             rank,
             format!(
@@ -210,6 +204,7 @@ impl<T: Element> Scattered<T> {
 
 #[test]
 fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
+    use coscatter_base::Round;
     use coscatter_core::node::Answer;
     let world = World::join(crate::Config::default()).unwrap();
     let make = || world.grid([4, 2], [0..4, 0..2], Order::C, [false; 2]).unwrap();
@@ -228,6 +223,7 @@ fn a_grid_that_was_in_doubt_and_committed_is_given_again_without_a_round() {
 
 #[test]
 fn a_grid_in_doubt_is_given_again_though_the_next_round_has_failed_without_this_rank() {
+    use coscatter_base::Round;
     use coscatter_base::{Fault, Outcome};
     use coscatter_core::node::{Answer, Call, Request};
     let world = World::join(crate::Config::default()).unwrap();

@@ -3,7 +3,6 @@
 //! The library knows only plain numbers. An item of two parts is two components of its cell, so an array of n items is
 //! one of 2n numbers, without a copy, and a layout has twice the components. Every call of a binding maps them here.
 
-use crate::api::pattern::Pattern;
 use coscatter_base::{Layout, Op, Type};
 use coscatter_data::combine::{Element, Located};
 
@@ -45,11 +44,6 @@ impl Item {
     /// The library's layout, for the caller's layout of these items.
     pub fn flat_layout(self, layout: &Layout) -> Layout {
         layout.clone().with_components(layout.components().saturating_mul(self.parts() as u32))
-    }
-
-    /// The library's pattern, for the caller's pattern and these items. That for two parts is made when it is first needed.
-    pub fn flat_pattern(self, pattern: &Pattern) -> &Pattern {
-        if self.parts() == 1 { pattern } else { pattern.doubled() }
     }
 
     /// The items in a cell of so many numbers.

@@ -1,5 +1,6 @@
 //! The public calls.
 
+mod begin;
 pub(crate) mod checked_input;
 pub(crate) mod element;
 pub(crate) mod gather;

@@ -1,6 +1,7 @@
 //! Indices that stay the same from round to round.
 
 use crate::api::input;
+use crate::api::item::Item;
 use crate::api::options::Options;
 use crate::api::scattered::Scattered;
 use crate::error::{Error, Result};
@@ -174,5 +175,12 @@ impl Pattern {
 impl fmt::Debug for Pattern {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Pattern").field("bytes", &self.bytes()).finish_non_exhaustive()
+    }
+}
+
+impl Item {
+    /// The library's pattern, for the caller's pattern and these items. That for two parts is made when it is first needed.
+    pub fn flat_pattern(self, pattern: &Pattern) -> &Pattern {
+        if self.parts() == 1 { pattern } else { pattern.doubled() }
     }
 }

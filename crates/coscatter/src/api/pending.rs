@@ -2,11 +2,10 @@
 
 use crate::api::input::Owner;
 use crate::api::scattered::Scattered;
-use crate::api::world::World;
 use crate::error::Result;
 use crate::progress::requests::{InCallback, RequestQueue, withheld};
 use coscatter_base::{BadInput, Fault, Layout, Rank};
-use coscatter_core::node::{Answer, Call, Request, Ticket};
+use coscatter_core::node::{Answer, Ticket};
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::marker::PhantomData;
@@ -117,33 +116,4 @@ pub enum Stay {
     Open,
     /// Open, but its deadline has passed in [`World::await_dropped`].
     Overdue,
-}
-
-impl World {
-    pub(crate) fn begin_call<T: Element>(
-        &self,
-        (call, stay): (Call, Stay),
-        layout: Layout,
-        deadline: Option<Duration>,
-        input: Option<Owner>,
-    ) -> Result<Pending<T>> {
-        let (requests, most_open) = (self.engine.requests.clone(), self.job_config.keep as usize - 1);
-        let patience = deadline.or(requests.default_deadline).unwrap_or(Duration::MAX);
-        let is_overdue = stay == Stay::Overdue || (stay == Stay::Open && !self.await_dropped(patience));
-        // The other ranks' calls are rounds, so an overdue one must be too. Giving it up frees its input, so none pile up.
-        let most_open = (stay != Stay::Brief).then_some(if is_overdue { usize::MAX } else { most_open });
-        let ticket = requests.begin(most_open, |ticket| Request::Begin(ticket, call))?;
-        let pending =
-            Pending { requests, ticket, rank: self.rank, layout, deadline, input, element: PhantomData };
-        if is_overdue && pending.requests.leaves_in_doubt(ticket) {
-            return Err(pending.wait().expect_err("a round in doubt has no result"));
-        }
-        Ok(pending)
-    }
-
-    /// Waits at most `patience` for what a `begin` would wait for, and says whether that is over.
-    #[doc(hidden)] // For Python, which waits in slices.
-    pub fn await_dropped(&self, patience: Duration) -> bool {
-        self.engine.requests.await_dropped(self.job_config.keep as usize - 1, patience)
-    }
 }

@@ -1,11 +1,9 @@
 //! One rank's handle on its job.
 
-use crate::api::grid::DoubtedClaims;
-use crate::api::input::{self, Index, Owner};
+use crate::api::input::{self, Index};
 use crate::api::item::Item;
 use crate::api::options::{Options, complex_digest};
 use crate::api::pattern::Pattern;
-use crate::api::pending::{Pending, Stay};
 use crate::api::scattered::{Commit, Scattered};
 use crate::bootstrap::cases::Attempt;
 use crate::bootstrap::config::Config;
@@ -14,12 +12,18 @@ use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
 use crate::progress::requests::{End, Message};
-use coscatter_base::{BadInput, Durability, Fault, JobConfig, Layout, Op, Rank, Roster, Round};
+use coscatter_base::{Durability, JobConfig, Layout, Op, Rank, Roster, Round};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
 use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+
+/// A gather of a grid's boxes that was left in doubt. Its output is whole if it has committed.
+pub(crate) struct DoubtedClaims {
+    pub round: Round,
+    pub claims: Vec<u64>,
+}
 
 /// One rank's handle on its job.
 ///
@@ -242,65 +246,6 @@ impl World {
             self.call(call, options.deadline)
         })?;
         Scattered::new(&self.engine.requests, self.rank, layout, answer)
-    }
-
-    /// Begins a scatter and returns at once, so that the caller can compute meanwhile. Collective.
-    ///
-    /// It takes a `Vec`, an `Arc<[T]>` or the like, which [`Pending::wait`] drops. The slices are taken
-    /// here, once. When a round fails, whatever was begun behind it before the failure was heard of
-    /// is cancelled.
-    ///
-    /// # Errors
-    /// [`Error::Usage`] if [`Config::keep`] - 1 rounds are open already. If dropped ones are among them, it waits
-    /// for the oldest instead, and gives [`Error::InDoubt`] at the deadline, as a scatter does. All else comes from
-    /// [`Pending::wait`].
-    ///
-    /// ```
-    /// # use coscatter::{Config, Layout, Max, Options, Sum, World};
-    /// # let world = World::join(Config::from_env()?)?;
-    /// let grid = Layout::blocks(3, world.size());
-    /// let mass = world.begin(&grid, Sum, vec![1_u32, 1], vec![0.5, 2.0], Options::new())?;
-    /// let depth = world.begin(&grid, Max, vec![1_u32, 1], vec![0.5, 2.0], Options::new().fill(0.0))?;
-    /// // Both rounds run while the program computes here.
-    /// assert_eq!(mass.wait()?.local(), [0.0, 2.5, 0.0]);
-    /// assert_eq!(depth.wait()?.local(), [0.0, 2.0, 0.0]);
-    /// # world.close()?;
-    /// # Ok::<(), coscatter::Error>(())
-    /// ```
-    pub fn begin<I: Index, T: Element>(
-        &self,
-        layout: &Layout,
-        op: Op,
-        cells: impl AsRef<[I]> + Send + 'static,
-        values: impl AsRef<[T]> + Send + 'static,
-        options: Options<T>,
-    ) -> Result<Pending<T>> {
-        self.begin_scatter(Stay::Open, (layout, op), cells, values, options)
-    }
-
-    /// [`begin`](Self::begin), with a choice of how the round counts.
-    #[doc(hidden)] // For Python, whose scatter waits in steps.
-    pub fn begin_scatter<I: Index, T: Element>(
-        &self,
-        stay: Stay,
-        (layout, op): (&Layout, Op),
-        cells: impl AsRef<[I]> + Send + 'static,
-        values: impl AsRef<[T]> + Send + 'static,
-        options: Options<T>,
-    ) -> Result<Pending<T>> {
-        spare::make_room();
-        let (owner, input) = Owner::new(cells, values, options.first_index);
-        self.expect_scatter(layout, input.writes().values.shape().1);
-        let call = Call::Scatter { spec: options.spec(layout, op), layout: layout.clone(), input };
-        self.begin_call((call, stay), layout.clone(), options.deadline, Some(owner))
-    }
-
-    /// Like [`refuse`](Self::refuse), in the place of a [`begin`](Self::begin): the failure comes from the wait.
-    #[doc(hidden)] // For the bindings.
-    pub fn begin_refusal(&self, stay: Stay, why: &str, deadline: Option<Duration>) -> Result<Pending<u32>> {
-        spare::make_room();
-        let call = Call::Refuse(BadInput::Refused { why: Fault::brief(why) });
-        self.begin_call((call, stay), Layout::blocks(1, 1), deadline, None)
     }
 
     /// Prepares indices that stay the same for many rounds. They are not needed afterwards. Not collective.

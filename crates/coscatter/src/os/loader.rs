@@ -5,7 +5,7 @@
 
 use crate::error::Result;
 use crate::os::signals::Monitor;
-use crate::os::{logs, threads};
+use crate::os::threads;
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -28,7 +28,7 @@ pub(crate) fn spawn_and_await(
     let (its, body) = (has_begun.clone(), Box::new(body));
     let thread = threads::spawn_with_stack(name, stack_bytes, move || {
         // The variables with which it logs, and waits on a channel.
-        drop(logs::current());
+        drop(tracing::dispatcher::get_default(tracing::Dispatch::clone));
         let (_sender, receiver) = sync_channel::<()>(0);
         _ = receiver.recv_timeout(Duration::ZERO);
         *its.lock() = true;

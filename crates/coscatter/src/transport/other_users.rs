@@ -8,10 +8,14 @@
 //! That thread comes from a bare `clone`. One of the C library's would wait for any `dlopen` of the program's, and would
 //! leave a stack and a malloc arena behind.
 
-use super::socket::Socket;
+use super::socket::{Socket, local_name};
+use crate::bootstrap::key::Key;
 use nix::sys::signal::{SigSet, SigmaskHow};
+use rustix::net::{self, SocketAddrUnix};
 use rustix::thread::futex;
 use std::ffi::{c_int, c_void};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Mutex, PoisonError};
@@ -23,6 +27,26 @@ const STACK_BYTES: usize = 16 << 10;
 /// The sockets for which no thread could be started, as under `ulimit -u`, and their number. Each [`discard`] tries them again.
 static UNCLOSED: Mutex<Vec<Socket>> = Mutex::new(Vec::new());
 static UNCLOSED_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+impl Socket {
+    pub fn connect_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
+        Socket::connect_to(&local_name(key, beside))
+    }
+
+    /// Another user may have taken a dead rank's name. That counts as nobody listening.
+    pub fn connect_to(name: &str) -> io::Result<Socket> {
+        if is_clogged() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let socket = Socket::local()?;
+        net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+        if socket.admit_own_user() {
+            return Ok(socket);
+        }
+        discard(vec![socket]);
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+}
 
 /// Whether local connections must wait, since one more of another user could not be closed.
 pub(super) fn is_clogged() -> bool {

@@ -1,6 +1,5 @@
 //! The system calls on sockets. None blocks or raises SIGPIPE, and no descriptor survives a `fork` or an `exec`.
 
-use super::other_users;
 use crate::bootstrap::key::Key;
 use crate::os::close_on_fork::CloseOnFork;
 use coscatter_os::standard_streams;
@@ -109,7 +108,7 @@ impl Socket {
     }
 
     /// A local socket that takes no files yet, where the kernel can see to that. Those that it accepts inherit this.
-    fn local() -> io::Result<Socket> {
+    pub fn local() -> io::Result<Socket> {
         let socket = Socket::new(AddressFamily::UNIX)?;
         socket.set_option(libc::SOL_SOCKET, SO_PASSRIGHTS, 0);
         Ok(socket)
@@ -155,24 +154,6 @@ impl Socket {
         net::bind(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
         net::listen(&socket, BACKLOG)?;
         Ok(socket)
-    }
-
-    pub fn connect_locally(key: &Key, beside: SocketAddr) -> io::Result<Socket> {
-        Socket::connect_to(&local_name(key, beside))
-    }
-
-    /// Another user may have taken a dead rank's name. That counts as nobody listening.
-    pub fn connect_to(name: &str) -> io::Result<Socket> {
-        if other_users::is_clogged() {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        let socket = Socket::local()?;
-        net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
-        if socket.admit_own_user() {
-            return Ok(socket);
-        }
-        other_users::discard(vec![socket]);
-        Err(io::ErrorKind::ConnectionRefused.into())
     }
 
     #[cfg(test)]

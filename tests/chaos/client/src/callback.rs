@@ -2,9 +2,9 @@
 
 use crate::Client;
 use crate::record::{describe, now};
-use crate::typed::{Bits, Call};
-use chaos_workload::Dice;
-use coscatter::{Chunk, Op, Round};
+use crate::typed::{Bits, Call, Outcome, by_type};
+use chaos_workload::{Dice, Type};
+use coscatter::{Chunk, Op, Round, World};
 use serde_json::{Value, json};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -153,4 +153,21 @@ impl<'a> Callback<'a> {
     pub fn describe(&self) -> Value {
         json!({"call": self.call, "passes": self.passes, "next": self.next, "disorder": self.disorder})
     }
+}
+
+impl Call {
+    pub fn scatter_from(self, world: &World, deadline: Option<Duration>, callback: &mut Callback) -> Outcome {
+        by_type!(self.ty, scatter_from_as(self, world, deadline, callback))
+    }
+}
+
+fn scatter_from_as<T: Bits>(
+    call: Call,
+    world: &World,
+    deadline: Option<Duration>,
+    callback: &mut Callback,
+) -> Outcome {
+    let (mut values, options, items) = (call.typed::<T>(), call.options(deadline), callback.items);
+    let make = |range, out: &mut Chunk<'_, i64, T>| callback.make(range, out, &call, &mut values);
+    Ok(Box::new(world.scatter_from_with(&call.layout, call.op, items, make, options)?))
 }

@@ -1,10 +1,7 @@
 //! Hides a round's type of values from the rest of the client.
 
-use crate::callback::Callback;
 use chaos_workload::{self as workload, Step, Type, collect, digest};
-use coscatter::{
-    Chunk, Element, Layout, Op, Options, Order, Pattern, Result, Round, Scattered, Stats, World,
-};
+use coscatter::{Element, Layout, Op, Options, Order, Pattern, Result, Round, Scattered, Stats, World};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -39,6 +36,7 @@ macro_rules! by_type {
         }
     };
 }
+pub(crate) use by_type;
 
 /// A committed result.
 pub trait View {
@@ -122,10 +120,6 @@ impl Call {
         by_type!(self.ty, scatter_as(self, world, by, deadline))
     }
 
-    pub fn scatter_from(self, world: &World, deadline: Option<Duration>, callback: &mut Callback) -> Outcome {
-        by_type!(self.ty, scatter_from_as(self, world, deadline, callback))
-    }
-
     pub fn pattern(&self, world: &World) -> Result<Pattern> {
         world.pattern(&self.layout, &self.indices)
     }
@@ -144,13 +138,13 @@ impl Call {
         by_type!(self.ty, gather_as(self, world, by, deadline))
     }
 
-    fn options<T: Bits>(&self, deadline: Option<Duration>) -> Options<T> {
+    pub fn options<T: Bits>(&self, deadline: Option<Duration>) -> Options<T> {
         let options = Options::new().tag(self.tag);
         let options = if let Some(fill) = self.fill { options.fill(T::from(fill)) } else { options };
         if let Some(deadline) = deadline { options.deadline(deadline) } else { options }
     }
 
-    fn typed<T: Bits>(&self) -> Vec<T> {
+    pub fn typed<T: Bits>(&self) -> Vec<T> {
         collect(self.apart, self.values.iter().copied().map(T::from))
     }
 }
@@ -197,17 +191,6 @@ fn scatter_as<T: Bits>(
         None => narrowly!(call, |it| world.scatter_with(&call.layout, call.op, &it, &values, options)),
     };
     Ok(Box::new(result?))
-}
-
-fn scatter_from_as<T: Bits>(
-    call: Call,
-    world: &World,
-    deadline: Option<Duration>,
-    callback: &mut Callback,
-) -> Outcome {
-    let (mut values, options, items) = (call.typed::<T>(), call.options(deadline), callback.items);
-    let make = |range, out: &mut Chunk<'_, i64, T>| callback.make(range, out, &call, &mut values);
-    Ok(Box::new(world.scatter_from_with(&call.layout, call.op, items, make, options)?))
 }
 
 fn begin_as<T: Bits>(call: Call, world: &World) -> Result<Waiter> {

@@ -9,4 +9,3 @@ mod tally;
 
 pub use fingerprint::{Fingerprint, Imbalance, Verdict};
 pub use reference::Reference;
-pub use tally::untouched;

@@ -1,19 +1,9 @@
 //! One cell's exact answer in the making, as a few integers that can be combined in any order.
 
-use crate::bench::workload::{Operation, Values};
+use crate::bench::workload::{Operation, Values, untouched};
 use coscatter::Op;
 
 const SIGN: u64 = 1 << 63;
-
-/// The bits of a cell that nobody wrote to.
-pub fn untouched(op: Operation) -> u64 {
-    match op {
-        Operation::Sum | Operation::Or | Operation::Xor => 0,
-        Operation::And => u64::MAX,
-        Operation::Max => f64::NEG_INFINITY.to_bits(),
-        Operation::Min => f64::INFINITY.to_bits(),
-    }
-}
 
 /// The meaning of a cell's words. All zero is a cell without writes.
 #[derive(Clone, Copy)]

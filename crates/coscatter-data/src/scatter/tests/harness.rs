@@ -70,7 +70,7 @@ impl Job {
     }
 
     /// Cells, and whole numbers of 50 bits: so sums need rounding, and 128-bit integers can check them.
-    fn job_config_of(&self, rank: u32) -> impl Iterator<Item = (u64, u64)> {
+    fn terms_of(&self, rank: u32) -> impl Iterator<Item = (u64, u64)> {
         let salt = mix(self.seed << 16 | u64::from(rank));
         (0..(self.writes)(rank))
             .map(move |n| ((self.aim)(n, mix(salt ^ n)) % self.cells, mix(!salt ^ n) >> 14))
@@ -79,15 +79,14 @@ impl Job {
     pub fn input(&self, rank: u32) -> Held {
         let wide = |bits: u64| f64::from_bits((1024 - self.binades / 2 + bits % self.binades) << 52 | bits);
         let mut held = Held(Vec::new(), Vec::new());
-        for (cell, bits) in self.job_config_of(rank) {
+        for (cell, bits) in self.terms_of(rank) {
             held.extend([(cell, bits as f64)]);
             held.1.extend(self.has_pairs.then(|| f64::from_bits(!bits)));
             held.extend((self.binades > 0).then(|| (cell, wide(bits))));
         }
         if self.binades > 0 {
             held.extend(
-                self.job_config_of((rank + self.ranks / 2) % self.ranks)
-                    .map(|(cell, bits)| (cell, -wide(bits))),
+                self.terms_of((rank + self.ranks / 2) % self.ranks).map(|(cell, bits)| (cell, -wide(bits))),
             );
         }
         held
@@ -95,17 +94,17 @@ impl Job {
 
     /// The touched cells in order, with the bits of their sums.
     fn answer(&self) -> Vec<(u64, u64)> {
-        let mut job_config: Vec<_> = (0..self.ranks).flat_map(|rank| self.job_config_of(rank)).collect();
-        job_config.sort_unstable();
+        let mut terms: Vec<_> = (0..self.ranks).flat_map(|rank| self.terms_of(rank)).collect();
+        terms.sort_unstable();
         if self.has_pairs {
-            job_config.dedup_by_key(|&mut (cell, _)| cell);
-            return job_config
+            terms.dedup_by_key(|&mut (cell, _)| cell);
+            return terms
                 .into_iter()
                 .flat_map(|(cell, it)| [(cell, (it as f64).to_bits()), (cell, !it)])
                 .collect();
         }
         let sum = |same: &[(u64, u64)]| same.iter().map(|&(_, term)| u128::from(term)).sum::<u128>() as f64;
-        job_config.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, sum(same).to_bits())).collect()
+        terms.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, sum(same).to_bits())).collect()
     }
 
     pub fn workspaces(&self) -> Vec<Workspace> {
