@@ -99,6 +99,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 
 | page | question |
 |---|---|
+| [crates-and-names](crates-and-names.md) | How is the code divided, and what are its parts called? Older pages use the names that it lists as old. |
 | [joining](joining.md) | How do ranks find each other with nothing configured? |
 | [launcher](launcher.md) | How does a job leave nothing behind? |
 | [bindings](bindings.md) | How do four languages offer one contract? |

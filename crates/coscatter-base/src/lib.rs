@@ -1,7 +1,5 @@
 //! The words that the other crates of coscatter share. Nothing here has behaviour over time. Programs use `coscatter`.
 
-#![allow(missing_docs)]
-
 mod call;
 pub mod codec;
 mod commit_state;

@@ -5,8 +5,6 @@
 //! between two hosts is cut, frames take a detour through a third, and when a relay is down they go
 //! straight. Relays keep no state: they may drop a frame, and the two ends make up for it.
 
-#![allow(missing_docs)]
-
 mod backlog;
 mod buffers;
 mod distance;
@@ -62,17 +60,24 @@ const JAM_TIMEOUTS: Duration = Duration::from_secs(2);
 /// What the links must do.
 #[derive(Debug)]
 pub enum Output {
+    /// Put this frame on the link to this neighbour.
     Send(Rank, Frame, Urgency),
+    /// Drop the link to this neighbour.
     Disconnect(Rank),
 }
 
 /// Running totals of this rank's traffic.
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
+    /// To other hosts.
     pub sent_bytes: u64,
+    /// From other hosts.
     pub received_bytes: u64,
+    /// Within this host.
     pub shared_bytes: u64,
+    /// The frames that were sent again.
     pub resends: u64,
+    /// The frames that went by a third host.
     pub detours: u64,
 }
 
@@ -108,6 +113,7 @@ pub struct Channels {
 }
 
 impl Channels {
+    /// The channels of a process that knows no peer yet.
     pub fn new(settings: &Settings, incarnation: Incarnation) -> Channels {
         Channels {
             me: (settings.rank, incarnation),
@@ -486,19 +492,23 @@ impl Channels {
         self.pools.of(rank, self.roster.as_ref()?.member_infos().get(rank.index())?.incarnation)
     }
 
+    /// The ranks that it talks to, once it has been told.
     pub fn roster(&self) -> Option<&Arc<Roster>> {
         self.roster.as_ref()
     }
 
+    /// What has moved so far.
     pub fn traffic(&self) -> Traffic {
         self.traffic
     }
 
+    /// When its next timer is due.
     pub fn wake_at(&self) -> Option<Time> {
         let owed = (!self.owed.is_empty()).then_some(Time::ZERO);
         [owed, self.look_at, self.throttle.wake_at(), self.read_window.wake_at()].into_iter().flatten().min()
     }
 
+    /// The next thing that the links must do.
     pub fn poll(&mut self) -> Option<Output> {
         let output = self.out.pop_front();
         if let Some(Output::Disconnect(neighbour)) = output {

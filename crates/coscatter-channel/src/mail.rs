@@ -11,9 +11,13 @@ use std::collections::VecDeque;
 /// The part of a rank that a message is for. Messages for an epoch or round that is over are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Topic {
+    /// The agreement on the next epoch.
     Recovery,
+    /// Reads and repairs of kept blocks.
     Results,
+    /// An epoch's votes, log and outcomes.
     Coordinator(EpochId),
+    /// A round's reports and plan.
     Survey(EpochId, Round),
     /// The last part is a digest of the call and the routes.
     Exchange(EpochId, Round, [u8; 8]),
@@ -29,8 +33,11 @@ impl Topic {
 
 /// What the parts of a rank share: the channels and the time.
 pub struct Mail {
+    /// This rank.
     pub me: Rank,
+    /// The time of the present turn.
     pub now: Time,
+    /// The ways to the other ranks.
     pub channels: Channels,
     /// Messages from this rank to itself.
     pub own: VecDeque<Bytes>,

@@ -13,6 +13,7 @@ pub const PING_WAIT: Duration = Duration::from_millis(600);
 const LONG_WAIT: Duration = Duration::from_secs(1);
 
 impl Channels {
+    /// Whether `rank` answers.
     pub fn health(&self, now: Time, rank: Rank) -> Health {
         self.peers.get(&rank).map_or(Health::Well, |peer| peer.health(now, &self.timeouts))
     }

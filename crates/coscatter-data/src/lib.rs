@@ -3,8 +3,6 @@
 //! Each module imports only from those before it: [`combine`], [`plan`], `flow`, `source`, `pattern`, `survey`,
 //! `workspace`, and side by side `scatter` and `gather`. Programs use `coscatter`.
 
-#![allow(missing_docs)]
-
 pub mod combine;
 mod flow;
 mod gather;

@@ -13,8 +13,11 @@ const MAX_CAMPS: usize = 4;
 /// What a rank's caller asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
+    /// A scatter of this kind.
     Scatter(Spec),
+    /// The end of the job.
     Close,
+    /// A gather of this kind.
     Gather(Spec),
 }
 
@@ -52,6 +55,7 @@ pub struct Report {
     /// How many ranks have named each host as a neighbour, unless some rank writes to too many to name them.
     writers: BTreeMap<Host, u32>,
     writes_widely: bool,
+    /// The range of the exponents of these ranks' values.
     pub exponents: Exponents,
     /// Those of the round before.
     pub finishes: Finishes,
@@ -60,6 +64,7 @@ pub struct Report {
 }
 
 impl Report {
+    /// The report of one rank that has made its call.
     pub fn called(
         rank: Rank,
         intent: Intent,
@@ -87,6 +92,7 @@ impl Report {
         Report { camps, fault: Some(fault), ..Report::default() }
     }
 
+    /// Adds the report of other ranks.
     pub fn merge(&mut self, other: Report) {
         for camp in other.camps {
             if let Some(ours) = self.camps.iter_mut().find(|ours| ours.intent == camp.intent) {
@@ -169,6 +175,7 @@ impl Report {
         self.writers.values().copied().max().filter(|&ranks| (ranks as usize) < topology.size())
     }
 
+    /// Where these ranks' writes go, for the planner.
     pub fn into_summary(self) -> Summary {
         self.summary.unwrap_or_default()
     }

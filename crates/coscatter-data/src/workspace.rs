@@ -9,14 +9,17 @@ use std::sync::Arc;
 
 /// The memory that a rank keeps from round to round, so that a steady job takes no page faults.
 pub struct Workspace {
+    /// The pages that this rank's source fills.
     pub pool: Arc<Region>,
     pub(crate) messages: Buffers,
     pub(crate) source: Kept,
     pub(crate) accumulators: Accumulators,
+    /// The memory of expired blocks.
     pub recycler: Recycler,
 }
 
 impl Workspace {
+    /// One that has nothing yet but its pool and the arena for messages.
     pub fn new(pool: Arc<Region>, messages: Buffers) -> Workspace {
         Workspace {
             pool,

@@ -34,9 +34,11 @@ pub fn count_forks() {
 #[derive(Debug, Default)]
 pub struct ProcessLock(AtomicU32);
 
+/// Holds a [`ProcessLock`] until it is dropped.
 pub struct ProcessGuard<'a>(&'a AtomicU32);
 
 impl ProcessLock {
+    /// Waits for the lock.
     pub fn lock(&self) -> ProcessGuard<'_> {
         let process = std::process::id();
         while self.0.swap(process, SeqCst) == process {
@@ -58,11 +60,13 @@ impl Drop for ProcessGuard<'_> {
 pub struct SetOnce<T>(AtomicPtr<T>, PhantomData<std::sync::OnceLock<T>>);
 
 impl<T> SetOnce<T> {
+    /// The value, once it has been set.
     pub fn get(&self) -> Option<&T> {
         // SAFETY: it is null or from a box, which only a unique borrow frees.
         unsafe { self.0.load(SeqCst).as_ref() }
     }
 
+    /// Like [`get`](Self::get), to change it.
     pub fn get_mut(&mut self) -> Option<&mut T> {
         // SAFETY: it is null or from a box, and the borrow is unique.
         unsafe { self.0.get_mut().as_mut() }
@@ -77,6 +81,7 @@ impl<T> SetOnce<T> {
         unsafe { &*value }
     }
 
+    /// Takes the value out, so that another can be set.
     pub fn take(&mut self) -> Option<T> {
         let value = std::mem::take(self.0.get_mut());
         // SAFETY: it is from a box, and this was the only pointer to it.

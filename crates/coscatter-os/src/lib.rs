@@ -2,8 +2,6 @@
 //!
 //! The crates of the protocol make no system call but through this one. Programs use `coscatter`.
 
-#![allow(missing_docs)]
-
 mod allowance;
 pub mod cpu;
 pub mod fork;

@@ -23,6 +23,7 @@ impl Timeline {
     /// The most bins that it has.
     pub const BINS: usize = 64;
 
+    /// Counts the bytes sent and received at this time of the round.
     pub fn add(&mut self, at: Duration, bytes: [u64; 2]) {
         if bytes == [0; 2] {
             return;

@@ -3,12 +3,16 @@
 use crate::combine::{BlockError, NoMemory};
 use coscatter_base::{BadInput, Fault, Layout, Malformed, Rank};
 
+/// What has stopped an exchange on this rank.
 #[derive(Clone, Debug)]
 pub enum ExchangeError {
+    /// A peer's message made no sense.
     Malformed(Malformed),
+    /// So many bytes could not be had.
     NoMemory(usize),
     /// The array has more tiles than can be numbered. This rank owns its largest block.
     TooLarge(Rank),
+    /// The caller's input is wrong.
     BadInput(BadInput),
     /// A gather is asked for a block that the caller has taken back.
     Withdrawn,
@@ -42,12 +46,14 @@ impl From<BadInput> for ExchangeError {
 }
 
 impl ExchangeError {
+    /// Blames the rank with the largest block.
     pub fn too_large(layout: &Layout) -> ExchangeError {
         let largest =
             (0..layout.ranks()).max_by_key(|&rank| layout.block(rank).end - layout.block(rank).start);
         ExchangeError::TooLarge(Rank(largest.unwrap_or(0) as u32))
     }
 
+    /// The fault with which `rank` votes no.
     pub fn fault(self, rank: Rank) -> Fault {
         match self {
             ExchangeError::Malformed(error) => Fault::Inconsistent { rank, what: error.0.into() },

@@ -11,11 +11,17 @@ pub enum PatternVersion {
     Mixed,
     /// All have a pattern that remembers nothing, and have sent their samples.
     Blank,
-    /// All remember this round of this epoch, and have sent no samples. `is_whole` if every dictionary had room.
-    Of { round: Round, is_whole: bool },
+    /// All remember this round of this epoch, and have sent no samples.
+    Of {
+        /// That round.
+        round: Round,
+        /// Every dictionary had room.
+        is_whole: bool,
+    },
 }
 
 impl PatternVersion {
+    /// Adds what other ranks remember.
     pub fn merge(&mut self, other: PatternVersion) {
         *self = match (*self, other) {
             (PatternVersion::Blank, PatternVersion::Blank) => PatternVersion::Blank,

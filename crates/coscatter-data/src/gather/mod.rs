@@ -143,6 +143,7 @@ impl Gather {
         Ok(())
     }
 
+    /// Whether its plan has come.
     pub fn is_planned(&self) -> bool {
         self.context.is_planned
     }
@@ -152,6 +153,7 @@ impl Gather {
         self.topic
     }
 
+    /// What its caller has asked for.
     pub fn call(&self) -> (Spec, &Layout) {
         (self.context.spec, self.context.routes.tiling.layout())
     }

@@ -17,6 +17,7 @@ pub struct Plan {
     pub weights: Weights,
     /// If each rank writes to few hosts and no host is written to by all: the most ranks that write to one.
     pub fan_in: Option<u32>,
+    /// What patterns may keep from their last round.
     pub reuse: Reuse,
     /// On rank 0, which made it: for about how many entries.
     #[serde(skip)]
@@ -36,9 +37,13 @@ pub enum Reuse {
     Never,
     /// Forget, and remember this round.
     Later,
-    /// The moves and weights are left out, and are those remembered. `is_whole` if the dictionaries can be used too.
-    /// `is_last` if the hosts' weights have changed, so that the next round needs a new plan.
-    AsBefore { is_whole: bool, is_last: bool },
+    /// The moves and weights are left out, and are those remembered.
+    AsBefore {
+        /// The dictionaries can be used too.
+        is_whole: bool,
+        /// The hosts' weights have changed, so that the next round needs a new plan.
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,8 +50,11 @@ use std::sync::Arc;
 
 /// One rank's part in a scatter.
 pub struct ScatterCall {
+    /// What the round computes.
     pub spec: Spec,
+    /// Who owns which cells.
     pub layout: Layout,
+    /// This rank's writes.
     pub input: Box<dyn Input>,
     /// It stands for the input's indices.
     pub pattern: Option<Arc<Pattern>>,
@@ -189,6 +192,7 @@ impl Exchange {
         Ok(())
     }
 
+    /// Whether its plan has come.
     pub fn is_planned(&self) -> bool {
         self.context.is_planned
     }
@@ -198,6 +202,7 @@ impl Exchange {
         self.routed.topic
     }
 
+    /// What its caller has asked for.
     pub fn call(&self) -> (Spec, &Layout) {
         (self.context.spec, self.context.routes.tiling.layout())
     }

@@ -27,6 +27,7 @@ const PIECES: u64 = u64::MAX;
 
 /// What must be stored: by this rank, of its own block or of a primary's.
 pub enum ToStore {
+    /// An encoded range of the block of the rank that it names.
     Piece(Rank, Bytes),
     /// That was the block's last piece.
     Whole(Rank),

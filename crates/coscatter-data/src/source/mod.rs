@@ -58,10 +58,13 @@ use stripes::Claims;
 pub struct SourceReport {
     /// None if the rank has set off without a plan.
     pub sample: Option<Sample>,
+    /// The range of its values' exponents.
     pub exponents: Exponents,
+    /// It has not set off early, and waits for a plan.
     pub needs_plan: bool,
     /// The hosts that the rank writes to, if it knows that they are few.
     pub neighbours: Option<BTreeSet<Host>>,
+    /// The round that its pattern remembers.
     pub pattern_version: PatternVersion,
 }
 
