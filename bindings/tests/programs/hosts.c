@@ -47,7 +47,7 @@ static void brief_rounds(void) {
     coscatter_layout_free(layout);
 }
 
-/* The stack is from a part of the heap that is younger than the first round. Only a caller that drives uses half of it. */
+/* The stack is from a part of the heap that is younger than the first round. Only a turn of the engine would use half of it. */
 static void a_coroutine_keeps_to_its_stack(void) {
     enum { BYTES = 32 << 10 };
     static ucontext_t back, coroutine;

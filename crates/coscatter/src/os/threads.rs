@@ -4,7 +4,6 @@ use crate::error::{Error, Result};
 use crate::os::floats::with_default_floats;
 use crate::os::signals::{self, Monitor};
 use nix::sys::signal::{SigSet, SigmaskHow};
-use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -124,29 +123,6 @@ pub fn thread_local_bytes() -> usize {
     sum
 }
 
-/// How much of this thread's stack is free. Zero if that is unknown, as on the stack of a coroutine.
-pub(crate) fn free_stack_bytes() -> usize {
-    thread_local!(static BOUNDS: Cell<Option<(usize, usize)>> = const { Cell::new(None) });
-    let (lowest, bytes) = BOUNDS.get().unwrap_or_else(stack_bounds);
-    BOUNDS.set(Some((lowest, bytes)));
-    (&raw const lowest).addr().checked_sub(lowest).filter(|&free| free < bytes).unwrap_or(0)
-}
-
-/// The lowest address of this thread's stack, and its size.
-fn stack_bounds() -> (usize, usize) {
-    let (mut attributes, mut lowest, mut bytes) = (MaybeUninit::uninit(), std::ptr::null_mut(), 0);
-    // SAFETY: the attributes are read and freed only if the first call has filled them in.
-    unsafe {
-        if libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()) == 0 {
-            libc::pthread_attr_getstack(attributes.as_ptr(), &raw mut lowest, &raw mut bytes);
-            libc::pthread_attr_destroy(attributes.as_mut_ptr());
-        }
-    }
-    // Under `ulimit -s unlimited` the main thread's reaches down to the heap, which then grows into it.
-    const MOST_BYTES: usize = 64 << 30;
-    (lowest.addr() + bytes.saturating_sub(MOST_BYTES), bytes.min(MOST_BYTES))
-}
-
 /// Runs `body`, and turns a panic into an error. Whatever it was working on must not be used again.
 pub(crate) fn contain<R>(body: impl FnOnce() -> R) -> Result<R> {
     catch_unwind(AssertUnwindSafe(body)).map_err(|panic| {
@@ -196,26 +172,5 @@ pub(crate) mod tests {
         let blocked = || SigSet::thread_get_mask().unwrap().contains(Signal::SIGUSR1);
         spawn("test", move || assert!(blocked())).unwrap().join().unwrap();
         assert!(!blocked());
-    }
-
-    #[cfg(all(target_env = "gnu", target_arch = "x86_64"))]
-    #[test]
-    #[should_panic(expected = "it would drive the engine")]
-    fn known_issue_a_coroutines_stack_that_lies_within_its_threads_passes_for_that() {
-        thread_local!(static FREE: Cell<usize> = const { Cell::new(0) });
-        extern "C" fn coroutine() {
-            FREE.set(free_stack_bytes());
-        }
-        let mut stack = [0_u8; 32 << 10];
-        // SAFETY: both contexts and the stack stay in place until the coroutine has returned.
-        unsafe {
-            let [mut back, mut context] = std::mem::zeroed::<[libc::ucontext_t; 2]>();
-            libc::getcontext(&raw mut context);
-            (context.uc_stack.ss_sp, context.uc_stack.ss_size) = (stack.as_mut_ptr().cast(), stack.len());
-            context.uc_link = &raw mut back;
-            libc::makecontext(&raw mut context, coroutine, 0);
-            libc::swapcontext(&raw mut back, &raw const context);
-        }
-        assert!(FREE.get() <= stack.len(), "it would drive the engine");
     }
 }

@@ -6,27 +6,30 @@ use super::demand::RunQueue;
 use super::progress_lock::ProgressLock;
 use super::spin::{BRIEF_ROUND, Driver};
 use super::turns::Engine;
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::os::floats::with_default_floats;
 use crate::os::heap::Reserve;
 use crate::os::logs::Logs;
 use crate::os::signals::Blocked;
 use crate::os::{spare, threads};
 use crate::progress::requests::{Drive, End};
-use std::sync::Arc;
+use corosensei::stack::DefaultStack;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use tracing::Dispatch;
 
 /// How often the engine looks whether the program has installed a subscriber for logs.
 const LOGS_CHECK: Duration = Duration::from_secs(1);
-/// A turn has been seen to need over 32 KiB of stack. A caller with less than this leaves the work to the thread.
-const LEAST_STACK_BYTES: usize = 128 << 10;
+/// A turn has been seen to need over 32 KiB. The rest is for the program's allocator and panic hook, and is not resident.
+const STACK_BYTES: usize = 512 << 10;
 
 /// What the engine's thread shares with the callers who stand in for it.
 pub(super) struct Shared {
     pub progress_lock: ProgressLock<Option<Engine>>,
+    /// Callers turn the engine on this. Their own may be a coroutine's, whose end no address tells.
+    stack: Mutex<DefaultStack>,
     /// Set only by whoever has the progress lock.
     alarm: Alarm,
     /// See [`Spin::is_brisk`](super::spin::Spin::is_brisk).
@@ -41,10 +44,11 @@ pub(super) struct Shared {
 
 impl Shared {
     /// Made on the engine's thread. It has no engine yet.
-    pub fn new(alarm: Alarm, logs: &Logs) -> Shared {
+    pub fn new(alarm: Alarm, stack: DefaultStack, logs: &Logs) -> Shared {
         let (is_brisk, has_core) = Default::default();
         Shared {
             progress_lock: ProgressLock::new(None),
+            stack: Mutex::new(stack),
             alarm,
             is_brisk,
             has_core,
@@ -92,7 +96,7 @@ impl Drive for Shared {
         self.reserves[Driver::Caller as usize].fill();
         let began = Instant::now();
         let gives_up = || is_done() || began.elapsed() > BRIEF_ROUND;
-        if !self.is_brisk.load(Relaxed) || threads::free_stack_bytes() < LEAST_STACK_BYTES {
+        if !self.is_brisk.load(Relaxed) {
             return;
         }
         let _blocked = Blocked::new();
@@ -102,7 +106,9 @@ impl Drive for Shared {
                 let _logs = Logs::share(self.logs.clone());
                 // If this fails, the thread only wakes for nothing.
                 let _ = self.alarm.turn_off();
-                let drove = threads::contain(|| engine.drive(began, is_done));
+                let mut stack = self.stack.lock().unwrap_or_else(PoisonError::into_inner);
+                let drove =
+                    corosensei::on_stack(&mut *stack, || threads::contain(|| engine.drive(began, is_done)));
                 let sleep = self.alarm.turn_on(*drove.as_ref().unwrap_or(&Duration::ZERO));
                 match drove.and(sleep.map_err(alarm_failed)) {
                     Ok(()) => self.is_brisk.store(engine.spin.is_brisk(), Relaxed),
@@ -117,6 +123,10 @@ impl Drive for Shared {
             self.affinity_hint.lend();
         }
     }
+}
+
+pub(super) fn callers_stack() -> Result<DefaultStack> {
+    DefaultStack::new(STACK_BYTES).map_err(|error| Error::from_io("mapping a stack", error))
 }
 
 pub(super) fn alarm_failed(error: std::io::Error) -> Error {

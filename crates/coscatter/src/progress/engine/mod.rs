@@ -32,7 +32,7 @@ use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Predecessor
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
 use coscatter_os::fork;
-use drivers::{Shared, alarm_failed};
+use drivers::{Shared, alarm_failed, callers_stack};
 use headroom::Headroom;
 use opening::Opened;
 use std::sync::Arc;
@@ -112,6 +112,7 @@ pub(crate) fn start(
     let net = Net::bind(net_config(config, &settings, key))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
     let alarm = Alarm::new(net.traffic()).map_err(alarm_failed)?;
+    let stack = callers_stack()?;
     let replies = requests.clone();
     let report = move |reply: Result<_>| {
         let halt = |error| Message::Halt(End::Broken(error));
@@ -127,7 +128,7 @@ pub(crate) fn start(
     let thread = threads::spawn("coscatter", move || {
         let mut logs = Logs::share(subscriber);
         let (requests, mut store) = (engine_requests, store);
-        let shared = Arc::new(Shared::new(alarm, &logs));
+        let shared = Arc::new(Shared::new(alarm, stack, &logs));
         let ran = threads::contain(|| {
             let memory = (Headroom::new(&settings.job_config), shared.reserves.clone());
             let mut node = Node::new(settings, boot);
