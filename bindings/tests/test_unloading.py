@@ -30,10 +30,13 @@ def test_a_plugin_that_joins_with_the_static_library_takes_no_more_memory_at_eac
     assert pages_left_by_a_static_plugin("join_and_end", prefix, tmp_path) < 10_000
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="only a join keeps the plugin loaded")
-def test_known_issue_a_static_plugin_that_never_joins_takes_no_more_memory_at_each_load(prefix, tmp_path):
-    if (pages := pages_left_by_a_static_plugin("make_a_layout", prefix, tmp_path)) >= 1000:
-        raise MemoryError(pages)
+@pytest.mark.parametrize("call", ["make_a_layout", "make_all_that_needs_no_world", "keep_layouts_until_the_end"])
+def test_a_static_plugin_that_never_joins_takes_no_more_memory_at_each_load(call, prefix, tmp_path):
+    assert pages_left_by_a_static_plugin(call, prefix, tmp_path) < 1000
+
+
+def test_a_layout_outlives_the_static_plugin_that_made_it(prefix, tmp_path):
+    pages_left_by_a_static_plugin("use_the_last_loads_layout", prefix, tmp_path)
 
 
 @pytest.mark.xfail(

@@ -35,6 +35,8 @@ struct Heaps {
     idle_bytes: usize,
     /// The free chunks of the last purge. Each must be paid for by a KiB, or freeing a fragmented heap would take quadratic time.
     purged_chunks: usize,
+    /// Those of either heap that have not been freed.
+    allocations: usize,
 }
 
 static STOCKED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -118,6 +120,7 @@ const fn new_heaps(is_reserve_gone: bool) -> Mutex<Heaps> {
         reserve: Dlmalloc::new_with_allocator(Pages::Reserved { is_given: Cell::new(is_reserve_gone) }),
         idle_bytes: 0,
         purged_chunks: 0,
+        allocations: 0,
     })
 }
 
@@ -133,6 +136,26 @@ extern "C" fn in_child() {
         GENERATION.fetch_add(1, Relaxed);
         // SAFETY: this is the child's only thread, and it is in no allocation.
         unsafe { HEAPS.0.get().write(new_heaps(true)) };
+    }
+}
+
+/// The priority puts it after the destructors of the plugin that holds the library, which may free its last handles.
+#[used]
+// SAFETY: the section holds pointers to functions of this type.
+#[unsafe(link_section = ".fini_array.00100")]
+static AT_UNLOAD: extern "C" fn() = unmap_if_empty;
+
+/// Each load of a plugin that holds the library would otherwise leave a heap behind.
+///
+/// It runs at the process's exit too, where other threads may go on. They begin a new heap.
+extern "C" fn unmap_if_empty() {
+    let _blocked = Blocked::new();
+    if let Ok(mut heaps) = heaps().try_lock()
+        && heaps.allocations == 0
+    {
+        let empty = std::mem::replace(&mut heaps.main, Dlmalloc::new_with_allocator(Pages::Mapped));
+        // SAFETY: nothing in it is in use.
+        unsafe { empty.destroy() };
     }
 }
 
@@ -208,17 +231,13 @@ unsafe impl GlobalAlloc for Allocator {
         let Locked(heaps, blocked) = &mut lock();
         // SAFETY: the caller's promises are those that a heap needs.
         unsafe {
-            let start = heaps.main.malloc(bytes + 1, align);
+            let mut start = heaps.main.malloc(bytes + 1, align);
             heaps.count(0, bytes);
-            let may_use_reserve = bytes <= CALLERS_BYTES || blocked.was_blocked();
-            marked(
-                if start.is_null() && may_use_reserve {
-                    heaps.reserve.malloc(bytes + 1, align)
-                } else {
-                    start
-                },
-                bytes,
-            )
+            if start.is_null() && (bytes <= CALLERS_BYTES || blocked.was_blocked()) {
+                start = heaps.reserve.malloc(bytes + 1, align);
+            }
+            heaps.allocations += usize::from(!start.is_null());
+            marked(start, bytes)
         }
     }
 
@@ -247,6 +266,7 @@ unsafe impl GlobalAlloc for Allocator {
             if let Some(heap) = locked.heap_of(start, layout.size()) {
                 heap.free(start, layout.size() + 1, layout.align());
                 locked.0.count(layout.size(), 0);
+                locked.0.allocations -= 1;
             }
         }
     }
