@@ -110,6 +110,9 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [the last host](the-last-host.md) | Which host finished last, and did its cores or its link hold it? |
 | [tidewater](tidewater.md) | How does the example resume after any crash, and where does its skew come from? |
 | [index-tuples](index-tuples.md) | Does a Python tuple hold cells or axes? |
+| [callers-stack](callers-stack.md) | How can a caller do the engine's work if nobody knows where its stack ends? |
+| [unloaded-heap](unloaded-heap.md) | What does a plugin leave behind when it is unloaded? |
+| [what-outlives-a-call](what-outlives-a-call.md) | Why do Fortran's `begin`, Python's `local` and its signal handlers stay as they are? |
 | [gil](gil.md) | May the Python module run without the GIL? |
 
 ## Checking

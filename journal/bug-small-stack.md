@@ -22,4 +22,4 @@ coroutine's, it never does. The engine's own thread then does the work.
 **Fix.** Only the top 64 GiB count. It costs nothing. `test_a_coroutine_keeps_to_its_stack_where_the_threads_own_has_no_limit` failed without it.
 
 **Still open.** A coroutine's stack that is a local array does lie in its thread's, and no address tells them apart. A cure would be a stack of the library's own, or no driving by callers at all. Neither was tried.
-`known_issue_a_coroutines_stack_that_lies_within_its_threads_passes_for_that` in `threads.rs` is expected to fail.
+`known_issue_a_coroutines_stack_that_lies_within_its_threads_passes_for_that` in `threads.rs` was expected to fail. [The first cure](callers-stack.md) has since replaced all of this.

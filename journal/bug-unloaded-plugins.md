@@ -22,4 +22,4 @@ That was already so while a world, or any thread that had called, was alive.
 
 One that only makes layouts still leaves a heap behind at each load. To mark it at any first call would take the loader's lock in calls that take none now, perhaps in the very `dlclose` that unloads it.
 To mark it as it is loaded would keep every such plugin from being unloaded, even one that makes no call. Neither was tried. A plugin can be linked with `-Wl,-z,nodelete`.
-`test_known_issue_a_static_plugin_that_never_joins_takes_no_more_memory_at_each_load` shows it.
+`test_known_issue_a_static_plugin_that_never_joins_takes_no_more_memory_at_each_load` showed it. [A third way](unloaded-heap.md) has since closed it.

@@ -109,7 +109,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [After a refused upgrade, the old version was refused too](bug-refused-upgrade-leaves-a-store.md) | fixed |
 | [Another user could pass for a rank's own, or keep the lock of its store](bug-other-users-leftovers.md) | **in part**: open for a `state` that is empty, damaged or made private by hand |
 | [Unloading the library, slow fork handlers, a vast layout on one rank, and a file left open](bug-small-leads.md) | **in part**: open for a fork handler from before the first join |
-| [A plugin that was unloaded hung its host, or leaked until the host aborted](bug-unloaded-plugins.md) | **in part**: open for a static plugin that never joins |
+| [A plugin that was unloaded hung its host, or leaked until the host aborted](bug-unloaded-plugins.md) | fixed, [also for one that never joins](unloaded-heap.md) |
 | [A Python daemon thread that was in a call aborted its program at the end](bug-daemon-thread-at-exit.md) | **open** |
 | [A store was named after a path's `repr`, and two faults where no thread can start](bug-paths-and-threads.md) | fixed, but for a handler's exception beside a bad argument |
 | [Python's `refuse` raised on one rank alone](bug-refusal-refused.md) | fixed |
@@ -124,7 +124,7 @@ Reviews and testers reproduced 71 bugs in c5f75ab, and found more while those we
 | [Five small faults of the bindings' calls](bug-small-finds-in-the-bindings.md) | fixed |
 | [On a shared file system without locks, old ranks woke and overwrote the job](bug-shared-store-without-locks.md) | fixed; on a full disk a restart elsewhere waits for room |
 | [A takeover missed the old process's last saves, and two starts at once renamed each other's file](bug-shared-store-without-locks.md#what-stays-open) | fixed, unless the successor ends just after its rename, or FUSE fails both renames |
-| [A caller with a stack of 32 KiB crashed in a brief round](bug-small-stack.md) | fixed, but for a coroutine whose stack is a local array |
+| [A caller with a stack of 32 KiB crashed in a brief round](bug-small-stack.md) | fixed, [also in any coroutine](callers-stack.md) |
 | [Rounds went on committing into a store that had been moved away](bug-store-moved-away.md) | fixed |
 | [A communicator's stored rounds were never found again](bug-stored-communicator.md) | fixed |
 | [Copies from an earlier placement could keep a job on a tight quota from joining](bug-stray-copies-fill-a-disk.md) | fixed |

@@ -31,7 +31,7 @@ void make_a_layout(void) {
 void make_all_that_needs_no_world(void) {
     coscatter_config *config;
     coscatter_layout *layout;
-    coscatter_grid grid = {.dimensions = 2, .shape = {8, 8}, .components = 1};
+    coscatter_grid grid = {.dimensions = 2, .shape = {8, 8}, .order = COSCATTER_ORDER_C};
     if (coscatter_config_new(&config) || coscatter_config_set(config, "COSCATTER_KEY", "a key of some length")) abort();
     if (!coscatter_config_set(config, "COSCATTER_BUGDET", "1GiB") || !*coscatter_last_error()) abort();
     coscatter_config_free(config);
