@@ -278,13 +278,13 @@ contains
     type(coscatter_result), intent(out) :: result
     integer, intent(out), optional :: stat
     integer(c_int32_t) :: status
-    status = c_open(world%handle, commit%round, layout%handle, commit%type, result%handle)
+    status = c_open(world%handle, commit%round, layout%handle, commit%type, 1_c_int64_t, result%handle)
     ! A commit shows a complex sum as one of floats. Only the layout tells, and the library checks the guess.
     if (status == COSCATTER_USAGE .and. commit%op == COSCATTER_SUM) then
       if (commit%type == COSCATTER_F32) status = c_open(world%handle, commit%round, layout%handle, &
-                                                        COSCATTER_F32_COMPLEX, result%handle)
+                                                        COSCATTER_F32_COMPLEX, 1_c_int64_t, result%handle)
       if (commit%type == COSCATTER_F64) status = c_open(world%handle, commit%round, layout%handle, &
-                                                        COSCATTER_F64_COMPLEX, result%handle)
+                                                        COSCATTER_F64_COMPLEX, 1_c_int64_t, result%handle)
     end if
     call finish_result(status, result, stat)
   end subroutine

@@ -302,10 +302,11 @@ module coscatter_c
       integer(c_size_t), intent(out) :: count
     end function
 
-    integer(c_int32_t) function c_open(world, round, layout, type, result) bind(C, name='coscatter_open')
+    integer(c_int32_t) function c_open(world, round, layout, type, first_index, result) &
+        bind(C, name='coscatter_open_counting')
       import
       type(c_ptr), value :: world, layout
-      integer(c_int64_t), value :: round
+      integer(c_int64_t), value :: round, first_index
       integer(c_int32_t), value :: type
       type(c_ptr), intent(out) :: result
     end function

@@ -425,6 +425,14 @@ coscatter_status coscatter_open(const struct coscatter_world *world,
                                 coscatter_type type,
                                 struct coscatter_result **result);
 
+// coscatter_open for Fortran. A round that the first release stored has no `first_index`, and counts from this one.
+coscatter_status coscatter_open_counting(const struct coscatter_world *world,
+                                         uint64_t round,
+                                         const struct coscatter_layout *layout,
+                                         coscatter_type type,
+                                         uint64_t first_index,
+                                         struct coscatter_result **result);
+
 // Makes settings from the environment's COSCATTER_* variables and those of the launcher.
 coscatter_status coscatter_config_new(struct coscatter_config **config);
 

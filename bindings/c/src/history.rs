@@ -98,11 +98,24 @@ pub extern "C" fn coscatter_open(
     r#type: TypeCode,
     result: Option<&mut MaybeUninit<Option<Box<ResultHandle>>>>,
 ) -> Code {
+    coscatter_open_counting(world, round, layout, r#type, 0, result)
+}
+
+/// coscatter_open for Fortran. A round that the first release stored has no `first_index`, and counts from this one.
+#[unsafe(no_mangle)]
+pub extern "C" fn coscatter_open_counting(
+    world: Option<&WorldHandle>,
+    round: u64,
+    layout: Option<&LayoutHandle>,
+    r#type: TypeCode,
+    first_index: u64,
+    result: Option<&mut MaybeUninit<Option<Box<ResultHandle>>>>,
+) -> Code {
     guard(|| {
         let result = cleared(result, "result")?;
         let (world, layout) = (&given(world, "world")?.0, &given(layout, "layout")?.0);
         let item = item_of(r#type)?;
-        *result = Some(with_element!(item.ty(), open(world, Round(round), layout, item))?);
+        *result = Some(with_element!(item.ty(), open(world, Round(round), layout, item, first_index))?);
         Ok(())
     })
 }
@@ -112,8 +125,9 @@ fn open<T: Element>(
     round: Round,
     layout: &Layout,
     item: Item,
+    first_index: u64,
 ) -> Result<Box<ResultHandle>, Trouble> {
-    let result = world.open_items::<T>(round, layout, item)?;
+    let result = world.open_items::<T>(round, layout, item)?.or_counting_from(first_index);
     item.check(result.op())?;
     Ok(ResultHandle::new(result).of_items(item))
 }

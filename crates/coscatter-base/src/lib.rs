@@ -25,7 +25,7 @@ pub use disk::{
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
 pub use intent::{Case, Intent, LastWorld, Origin, Topic};
-pub use layout::{GridError, Layout, LayoutError, Order};
+pub use layout::{GridError, Layout, LayoutError, Order, Subarray};
 pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};
 pub use stats::straggler::{Busy, Finish, Limit, Straggler};

@@ -27,7 +27,9 @@ fn place(id: EpochId) -> u8 {
 fn outcome(bounds: &Bounds, round: Round, verdict: Verdict) -> Outcome {
     Outcome::Failed(match verdict {
         Verdict::Commit(epoch) if bounds.is_gather(round.0 as u8) => return Outcome::Gathered(id(epoch)),
-        Verdict::Commit(epoch) => return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC }),
+        Verdict::Commit(epoch) => {
+            return Outcome::Committed(Record { round, epoch: id(epoch), spec: SPEC, ranks: 0 });
+        }
         Verdict::Timeout => Fault::Unreachable { rank: Rank(0) },
         Verdict::Disk => Fault::Disk { rank: Rank(0), error: String::new() },
         Verdict::Restarted | Verdict::HandOver(_) => Fault::Restarted { ranks: Vec::new() },

@@ -14,7 +14,7 @@ mod recovery;
 
 pub use control::{ClosedStore, Control, Output, Tombstone};
 pub use liveness::watch::Heartbeat;
-pub use membership::members::last_writer;
+pub use membership::members::{last_writer, upgraded_state};
 
 /// The digests of sample messages of this crate, which its tests keep up to date.
 pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");

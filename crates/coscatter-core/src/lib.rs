@@ -8,4 +8,5 @@ mod blocks;
 pub mod node;
 pub mod wire;
 
+pub use blocks::Label;
 pub use node::Node;

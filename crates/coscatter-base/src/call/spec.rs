@@ -116,6 +116,12 @@ impl Spec {
         Spec::new(layout, Op::Sum, ty, tag, 0)
     }
 
+    /// What `layout` has for a sum of format 4 that may be complex. That release stored it like a real one of twice the
+    /// components, and opened it as either.
+    pub fn unmarked_digest(layout_digest: u64) -> u64 {
+        layout_digest ^ 1
+    }
+
     /// Whether the operation applies to the type and to cells of so many components.
     pub fn check(&self) -> Result<(), BadInput> {
         if self.op.is_bitwise() && self.ty.is_float() {

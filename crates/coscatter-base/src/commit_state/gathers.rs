@@ -20,6 +20,11 @@ pub(super) struct Gathers {
 }
 
 impl Gathers {
+    pub fn new(runs: Vec<(Round, Round, EpochId)>, forgotten: Round) -> Gathers {
+        let runs = runs.into_iter().map(|(first, last, epoch)| Run { first, last, epoch });
+        Gathers { runs: runs.collect(), forgotten }
+    }
+
     /// The last of them, or round 0.
     pub fn last(&self) -> Round {
         self.runs.last().map_or(Round(0), |run| run.last)
@@ -65,7 +70,7 @@ pub(super) struct Extras {
     pub gathers: Gathers,
 }
 
-/// The first two have the bytes of an `Option`, which is what stores without a gather hold in this place.
+/// A job without gathers pays no more bytes than an `Option` takes.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
     Neither,

@@ -7,7 +7,7 @@ mod tests;
 use super::call::spec::Spec;
 use super::fault::Fault;
 use super::ids::{EpochId, Round};
-use gathers::Extras;
+use gathers::{Extras, Gathers};
 use serde::{Deserialize, Serialize};
 
 /// How many runs of failures keep their reasons.
@@ -22,6 +22,16 @@ pub struct Record {
     pub epoch: EpochId,
     /// What it computed.
     pub spec: Spec,
+    /// How many ranks the job had then, and so how many blocks there are.
+    pub ranks: u32,
+}
+
+/// The place of a checkpoint. A version that takes checkpoints can add a variant and keep the store's format,
+/// since this one refuses a store with a variant that it does not know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Checkpoint {
+    #[default]
+    None,
 }
 
 /// How a round ended.
@@ -53,9 +63,23 @@ pub struct CommitState {
     extras: Extras,
     /// How many of the last rounds were announced without word that most voters had saved them. 0 within the log.
     unsaved: u64,
+    checkpoint: Checkpoint,
 }
 
 impl CommitState {
+    /// The one that an earlier release has stored. The arguments are its fields.
+    pub fn upgraded(
+        (decided, expired, unsaved): (Round, Round, u64),
+        closes: Vec<Round>,
+        kept: Vec<Record>,
+        reasons: Vec<(Round, Round, Fault)>,
+        successor: Option<EpochId>,
+        (gathers, forgotten): (Vec<(Round, Round, EpochId)>, Round),
+    ) -> CommitState {
+        let extras = Extras { successor, gathers: Gathers::new(gathers, forgotten) };
+        CommitState { decided, expired, closes, kept, reasons, extras, unsaved, checkpoint: Checkpoint::None }
+    }
+
     /// The last round with an outcome, or round 0.
     pub fn decided(&self) -> Round {
         self.decided

@@ -8,7 +8,7 @@ const KEEP: u32 = 3;
 
 fn scatter(round: Round) -> Outcome {
     let spec = Spec::new(&Layout::blocks(1, 1), Op::Sum, Type::F64, 0, 0);
-    Outcome::Committed(Record { round, epoch: EPOCH, spec })
+    Outcome::Committed(Record { round, epoch: EPOCH, spec, ranks: 1 })
 }
 
 fn failure(rank: u32) -> Outcome {
@@ -109,16 +109,6 @@ fn a_log_with_a_failure_in_place_of_a_gather_does_not_extend_what_was_heard_nor_
     assert!(!after(&failed, [GATHERED]).extends(&gathered));
     assert!(!after(&gathered, [GATHERED]).extends(&failed));
     assert!(!gathered.has_commits_of(&failed) && failed.has_commits_of(&common));
-}
-
-#[test]
-fn a_commit_state_without_gathers_has_the_bytes_that_older_stores_hold() {
-    for successor in [None, Some(EPOCH)] {
-        let (kept, reasons) = (Vec::<Record>::new(), vec![(Round(1), Round(1), Fault::Forgotten)]);
-        let old = encode(&(Round(1), Round(0), Round(0), kept, reasons, successor, 1_u64));
-        let commit_state: CommitState = decode(&old).unwrap();
-        assert_eq!((commit_state.successor(), encode(&commit_state)), (successor, old));
-    }
 }
 
 #[test]

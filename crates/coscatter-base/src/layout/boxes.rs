@@ -1,5 +1,6 @@
 //! The boxes of a grid: their geometry, and why a set of them may be refused.
 
+use serde::{Deserialize, Serialize};
 use std::array::from_fn;
 use std::ops::Range;
 
@@ -7,7 +8,7 @@ use std::ops::Range;
 pub(super) const AXES: usize = 3;
 
 /// How the cells of a box follow each other in memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// The last index varies fastest, as in C and by default in NumPy.
     C,
@@ -23,6 +24,17 @@ impl Order {
             Order::Fortran => [0, 1, 2],
         }
     }
+}
+
+/// Where a block lies in its array, as `MPI_Type_create_subarray` has it. A linear layout has one dimension.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subarray {
+    /// The array's number of cells along each axis.
+    pub shape: Vec<u64>,
+    /// How the block holds its box.
+    pub order: Order,
+    /// The box, as a range along each axis, from 0.
+    pub ranges: Vec<Range<u64>>,
 }
 
 /// Boxes that don't tile their grid. Coordinates count from 0.

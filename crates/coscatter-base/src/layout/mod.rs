@@ -6,7 +6,7 @@ mod lattice;
 #[cfg(test)]
 mod tests;
 
-pub use boxes::{GridError, Order};
+pub use boxes::{GridError, Order, Subarray};
 
 use super::ids::{Rank, mix};
 use super::{BadInput, Cells};
@@ -249,6 +249,12 @@ impl Layout {
         let Some(grid) = &self.grid else { return vec![self.block(rank)] };
         let range = |axis: usize| grid.boxes.get(rank).map_or(0..0, |its| its.start[axis]..its.end[axis]);
         (0..grid.dimensions).map(range).collect()
+    }
+
+    /// Where the block of `rank` lies, as its label records it.
+    #[doc(hidden)]
+    pub fn subarray(&self, rank: Rank) -> Subarray {
+        Subarray { shape: self.shape().into(), order: self.order(), ranges: self.box_of(rank.index()) }
     }
 
     /// The number of the cell that these indices name, if any does. Both count from 0.

@@ -7,7 +7,7 @@
 use super::fencing::{Claim, Held};
 use crate::history::state::{Fence, Memory, Origin};
 use bytes::Bytes;
-use coscatter_base::codec::{append, decode, decode_prefix};
+use coscatter_base::codec::{append, decode, decode_prefix, encode};
 use coscatter_base::{EpochId, LockId, Malformed, Predecessor, Rank, Round, Time, Uptime};
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,19 @@ impl SavedMembers {
             self.claims.iter().map(|claim| if since.is_zero() { recall(claim) } else { claim.clone() });
         claims.map(|claim| Held::new(since, claim)).collect()
     }
+}
+
+/// The saved state for one of an earlier release. It names no members: their processes speak another version.
+pub fn upgraded_state(
+    memory: &Memory,
+    (lock, is_copy): (LockId, bool),
+    parting_yes: Option<(EpochId, Round)>,
+    writer: Option<(Bytes, Origin)>,
+) -> Vec<u8> {
+    let mut state = encode(memory);
+    SavedMembers { at: Uptime::default(), claims: Vec::new(), lock, is_copy, parting_yes, writer }
+        .append_to(&mut state);
+    state
 }
 
 /// The `StartupState::writer` of the process that saved this state.

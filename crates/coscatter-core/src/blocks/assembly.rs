@@ -88,7 +88,7 @@ impl Assembly {
             self.waiting_bytes -= record.len();
             if self.decoded() == self.total {
                 let mut block = self.block.take().filter(Block::is_covered).ok_or(NOT_WHOLE)?;
-                block.first_index = decode(&record)?;
+                block.first_index = (!record.is_empty()).then(|| decode(&record)).transpose()?;
                 sound(record);
                 return Ok(Some(block));
             }
@@ -107,8 +107,9 @@ impl Assembly {
     /// Gives the number of values that the record covers.
     fn add(&mut self, record: &[u8], run: &mut Run) -> Result<u64, BlockError> {
         let Some(block) = &mut self.block else {
-            let Label { spec, values, .. } = decode(record)?;
-            self.block = Some(Block::of(&spec, values, &self.recycler.clone().unwrap_or_default()));
+            let Label { spec, values, subarray, .. } = decode(record)?;
+            let block = Block::of(&spec, values, &self.recycler.clone().unwrap_or_default());
+            self.block.insert(block).subarray = subarray;
             return Ok(0);
         };
         let Piece { offset, width } = Piece::decode(block.shape().0, record, run)?;

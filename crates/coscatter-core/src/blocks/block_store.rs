@@ -3,18 +3,22 @@
 use super::message::Message;
 use bytes::Bytes;
 use coscatter_base::codec::encode;
-use coscatter_base::{BlockId, CommitState, DiskRequest, EpochId, Rank, Round, Spec};
+use coscatter_base::{BlockId, CommitState, DiskRequest, EpochId, Rank, Round, Spec, Subarray};
 use coscatter_channel::{Mail, Topic};
 use coscatter_data::combine::Block;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// The first record of a stored block. Its pieces follow, and the last is its owner's first index.
+/// The first record of a stored block. Its pieces follow, and the last is its owner's first index, or empty.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Label {
+pub struct Label {
+    /// What its round computed.
     pub spec: Spec,
+    /// How many values it has, touched or not.
     pub values: u64,
+    /// Where it lies in the array, unless its round was stored before format 6.
+    pub subarray: Option<Subarray>,
     /// What the writer knew to be decided, which shows it up if the log's disks turn out to be old.
     pub memory: Bytes,
 }

@@ -17,7 +17,8 @@ mod shortage;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use block_store::{BlockStore, Label};
+pub(crate) use block_store::BlockStore;
+pub use block_store::Label;
 pub(crate) use holders::Holders;
 pub(crate) use reader::Reading;
 

@@ -375,8 +375,8 @@ impl Repair {
         if let Some((record, block)) = record.zip(block_store.blocks.get(&id).cloned()) {
             if self.rewritten.is_none() {
                 block_store.remove_stored(id);
-                block_store
-                    .begin(id, &Label { spec: record.spec, values: block.shape().1, memory: memory() });
+                let (values, subarray) = (block.shape().1, block.subarray.clone());
+                block_store.begin(id, &Label { spec: record.spec, values, subarray, memory: memory() });
             }
             self.rewritten =
                 encode_some(&block, self.rewritten.unwrap_or(0), |it| block_store.append(id, it));

@@ -42,7 +42,7 @@ pub(super) fn encode_some(block: &Block, mut from: u64, mut take: impl FnMut(Byt
         }
         from = end;
     }
-    take(encode(&block.first_index).into());
+    take(block.first_index.as_ref().map(encode).unwrap_or_default().into());
     None
 }
 
@@ -65,8 +65,9 @@ mod tests {
                 let (slots, words) = ((0..width as u32).collect(), (at..at + width).collect());
                 block.insert(at, width, &Run { slots, words, ..Run::default() }).unwrap();
             }
-            block.first_index = 1;
-            let mut records = vec![encode(&Label { spec, values: len, memory: Bytes::new() }).into()];
+            block.first_index = Some(1);
+            let mut records =
+                vec![encode(&Label { spec, values: len, subarray: None, memory: Bytes::new() }).into()];
             let mut from = Some(0);
             while let Some(at) = from {
                 from = encode_some(&block, at, |record| records.push(record));
@@ -76,7 +77,7 @@ mod tests {
             assembly.end_batch(total);
             let mut turns = std::iter::repeat_with(|| assembly.work(&mut Quantum::new(), drop).unwrap());
             let again = turns.find_map(|block| block).unwrap();
-            assert!(again.first_index == 1 && again.touched::<u64>(0).eq(block.touched::<u64>(0)));
+            assert!(again.first_index == Some(1) && again.touched::<u64>(0).eq(block.touched::<u64>(0)));
         }
     }
 }

@@ -444,7 +444,7 @@ impl Judge {
             (self.shape(round).layout.block(rank.index()), u64::from(record.spec.components));
         let (_, expected, first_indices) = self.result(record)?;
         ensure!(
-            block.first_index == first_indices[rank.index()],
+            block.first_index == Some(first_indices[rank.index()]),
             "promise 3: rank {rank} counts round {round} anew"
         );
         let checked = block::check(block, record, cells.start * width..cells.end * width, expected);

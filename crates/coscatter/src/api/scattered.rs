@@ -56,6 +56,7 @@ pub struct Scattered<T> {
     pub(crate) record: Record,
     layout: Layout,
     pub(crate) block: Arc<Block>,
+    first_index: u64,
     stats: Arc<Stats>,
     element: PhantomData<T>,
 }
@@ -73,11 +74,18 @@ impl<T: Element> Scattered<T> {
         };
         let block = block.ok_or(Error::Lost { round: record.round, owner: rank })?;
         spare::make_room();
-        let (requests, layout, first) = (requests.clone(), layout.clone(), block.first_index);
+        let (requests, layout, first) = (requests.clone(), layout.clone(), block.first_index.unwrap_or(0));
         for range in &mut stats.hot_ranges {
             (range.start, range.end) = (range.start.wrapping_add(first), range.end.wrapping_add(first));
         }
-        Ok(Scattered { requests, rank, record, layout, block, stats: stats.into(), element: PhantomData })
+        let (first_index, stats) = (first, stats.into());
+        Ok(Scattered { requests, rank, record, layout, block, first_index, stats, element: PhantomData })
+    }
+
+    /// The same result, which counts from `first_index` if its round has recorded none.
+    #[doc(hidden)] // The first release's results counted from 1 in Fortran, and from 0 in other languages.
+    pub fn or_counting_from(self, first_index: u64) -> Self {
+        Scattered { first_index: self.block.first_index.unwrap_or(first_index), ..self }
     }
 
     /// The values of all this rank's cells, a cell's components next to each other. Untouched ones hold the fill.
@@ -209,7 +217,7 @@ impl<T: Element> Scattered<T> {
     /// [`read`](Self::read), [`local_cells`](Self::local_cells), [`touched`](Self::touched) and the hot
     /// ranges count from it.
     pub fn first_index(&self) -> u64 {
-        self.block.first_index
+        self.first_index
     }
 
     /// The round that made this result.

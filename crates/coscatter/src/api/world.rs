@@ -12,7 +12,7 @@ use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
 use crate::progress::requests::{End, Message};
-use coscatter_base::{Durability, JobConfig, Layout, Op, Rank, Roster, Round};
+use coscatter_base::{Durability, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
 use std::fmt;
@@ -385,6 +385,7 @@ impl World {
         let (requests, layout) = (&self.engine.requests, &item.flat_layout(layout));
         let fits = |digest| {
             digest == complex_digest(layout)
+                || digest == Spec::unmarked_digest(layout.digest())
                 || (digest == layout.digest() && !matches!(item, Item::Complex(_)))
         };
         let refuse = |why: &str| Err(Error::Usage(format!("cannot open round {round}: {why}")));

@@ -122,7 +122,7 @@ fn place(rank: Rank, roster: &Roster, history: Option<EpochId>) -> Place {
 }
 
 fn committed(record: &Record, block: &Block, stats: &Stats) -> Committed {
-    let Record { round, epoch, spec } = *record;
+    let Record { round, epoch, spec, .. } = *record;
     Committed {
         round,
         epoch: epoch.0,
@@ -167,7 +167,8 @@ mod tests {
         let mut config = Config::default();
         config.record = Some(folder.path().into());
         let spec = Spec::new(&Layout::blocks(1, 1), Op::Sum, Type::U64, 0, 0);
-        let (record, mut stats) = (Record { round: Round(1), epoch: EpochId(1), spec }, Stats::default());
+        let (record, mut stats) =
+            (Record { round: Round(1), epoch: EpochId(1), spec, ranks: 1 }, Stats::default());
         stats.writes = 1;
         for len in [64, 4096, 1 << 20] {
             let (mut observer, block) =

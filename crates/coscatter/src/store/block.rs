@@ -6,8 +6,11 @@
 //!
 //! A second trailer, the *sync mark*, is written only after a sync of all that has succeeded. A block without it may
 //! read back whole from the page cache and yet be on no disk: a failed write leaves its pages clean.
+//!
+//! The block of an earlier release is never converted on the disk. Its records are upgraded as they are read.
 
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES};
+use super::upgrade::Release;
 use bytes::{Buf, BufMut, Bytes};
 use coscatter_base::codec::checksum;
 use coscatter_base::{Batch, BlockId, EpochId, LEAST_RECORD_BYTES, Rank, Round, SHORT_BATCH_BYTES};
@@ -68,8 +71,8 @@ pub(super) struct Index {
 }
 
 impl Index {
-    fn new() -> Index {
-        let end = (FORMAT_BYTES + TITLE_BYTES) as u64;
+    fn new(release: Option<Release>) -> Index {
+        let end = (TITLE_BYTES + if release == Some(Release::Unversioned) { 0 } else { FORMAT_BYTES }) as u64;
         Index { starts: vec![(0, end)], records: 0, end }
     }
 
@@ -98,7 +101,7 @@ pub(super) struct Encoder<W> {
 
 impl<W: Write> Encoder<W> {
     pub fn new(out: W, id: BlockId, stamp: u64) -> Encoder<W> {
-        let (index, title) = (Index::new(), Title::new(id, stamp));
+        let (index, title) = (Index::new(None), Title::new(id, stamp));
         Encoder { out, index, written_bytes: 0, title, gathered: Vec::new() }
     }
 
@@ -147,29 +150,43 @@ pub(super) fn erased() -> Vec<u8> {
     [&BLOCK_FORMAT.header()[..], &[0; TITLE_BYTES + HEADER_BYTES]].concat()
 }
 
+/// Whether a file begins as one that this release or an earlier one has erased.
+pub(super) fn is_erased(start: &[u8]) -> bool {
+    match BLOCK_FORMAT.split(start) {
+        // Damage zeroes files too, so one without a header is never taken for erased.
+        (Some(Release::Unversioned), _) => false,
+        (_, body) => body.starts_with(&[0; TITLE_BYTES + HEADER_BYTES]),
+    }
+}
+
 pub(super) fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "the block's file is damaged")
 }
 
 /// Hands over the records one at a time. They belong to an intact block only if its id follows.
 pub(super) fn decode(mut input: impl Read, mut take: impl FnMut(Bytes)) -> io::Result<(BlockId, Index)> {
-    let (title, mut index) = (read_title(&mut input)?, Index::new());
+    let (title, release) = read_title(&mut input)?;
+    let mut index = Index::new(release);
     while let Some(record) = read_record(&mut input, &title, index.records)? {
+        let number = index.records;
         index.push(record.len());
-        take(record);
+        take(upgraded(release, number, record)?);
     }
+    release.and_then(Release::added_record).into_iter().for_each(take);
     Ok((title.id(), index))
 }
 
 /// Which block a file is for. It may not be whole.
 pub(super) fn peek(mut input: impl Read) -> Option<BlockId> {
-    Some(read_title(&mut input).ok()?.id())
+    let (title, release) = read_title(&mut input).ok()?;
+    // Any bytes make a title, so one without a header before it must pass the first record's checksums.
+    (release != Some(Release::Unversioned) || read_record(&mut input, &title, 0).is_ok()).then(|| title.id())
 }
 
 /// The sync mark that a decoded block's file lacks, if it does.
 pub(super) fn missing_mark(mut input: impl Read + Seek, index: &Index) -> io::Result<Option<SyncMark>> {
     input.rewind()?;
-    let (mark, mut found) = (read_title(&mut input)?.sync_mark(index), Vec::new());
+    let (mark, mut found) = (read_title(&mut input)?.0.sync_mark(index), Vec::new());
     input.seek(SeekFrom::Start(index.bytes()))?;
     input.take(HEADER_BYTES as u64).read_to_end(&mut found)?;
     Ok((found != mark).then_some(mark))
@@ -183,7 +200,8 @@ pub(super) fn decode_batch(
     first: u64,
     batch_bytes: usize,
 ) -> io::Result<Batch> {
-    let title = Some(read_title(&mut input)?).filter(|title| title.id() == id).ok_or_else(damaged)?;
+    let (title, release) =
+        Some(read_title(&mut input)?).filter(|(title, _)| title.id() == id).ok_or_else(damaged)?;
     let next = index.starts.partition_point(|&(number, _)| number <= first);
     let ((mut number, offset), total) = (index.starts[next - 1], index.records);
     input.seek(SeekFrom::Start(offset))?;
@@ -193,29 +211,39 @@ pub(super) fn decode_batch(
         if number >= first {
             bytes += (HEADER_BYTES + record.len()).max(LEAST_RECORD_BYTES);
             records.try_reserve(1)?;
-            records.push(record);
+            records.push(upgraded(release, number, record)?);
         }
         number += 1;
     }
     if number == total && read_record(&mut input, &title, total)?.is_some() {
         return Err(damaged());
     }
+    let added = release.and_then(Release::added_record);
+    records.extend(added.clone().filter(|_| number == total && first <= total));
     // The engine copies a record at a time into its message, and can't fail cleanly. So the batch must leave room for that.
     let longest = records.iter().map(Bytes::len).max().unwrap_or(0);
     black_box(&mut Vec::<u8>::new()).try_reserve_exact(2 * longest + (256 << 10))?;
-    Ok(Batch { records, total })
+    Ok(Batch { records, total: total + u64::from(added.is_some()) })
 }
 
 fn cut_short(error: io::Error) -> io::Error {
     if error.kind() == ErrorKind::UnexpectedEof { damaged() } else { error }
 }
 
-fn read_title(input: &mut impl Read) -> io::Result<Title> {
-    let (mut format, mut title) = ([0; FORMAT_BYTES], Title([0; TITLE_BYTES]));
-    input.read_exact(&mut format).map_err(cut_short)?;
-    BLOCK_FORMAT.body(&format).ok_or_else(damaged)?;
-    input.read_exact(&mut title.0).map_err(cut_short)?;
-    Ok(title)
+/// With the earlier release that wrote it, if one did.
+fn read_title(input: &mut impl Read) -> io::Result<(Title, Option<Release>)> {
+    let (mut start, mut title) = ([0; FORMAT_BYTES], Title([0; TITLE_BYTES]));
+    input.read_exact(&mut start).map_err(cut_short)?;
+    let (release, begun) = BLOCK_FORMAT.split(&start);
+    Read::chain(begun, input).read_exact(&mut title.0).map_err(cut_short)?;
+    Ok((title, release))
+}
+
+/// An intact label that can't be upgraded is no damage, so its file is never given up.
+fn upgraded(release: Option<Release>, number: u64, record: Bytes) -> io::Result<Bytes> {
+    let Some(release) = release.filter(|_| number == 0) else { return Ok(record) };
+    let unknown = |_| io::Error::other("another version of coscatter wrote its label");
+    release.label(&record).map(Bytes::from).map_err(unknown)
 }
 
 /// Gives nothing for the trailer.

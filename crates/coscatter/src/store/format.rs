@@ -1,13 +1,15 @@
-//! The header that begins every file of a store, and the check that refuses a store of another format.
+//! The header that begins every file of a store, and the check that refuses a store of an unknown format.
 //!
 //! A header is a magic (8 bytes, the first four `COSC`), a version (4) and the CRC-32C of both (4). That layout
-//! never changes. Its checksum tells another version, which is refused, from a damaged header, which must not keep
+//! never changes. Its checksum tells an unknown version, which is refused, from a damaged header, which must not keep
 //! a rank from restarting.
 //!
-//! After raising a version, run `cargo xtask store-fixture`.
+//! Before raising a version that was released, freeze it in [`super::upgrade`]. Then run `cargo xtask store-fixture`.
 
 use super::folder::{Folder, unreadable};
 use super::names::{self, STATE};
+use super::slot::Slot;
+use super::upgrade::Release;
 use coscatter_base::codec::checksum;
 use rustix::fs::OFlags;
 use std::fs::File;
@@ -15,13 +17,13 @@ use std::io::{self, Read};
 use std::path::Path;
 
 /// The slots of the saved state, and the core's encoding of what they hold.
-pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 5 };
+pub(super) const STATE_FORMAT: Format = Format { magic: *b"COSCstat", version: 6 };
 /// A block's file, and the core's encoding of its records. The label holds a copy of the saved state.
-pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 5 };
+pub(super) const BLOCK_FORMAT: Format = Format { magic: *b"COSCblok", version: 6 };
 /// The job's name, and whether it has closed.
 pub(super) const JOB_FORMAT: Format = Format { magic: *b"COSCjob ", version: 1 };
 
-/// Every kind of file. A store with any other header is refused.
+/// Every kind of file.
 const KNOWN: &[Format] = &[STATE_FORMAT, BLOCK_FORMAT, JOB_FORMAT];
 
 pub(super) const FORMAT_BYTES: usize = 16;
@@ -45,9 +47,21 @@ impl Format {
         header
     }
 
-    /// What follows this format's header. Once [`check`] has passed, a file without that header is damaged.
+    /// What follows this format's header.
     pub fn body(self, bytes: &[u8]) -> Option<&[u8]> {
         bytes.strip_prefix(&self.header())
+    }
+
+    /// The earlier release that wrote a file of this kind, if one did, and what follows the header.
+    ///
+    /// Once [`check`] has passed, a file with no known header is damaged or unversioned. Its own checksums tell which.
+    pub fn split(self, bytes: &[u8]) -> (Option<Release>, &[u8]) {
+        let found = Format::of(bytes).filter(|found| found.magic == self.magic);
+        match found.map(|found| (found == self, Release::of(found.version))) {
+            Some((true, _)) => (None, &bytes[FORMAT_BYTES..]),
+            Some((false, Some(release))) => (Some(release), &bytes[FORMAT_BYTES..]),
+            _ => (Some(Release::Unversioned), bytes),
+        }
     }
 
     /// The format of an intact header, known or not.
@@ -57,12 +71,12 @@ impl Format {
     }
 }
 
-/// Fails if any file is of another format. It writes nothing, and must come before anything that does.
+/// Fails if any file is of a format that this version cannot read. It writes nothing, and must come before anything that does.
 ///
 /// Files of all names are looked at, since another version may have other names.
 pub(super) fn check(folder: &Folder) -> io::Result<()> {
     for name in folder.names()? {
-        let (mut bytes, most) = (Vec::new(), if name == STATE { 2 * SLOT_BYTES } else { 64 });
+        let (mut bytes, most) = (Vec::new(), if name == STATE { 2 * SLOT_BYTES } else { FORMAT_BYTES });
         match folder.open(&name, OFlags::RDONLY).and_then(|it| it.take(most as u64).read_to_end(&mut bytes)) {
             Err(error) if names::is_in_use(&name) && error.kind() != io::ErrorKind::NotFound => {
                 return Err(unreadable(&name, &error));
@@ -79,14 +93,14 @@ pub(super) fn check(folder: &Folder) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether a file may be of another format, as when a program's library is not of its launcher's version.
+/// Whether a file may be of an unknown format, as when a program's library is newer than its launcher.
 pub(super) fn may_be_foreign(path: &Path) -> bool {
     let mut bytes = Vec::new();
     let mut read = || File::open(path)?.take(SLOT_BYTES as u64).read_to_end(&mut bytes);
     path.is_file() && (read().is_err() || foreign(&bytes).is_some())
 }
 
-/// Whether this file is seen to be of another format.
+/// Whether this file is seen to be of an unknown format.
 pub(super) fn is_foreign(file: File) -> bool {
     let mut bytes = Vec::new();
     file.take(SLOT_BYTES as u64).read_to_end(&mut bytes).is_ok() && foreign(&bytes).is_some()
@@ -94,23 +108,19 @@ pub(super) fn is_foreign(file: File) -> bool {
 
 /// How these bytes differ from what this version reads, if they are intact and do.
 fn foreign(bytes: &[u8]) -> Option<String> {
-    let Some(found) = Format::of(bytes) else {
-        return is_unversioned(bytes).then(|| "has the format of 0.1.0".into());
-    };
+    if Slot::is_unreadable(bytes) {
+        return Some("has a state that no release wrote".into());
+    }
+    let found = Format::of(bytes)?;
     match KNOWN.iter().find(|known| known.magic == found.magic) {
         Some(known) if *known == found => None,
-        Some(known) => Some(format!("has format {}, and this one reads {}", found.version, known.version)),
+        Some(known) if *known != JOB_FORMAT && Release::of(found.version).is_some() => None,
+        Some(known) => Some(format!(
+            "has format {}, and this one reads {} and those of earlier releases",
+            found.version, known.version
+        )),
         None => Some(format!("is of the unknown kind `{}`", found.magic.escape_ascii())),
     }
-}
-
-/// Version 0.1.0 wrote no header, so its files are known by their first checksums.
-fn is_unversioned(bytes: &[u8]) -> bool {
-    // A checksum, a length, 16 bytes and the state.
-    let slot = || Some(word(bytes, 0)? == checksum(bytes.get(4..24 + word(bytes, 4)? as usize)?));
-    // A title of 28 bytes, 8 about the first record, and a checksum of both with that record's number between them.
-    let block = || Some(word(bytes, 36)? == checksum(&[&bytes[..28], &[0; 8], &bytes[28..36]].concat()));
-    slot() == Some(true) || block() == Some(true)
 }
 
 fn word(bytes: &[u8], at: usize) -> Option<u32> {

@@ -19,9 +19,11 @@ mod names;
 mod path;
 mod quarantine;
 mod serving;
+mod slot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod writer;
 
 pub(crate) use beside::FolderName;

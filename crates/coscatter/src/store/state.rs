@@ -3,51 +3,19 @@
 //! A save overwrites one slot in place and syncs it, so it needs no free space, and a torn write
 //! leaves the other slot whole. Then it is repeated in the other slot, without a sync, so that
 //! damage to one slot does not bring back an older state. The next save overwrites that repeat.
-//!
-//! A slot is the format's header, a checksum (4 bytes), a length (4), the id (8), the number of saves (8) and the state.
 
 use super::folder::{Folder, Standing, keep_in_place, unreadable};
-use super::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
+use super::format::{FORMAT_BYTES, SLOT_BYTES};
 use super::names::STATE;
 use super::quarantine::Quarantine;
-use bytes::{Buf, BufMut, Bytes};
-use coscatter_base::codec::checksum;
+use super::slot::{HEADER_BYTES, Slot};
+use bytes::{Buf, Bytes};
 use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 
-const HEADER_BYTES: usize = 24;
 const NEWLY_TAKEN_BYTES: u64 = 2 * SLOT_BYTES as u64 + 1;
-
-#[derive(Debug, PartialEq)]
-pub(super) struct Slot<'a> {
-    pub id: u64,
-    /// With none, there is no state.
-    pub saves: u64,
-    pub state: &'a [u8],
-}
-
-impl Slot<'_> {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = vec![0; 4];
-        bytes.put_u32_le(self.state.len() as u32);
-        bytes.put_u64_le(self.id);
-        bytes.put_u64_le(self.saves);
-        bytes.put_slice(self.state);
-        let sum = checksum(&bytes[4..]);
-        bytes[..4].copy_from_slice(&sum.to_le_bytes());
-        [&STATE_FORMAT.header()[..], &bytes].concat()
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Slot<'_>> {
-        let bytes = STATE_FORMAT.body(bytes)?;
-        let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
-        let (sum, state) = (header.get_u32_le(), rest.get(..header.get_u32_le() as usize)?);
-        let slot = Slot { id: header.get_u64_le(), saves: header.get_u64_le(), state };
-        (checksum(&bytes[4..HEADER_BYTES + state.len()]) == sum).then_some(slot)
-    }
-}
 
 /// Whether a state has been saved here, and is intact.
 pub(super) fn has_saves(folder: &Folder) -> io::Result<bool> {
@@ -104,8 +72,8 @@ impl StateFile {
                 "the store's saved state is damaged, so it will be set aside, and the store counts as new"
             );
         }
-        let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: &[] }));
-        let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(slot.state));
+        let (newest, slot) = intact.unwrap_or((0, Slot { id: new_id, saves: 0, state: Default::default() }));
+        let saved = (slot.saves > 0).then(|| Bytes::copy_from_slice(&slot.state));
         let (id, saves, image) = (slot.id, slot.saves, slot.encode());
         let is_newly_taken = file.metadata()?.len() == NEWLY_TAKEN_BYTES;
         Ok((
@@ -134,7 +102,7 @@ impl StateFile {
         let mut bytes = Vec::new();
         file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes).ok()?;
         let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::decode).max_by_key(|slot| slot.saves)?;
-        Some((slot.id, Bytes::copy_from_slice(slot.state)))
+        Some((slot.id, Bytes::copy_from_slice(&slot.state)))
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -148,7 +116,11 @@ impl StateFile {
     /// Makes durable what a crashed process had written, even if its sync failed. It changes no byte.
     pub fn sync(&self, folder: &Folder) -> io::Result<()> {
         if !self.is_new() && folder.standing()? == Standing::Sole {
-            self.file.write_all_at(&self.image, ((1 - self.spare) * SLOT_BYTES) as u64)?;
+            // The slot may be of an earlier format, so `image` could differ from it.
+            let (mut slot, at) = (Vec::new(), ((1 - self.spare) * SLOT_BYTES) as u64);
+            (&self.file).seek(io::SeekFrom::Start(at))?;
+            (&self.file).take(SLOT_BYTES as u64).read_to_end(&mut slot)?;
+            self.file.write_all_at(&slot[..Slot::length(&slot).unwrap_or(0)], at)?;
         }
         self.file.sync_data()
     }
@@ -345,7 +317,7 @@ impl StateFile {
             return Err(io::Error::other(format!("a state of {} bytes is too large to save", state.len())));
         }
         self.saves = self.saves.saturating_add(1);
-        let image = Slot { id: self.id, saves: self.saves, state }.encode();
+        let image = Slot { id: self.id, saves: self.saves, state: state.into() }.encode();
         self.file.write_all_at(&image, (self.spare * SLOT_BYTES) as u64)?;
         self.file.sync_data()?;
         self.spare = 1 - self.spare;

@@ -1,10 +1,14 @@
-//! `tests/stores` has a small job's stores in each format. The present one is read, and the others are refused untouched.
+//! `tests/stores` has a small job's stores in each format. Those of releases resume, and any other is refused untouched.
 //!
 //! After raising a version in `src/store/format.rs`, `cargo xtask store-fixture` adds the new format's.
 
 use crate::harness::reference::{Value, assert_same, bits, combine};
 use crate::harness::threads::{configs, each, job_with};
-use coscatter::{Config, Layout, Max, Min, Op, Or, Round, Sum, World};
+use crate::harness::wait_until;
+use coscatter::{Config, Layout, Max, Min, Op, Or, Order, Round, Sum, World};
+use coscatter_base::Subarray;
+use coscatter_base::codec::{checksum, decode};
+use coscatter_core::Label;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,10 +17,15 @@ use tempfile::{TempDir, tempdir};
 
 const SHAPE: &[usize] = &[1, 1];
 const CELLS: u64 = 200;
+/// The fixtures of earlier releases. `upgrades.rs` has more on them.
+pub const RELEASED: [&str; 4] =
+    ["0.1.0", "state-2-block-2-job-1", "state-4-block-4-job-1", "state-5-block-5-job-1"];
+/// A format between two releases.
+const UNRELEASED: &str = "state-3-block-3-job-1";
 
-type Contents = BTreeMap<PathBuf, Vec<u8>>;
+pub type Contents = BTreeMap<PathBuf, Vec<u8>>;
 
-fn fixtures() -> PathBuf {
+pub fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores")
 }
 
@@ -29,19 +38,19 @@ fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 /// The files of all ranks' stores.
-fn contents(root: &Path) -> Contents {
+pub fn contents(root: &Path) -> Contents {
     let read = |path: PathBuf| (path.strip_prefix(root).unwrap().to_owned(), fs::read(path).unwrap());
-    entries(root).flat_map(|store| entries(&store)).map(read).collect()
+    entries(root).filter(|it| it.is_dir()).flat_map(|store| entries(&store)).map(read).collect()
 }
 
-fn write(root: &Path, contents: &Contents) {
+pub fn write(root: &Path, contents: &Contents) {
     for (name, bytes) in contents {
         fs::create_dir_all(root.join(name).parent().unwrap()).unwrap();
         fs::write(root.join(name), bytes).unwrap();
     }
 }
 
-fn copy_of(contents: &Contents) -> TempDir {
+pub fn copy_of(contents: &Contents) -> TempDir {
     let root = tempdir().unwrap();
     write(root.path(), contents);
     root
@@ -112,19 +121,34 @@ fn stores_of_the_present_format_resume_with_their_values() {
 }
 
 #[test]
-fn stores_of_every_earlier_format_are_refused_with_every_byte_untouched() {
-    let present = fixtures().join(present(&new_stores()));
-    let earlier: Vec<PathBuf> = entries(&fixtures()).filter(|fixture| *fixture != present).collect();
-    assert!(!earlier.is_empty());
-    for before in earlier.iter().map(|fixture| contents(fixture)) {
+fn stores_of_every_release_resume_with_their_values() {
+    for release in RELEASED {
+        let root = copy_of(&contents(&fixtures().join(release)));
+        // The second start finds states of the present format beside the old blocks.
+        assert!(run_the_job(root.path()) && run_the_job(root.path()), "{release}");
+    }
+}
+
+/// Stores of formats that this version does not know: one from before it, and the next.
+fn unknown_formats() -> [Contents; 2] {
+    let mut later = new_stores();
+    for bytes in later.values_mut().filter(|bytes| !bytes.starts_with(b"COSCjob ")) {
+        for header in bytes.chunks_mut(64 << 10) {
+            header[8] += 1;
+            let sum = checksum(&header[..12]);
+            header[12..16].copy_from_slice(&sum.to_le_bytes());
+        }
+    }
+    [contents(&fixtures().join(UNRELEASED)), later]
+}
+
+#[test]
+fn stores_of_an_unknown_format_are_refused_with_every_byte_untouched() {
+    for before in unknown_formats() {
         // Each kind of file must be known for what it is without the other.
         for gone in ["nothing", "state", "block-"] {
             let mut before = before.clone();
             before.retain(|path, _| !path.file_name().unwrap().to_str().unwrap().starts_with(gone));
-            let is_present = |bytes: &[u8]| contents(&present).values().any(|it| it[..16] == bytes[..16]);
-            if before.values().all(|bytes| is_present(bytes)) {
-                continue;
-            }
             let root = copy_of(&before);
             for config in configs(SHAPE, on(root.path())) {
                 let error = World::join(config).err().unwrap().to_string();
@@ -136,12 +160,13 @@ fn stores_of_every_earlier_format_are_refused_with_every_byte_untouched() {
 }
 
 #[test]
-fn a_job_does_not_start_from_nothing_beside_its_stores_of_an_earlier_format() {
-    let present = fixtures().join(present(&new_stores()));
-    for fixture in entries(&fixtures()).filter(|fixture| *fixture != present) {
+fn a_job_does_not_start_from_nothing_beside_its_stores_of_another_format() {
+    let released = RELEASED.map(|it| (contents(&fixtures().join(it)), "has results of this job"));
+    let unknown = unknown_formats().map(|it| (it, "Another version of coscatter"));
+    for (stores, complaint) in released.into_iter().chain(unknown) {
         // Each rank has the disk that the other had.
         let disks = ["rank-1", "rank-0"].map(|store| {
-            let mut files = contents(&fixture);
+            let mut files = stores.clone();
             files.retain(|path, _| path.starts_with(store));
             copy_of(&files)
         });
@@ -150,7 +175,7 @@ fn a_job_does_not_start_from_nothing_beside_its_stores_of_an_earlier_format() {
             config.join_timeout = Duration::from_secs(20);
         };
         let errors = each(configs(SHAPE, swapped), |config| World::join(config).err().unwrap().to_string());
-        assert!(errors.iter().any(|error| error.contains("Another version of coscatter")), "{errors:?}");
+        assert!(errors.iter().any(|error| error.contains(complaint)), "{errors:?}");
     }
 }
 
@@ -182,6 +207,41 @@ fn a_refused_job_changes_no_byte_of_a_store_that_has_lost_its_name_and_the_right
         assert!(run_the_job(root.path()));
         for config in configs(SHAPE, stranger) {
             assert!(World::join(config).err().unwrap().to_string().contains("COSCATTER_JOB=fixture"));
+        }
+    }
+}
+
+/// The label of each block in these stores, with its owner.
+pub fn labels(stores: &Contents) -> Vec<(usize, Label)> {
+    let word = |bytes: &[u8], at: usize| u32::from_le_bytes(bytes[at..][..4].try_into().unwrap()) as usize;
+    let header = &contents(&fixtures().join(present(&new_stores()))).into_values().next().unwrap()[..16];
+    let blocks = stores.values().filter(|it| it.starts_with(header) && word(it, 44) > 0);
+    blocks.map(|it| (word(it, 32), decode(&it[56..][..word(it, 44)]).unwrap())).collect()
+}
+
+#[test]
+fn every_copy_of_a_block_says_where_it_lies_even_when_it_is_stored_again() {
+    let (root, boxes) = (tempdir().unwrap(), [[0..4, 0..2], [0..4, 2..7]]);
+    let layout = Layout::grid([4, 7], boxes.clone(), Order::Fortran).unwrap();
+    let own_blocks = |rank: usize| {
+        let files = entries(&root.path().join(format!("rank-{rank}")));
+        let is_own = |bytes: Vec<u8>| bytes.starts_with(b"COSCblok") && bytes.get(32) == Some(&(rank as u8));
+        Vec::from_iter(files.filter(|file| fs::read(file).is_ok_and(is_own)))
+    };
+    // An owner stores its block again from memory: first as the round has made it, and then as it has been loaded.
+    for _ in 0..2 {
+        job_with(SHAPE, on(root.path()), |world| {
+            if !world.restarted() {
+                world.scatter(&layout, Sum, &[3, 6], &[1.0]).unwrap();
+            }
+            own_blocks(world.rank()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+            wait_until(|| !own_blocks(world.rank()).is_empty());
+        });
+        let labels = labels(&contents(root.path()));
+        assert_eq!(labels.len(), 4);
+        for (owner, Label { subarray, .. }) in labels {
+            let ranges = boxes[owner].to_vec();
+            assert_eq!(subarray, Some(Subarray { shape: vec![4, 7], order: Order::Fortran, ranges }));
         }
     }
 }

@@ -34,3 +34,4 @@ mod statistics;
 mod succession;
 mod taken_seeds;
 mod tombstones;
+mod upgrades;

@@ -435,8 +435,8 @@ impl Coordinator {
             }
             (None, Some(Yes { stores, .. })) if !self.tally.yes_sent => {
                 self.tally.yes_sent = true;
-                let epoch = self.epoch();
-                let scattered = |spec| Outcome::Committed(Record { round, epoch, spec });
+                let (epoch, ranks) = (self.epoch(), self.epoch_config.epoch.size);
+                let scattered = |spec| Outcome::Committed(Record { round, epoch, spec, ranks });
                 (Message::Yes(round, self.tally.balance), stores.map_or(Outcome::Gathered(epoch), scattered))
             }
             _ => return,

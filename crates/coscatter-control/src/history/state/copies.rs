@@ -18,7 +18,7 @@ pub struct Origin {
     /// Against the process that stored its last epoch.
     pub fence: Fence,
     /// The last epochs in which it was, the latest first. Each has the last round that the copy had heard of or stored.
-    copied: Vec<(EpochId, Round)>,
+    pub copied: Vec<(EpochId, Round)>,
 }
 
 impl Origin {

@@ -10,7 +10,8 @@ const IN_BATCH: usize = BATCH_BYTES / 8 / WIDTH as usize;
 
 /// The records of a block of 12 MB in which value `n` has the bits `mix(n) >> 2`.
 fn records(asker: &Asker) -> Vec<Bytes> {
-    let label = Label { spec: asker.record.spec, values: WIDTH * PIECES, memory: Bytes::new() };
+    let label =
+        Label { spec: asker.record.spec, values: WIDTH * PIECES, subarray: None, memory: Bytes::new() };
     let piece = |nth| {
         let (offset, mut run, mut bytes) = (nth * WIDTH, Run::default(), Vec::new());
         run.slots.extend(0..WIDTH as u32);
@@ -35,7 +36,7 @@ fn batch(all: &[Bytes], first: u64) -> Batch {
 
 fn assert_whole(asker: &Asker, id: BlockId) {
     let block = asker.results.block_store.block(id).unwrap();
-    assert_eq!(block.first_index, 1);
+    assert_eq!(block.first_index, Some(1));
     assert!((0..WIDTH * PIECES).step_by(999).all(|at| block.raw(at) == Some(coscatter_base::mix(at) >> 2)));
 }
 

@@ -58,7 +58,7 @@ impl Asker {
         let mut mail = Mail { me, now: Time::ZERO, channels, own: VecDeque::new(), coordinator_messages: 0 };
         let spec = Spec::new(&layout(), Op::Sum, Type::F64, 0, 0);
         let (record, mut commit_state) =
-            (Record { round: Round(1), epoch: EpochId(1), spec }, CommitState::default());
+            (Record { round: Round(1), epoch: EpochId(1), spec, ranks: size }, CommitState::default());
         for round in (1..=rounds).map(Round) {
             commit_state.push(Outcome::Committed(Record { round, ..record }), job_config.keep);
         }
@@ -100,7 +100,8 @@ impl Asker {
 
     /// Answers a fetch with a block of one value, or with only its label.
     fn receive(&mut self, (nonce, id): (Nonce, BlockId), is_whole: bool) {
-        let label = encode(&Label { spec: self.record.spec, values: 1, memory: Bytes::new() });
+        let label =
+            encode(&Label { spec: self.record.spec, values: 1, subarray: None, memory: Bytes::new() });
         let mut piece = Vec::new();
         Piece { offset: 0, width: 1 }.encode(Type::F64, &Run::default(), &mut piece);
         let records = [label].into_iter().chain(is_whole.then_some(piece)).chain([encode(&0_u64)]);
@@ -324,7 +325,8 @@ fn a_block_that_there_is_no_memory_to_load_is_not_taken_for_damaged() {
     // The block's values take 800 kB, and nothing else takes half of that.
     let (width, pieces) = (1 << 31, 1000_u64);
     let run = Run { slots: (0..100).collect(), words: vec![1; 100], ..Run::default() };
-    let label = Label { spec: asker.record.spec, values: width * pieces, memory: Bytes::new() };
+    let label =
+        Label { spec: asker.record.spec, values: width * pieces, subarray: None, memory: Bytes::new() };
     let piece = |at| {
         let mut bytes = Vec::new();
         Piece { offset: at * width, width }.encode(Type::F64, &run, &mut bytes);

@@ -49,7 +49,8 @@ impl Current {
         let (me, memory, (spec, layout)) =
             (self.settings.rank, parts.control.memory_for_label(), self.exchange()?.call());
         let begin = |owner| {
-            let label = Label { spec, values: layout.values_of(owner), memory: memory.clone() };
+            let (values, subarray) = (layout.values_of(owner), Some(layout.subarray(owner)));
+            let label = Label { spec, values, subarray, memory: memory.clone() };
             parts.block_store.begin(self.block_id(owner), &label);
             self.block_id(owner)
         };
@@ -115,7 +116,8 @@ impl Current {
             }
             Stage::Exchanging(Transfer::Scatter(mut exchange)) => {
                 let (mut block, balance) = exchange.take_result().expect("a rank votes once");
-                block.first_index = self.first_index;
+                block.first_index = Some(self.first_index);
+                block.subarray = Some(exchange.call().1.subarray(self.settings.rank));
                 parts.block_store.hold(self.block_id(self.settings.rank), block);
                 self.vote_yes(parts, Some(exchange.call().0), balance);
                 Stage::Voted(Transfer::Scatter(exchange))

@@ -23,7 +23,7 @@ pub use recycler::{OpenRound, Recycler};
 
 use super::element::{Element, fills};
 use super::run::Run;
-use coscatter_base::{Malformed, Spec, Type};
+use coscatter_base::{Malformed, Spec, Subarray, Type};
 use coscatter_os::Allowance;
 use coscatter_os::cpu::at_full_speed;
 use coscatter_os::fork::{ProcessLock, SetOnce};
@@ -73,8 +73,10 @@ pub enum BlockError {
 /// The values of one rank's cells, in their own type. Those that were not touched hold the fill.
 #[derive(Debug)]
 pub struct Block {
-    /// The index by which its owner called the array's first cell: 0 in C, 1 in Fortran.
-    pub first_index: u64,
+    /// The index by which its owner called the array's first cell: 0 in C, 1 in Fortran. The first release did not record it.
+    pub first_index: Option<u64>,
+    /// Where it lies in the array. Stores before format 6 did not record that.
+    pub subarray: Option<Subarray>,
     ty: Type,
     /// The type of the same width by which values become words, and back.
     word_type: Type,
@@ -124,7 +126,8 @@ impl Block {
     pub fn new(ty: Type, len: u64, fill: u64, recycler: &Recycler) -> Block {
         static MADE: AtomicU64 = AtomicU64::new(0);
         let mut block = Block {
-            first_index: 0,
+            first_index: Some(0),
+            subarray: None,
             ty,
             word_type: ty,
             len,

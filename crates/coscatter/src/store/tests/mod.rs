@@ -4,7 +4,7 @@ pub(super) mod takeovers;
 
 use super::block::{Encoder, HEADER_BYTES, TITLE_BYTES};
 use super::format::{BLOCK_FORMAT, FORMAT_BYTES, Format, SLOT_BYTES, STATE_FORMAT};
-use super::state::Slot;
+use super::slot::Slot;
 use super::*;
 use coscatter_base::DiskRequest::{
     Append, CheckBlocks, DropDamaged, KeepDamaged, Load, Remove, Save, Seal, SetAside,
@@ -430,7 +430,7 @@ proptest! {
 
     #[test]
     fn any_change_to_a_slot_is_noticed(state in vec(any::<u8>(), 0..99), at: prop::sample::Index, bits in 1_u8..) {
-        let slot = Slot { id: 7, saves: 9, state: &state };
+        let slot = Slot { id: 7, saves: 9, state: state[..].into() };
         let mut bytes = slot.encode();
         let at = at.index(bytes.len());
         prop_assert_eq!(Slot::decode(&bytes), Some(slot));

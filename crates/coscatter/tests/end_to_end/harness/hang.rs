@@ -17,6 +17,9 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 /// If set, a folder that gets a numbered copy of the saved state at each of its syncs: what a power loss could leave.
 pub static SAVES: OnceLock<PathBuf> = OnceLock::new();
 
+/// If set, the process is killed as it is about to sync a file under this folder, after so many such syncs.
+pub static KILL_AT: OnceLock<(PathBuf, AtomicUsize)> = OnceLock::new();
+
 /// Until this is dropped, syncs of the files under a path don't return.
 pub struct Hang(PathBuf);
 
@@ -49,6 +52,12 @@ extern "C" fn fdatasync(file: libc::c_int) -> libc::c_int {
         let mut bytes = vec![0; state.metadata().unwrap().len() as usize];
         state.read_exact_at(&mut bytes, 0).unwrap();
         std::fs::write(folder.join(folder.read_dir().unwrap().count().to_string()), bytes).unwrap();
+    }
+    if let Some((folder, left)) = KILL_AT.get()
+        && std::fs::read_link(format!("/proc/self/fd/{file}")).is_ok_and(|path| path.starts_with(folder))
+        && left.fetch_sub(1, SeqCst) == 0
+    {
+        rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL).unwrap();
     }
     if COUNT.load(SeqCst) > 0
         && let Ok(path) = std::fs::read_link(format!("/proc/self/fd/{file}"))
