@@ -124,6 +124,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
+| [other-launchers](other-launchers.md) | Which launcher has started a process, and when may it believe that it is alone? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
 | [changed-tests](changed-tests.md) | Are the changed tests as strict as those that they replaced, and is the contract as strong? |
 | [fixes](fixes.md) | Which bugs did the reviews and testers of c5f75ab find, which are fixed, and at what cost? |

@@ -1,4 +1,4 @@
-"""Programs under mpirun and a real Slurm, with nothing configured."""
+"""Programs under mpirun, torchrun and a real Slurm, with nothing configured."""
 
 import os
 import re
@@ -27,6 +27,20 @@ def on_slurm(*command, succeeds=True):
     return run(SLURM / "pretend-cluster", *command, succeeds=succeeds)
 
 
+def torchrun(*options):
+    need("torchrun")
+    # PyTorch 1.13 on Python 3.11 fails to parse the defaults of these two. There is no local rank 9.
+    return ["torchrun", "--redirects=9:1", "--tee=9:1", "--monitor_interval=0.1", "--no_python", *options]
+
+
+def on_own_loopback(*command, succeeds=True):
+    """torchrun takes a fixed port."""
+    need("ip", "unshare")
+    if subprocess.run(["unshare", "--net", "true"]).returncode != 0:
+        leave_out("needs network namespaces")
+    return run("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-", *command, succeeds=succeeds)
+
+
 def test_a_program_without_mpi_starts_under_mpirun(mpi):
     output = mpi.run(4, deposit())
     assert (ranks_heard(output), digests(output)) == ([0, 1, 2, 3], [exact_digest()])
@@ -51,6 +65,46 @@ def test_mpirun_ends_the_job_when_a_rank_dies_and_the_store_keeps_what_committed
 def test_a_program_without_mpi_starts_under_srun(shape):
     output = on_slurm("srun", *shape, "--ntasks=4", deposit())
     assert (ranks_heard(output), digests(output)) == ([0, 1, 2, 3], [exact_digest()])
+
+
+def test_a_program_starts_under_torchrun():
+    output = on_own_loopback(*torchrun("--nproc_per_node=2"), deposit())
+    assert (ranks_heard(output), digests(output)) == ([0, 1], [exact_digest()])
+
+
+def test_two_torchruns_of_one_user_do_not_meet():
+    jobs = [" ".join(torchrun("--nproc_per_node=2", f"--master_port={port}", str(deposit()))) for port in [7001, 7002]]
+    assert digests(on_own_loopback("sh", "-c", f"{jobs[0]} & {jobs[1]} && wait $!")) == [exact_digest()] * 2
+
+
+def test_torchrun_restarts_all_ranks_and_the_store_keeps_what_committed(tmp_path):
+    cases = "a_killed_rank_resumes", "what_committed_before_the_kill_can_be_opened"
+    script = f'shift $TORCHELASTIC_RESTART_COUNT; COSCATTER_STORE={tmp_path} exec "$0" $1'
+    launcher = torchrun("--nproc_per_node=3", "--max_restarts=1")
+    output = on_own_loopback(*launcher, "sh", "-c", script, build("cc", PROGRAMS / "contract.c"), *cases)
+    assert output.count("passed") == 3
+
+
+def test_torchrun_inside_srun_gives_the_ranks():
+    agent = " ".join(torchrun("--nnodes=2", "--nproc_per_node=2", "--node_rank=$SLURM_PROCID"))
+    master = "--master_addr=$(scontrol show hostnames $SLURM_STEP_NODELIST | head -1)"
+    output = on_slurm("srun", "--nodes=2", "--ntasks=2", "sh", "-c", f"{agent} {master} {deposit()}")
+    assert (ranks_heard(output), digests(output)) == ([0, 1, 2, 3], [exact_digest()])
+
+
+def test_ranks_whose_launcher_tells_no_size_are_refused_until_it_is_set():
+    # Open MPI's PMIx server, without the variables that Open MPI adds.
+    mpi = Mpi("openmpi")
+    need(mpi.launcher)
+    program = "env", "-u", "OMPI_COMM_WORLD_RANK", "-u", "OMPI_COMM_WORLD_SIZE", deposit()
+    assert mpi.run(2, "sh", "-c", '! "$@"', "-", *program).count("COSCATTER_SIZE: is needed") == 2
+    settings = "env", "COSCATTER_SIZE=2", "COSCATTER_SEEDS=127.0.0.1:7000"
+    output = on_own_loopback(*settings, mpi.launcher, "-n", 2, *program)
+    assert (ranks_heard(output), digests(output)) == ([0, 1], [exact_digest()])
+
+
+def test_an_mpi_program_that_nothing_launched_is_a_world_of_one(mpi):
+    assert "1 rank" in run(build(mpi.cc, PROGRAMS / "singleton.c"))
 
 
 def test_a_job_that_a_rank_submits_does_not_take_that_ranks_place_for_its_own():

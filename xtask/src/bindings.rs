@@ -8,7 +8,7 @@ use xshell::{Shell, cmd};
 
 const DEBIAN_PACKAGES: &str = "cmake g++ gfortran iproute2 libmpich-dev libopenmpi-dev libpetsc-real-dev make \
                                mpich munge openmpi-bin pkgconf python3-venv slurm-client slurmctld slurmd \
-                               valgrind";
+                               python3-torch valgrind";
 
 #[derive(clap::Args, Default)]
 pub struct Args {

@@ -5,5 +5,7 @@ pub(crate) mod cases;
 pub(crate) mod config;
 pub(crate) mod intent;
 pub(crate) mod key;
+mod launchers;
 pub(crate) mod temporary;
+mod text;
 pub(crate) mod tombstones;

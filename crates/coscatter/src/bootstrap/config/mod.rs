@@ -1,31 +1,27 @@
 //! A rank's settings, and how they come from the environment.
 
-mod ancestry;
-mod launch;
 mod program;
 mod seeds;
 mod start;
 mod table;
 #[cfg(test)]
 mod tests;
-mod text;
 
-pub use ancestry::LAUNCHED_RANK;
-pub(crate) use ancestry::{ancestors_below_launcher, script_of_rank, started_at};
+pub use crate::bootstrap::launchers::LAUNCHED_RANK;
+pub(crate) use crate::bootstrap::launchers::{ancestors_below_launcher, script_of_rank, started_at};
 pub(crate) use program::{executable, program};
 pub(crate) use seeds::MovedSeeds;
 pub(crate) use start::launchers_store;
 pub use start::{LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::bootstrap::key::Key;
+use crate::bootstrap::launchers::{Launch, Nearest, Placement};
 use crate::bootstrap::temporary::TEMPORARY_STORE;
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::MAX_NAME_BYTES;
-use ancestry::{Launcher, Nearest};
 use coscatter_base::{Bug, Durability, JobConfig, Policy, Rank, Settings};
 use coscatter_os::cpu::Simd;
-use launch::Launch;
 use start::Start;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -113,7 +109,9 @@ pub struct Config {
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// Why the launcher's rank and size can't be trusted. A communicator has its own.
-    pub(crate) unknown_place: Option<&'static str>,
+    pub(crate) unknown_place: Option<Error>,
+    /// Why a size of 1 can't be, unless the program sets that itself.
+    not_alone: Option<Error>,
     /// It comes from [`Config::introduce`], and no rank had a store then.
     pub(crate) is_introduced_without_store: bool,
     /// The text of `COSCATTER_SEEDS`, and the seeds that it gave.
@@ -122,7 +120,7 @@ pub struct Config {
     pub(crate) unresolved_seeds: Vec<String>,
     /// The temporary folder of `coscatter run`. A store in it is not one that the user named.
     pub(crate) temporary_folder: Option<PathBuf>,
-    /// What `mpirun` or `srun` says about the job.
+    /// What another launcher says about the job.
     launch: Option<Launch>,
     /// It has none if it was started by hand, or joins from a communicator.
     pub(crate) start: Option<Start>,
@@ -158,6 +156,7 @@ impl Default for Config {
             is_bare_by_default: false,
             held_port: None,
             unknown_place: None,
+            not_alone: None,
             is_introduced_without_store: false,
             seed_names: None,
             unresolved_seeds: Vec::new(),
@@ -171,7 +170,7 @@ impl Default for Config {
 impl Config {
     /// The settings in the `COSCATTER_*` variables. An empty variable counts as not set.
     ///
-    /// With no `COSCATTER_RANK`, the rank and the size come from `mpirun` or `srun`, and so do the
+    /// With no `COSCATTER_RANK`, the rank and the size come from the launcher, and so do the
     /// seeds and the key unless they are set: see `docs/launchers.md`. With no launcher at all, this is
     /// a world of one.
     ///
@@ -200,23 +199,20 @@ impl Config {
         table::find(name)?(self, value.trim()).map_err(|problem| Error::bad_setting(name, problem))
     }
 
-    fn from_variables(
+    pub(super) fn from_variables(
         variables: impl Iterator<Item = (OsString, OsString)>,
         nearest: Option<Nearest>,
     ) -> Result<Config> {
-        let mut variables: BTreeMap<String, OsString> = variables
+        let variables: BTreeMap<String, OsString> = variables
             .filter(|(_, value)| !value.is_empty())
             .map(|(name, value)| (name.to_string_lossy().into_owned(), value))
             .collect();
-        let inherited = nearest.as_ref().map_or(Vec::new(), |nearest| nearest.inherited(&variables));
-        let is_ours_inherited = inherited.contains(&LAUNCHED_RANK)
-            && variables.get(LAUNCHED_RANK) == variables.get("COSCATTER_RANK");
-        variables.retain(|name, _| !inherited.contains(&name.as_str()));
+        let placement = Placement::find(&variables.iter().collect(), nearest.as_ref())?;
         let has = |name: &str| variables.contains_key(name);
         let temporary_folder = variables.get(TEMPORARY_STORE).map(PathBuf::from);
-        let start = Start::by_ours(|name| variables.get(name));
+        let start = Start::by_ours(|name| variables.get(name)).filter(|_| placement.is_by_ours);
         let mut config = Config { temporary_folder, start, ..Config::default() };
-        for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("COSCATTER_")) {
+        for (name, value) in variables.iter().filter(|(name, _)| table::is_meant_as_setting(name)) {
             config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
         }
         if has("COSCATTER_KEY") && has("COSCATTER_KEY_FILE") {
@@ -228,55 +224,15 @@ impl Config {
         if has("COSCATTER_RANK") && !has("COSCATTER_SIZE") {
             return Err(Error::bad_setting("COSCATTER_SIZE", "is needed when COSCATTER_RANK is set"));
         }
-        let number = |name: &str| {
-            text::number(variables[name].to_string_lossy().trim())
-                .map_err(|why| Error::bad_setting(name, why))
-        };
-        let mut given = LAUNCHERS.iter().filter(|(rank, size)| has(rank) && has(size));
-        let is_by_hand =
-            has("COSCATTER_RANK") && variables.get(LAUNCHED_RANK) != variables.get("COSCATTER_RANK");
-        // A wrong choice among larger worlds never forms one. Worlds of one would each give a wrong sum.
-        let alone_by =
-            given.next().filter(|(_, size)| !is_by_hand && number(size).is_ok_and(|it: usize| it == 1));
-        // What a launcher handed down may be past reading, since a process title is written over it.
-        let may_be_split = alone_by
-            .is_some_and(|(rank, _)| !nearest.as_ref().is_some_and(|it| it.sets(rank)))
-            && given.any(|(_, size)| number(size).is_ok_and(|it: usize| it > 1));
-        // A launcher of one process may be a rank's wrapper.
-        let is_wrapper = nearest.is_some_and(|it| it.launcher != Launcher::SlurmBatch)
-            && LAUNCHERS[1..]
-                .iter()
-                .any(|(rank, size)| has(rank) && has(size) && number(size).is_ok_and(|it: usize| it == 1));
-        if is_ours_inherited && !is_wrapper {
-            config.unknown_place = Some(
-                "is inherited from the `coscatter run` of another job, as its seeds and key may be; unset the \
-                 COSCATTER_* variables before you start a job from a rank",
-            );
-        } else if may_be_split {
-            config.unknown_place = Some(
-                "is needed, since one launcher's variables say that this rank is alone and another's that it is not, \
-                 and nothing shows which has started it; unset those that are inherited",
-            );
-        } else if has("PMI_ID")
-            && has("PMI_PORT")
-            && (alone_by.is_some() || !LAUNCHERS[..3].iter().any(|(rank, _)| has(rank)))
-        {
-            config.unknown_place = Some(
-                "is needed, since `mpiexec -pmi-port` does not say how many ranks it starts; leave that option \
-                 out, or join from a communicator",
-            );
-        }
-        match LAUNCHERS.iter().find(|(rank, size)| has(rank) && has(size)) {
-            Some((rank, size)) => {
-                (config.rank, config.size) = (number(rank)?, number(size)?);
-                let variable = |name: &str| Some(variables.get(name)?.to_string_lossy().into_owned());
-                config.launch = Launch::describe(rank, variable);
-            }
-            None if config.size > 1 => {
+        match placement.rank_and_size {
+            Some(place) => (config.rank, config.size) = place,
+            None if config.size > 1 && !has("COSCATTER_RANK") => {
                 return Err(Error::bad_setting("COSCATTER_RANK", "is needed when COSCATTER_SIZE is over 1"));
             }
             None => {}
         }
+        (config.launch, config.not_alone) = (placement.launch, placement.not_alone);
+        config.unknown_place = placement.inherited_rank;
         Ok(config)
     }
 
@@ -293,18 +249,18 @@ impl Config {
 
     /// No other world can have the key of one that joins from a communicator.
     pub(crate) fn forget_launcher(&mut self) {
-        (self.launch, self.start) = (None, None);
+        (self.launch, self.start, self.not_alone) = (None, None, None);
     }
 
     /// Takes from the launcher's job whichever of the seeds and the key nobody has set.
     pub(crate) fn completed(mut self) -> Result<Config> {
-        if let Some(problem) = self.unknown_place {
-            return Err(Error::bad_setting("COSCATTER_RANK", problem));
+        if let Some(error) = self.unknown_place.take().or(self.not_alone.take().filter(|_| self.size == 1)) {
+            return Err(error);
         }
         let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
         let start = self.start.get_or_insert_default();
-        start.launch += &launch.name;
-        start.name = Some(launch.name.clone()).filter(|name| !name.is_empty() && !launch.has_parts);
+        start.launch += &launch.id;
+        start.name = Some(launch.id.clone()).filter(|name| !name.is_empty() && !launch.has_parts);
         if self.seeds.is_empty() {
             let seeds = launch.seeds(self.ports.clone());
             self.seeds = seeds.map_err(|problem| Error::bad_setting("COSCATTER_SEEDS", problem))?;

@@ -2,7 +2,8 @@
 //!
 //! A lookup can hang, so it has a thread of its own, which starts at the join. A lookup is made only while the rank is posting to the seeds.
 
-use super::{Config, text};
+use super::Config;
+use crate::bootstrap::text;
 use crate::error::Result;
 use crate::os::signals::Monitor;
 use crate::os::threads;

@@ -1,7 +1,7 @@
 //! Every setting: its variable, and how its text is read.
 
 use super::Config;
-use super::text::{self, Parsed, choice, duration, number};
+use crate::bootstrap::text::{self, Parsed, choice, duration, number};
 use crate::error::{Error, Result};
 use coscatter_base::{Durability, Policy};
 use coscatter_os::cpu::Simd;
@@ -11,7 +11,9 @@ type Setter = fn(&mut Config, &str) -> Parsed<()>;
 
 pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_RANK", |config, text| number(text).map(|rank| config.rank = rank)),
-    ("COSCATTER_SIZE", |config, text| number(text).map(|size| config.size = size)),
+    ("COSCATTER_SIZE", |config, text| {
+        number(text).map(|size| (config.size, config.not_alone) = (size, None))
+    }),
     ("COSCATTER_SEEDS", |config, text| {
         (config.seeds, config.unresolved_seeds) = text::addresses(text)?;
         config.seed_names = Some((text.to_owned(), config.seeds.clone()));
@@ -81,6 +83,16 @@ const BUGS: &[(&str, coscatter_base::Bug)] = {
         ("failed-repair", Bug::FailedRepair),
     ]
 };
+
+/// The words of which CMake and module systems make the variables that say where a package is installed.
+const INSTALLATION_WORDS: &str = "BASE BIN BINDIR CFLAGS DIR DIRS FFLAGS HOME INC INCDIR INCLUDE INCLUDEDIR INSTALL \
+                                  LDFLAGS LIB LIBDIR LIBRARIES LIBRARY LIBS PATH PREFIX ROOT VER VERSION";
+
+/// Whether a variable of the environment is a setting, or a misspelt one, as `COSCATTER_STORE_DIR` is.
+pub(super) fn is_meant_as_setting(name: &str) -> bool {
+    let is_of_installation = |word| INSTALLATION_WORDS.split(' ').any(|it| it == word);
+    name.strip_prefix("COSCATTER_").is_some_and(|words| !words.split('_').all(is_of_installation))
+}
 
 /// The setter of the variable `name`. A misspelt setting must not be silently ignored.
 pub(super) fn find(name: &str) -> Result<Setter> {

@@ -3,20 +3,12 @@ use proptest::prelude::*;
 
 /// The settings in `NAME=value` words.
 fn parse(words: &str) -> Result<Config> {
-    parse_under(None, words)
-}
-
-fn parse_under(nearest: Option<Nearest>, words: &str) -> Result<Config> {
     let pairs = words.split_whitespace().map(|word| word.split_once('=').unwrap());
-    Config::from_variables(pairs.map(|(name, value)| (name.into(), value.into())), nearest)
+    Config::from_variables(pairs.map(|(name, value)| (name.into(), value.into())), None)
 }
 
 fn complaint(words: &str) -> String {
     parse(words).and_then(|config| config.settings()).unwrap_err().to_string()
-}
-
-fn place(words: &str) -> (usize, usize) {
-    parse(words).map(|config| (config.rank, config.size)).unwrap()
 }
 
 #[test]
@@ -35,66 +27,14 @@ fn with_no_launcher_it_is_a_world_of_one() {
 }
 
 #[test]
-fn the_rank_comes_from_the_innermost_launcher() {
-    let (srun, mpich) = ("SLURM_PROCID=1 SLURM_STEP_NUM_TASKS=2", "PMI_RANK=3 PMI_SIZE=4");
-    assert_eq!(place(srun), (1, 2));
-    assert_eq!(place(&format!("{srun} {mpich}")), (3, 4));
-    assert_eq!(place(&format!("{srun} OMPI_COMM_WORLD_RANK=5 OMPI_COMM_WORLD_SIZE=6")), (5, 6));
-    assert_eq!(place(&format!("{srun} {mpich} COSCATTER_RANK=7 COSCATTER_SIZE=8")), (7, 8));
-}
-
-#[test]
-fn variables_that_a_launcher_only_passed_on_are_not_believed() {
-    let under = |launcher, handed_down: &str, set_below: &str| {
-        let nearest = Nearest { launcher, handed_down: handed_down.replace(' ', "\0").into() };
-        let config = parse_under(
-            Some(nearest),
-            &format!("{handed_down} {set_below} COSCATTER_KEY=k COSCATTER_SEEDS=[::1]:7"),
-        );
-        config.unwrap().completed().map(|config| (config.rank, config.size)).ok()
-    };
-    let (srun, mpich) = ("SLURM_PROCID=1 SLURM_STEP_NUM_TASKS=4", "PMI_RANK=0 PMI_SIZE=1");
-    let ours = "COSCATTER_RANK=2 COSCATTER_SIZE=3";
-    let all = format!("{srun} {mpich} OMPI_COMM_WORLD_RANK=5 OMPI_COMM_WORLD_SIZE=6");
-    assert_eq!(under(Launcher::SlurmStep, &all, ""), Some((1, 4)));
-    assert_eq!(under(Launcher::Mpich, &all, ""), Some((0, 1)));
-    assert_eq!(under(Launcher::SlurmBatch, &all, ""), Some((0, 1)));
-    assert_eq!(under(Launcher::SlurmBatch, srun, "PMI_RANK=1 PMI_SIZE=2"), Some((1, 2)));
-    assert_eq!(under(Launcher::SlurmStep, &format!("{srun} {ours}"), ""), Some((2, 3)));
-    assert_eq!(under(Launcher::SlurmStep, &format!("{srun} {ours} {LAUNCHED_RANK}=2"), ""), None);
-    assert_eq!(under(Launcher::Mpich, &format!("{mpich} {ours} {LAUNCHED_RANK}=2"), ""), Some((2, 3)));
-    assert_eq!(under(Launcher::Mpich, &format!("{srun} PMI_ID=1 PMI_PORT=n:7"), ""), None);
-}
-
-#[test]
-fn with_no_launcher_in_sight_a_rank_is_not_alone_on_one_word_against_another() {
-    let is_refused = |words: &str| parse(words).unwrap().completed().is_err();
-    let alone = "OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=1";
-    assert!(is_refused(&format!("{alone} PMI_RANK=1 PMI_SIZE=2")));
-    assert!(!is_refused(&format!("{alone} PMI_RANK=0 PMI_SIZE=1")));
-    assert!(!is_refused("COSCATTER_RANK=0 COSCATTER_SIZE=1 PMI_RANK=1 PMI_SIZE=2"));
-}
-
-#[test]
-fn a_rank_is_not_alone_on_the_word_of_a_launcher_that_has_not_started_it() {
-    let size = |launcher, words: &str| {
-        // As after `setproctitle`.
-        let config = parse_under(Some(Nearest { launcher, handed_down: vec![0; 99] }), words);
-        config.unwrap().completed().map(|config| config.size).ok()
-    };
-    let (srun, mpich) = ("SLURM_PROCID=1 SLURM_STEP_NUM_TASKS=3", "PMI_RANK=0 PMI_SIZE=1");
-    let ours = format!("COSCATTER_RANK=0 COSCATTER_SIZE=1 {LAUNCHED_RANK}=0");
-    for outer in [mpich, "OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=1", &ours] {
-        assert_eq!(size(Launcher::SlurmStep, &format!("{outer} {srun}")), None);
-    }
-    assert_eq!(size(Launcher::Mpich, &format!("{mpich} PMI_ID=1 PMI_PORT=n:7")), None);
-    assert_eq!(size(Launcher::Mpich, &format!("{mpich} {srun}")), Some(1));
-    assert_eq!(size(Launcher::Ours, &format!("{ours} {srun}")), Some(1));
-}
-
-#[test]
-fn a_batch_script_is_no_launcher() {
-    assert_eq!(place("SLURM_PROCID=0 SLURM_NTASKS=64"), (0, 1));
+fn the_variables_of_a_module_system_are_no_settings() {
+    let module =
+        "COSCATTER_ROOT=/opt COSCATTER_DIR=/opt COSCATTER_VERSION=1 COSCATTER_INCLUDE_DIR=/opt/include";
+    assert!(parse(module).unwrap().store.is_none());
+    assert!(complaint(&format!("{module} COSCATTER_STORE_DIR=/s")).contains("did you mean COSCATTER_STORE?"));
+    assert!(complaint("COSCATTER_=1").contains("no such setting"));
+    assert!(Config::default().set("COSCATTER_DIR", "/s").is_err());
+    assert!(table::SETTINGS.iter().all(|(name, _)| table::is_meant_as_setting(name)));
 }
 
 #[test]
