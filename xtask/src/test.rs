@@ -8,7 +8,8 @@ use xshell::{Shell, cmd};
 const LONG_TESTS: &str = "1000_hosts_of_two";
 
 /// What the tests of the crates start. The chaos test and the bindings install their own.
-const DEBIAN_PACKAGES: [&str; 5] = ["btrfs-progs", "iproute2", "mount", "python3-venv", "util-linux"];
+const DEBIAN_PACKAGES: [&str; 6] =
+    ["bindfs", "btrfs-progs", "iproute2", "mount", "python3-venv", "util-linux"];
 
 pub fn run(sh: &Shell) -> Result<()> {
     if let Some(line) = packages::install(sh, &DEBIAN_PACKAGES)? {

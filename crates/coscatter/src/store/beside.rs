@@ -1,15 +1,15 @@
 //! Other ranks' stores in the same folder. If machines have changed places in a job, its results are in those.
 
-use super::folder::{Folder, open_in};
+use super::block;
+use super::entries::{open_in, state_names};
+use super::folder::Folder;
 use super::format::is_foreign;
 use super::glance::glance;
 use super::job::{End, JobRecord, name_digest};
-use super::names::{self, JOB, STATE};
-use super::state::StateFile;
-use super::{block, path};
+use super::names::{self, JOB};
+use super::{lock, path, state};
 use coscatter_base::{OtherStore, Rank};
 use rustix::fs::{AtFlags, CWD, Dir, DirEntry, FileType, OFlags, StatxFlags, statat, statx};
-use std::fs::TryLockError;
 use std::path::{Path, PathBuf};
 
 /// In a folder that thousands of ranks share, each looks at only a few. The ranks of a machine are consecutive, and
@@ -57,23 +57,20 @@ fn read(rank: Rank, store: &Path, is_temporary: bool) -> Option<OtherStore> {
     let directory = path::open(store, false).ok()?;
     let mut entries = Dir::read_from(&directory).ok()?.flatten();
     let block = entries.find(|entry| entry.file_name().to_str().is_ok_and(names::is_block))?;
-    let open = |name| open_in(&directory, name, OFlags::RDONLY);
-    let record = JobRecord::read(open(JOB)).unwrap_or_default();
+    let record = JobRecord::read(open_in(&directory, JOB, OFlags::RDONLY)).unwrap_or_default();
     // Its last process was killed between the close and the removal.
     if is_temporary && record.as_ref().is_some_and(|it| it.end == End::Discarded) {
         return None;
     }
     let (job, path) = (record.map(|it| name_digest(&it.name)), store.display().to_string());
     let unreadable = OtherStore { rank, id: 0, job, is_locked: false, saved: None, blocks: vec![], path };
-    if [STATE, block.file_name().to_str().ok()?].into_iter().any(|name| open(name).is_ok_and(is_foreign)) {
+    let states = state_names(&directory).unwrap_or_default().into_iter().map(|name| name.to_string());
+    let mut names = states.chain([block.file_name().to_str().ok()?.to_owned()]);
+    if names.any(|name| open_in(&directory, &name, OFlags::RDONLY).is_ok_and(is_foreign)) {
         return Some(unreadable);
     }
-    let state = open(STATE).ok();
-    // A rank that is starting on it tries again.
-    let is_locked = state.as_ref().is_some_and(|state| {
-        state.try_lock_shared().and_then(|()| state.unlock().map_err(TryLockError::Error)).is_err()
-    });
-    match state.and_then(StateFile::peek) {
+    let is_locked = lock::is_locked(&directory);
+    match state::peek(&directory) {
         Some((id, saved)) => Some(OtherStore { id, is_locked, saved: Some(saved), ..unreadable }),
         // Its own rank has it, or a close has just removed it.
         None if is_locked || statat(&directory, block.file_name(), AtFlags::empty()).is_err() => None,

@@ -6,8 +6,8 @@
 //!
 //! Before raising a version that was released, freeze it in [`super::upgrade`]. Then run `cargo xtask store-fixture`.
 
-use super::folder::{Folder, unreadable};
-use super::names::{self, STATE};
+use super::entries::{self, open_in, unreadable};
+use super::names;
 use super::slot::Slot;
 use super::upgrade::Release;
 use coscatter_base::codec::checksum;
@@ -74,10 +74,13 @@ impl Format {
 /// Fails if any file is of a format that this version cannot read. It writes nothing, and must come before anything that does.
 ///
 /// Files of all names are looked at, since another version may have other names.
-pub(super) fn check(folder: &Folder) -> io::Result<()> {
-    for name in folder.names()? {
-        let (mut bytes, most) = (Vec::new(), if name == STATE { 2 * SLOT_BYTES } else { FORMAT_BYTES });
-        match folder.open(&name, OFlags::RDONLY).and_then(|it| it.take(most as u64).read_to_end(&mut bytes)) {
+pub(super) fn check(directory: &File) -> io::Result<()> {
+    for name in entries::names(directory)? {
+        let (mut bytes, most) =
+            (Vec::new(), if names::is_state(&name) { 2 * SLOT_BYTES } else { FORMAT_BYTES });
+        match open_in(directory, &name, OFlags::RDONLY)
+            .and_then(|it| it.take(most as u64).read_to_end(&mut bytes))
+        {
             Err(error) if names::is_in_use(&name) && error.kind() != io::ErrorKind::NotFound => {
                 return Err(unreadable(&name, &error));
             }
@@ -104,6 +107,15 @@ pub(super) fn may_be_foreign(path: &Path) -> bool {
 pub(super) fn is_foreign(file: File) -> bool {
     let mut bytes = Vec::new();
     file.take(SLOT_BYTES as u64).read_to_end(&mut bytes).is_ok() && foreign(&bytes).is_some()
+}
+
+/// Whether this state file is seen to be of a release whose ranks took no marks with their locks.
+pub(super) fn has_no_marks(file: File) -> bool {
+    let mut bytes = Vec::new();
+    let is_early = |slot| {
+        Slot::length(slot).is_some() && STATE_FORMAT.split(slot).0.is_some_and(|it| it != Release::Format5)
+    };
+    file.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes).is_ok() && bytes.chunks(SLOT_BYTES).any(is_early)
 }
 
 /// How these bytes differ from what this version reads, if they are intact and do.

@@ -17,17 +17,19 @@ const EXITING: u64 = 4;
 /// A wait for a lock. It goes on beyond its patience for as long as the holder is seen to be dying.
 pub(super) struct Watch {
     began: Instant,
+    patience: Duration,
     look_after: Duration,
     has_run_out: bool,
 }
 
 impl Watch {
     pub fn new(patience: Duration) -> Watch {
-        Watch { began: Instant::now(), look_after: patience, has_run_out: false }
+        Watch { began: Instant::now(), patience, look_after: patience, has_run_out: false }
     }
 
-    pub fn is_time_to_look(&self) -> bool {
-        self.began.elapsed() > self.look_after
+    /// True from before the last try on.
+    pub fn is_impatient(&self) -> bool {
+        self.began.elapsed() > self.patience
     }
 
     /// The lock was not to be had. `file` is the one that carries it, if that could be opened.
@@ -78,12 +80,15 @@ mod tests {
         let open = || Store::open(Place::Given(root.path().join("rank-0")), "tide").map(drop);
         open().unwrap();
         // The child takes the lock on our descriptor. Until we reap it, it is a holder that has not finished dying.
-        let lock = File::open(root.path().join("rank-0/state")).unwrap();
+        let lock = File::options().write(true).open(root.path().join("rank-0/state")).unwrap();
+        crate::store::lock::range_lock(&lock, libc::F_OFD_SETLK, libc::F_WRLCK).unwrap();
         let mut child = Command::new("flock").arg("0").stdin(lock.try_clone().unwrap()).spawn().unwrap();
         waitid(WaitId::Pid(Pid::from_child(&child)), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
         std::thread::scope(|scope| {
             let successor = scope.spawn(open);
             std::thread::sleep(Duration::from_secs(6));
+            assert!(!successor.is_finished());
+            crate::store::lock::range_lock(&lock, libc::F_OFD_SETLK, libc::F_UNLCK).unwrap();
             lock.unlock().unwrap();
             successor.join().unwrap().unwrap();
         });

@@ -8,6 +8,7 @@
 mod backlog;
 mod beside;
 mod block;
+mod entries;
 mod files;
 mod folder;
 mod format;
@@ -35,7 +36,7 @@ use crate::error::{Error, Result};
 use bytes::Bytes;
 use coscatter_base::{BlockId, DiskReply, DiskRequest, LockId, OtherStore};
 use files::{Files, is_beyond_repair};
-use folder::{Folder, Standing};
+use folder::{Folder, SUPERSEDED, Standing};
 use job::{Claim, End};
 use quarantine::Quarantine;
 use rustix::fs::OFlags;
@@ -84,12 +85,9 @@ impl Store {
                 drop(folder);
                 folder = Folder::lock(place)?;
             }
-            let claimed = format::check(&folder).and_then(|()| Claim::new(&folder, job_name));
+            let claimed = format::check(folder.directory()).and_then(|()| Claim::new(&folder, job_name));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let (mut state, saved) = StateFile::open(folder.state_file()?, random()?)?;
-            // Damaged bytes must stay until they have been set aside.
-            state.is_contested = folder.may_be_open_elsewhere() && !state.is_damaged();
-            state.is_on_network = folder.may_be_open_elsewhere();
+            let (state, saved) = StateFile::open(&folder, random()?)?;
             let (files, blocks) = Files::open(&folder, random()?)?;
             let quarantine = Quarantine::open(&folder, random()?)?;
             let has_damaged = claim.has_damaged(&folder)
@@ -131,13 +129,13 @@ impl Store {
         let Store { claim, is_prepared: false, files, state, quarantine, folder, .. } = self else {
             return self.state.fill(&mut self.folder);
         };
-        state.contest_if_damaged(folder, quarantine)?;
-        if !state.take_over(folder)? {
-            return Err(io::Error::other(*self.ousted_by.insert(OVERTAKEN)));
+        if let Err(error) = state.take_over(folder, quarantine) {
+            let is_lost = state::is_lost(&error);
+            return Err(if is_lost { io::Error::other(*self.ousted_by.insert(OVERTAKEN)) } else { error });
         }
         files.tidy(folder, quarantine);
         claim.write(folder, quarantine)?;
-        state.mend(folder, quarantine)?;
+        state.mend(folder)?;
         files.make_durable(folder)?;
         // Without a state a new job may begin here, and its later processes must not take these for its own.
         if state.is_new() {
@@ -161,7 +159,8 @@ impl Store {
             {
                 let _ = self.folder.check_present().and_then(|()| self.claim.record.write(&self.folder));
             }
-            [names::STATE, "."].into_iter().for_each(|name| _ = self.folder.visit(name));
+            let state = self.folder.lock.name.to_string();
+            [&state, names::STATE, "."].into_iter().for_each(|name| _ = self.folder.visit(name));
             (1..=self.depth).for_each(|up| _ = self.folder.visit(&"../".repeat(up)));
             self.quarantine.visit(&self.folder);
         }
@@ -172,8 +171,8 @@ impl Store {
 
     /// Fails for good once another process has the store.
     fn check_standing(&mut self) -> Result<()> {
-        if self.folder.standing().is_ok_and(|it| it == Standing::Replaced) {
-            self.ousted_by.get_or_insert("its `state` has been replaced by another file; restart this rank");
+        if self.folder.standing().is_ok_and(|it| it == Standing::Superseded) {
+            self.ousted_by.get_or_insert(SUPERSEDED);
         }
         let Some(why) = self.ousted_by else { return Ok(()) };
         Err(Error::from_io(format!("using the store {}", self.folder.path().display()), why))
@@ -233,10 +232,10 @@ impl Store {
                 DiskRequest::KeepDamaged => self.quarantine.keep(&self.folder),
                 DiskRequest::Save(state) => {
                     self.folder.keep_for_restart();
-                    let saved = prepared
-                        .and_then(|()| self.state.secure(&mut self.folder))
-                        .and_then(|()| self.state.save(&state))
-                        .and_then(|()| self.folder.check_present());
+                    let saved = prepared.and_then(|()| self.state.save(&mut self.folder, &state));
+                    if saved.as_ref().is_err_and(state::is_lost) {
+                        self.ousted_by.get_or_insert(SUPERSEDED);
+                    }
                     reply(DiskReply::Saved(saved.map_err(|error| self.explain(&error))));
                 }
                 DiskRequest::Load(id, first) => {

@@ -83,7 +83,7 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         if is_new || (makes && rest.len() < 2) {
             match reopen(&folder) {
                 Err(_) if !is_new => {}
-                parent => parent?.sync_all().or_else(|error| if is_new { Err(error) } else { Ok(()) })?,
+                parent => sync(&parent?).or_else(|error| if is_new { Err(error) } else { Ok(()) })?,
             }
         }
         folder = entry;
@@ -94,6 +94,14 @@ pub(super) fn open(path: &Path, makes: bool) -> io::Result<File> {
         return Err(strangers(&reached, OVERFLOW_USER));
     }
     Ok(folder)
+}
+
+/// Makes the names in a folder durable. A file system that has no such call, as some CIFS and FUSE ones, gives `EINVAL`,
+/// and nothing more can be done there. PostgreSQL and SQLite go on too.
+pub(super) fn sync(folder: &File) -> io::Result<()> {
+    folder
+        .sync_all()
+        .or_else(|error| if error.raw_os_error() == Some(libc::EINVAL) { Ok(()) } else { Err(error) })
 }
 
 fn strangers(path: &Path, user: u32) -> io::Error {

@@ -3,9 +3,8 @@
 //! A lock fences that process only if this folder is the one that it had. A copy has a lock of its own. So each process
 //! saves where it can be found, and one that starts on a copy looks there.
 
-use super::folder::open_in;
+use super::entries::{open_in, state_names};
 use super::glance::glance;
-use super::names::STATE;
 use super::{Store, path};
 use bytes::Bytes;
 use coscatter_base::Predecessor;
@@ -109,10 +108,11 @@ impl Writer {
     fn is_locked(&self, asker: &Writer) -> Option<bool> {
         let folder = path::open(Path::new(OsStr::from_bytes(&self.path)), false).ok()?;
         let is_same = FolderId::of(&folder.metadata().ok()?) == self.folder;
-        let state = is_same.then(|| open_in(&folder, STATE, OFlags::RDONLY))?.ok()?;
+        let name = is_same.then(|| state_names(&folder))?.ok()?.pop()?.to_string();
+        let state = open_in(&folder, &name, OFlags::RDONLY).ok()?;
         // A copy by `cp -al` has the very same file, and so the same lock.
         let identity = |about: Metadata| (about.dev(), about.ino());
-        let own = Path::new(OsStr::from_bytes(&asker.path)).join(STATE).metadata().ok().map(identity);
+        let own = Path::new(OsStr::from_bytes(&asker.path)).join(name).metadata().ok().map(identity);
         if own == Some(identity(state.metadata().ok()?)) {
             return Some(false);
         }
@@ -198,8 +198,8 @@ impl Store {
 mod tests {
     use super::*;
     use crate::store::Place;
-    use crate::store::tests::{HANGS, ON_NETWORK, ask, block, id, open};
-    use coscatter_base::DiskRequest::{Load, Remove, Save};
+    use crate::store::names::STATE;
+    use crate::store::tests::{HANGS, open};
     use tempfile::tempdir;
 
     #[test]
@@ -243,194 +243,24 @@ mod tests {
         }
     }
 
-    /// Two processes on one folder, as on a file system that locks for each machine apart.
-    fn on_two_machines(folder: &Path) -> [Store; 2] {
-        let mut old = open(folder).0;
-        assert_eq!(
-            ask(&mut old, [block(1, &["a"]), vec![Save("old".into())]].concat()),
-            ["sealed 1", "saved"]
-        );
-        old.folder.unlock();
-        let mut new = Store::open(Place::Given(folder.into()), "job").unwrap().0;
-        let own = Writer::own(new.folder.directory()).unwrap();
-        assert_eq!(new.follow(&own, &Writer { boot: Some(0), ..own.clone() }), Predecessor::Elsewhere);
-        [old, new]
-    }
-
     #[test]
-    fn a_writer_on_another_machine_saves_nothing_once_its_successor_has() {
+    fn a_writer_on_another_machine_or_in_a_container_with_a_mount_of_its_own_is_to_be_fenced() {
         let folder = tempdir().unwrap();
-        let [mut old, mut new] = on_two_machines(folder.path());
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-        for _ in 0..2 {
-            assert_ne!(ask(&mut old, [Save("woken".into())]), ["saved"]);
-        }
-        assert!(old.check_standing().is_err());
-        drop((old, new));
-        assert_eq!(open(folder.path()).1.saved, Some("new".into()));
-    }
-
-    #[test]
-    fn a_writer_on_another_machine_saves_nothing_though_its_successor_could_make_no_new_file() {
-        let folder = tempdir().unwrap();
-        let [mut old, mut new] = on_two_machines(folder.path());
-        fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-        assert!(ask(&mut old, [Save("woken".into())]).is_empty() && old.check_standing().is_err());
-        drop((old, new));
-        assert_eq!(open(folder.path()).1.saved, Some("new".into()));
-    }
-
-    #[test]
-    fn with_no_lock_and_no_room_a_successor_saves_nothing_that_a_writer_which_hung_within_a_save_can_overwrite()
-     {
-        for wakes_first in [false, true] {
-            let folder = tempdir().unwrap();
-            let [mut old, mut new] = on_two_machines(folder.path());
-            // As on a network file system.
-            new.state.is_on_network = true;
-            let obstacle = folder.path().join(crate::store::names::REPLACEMENT);
-            fs::create_dir(&obstacle).unwrap();
-            assert!(!old.state.is_overtaken(&old.folder));
-            assert_eq!(ask(&mut new, [Save("new".into()), Save("new".into())]), ["error"; 2]);
-            fs::remove_dir(obstacle).unwrap();
-            if !wakes_first {
-                assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-            }
-            old.state.save(b"woken").unwrap();
-            assert_eq!(old.folder.check_present().is_ok(), wakes_first);
-            assert!(!wakes_first || ask(&mut new, [Save("new".into())]).is_empty());
-            let (_, saved) = crate::store::StateFile::peek(new.folder.state_file().unwrap()).unwrap();
-            assert_eq!(saved, if wakes_first { "woken" } else { "new" });
-        }
-    }
-
-    #[test]
-    fn a_successor_on_the_last_writers_machine_needs_no_room_unless_another_start_has_yet_to_save() {
-        for has_saved in [true, false] {
-            let folder = tempdir().unwrap();
-            let [_, mut between] = on_two_machines(folder.path());
-            between.state.is_on_network = true;
-            between.prepare().unwrap();
-            assert!(!has_saved || ask(&mut between, [Save("between".into())]) == ["saved"]);
-            between.folder.unlock();
-            let mut new = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
-            (new.state.is_on_network, new.state.is_contested) = (true, true);
-            let own = Writer::own(new.folder.directory()).unwrap();
-            assert_eq!(new.follow(&own, &own), Predecessor::Gone);
-            fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
-            assert_eq!(ask(&mut new, [Save("new".into())]), [if has_saved { "saved" } else { "error" }]);
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "it waits for room")]
-    fn known_issue_a_successor_on_another_machine_does_not_resume_on_a_full_network_file_system() {
-        let folder = tempdir().unwrap();
-        let [_, mut new] = on_two_machines(folder.path());
-        new.state.is_on_network = true;
-        fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"], "it waits for room");
-    }
-
-    #[test]
-    fn a_writer_on_another_machine_is_fenced_though_its_successor_found_the_state_damaged() {
-        let folder = tempdir().unwrap();
-        let [mut old, _] = on_two_machines(folder.path());
-        assert_eq!(ask(&mut old, [Save("older".into())]), ["saved"]);
-        fs::write(folder.path().join(STATE), "damaged").unwrap();
-        fs::write(folder.path().join(ON_NETWORK), "").unwrap();
-        let mut new = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-        assert_ne!(ask(&mut old, [Save("woken".into())]), ["saved"]);
-        drop((old, new));
-        assert_eq!(open(folder.path()).1.saved, Some("new".into()));
-        let mut files = fs::read_dir(&folder).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
-        assert!(files.any(|it| it == b"damaged"));
-    }
-
-    #[test]
-    fn a_store_without_a_history_also_waits_for_room_to_fence_unless_it_is_vouched_for() {
-        for is_vouched_for in [false, true] {
-            let folder = tempdir().unwrap();
-            let open = || Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
-            let mut first = open();
-            first.folder.unlock();
-            fs::write(folder.path().join(ON_NETWORK), "").unwrap();
-            let obstacle = folder.path().join(crate::store::names::REPLACEMENT);
-            fs::create_dir(&obstacle).unwrap();
-            let mut second = open();
-            if is_vouched_for {
-                second.vouch();
-            } else {
-                assert_eq!(ask(&mut second, [Save("second".into())]), ["error"]);
-                fs::remove_dir(obstacle).unwrap();
-            }
-            assert_eq!(ask(&mut second, [Save("second".into())]), ["saved"]);
-            assert_ne!(ask(&mut first, [Save("woken".into())]), ["saved"]);
-            let (_, saved) = crate::store::StateFile::peek(second.folder.state_file().unwrap()).unwrap();
-            assert_eq!(saved, "second");
-        }
-    }
-
-    #[test]
-    fn a_successor_that_is_vouched_for_needs_no_room() {
-        let folder = tempdir().unwrap();
-        let [_, mut new] = on_two_machines(folder.path());
-        new.state.is_on_network = true;
-        new.vouch();
-        fs::create_dir(folder.path().join(crate::store::names::REPLACEMENT)).unwrap();
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-    }
-
-    #[test]
-    fn a_start_that_hung_as_it_took_over_does_not_put_its_state_in_the_place_of_the_next() {
-        let folder = tempdir().unwrap();
-        let [mut hung, mut next] = on_two_machines(folder.path());
-        assert_eq!(ask(&mut next, [Save("new".into())]), ["saved"]);
-        assert!(hung.folder.replace_state(|_| Ok(())).is_err());
-        assert_eq!(ask(&mut next, [Save("newer".into())]), ["saved"]);
-    }
-
-    #[test]
-    fn a_writer_in_another_container_with_a_mount_of_its_own_is_fenced_too() {
-        let folder = tempdir().unwrap();
-        let [old, mut new] = on_two_machines(folder.path());
-        let own = Writer::own(new.folder.directory()).unwrap();
+        let mut store = open(folder.path()).0;
+        let own = Writer::own(store.folder.directory()).unwrap();
         let mounted = FolderId { device: !own.folder.device, ..own.folder };
-        new.follow(&own, &Writer { pid_namespace: Some(0), folder: mounted, ..own.clone() });
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
-        assert!(old.folder.check_present().is_err());
-    }
-
-    #[test]
-    fn a_first_start_that_wakes_on_another_machine_writes_nothing_over_the_second() {
-        let folder = tempdir().unwrap();
-        let mut first = Store::open(Place::Given(folder.path().into()), "job").unwrap().0;
-        first.folder.unlock();
-        assert_eq!(ask(&mut open(folder.path()).0, [Save("second".into())]), ["saved"]);
-        assert!(ask(&mut first, [Save("woken".into())]).is_empty());
-        drop(first);
-        assert_eq!(open(folder.path()).1.saved, Some("second".into()));
-    }
-
-    #[test]
-    fn a_writer_that_wakes_in_the_midst_of_its_requests_erases_no_block_of_its_successors() {
-        let folder = tempdir().unwrap();
-        let [mut old, mut new] = on_two_machines(folder.path());
-        ask(&mut new, [vec![Save("new".into()), Remove(id(1))], block(2, &["b"])].concat());
-        ask(&mut old, [vec![Remove(id(1))], block(3, &["woken"])].concat());
-        assert_eq!(ask(&mut new, [Load(id(2), 0)]), ["b"]);
-    }
-
-    #[test]
-    fn a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile() {
-        let folder = tempdir().unwrap();
-        let [mut old, mut new] = on_two_machines(folder.path());
-        assert_eq!(ask(&mut old, [Save("woken".into())]), ["saved"]);
-        assert!(ask(&mut new, [Remove(id(1)), Save("new".into())]).is_empty());
-        assert!(new.check_standing().unwrap_err().to_string().contains("still writes"));
-        assert_eq!(ask(&mut old, [Save("later".into()), Load(id(1), 0)]), ["saved", "a"]);
+        let in_a_container = Writer { pid_namespace: Some(0), folder: mounted, ..own.clone() };
+        let elsewhere = Writer { boot: Some(0), ..own.clone() };
+        for (last, is_newly_taken, expected) in [
+            (&in_a_container, false, (true, false)),
+            (&elsewhere, false, (true, false)),
+            (&own, false, (false, true)),
+            (&own, true, (false, false)),
+        ] {
+            (store.state.is_contested, store.state.is_newly_taken) = (false, is_newly_taken);
+            store.follow(&own, last);
+            assert_eq!((store.state.is_contested, store.state.is_uncontended), expected);
+        }
     }
 
     #[test]

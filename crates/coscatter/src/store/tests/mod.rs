@@ -1,4 +1,7 @@
+mod file_systems;
+mod fuse;
 mod large;
+mod model;
 mod outsiders;
 pub(super) mod takeovers;
 
@@ -291,9 +294,20 @@ pub(super) const HANGS: &str = "hangs";
 /// A folder with a file of this name passes for one on a network file system.
 pub(super) const ON_NETWORK: &str = "on-network";
 
+/// A folder with a file of this name has no room for another state file.
+pub(super) const FULL: &str = "full";
+
+pub(super) fn has(directory: &fs::File, name: &str) -> bool {
+    rustix::fs::statat(directory, name, rustix::fs::AtFlags::empty()).is_ok()
+}
+
+pub(super) fn check_room(directory: &fs::File) -> io::Result<()> {
+    if has(directory, FULL) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
 /// Lets the store follow the link of [`fail_reads`], and no other.
 pub(super) fn let_reads_fail(directory: &fs::File, name: &str, flags: OFlags) -> OFlags {
-    if rustix::fs::statat(directory, HANGS, rustix::fs::AtFlags::empty()).is_ok() {
+    if has(directory, HANGS) {
         std::thread::sleep(Duration::from_secs(60));
     }
     match rustix::fs::readlinkat(directory, name, Vec::new()) {

@@ -166,7 +166,15 @@ fn a_users_own_files_outlast_a_restart_a_repair_and_the_close_of_a_temporary_sto
     ask(&mut start().0, [block(1, &["a"]), vec![Save("s".into())]].concat());
     let backup = names(&folder)[0].with_extension("bak");
     fs::copy(&names(&folder)[0], &backup).unwrap();
-    let own = ["block-2.dat", "block-", "damaged-cells2.txt", "damaged-x-0123456789abcdef", "orphaned-notes"];
+    let own = [
+        "state-2",
+        "state-20270108",
+        "block-2.dat",
+        "block-",
+        "damaged-cells2.txt",
+        "damaged-x-0123456789abcdef",
+        "orphaned-notes",
+    ];
     own.iter().for_each(|name| fs::write(folder.join(name), "the only copy").unwrap());
     let (mut store, found) = start();
     assert!(!found.has_damaged);
@@ -197,8 +205,7 @@ fn files_that_have_a_second_name_are_never_overwritten_whenever_they_got_it() {
         store.close();
         assert!(all_files(copy.path()) == before);
         assert_eq!(open(copy.path()).1.saved, Some("s".into()), "the copy has a lock of its own");
-        let state = fs::File::open(folder.path().join(names::STATE)).unwrap();
-        assert!(state.try_lock().is_err(), "the lock went along to the new file");
+        assert!(lock::is_locked(store.folder.directory()), "the lock went along to the new file");
         drop(store);
         assert_eq!(open(folder.path()).1.saved, Some("t".into()));
     }
@@ -336,7 +343,9 @@ fn whoever_locks_a_state_that_others_could_read_does_not_keep_its_rank_from_star
         let opened = std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(open)).map(|it| it.join()));
         let mut opened = Vec::from_iter(opened.into_iter().filter_map(Result::unwrap));
         let [(store, found)] = &mut opened[..] else { panic!("{} have the store", opened.len()) };
-        assert!(found.saved == Some("s".into()) && all_files(folder.path()) == before);
+        let mut after = all_files(folder.path());
+        after.retain(|(_, bytes)| !bytes.is_empty());
+        assert!(found.saved == Some("s".into()) && after == before);
         assert_eq!(ask(store, vec![Save("t".into())]), ["saved"]);
     };
     std::thread::scope(|scope| {
@@ -364,39 +373,43 @@ fn a_stranger_that_looks_like_a_dying_process_does_not_keep_a_rank_from_starting
 fn the_lock_on_a_readable_state_of_another_format_holds() {
     let folder = with_history();
     let path = folder.path().join(names::STATE);
-    fs::write(&path, "as an earlier release wrote it").unwrap();
+    let slot = Slot { id: 7, saves: 0, state: Default::default() }.encode();
+    fs::write(&path, [&Format { version: 4, ..STATE_FORMAT }.header(), &slot[FORMAT_BYTES..]].concat())
+        .unwrap();
     let older = open_exposed(folder.path());
     older.lock().unwrap();
     assert!(refusal(folder.path()).contains("another process holds its lock"));
     assert_eq!(fs::metadata(path).unwrap().ino(), older.metadata().unwrap().ino());
 }
 
-/// Starts a rank on a store whose state a stranger has locked, once `then` has been done to it.
-fn start_under_a_strangers_lock(then: impl FnOnce(&Path) -> std::io::Result<()>) {
-    let folder = with_history();
-    let strangers = open_exposed(folder.path());
-    then(&folder.path().join(names::STATE)).unwrap();
+/// Starts a rank on a store whose state a stranger has locked, once `then` has been done to it. Gives the state that it finds.
+fn start_under_a_strangers_lock(folder: &Path, then: impl FnOnce(&Path) -> io::Result<()>) -> Option<Bytes> {
+    let strangers = open_exposed(folder);
+    then(&folder.join(names::STATE)).unwrap();
     strangers.lock().unwrap();
-    open(folder.path());
+    let (mut store, found) = open(folder);
+    assert_eq!((found.blocks.len(), ask(&mut store, [Save("t".into())])), (2, vec!["saved".to_owned()]));
+    drop(store);
+    assert_eq!(open(folder).1.saved, Some("t".into()));
+    found.saved
 }
 
 #[test]
-#[should_panic(expected = "another process holds its lock")]
-fn known_issue_a_strangers_lock_holds_on_a_state_that_was_made_private_by_hand() {
-    use std::os::unix::fs::PermissionsExt;
-    start_under_a_strangers_lock(|state| fs::set_permissions(state, PermissionsExt::from_mode(0o600)));
+fn a_strangers_lock_does_not_hold_on_a_state_that_was_made_private_by_hand() {
+    let make_private = |state: &Path| fs::set_permissions(state, PermissionsExt::from_mode(0o600));
+    assert_eq!(start_under_a_strangers_lock(with_history().path(), make_private), Some("s".into()));
 }
 
 #[test]
-#[should_panic(expected = "another process holds its lock")]
-fn known_issue_a_strangers_lock_holds_on_a_readable_state_that_is_empty() {
-    start_under_a_strangers_lock(|state| fs::write(state, ""));
+fn a_strangers_lock_does_not_hold_on_a_readable_state_that_is_empty() {
+    assert_eq!(start_under_a_strangers_lock(with_history().path(), |state| fs::write(state, "")), None);
 }
 
 #[test]
-#[should_panic(expected = "another process holds its lock")]
-fn known_issue_a_strangers_lock_holds_on_a_readable_state_that_is_damaged() {
-    start_under_a_strangers_lock(|state| fs::write(state, "damaged"));
+fn a_strangers_lock_does_not_hold_on_a_readable_state_that_is_damaged() {
+    let folder = with_history();
+    assert_eq!(start_under_a_strangers_lock(folder.path(), |state| fs::write(state, "damaged")), None);
+    assert!(has_file(folder.path(), "orphaned-state", b"damaged"));
 }
 
 #[test]

@@ -1,112 +1,339 @@
-//! Takeovers that race with another process, on a file system that locks for each machine apart.
+//! Takeovers that race with other processes, on a file system that locks for each machine apart.
 
+use super::names::StateName;
 use super::*;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
-use std::io::Write;
-use std::os::fd::AsRawFd;
-use std::sync::mpsc::channel;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
 
-type Hook = Box<dyn FnOnce(&File)>;
+type Hook = (usize, Box<dyn FnOnce()>);
 
-thread_local!(static AFTER_FIRST_LOOK: Cell<Option<Hook>> = const { Cell::new(None) });
+thread_local!(static HOOK: Cell<Option<Hook>> = const { Cell::new(None) });
 
-pub(in crate::store) fn after_first_look(old: &File) {
-    if let Some(hook) = AFTER_FIRST_LOOK.take() {
-        hook(old);
+pub(in crate::store) fn step() {
+    match HOOK.take() {
+        Some((0, act)) => act(),
+        hook => HOOK.set(hook.map(|(steps, act)| (steps - 1, act))),
     }
 }
 
-fn on_two_machines(folder: &Path) -> [Store; 2] {
-    let mut old = open(folder).0;
-    assert_eq!(ask(&mut old, [Save("old".into())]), ["saved"]);
-    old.folder.unlock();
-    fs::write(folder.join(ON_NETWORK), "").unwrap();
-    [old, Store::open(Place::Given(folder.into()), "job").unwrap().0]
+/// Has `store` save "new", while `act` happens at its `nth` step, after which it may be killed.
+///
+/// Gives whether the save has counted, unless it has fewer steps.
+fn save_interrupted(
+    mut store: Store,
+    nth: usize,
+    is_killed: bool,
+    act: impl FnOnce() + 'static,
+) -> Option<bool> {
+    let act = move || {
+        act();
+        if is_killed {
+            resume_unwind(Box::new("killed"));
+        }
+    };
+    HOOK.set(Some((nth, Box::new(act))));
+    let has_counted = match catch_unwind(AssertUnwindSafe(|| saves(&mut store, "new"))) {
+        Err(panic) if panic.downcast_ref() == Some(&"killed") => false,
+        result => result.unwrap(),
+    };
+    HOOK.take().is_none().then_some(has_counted)
 }
 
-/// The old process saves just before the rename, and from then on its successor can't read that file.
-fn save_unseen(mut old: Store) {
-    AFTER_FIRST_LOOK.set(Some(Box::new(move |file| {
-        assert_eq!(ask(&mut old, [Save("woken".into())]), ["saved"]);
-        make_unreadable(file);
-    })));
-}
-
-fn make_unreadable(file: &File) {
-    let unreadable = File::options().write(true).open("/dev/null").unwrap();
-    // SAFETY: both are open, and stay so.
-    assert!(unsafe { libc::dup2(unreadable.as_raw_fd(), file.as_raw_fd()) } >= 0);
-}
-
-#[test]
-fn a_successor_that_cannot_read_the_old_state_again_saves_nothing_unless_it_is_vouched_for() {
-    let folder = tempdir().unwrap();
-    let [old, mut new] = on_two_machines(folder.path());
-    save_unseen(old);
-    for _ in 0..2 {
-        assert_eq!(ask(&mut new, [Save("new".into())]), ["error"]);
+/// Calls `case` for each step, with and without a kill, until it gives nothing.
+fn at_each_step(case: impl Fn(usize, bool) -> Option<()>) {
+    for is_killed in [false, true] {
+        let steps = (0..).map_while(|nth| case(nth, is_killed)).count();
+        assert!(steps >= 7, "only {steps} steps");
     }
-    new.vouch();
-    assert_eq!(ask(&mut new, [Save("new".into())]), ["saved"]);
+}
+
+fn saves(store: &mut Store, state: &'static str) -> bool {
+    ask(store, [Save(state.into())]) == ["saved"]
+}
+
+/// Its lock is hidden from the next.
+fn start(folder: &Path) -> Store {
+    let mut store = Store::open(Place::Given(folder.into()), "job").unwrap().0;
+    store.folder.lock.release();
+    store.state.is_contested |= !store.state.is_new();
+    store
+}
+
+fn saved(folder: &Path) -> Bytes {
+    Store::open(Place::Given(folder.into()), "job").unwrap().1.saved.unwrap_or_default()
+}
+
+fn network() -> tempfile::TempDir {
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join(ON_NETWORK), "").unwrap();
+    folder
+}
+
+/// A process that has saved "old" after as many earlier starts, and hangs.
+fn hung(folder: &Path, earlier: usize) -> Store {
+    (0..earlier).for_each(|_| assert!(saves(&mut start(folder), "older")));
+    let mut old = start(folder);
+    assert_eq!(ask(&mut old, [block(1, &["a"]), vec![Save("old".into())]].concat()), ["sealed 1", "saved"]);
+    old.folder.lock.release();
+    old
 }
 
 #[test]
-#[should_panic(expected = "the last save is lost")]
-fn known_issue_a_successor_that_ends_just_after_its_rename_loses_a_save_from_just_before() {
-    let folder = tempdir().unwrap();
-    let [old, mut new] = on_two_machines(folder.path());
-    save_unseen(old);
-    ask(&mut new, [Save("new".into())]);
-    drop(new);
-    assert_eq!(open(folder.path()).1.saved, Some("woken".into()), "the last save is lost");
+fn a_save_that_counts_is_kept_at_whichever_step_of_a_takeover_it_comes_and_though_the_successor_is_killed() {
+    for (earlier, is_on_network) in [(0, true), (1, true), (0, false), (1, false)] {
+        at_each_step(|nth, is_killed| {
+            let folder = if is_on_network { network() } else { tempdir().unwrap() };
+            let (old, has_woken) =
+                (Rc::new(RefCell::new(hung(folder.path(), earlier))), Rc::new(Cell::new(false)));
+            let (its, woke) = (old.clone(), has_woken.clone());
+            let wake = move || woke.set(saves(&mut its.borrow_mut(), "woken"));
+            let has_counted = save_interrupted(start(folder.path()), nth, is_killed, wake)?;
+            assert_eq!(has_woken.get(), nth == 0, "it is fenced once the next file is there");
+            assert_eq!(has_counted, !is_killed && !has_woken.get());
+            let found = saved(folder.path());
+            match (has_woken.get(), has_counted) {
+                (true, _) => assert_eq!(found, "woken"),
+                (_, true) => assert_eq!(found, "new"),
+                _ => assert!(found == "old" || found == "new", "{found:?}"),
+            }
+            assert!(saves(&mut start(folder.path()), "next") && !saves(&mut old.borrow_mut(), "late"));
+            assert_eq!(
+                (saved(folder.path()), files(folder.path())),
+                ("next".into(), 3 + usize::from(is_on_network))
+            );
+            Some(())
+        });
+    }
 }
 
 #[test]
-fn of_two_starts_at_once_neither_renames_the_others_file() {
-    let folder = tempdir().unwrap();
-    let [mut first, mut second] = on_two_machines(folder.path());
-    let ((begin, begun), (made, is_made), (end, ended)) = (channel(), channel(), channel());
-    let other = std::thread::spawn(move || {
-        begun.recv().unwrap();
-        let fill = |mut file: &File| {
-            made.send(()).unwrap();
-            ended.recv().unwrap();
-            file.write_all(b"second")
-        };
-        second.folder.replace_state(fill).is_ok()
+fn a_start_that_hangs_at_any_step_of_its_takeover_takes_nothing_from_the_next() {
+    for earlier in [0, 1] {
+        at_each_step(|nth, is_killed| {
+            let (folder, next) = (network(), Rc::new(RefCell::new(None)));
+            let _old = hung(folder.path(), earlier);
+            let first = start(folder.path());
+            let (path, its) = (folder.path().to_owned(), next.clone());
+            let overtake = move || {
+                // The first has locked its new file, which on another machine would not show.
+                hide_locks(&path);
+                assert!(saves(its.borrow_mut().insert(start(&path)), "next"));
+            };
+            save_interrupted(first, nth, is_killed, overtake)?;
+            assert!(saves(next.borrow_mut().as_mut().unwrap(), "later"));
+            next.take();
+            assert_eq!(saved(folder.path()), "later");
+            Some(())
+        });
+    }
+}
+
+/// Gives up every lock that this process has on a file of `folder`.
+fn hide_locks(folder: &Path) {
+    for entry in fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        if fs::read_link(entry.path()).is_ok_and(|file| file.parent() == Some(folder)) {
+            let number = entry.file_name().to_str().unwrap().parse().unwrap();
+            // SAFETY: only this thread's stores have files of the folder, so it stays open meanwhile.
+            let file = File::from(
+                unsafe { std::os::fd::BorrowedFd::borrow_raw(number) }.try_clone_to_owned().unwrap(),
+            );
+            lock::range_lock(&file, libc::F_OFD_SETLK, libc::F_UNLCK);
+            file.unlock().unwrap();
+        }
+    }
+}
+
+/// A save as a process of format 5 makes it. It knows only `state`, and makes that anew if it is missing.
+fn save_in_format_5(folder: &Path, own: &mut File, state: &[u8]) -> bool {
+    let path = folder.join(names::STATE);
+    let is_own = |own: &File| path.metadata().is_ok_and(|named| named.ino() == own.metadata().unwrap().ino());
+    if let Ok(new) = File::create_new(&path) {
+        *own = new;
+    }
+    is_own(own)
+        && own.write_all_at(&Slot { id: 7, saves: 99, state: state.into() }.encode(), 0).is_ok()
+        && is_own(own)
+}
+
+#[test]
+fn a_process_that_knows_only_the_first_state_file_saves_nothing_unnoticed() {
+    at_each_step(|nth, is_killed| {
+        let (folder, has_woken) = (network(), Rc::new(Cell::new(false)));
+        drop(hung(folder.path(), 0));
+        let old = Rc::new(RefCell::new(
+            File::options().write(true).open(folder.path().join(names::STATE)).unwrap(),
+        ));
+        let (path, its, woke) = (folder.path().to_owned(), old.clone(), has_woken.clone());
+        let wake = move || woke.set(save_in_format_5(&path, &mut its.borrow_mut(), b"woken"));
+        let has_counted = save_interrupted(start(folder.path()), nth, is_killed, wake)?;
+        assert_eq!(has_counted, !is_killed && !has_woken.get());
+        assert_eq!(saved(folder.path()) == "woken", has_woken.get());
+        assert!(saves(&mut start(folder.path()), "next"));
+        assert!(!save_in_format_5(folder.path(), &mut old.borrow_mut(), b"late"));
+        assert_eq!(saved(folder.path()), "next");
+        Some(())
     });
-    let replaced = first.folder.replace_state(|mut file| {
-        begin.send(()).unwrap();
-        is_made.recv().unwrap();
-        file.write_all(b"first")
-    });
-    end.send(()).unwrap();
-    assert_eq!((replaced.is_ok(), other.join().unwrap()), (false, true));
-    assert_eq!(fs::read(folder.path().join(names::STATE)).unwrap(), b"second");
 }
 
 #[test]
-#[should_panic(expected = "the state is lost")]
-fn known_issue_a_rename_that_fails_after_fuse_has_moved_the_state_aside_leaves_none() {
-    let folder = tempdir().unwrap();
-    let [old, mut new] = on_two_machines(folder.path());
-    // The other start removes the new file just as libfuse has hidden the open one.
-    let replaced = new.folder.replace_state(|_| {
-        fs::rename(folder.path().join(names::STATE), folder.path().join(".fuse_hidden0001"))?;
-        old.folder.remove_replacements(None)
-    });
-    assert!(replaced.is_err());
-    drop((old, new));
-    assert_eq!(open(folder.path()).1.saved, Some("old".into()), "the state is lost");
+fn a_process_that_hangs_between_the_sync_of_a_save_and_its_answer_is_not_told_that_it_counts() {
+    let folder = network();
+    let (old, path) = (hung(folder.path(), 1), folder.path().to_owned());
+    let take_over = move || start(&path).prepare().unwrap();
+    assert_eq!(save_interrupted(old, 0, false, take_over), Some(false));
 }
 
 #[test]
-#[should_panic(expected = "it never saves")]
-fn known_issue_a_successor_never_saves_where_a_file_that_was_renamed_over_cannot_be_read() {
+fn of_two_starts_at_once_one_takes_the_store() {
+    let folder = network();
+    let mut old = hung(folder.path(), 0);
+    let [mut first, mut second] = [(); 2].map(|()| start(folder.path()));
+    assert!(saves(&mut second, "second") && !saves(&mut first, "first") && saves(&mut second, "later"));
+    assert!(!saves(&mut old, "woken") && old.check_standing().is_err() && first.check_standing().is_err());
+    drop(second);
+    assert_eq!(saved(folder.path()), "later");
+}
+
+#[test]
+fn a_successor_writes_nothing_if_the_writer_on_another_machine_has_saved_meanwhile() {
+    let folder = network();
+    let (mut old, mut new) = (hung(folder.path(), 0), start(folder.path()));
+    assert!(saves(&mut old, "woken"));
+    assert!(ask(&mut new, [Remove(id(1)), Save("new".into())]).is_empty());
+    assert!(new.check_standing().unwrap_err().to_string().contains("still writes"));
+    assert_eq!(ask(&mut old, [Save("later".into()), Load(id(1), 0)]), ["saved", "a"]);
+}
+
+#[test]
+fn a_writer_that_wakes_in_the_midst_of_its_requests_erases_no_block_of_its_successors() {
+    let folder = network();
+    let (mut old, mut new) = (hung(folder.path(), 0), start(folder.path()));
+    ask(&mut new, [vec![Save("new".into()), Remove(id(1))], block(2, &["b"])].concat());
+    assert_eq!(ask(&mut old, [vec![Remove(id(1))], block(3, &["woken"])].concat()), ["error"]);
+    assert_eq!(ask(&mut new, [Load(id(2), 0)]), ["b"]);
+}
+
+#[test]
+fn a_first_start_that_wakes_on_another_machine_writes_nothing_over_the_second() {
+    for folder in [tempdir().unwrap(), network()] {
+        let mut first = start(folder.path());
+        assert!(saves(&mut start(folder.path()), "second") && !saves(&mut first, "woken"));
+        drop(first);
+        assert_eq!(saved(folder.path()), "second");
+    }
+}
+
+#[test]
+fn a_writer_on_another_machine_is_fenced_though_its_successor_found_the_state_damaged() {
+    let folder = network();
+    let mut old = hung(folder.path(), 0);
+    fs::write(folder.path().join(names::STATE), "damaged").unwrap();
+    assert!(saves(&mut start(folder.path()), "new") && !saves(&mut old, "woken"));
+    assert_eq!(saved(folder.path()), "new");
+    assert!(has_file(folder.path(), "orphaned-state", b"damaged"));
+}
+
+#[test]
+fn damage_to_the_newest_state_file_brings_back_no_older_state() {
+    let folder = network();
+    drop(hung(folder.path(), 2));
+    fs::write(folder.path().join(StateName::Numbered(2).to_string()), "damaged").unwrap();
+    let found = Store::open(Place::Given(folder.path().into()), "job").unwrap().1;
+    assert!(found.saved.is_none() && found.has_damaged);
+}
+
+#[test]
+fn a_deleted_state_file_is_written_again_unless_another_start_has_found_the_folder_without_it() {
+    for is_followed in [false, true] {
+        let folder = tempdir().unwrap();
+        let mut old = hung(folder.path(), 2);
+        fs::remove_file(folder.path().join(StateName::Numbered(2).to_string())).unwrap();
+        assert!(!is_followed || saves(&mut start(folder.path()), "new"));
+        assert_eq!(saves(&mut old, "again"), !is_followed);
+        drop(old);
+        assert_eq!(saved(folder.path()), if is_followed { "new" } else { "again" });
+    }
+}
+
+#[test]
+fn a_writer_saves_nothing_though_its_successor_on_a_full_local_disk_could_make_no_new_file() {
     let folder = tempdir().unwrap();
-    let [old, mut new] = on_two_machines(folder.path());
-    drop(old);
-    AFTER_FIRST_LOOK.set(Some(Box::new(make_unreadable)));
-    assert!((0..3).any(|_| ask(&mut new, [Save("new".into())]) == ["saved"]), "it never saves");
+    let (mut old, mut new) = (hung(folder.path(), 0), start(folder.path()));
+    fs::write(folder.path().join(FULL), "").unwrap();
+    assert!(saves(&mut new, "new"));
+    assert!(ask(&mut old, [Save("woken".into())]).is_empty() && old.check_standing().is_err());
+    assert_eq!(saved(folder.path()), "new");
+}
+
+#[test]
+fn a_job_resumes_on_a_full_local_disk_at_whichever_step_its_last_takeover_was_killed() {
+    at_each_step(|nth, _| {
+        let folder = tempdir().unwrap();
+        drop(hung(folder.path(), 0));
+        save_interrupted(start(folder.path()), nth, true, || {})?;
+        fs::write(folder.path().join(FULL), "").unwrap();
+        let mut next = start(folder.path());
+        assert!(!next.state.is_new() && saves(&mut next, "next") && saves(&mut next, "later"));
+        drop(next);
+        assert_eq!(saved(folder.path()), "later");
+        Some(())
+    });
+}
+
+#[test]
+fn with_no_lock_and_no_room_a_successor_saves_nothing_that_a_writer_which_hangs_can_overwrite() {
+    for wakes_first in [false, true] {
+        let folder = network();
+        let (mut old, mut new) = (hung(folder.path(), 0), start(folder.path()));
+        fs::write(folder.path().join(FULL), "").unwrap();
+        assert_eq!(ask(&mut new, [Save("new".into()), Save("new".into())]), ["error"; 2]);
+        fs::remove_file(folder.path().join(FULL)).unwrap();
+        assert!(wakes_first || saves(&mut new, "new"));
+        assert_eq!(saves(&mut old, "woken"), wakes_first);
+        assert!(!wakes_first || ask(&mut new, [Save("new".into())]).is_empty());
+        drop(new);
+        assert_eq!(saved(folder.path()), if wakes_first { "woken" } else { "new" });
+    }
+}
+
+#[test]
+fn a_store_without_a_history_also_waits_for_room_to_fence() {
+    let folder = network();
+    let mut first = start(folder.path());
+    fs::write(folder.path().join(FULL), "").unwrap();
+    let mut second = start(folder.path());
+    assert_eq!(ask(&mut second, [Save("second".into())]), ["error"]);
+    fs::remove_file(folder.path().join(FULL)).unwrap();
+    assert!(saves(&mut second, "second") && !saves(&mut first, "woken"));
+    drop(second);
+    assert_eq!(saved(folder.path()), "second");
+}
+
+#[test]
+fn a_successor_on_the_last_writers_machine_needs_no_room_unless_another_start_has_yet_to_save() {
+    for (earlier, has_saved) in [(0, true), (0, false), (1, true), (1, false)] {
+        let folder = network();
+        drop(hung(folder.path(), earlier));
+        let mut between = start(folder.path());
+        between.prepare().unwrap();
+        assert!(!has_saved || saves(&mut between, "between"));
+        between.folder.lock.release();
+        let mut new = start(folder.path());
+        // As when the state's writer is seen to be gone.
+        new.state.is_uncontended = !new.state.is_newly_taken;
+        fs::write(folder.path().join(FULL), "").unwrap();
+        assert_eq!(ask(&mut new, [Save("new".into())]), [if has_saved { "saved" } else { "error" }]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for room")]
+fn known_issue_a_successor_on_another_machine_does_not_resume_on_a_full_network_file_system() {
+    let folder = network();
+    let (_old, mut new) = (hung(folder.path(), 0), start(folder.path()));
+    fs::write(folder.path().join(FULL), "").unwrap();
+    assert!(saves(&mut new, "new"), "it waits for room");
 }

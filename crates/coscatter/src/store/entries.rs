@@ -1,0 +1,84 @@
+//! Lists and opens the files in an open folder, which may be another rank's.
+
+use super::names::StateName;
+use super::path::{is_mine, is_strangers};
+use coscatter_os::standard_streams;
+use rustix::fs::{FileType, Mode, OFlags, RawDir, SeekFrom, fstat};
+use rustix::io::Errno;
+use std::fs::File;
+use std::io;
+
+/// `NONBLOCK` changes nothing for a file, and keeps a pipe in its place from hanging the rank.
+///
+/// Whoever can read the state can hold its lock, so new files are private.
+pub(super) fn open_in(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
+    #[cfg(test)]
+    let flags = super::tests::let_reads_fail(directory, name, flags);
+    let refuse = |what: &str| Err(io::Error::other(format!("`{name}` {what}; move it out of the store")));
+    let file = match standard_streams::avoid(|| {
+        rustix::fs::openat(directory, name, flags, Mode::from_raw_mode(0o600))
+    }) {
+        Err(Errno::LOOP) => return refuse("is a symbolic link"),
+        file => file?,
+    };
+    match fstat(&file)? {
+        about if FileType::from_raw_mode(about.st_mode) != FileType::RegularFile => {
+            refuse("is no plain file")
+        }
+        about if is_strangers(&about) || (is_mine(&about) && crate::os::user::is_lookalikes(&file)) => {
+            refuse("belongs to another user")
+        }
+        _ => Ok(file.into()),
+    }
+}
+
+/// The error for a file that may be intact. Only the user can know that it will never be read again.
+pub(super) fn unreadable(name: &str, error: &io::Error) -> io::Error {
+    io::Error::other(format!(
+        "cannot verify `{name}` (mend the disk, or remove that file to give it up): {error}"
+    ))
+}
+
+/// It takes no new descriptor: a close that could not list a temporary store would leave it to the next job.
+pub(super) fn names(directory: &File) -> io::Result<Vec<String>> {
+    rustix::fs::seek(directory, SeekFrom::Start(0))?;
+    let (mut names, mut buffer) = (Vec::new(), Vec::with_capacity(4096));
+    let mut entries = RawDir::new(directory, buffer.spare_capacity_mut());
+    loop {
+        match entries.next() {
+            // A folder that has been removed is empty.
+            None | Some(Err(Errno::NOENT)) => return Ok(names),
+            Some(Err(Errno::INTR)) => {}
+            Some(entry) => names.push(entry?.file_name().to_string_lossy().into_owned()),
+        }
+    }
+}
+
+/// The state files, from the lowest to the highest, with those that other machines have made until now.
+pub(super) fn state_names(directory: &File) -> io::Result<Vec<StateName>> {
+    let names = if is_on_network(directory) {
+        // Only opening a folder anew makes NFS ask its server.
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        match standard_streams::avoid(|| rustix::fs::openat(directory, ".", flags, Mode::empty())) {
+            Err(Errno::NOENT) => Vec::new(),
+            anew => names(&anew?.into())?,
+        }
+    } else {
+        names(directory)?
+    };
+    let mut names = Vec::from_iter(names.iter().filter_map(|name| StateName::parse(name)));
+    names.sort_unstable();
+    Ok(names)
+}
+
+/// Whether other machines may share the file system, and have locks and caches of their own.
+pub(super) fn is_on_network(directory: &File) -> bool {
+    /// Those of ext4, XFS, btrfs, tmpfs, ZFS and overlayfs.
+    const LOCAL_TYPES: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x2fc1_2fc1, 0x794c_7630];
+    #[cfg(test)]
+    if super::tests::has(directory, super::tests::ON_NETWORK) {
+        return true;
+    }
+    !rustix::fs::fstatfs(directory).is_ok_and(|it| LOCAL_TYPES.contains(&(it.f_type as u32)))
+}

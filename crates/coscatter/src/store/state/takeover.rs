@@ -1,0 +1,256 @@
+//! Takes a store over from a process that may only hang, with no help from locks: each start has a state file of its own.
+//!
+//! The file's number is a fencing token. A start *first* creates the next number with `O_EXCL`, and *then* reads the highest
+//! intact file below it. A process *first* syncs a save, and *then* lists the folder, and the save counts only if there is
+//! no higher number. So of a save and a takeover that overlap, at least one sees the other.
+//!
+//! Invariant: the highest file with an intact slot has every save that has counted. No file is renamed over, and lower files
+//! go only after a higher one is durable. `tests/model.rs` checks this for every order of the steps, and every crash.
+//!
+//! Where the lock shows that every earlier start has ended, as on a local disk, a start goes on in the same file.
+
+use super::{HEADER_BYTES, StateFile, newest, newest_slot, read};
+use crate::store::folder::{Folder, SUPERSEDED, Standing, deleted, keep_in_place};
+use crate::store::format::{FORMAT_BYTES, SLOT_BYTES, STATE_FORMAT};
+use crate::store::lock::{Attempt, Lock};
+use crate::store::names::{STATE, StateName};
+use crate::store::quarantine::Quarantine;
+use bytes::Buf;
+use rustix::fs::OFlags;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+/// Whether these are the bytes of a file that has had no slot yet.
+pub(super) fn is_blank(bytes: &[u8]) -> bool {
+    bytes.is_empty() || STATE_FORMAT.body(bytes).is_some_and(|rest| rest.iter().all(|&byte| byte == 0))
+}
+
+/// See [`StateFile::is_newly_taken`]. Format 5 showed it by one more byte.
+pub(super) fn is_newly_taken(folder: &Folder, name: StateName, file: &File) -> io::Result<bool> {
+    let has_others = folder.state_names()?.iter().any(|&other| other != name && other != StateName::First);
+    Ok(has_others || file.metadata()?.len() > 2 * SLOT_BYTES as u64)
+}
+
+/// Whether the error says that another start has the store, so that this one must write nothing more.
+pub(in crate::store) fn is_lost(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::ResourceBusy
+}
+
+fn lost() -> io::Error {
+    io::Error::new(ErrorKind::ResourceBusy, SUPERSEDED)
+}
+
+fn taken(attempt: Attempt) -> io::Result<Lock> {
+    match attempt {
+        Attempt::Taken(lock) => Ok(lock),
+        Attempt::Refused(_) => Err(lost()),
+    }
+}
+
+/// A point at which a test lets another process act, or kills this one.
+fn step() {
+    #[cfg(test)]
+    crate::store::tests::takeovers::step();
+}
+
+impl StateFile {
+    /// Fences every earlier start. It fails if one has saved since this process read the state, which is then out of date.
+    pub fn take_over(&mut self, folder: &mut Folder, quarantine: &mut Quarantine) -> io::Result<()> {
+        if self.is_taken {
+            return Ok(());
+        }
+        let is_apart = folder.lock.name != self.name;
+        if self.is_contested || is_apart {
+            // One that is evidently at work is left to it.
+            self.check_unchanged(folder)?;
+        }
+        self.set_aside(folder, quarantine)?;
+        if self.is_contested || is_apart {
+            match self.move_on(folder) {
+                Err(error) if is_lost(&error) => return Err(error),
+                Err(error) if folder.is_on_network && !self.is_uncontended => {
+                    return Err(io::Error::other(format!(
+                        "{error}, for the new state file that shuts out an earlier start on another machine"
+                    )));
+                }
+                // Where it is only a precaution, a full disk must not keep a job from resuming.
+                Err(error) => self.stay(folder).map_err(|_| error)?,
+                Ok(()) => {}
+            }
+        }
+        self.is_taken = true;
+        Ok(())
+    }
+
+    /// Sees to it that a save goes to the store's state file, and to no file of another store.
+    pub fn secure(&mut self, folder: &mut Folder) -> io::Result<()> {
+        match folder.standing()? {
+            Standing::Held => {}
+            Standing::Deleted => self.reclaim(folder)?,
+            Standing::Superseded => return Err(lost()),
+        }
+        let about = self.file.metadata()?;
+        if self.is_moving || about.nlink() > 1 {
+            self.move_on(folder)?;
+        } else if about.mode() & 0o077 != 0 && !self.stays_exposed {
+            // Whoever has opened the file can take its lock ever after. But a disk may be full, or have no modes, and
+            // neither must keep a save from being made.
+            self.move_on(folder)
+                .or_else(|error| if is_lost(&error) { Err(error) } else { self.stay(folder) })?;
+            self.stays_exposed = folder.lock.is_exposed();
+        }
+        Ok(())
+    }
+
+    /// Makes a synced save count.
+    pub(super) fn confirm(&mut self, folder: &Folder) -> io::Result<()> {
+        step();
+        folder.check_present()?;
+        if self.is_newly_taken {
+            // Or else damage to this file would bring back an older state.
+            self.remove_lower(folder)?;
+            self.is_newly_taken = false;
+        }
+        Ok(())
+    }
+
+    /// Whether a successor has saved in this very file, as one may that has no room for a new one.
+    pub fn is_overtaken(&self, folder: &Folder) -> bool {
+        // Opening it anew drops what this machine has cached of it.
+        let anew = folder.open(&self.name.to_string(), OFlags::RDONLY);
+        let file = anew.as_ref().unwrap_or(&self.file);
+        let mut header = [0; FORMAT_BYTES + HEADER_BYTES];
+        let has_more = file.read_exact_at(&mut header, ((1 - self.spare) * SLOT_BYTES) as u64).is_ok()
+            && (&header[FORMAT_BYTES + HEADER_BYTES - 8..]).get_u64_le() > self.saves;
+        has_more
+            && read(file).is_ok_and(|bytes| newest_slot(&bytes).is_some_and(|(_, it)| it.saves > self.saves))
+    }
+
+    /// Gives the state the next file. After a failure this can be tried again.
+    fn move_on(&mut self, folder: &mut Folder) -> io::Result<()> {
+        let file = self.reserve(folder)?;
+        step();
+        if !matches!(self.name, StateName::Numbered(_)) && folder.lock.name > StateName::First {
+            self.fence_format_5(folder)?;
+        }
+        if !self.is_taken {
+            self.check_unchanged(folder)?;
+        }
+        step();
+        self.write_both(&file)?;
+        folder.sync()?;
+        step();
+        folder.check_present()?;
+        (self.file, self.name, self.is_moving) = (file, folder.lock.name, false);
+        // A start that has saved is named by the state, and no copy should wait for a save to have its file to itself.
+        self.is_newly_taken |= !self.is_taken || self.remove_lower(folder).is_err();
+        Ok(())
+    }
+
+    /// Creates the next file, unless this process has, and claims its room. With no room it leaves no file.
+    fn reserve(&mut self, folder: &mut Folder) -> io::Result<File> {
+        let open = |folder: &Folder| folder.open(&folder.lock.name.to_string(), OFlags::RDWR);
+        if self.is_moving {
+            return open(folder);
+        }
+        step();
+        let next = StateName::Numbered(folder.lock.name.next_number());
+        let lock = taken(Lock::create(folder.directory(), next)?)?;
+        step();
+        let last = std::mem::replace(&mut folder.lock, lock);
+        let claim = |file: File| {
+            #[cfg(test)]
+            crate::store::tests::check_room(folder.directory())?;
+            // The header makes earlier releases refuse the store, whatever becomes of `state`.
+            let mut blank = STATE_FORMAT.header().to_vec();
+            blank.resize(2 * SLOT_BYTES, 0);
+            keep_in_place(&file);
+            file.write_all_at(&blank, 0)?;
+            file.sync_data().and_then(|()| folder.sync()).map(|()| file)
+        };
+        // The number may have been used and removed while this process hung.
+        let claimed = match folder.standing() {
+            Ok(Standing::Held) => open(folder).and_then(claim),
+            standing => standing.and(Err(lost())),
+        };
+        self.is_moving = claimed.is_ok();
+        if !self.is_moving {
+            folder.remove(&next.to_string());
+            folder.lock = last;
+        }
+        claimed
+    }
+
+    /// A process of format 5 knows of no numbers. It stops only if `state` is another file than its own, and makes a
+    /// missing one anew. So its file is moved to a name that starts read, and an empty one stays in its place for good.
+    fn fence_format_5(&mut self, folder: &Folder) -> io::Result<()> {
+        let StateName::Numbered(number) = folder.lock.name else { return Ok(()) };
+        let aside = StateName::Moved(number);
+        if self.name != aside {
+            match folder.rename(STATE, &aside.to_string()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                renamed => {
+                    renamed?;
+                    self.name = if self.name == StateName::First { aside } else { self.name };
+                }
+            }
+        }
+        step();
+        let placeholder = taken(Lock::create(folder.directory(), StateName::First)?)?;
+        step();
+        // It may be about to rename such a file to `state`.
+        folder.remove_replacements()?;
+        if placeholder.is_named(folder.directory())? == Some(true) { Ok(()) } else { Err(lost()) }
+    }
+
+    /// Fails unless the folder has the state that this process has read.
+    fn check_unchanged(&self, folder: &Folder) -> io::Result<()> {
+        let is_unchanged = match newest_slot(&newest(folder.directory())?.bytes) {
+            Some((_, slot)) if slot.saves > 0 => slot.encode() == self.image,
+            _ => self.is_new(),
+        };
+        if is_unchanged && folder.standing()? != Standing::Superseded { Ok(()) } else { Err(lost()) }
+    }
+
+    /// Goes on in the file that has the state, and gives up the higher ones. No start that made one may still run.
+    fn stay(&mut self, folder: &mut Folder) -> io::Result<()> {
+        if folder.lock.name != self.name {
+            let lock = taken(Lock::open(folder.directory(), self.name)?)?;
+            let higher =
+                folder.state_names()?.into_iter().filter(|&it| self.name < it && it <= folder.lock.name);
+            higher.rev().try_for_each(|name| folder.unlink(&name.to_string()))?;
+            folder.sync()?;
+            folder.lock = lock;
+        }
+        self.is_moving = false;
+        Ok(())
+    }
+
+    /// Makes a deleted file anew, unless another process has been quicker, and has begun a state of its own.
+    fn reclaim(&mut self, folder: &mut Folder) -> io::Result<()> {
+        let name = folder.lock.name;
+        let lock = match Lock::create(folder.directory(), name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Err(deleted()),
+            attempt => taken(attempt?)?,
+        };
+        if !lock.is_alone(folder.directory())? {
+            lock.remove_if_unused(folder.directory());
+            return Err(lost());
+        }
+        tracing::warn!("the store's saved state has been deleted, so it is written again");
+        (folder.lock, self.is_moving) = (lock, true);
+        Ok(())
+    }
+
+    /// From the lowest up, so that a process which lists the folder meanwhile finds a higher file, or misses its own.
+    fn remove_lower(&self, folder: &Folder) -> io::Result<()> {
+        // What is lower than `state` may be that very file, which a successor has just moved aside.
+        let StateName::Numbered(_) = self.name else { return Ok(()) };
+        for name in folder.state_names()?.into_iter().filter(|&it| it < self.name && it != StateName::First) {
+            step();
+            folder.unlink(&name.to_string())?;
+        }
+        folder.sync()
+    }
+}
