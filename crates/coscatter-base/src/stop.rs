@@ -49,4 +49,15 @@ pub enum Stop {
         name_ranks(.ranks)
     )]
     Unfenced { ranks: Vec<Rank>, round: Round },
+    /// Some voters have `logged` an outcome, those `lacking` it went on without it, and nothing shows which side is the job.
+    /// `later` is the last commit that the second side has made since.
+    #[error(
+        "the outcome of round {round} cannot be known: {logged} logged one, and {lacking} went on without that{later}. \
+         No result has been changed. Move the stores of one side away, and start it on empty ones: those of {lacking}, if \
+         they are of a snapshot on which a program was started; those of {logged}, if they had been replaced and are back",
+        logged = name_ranks(.logged),
+        lacking = name_ranks(.lacking),
+        later = .later.map_or(String::new(), |it| format!(", as far as a commit of round {it}"))
+    )]
+    Disputed { round: Round, logged: Vec<Rank>, lacking: Vec<Rank>, later: Option<Round> },
 }

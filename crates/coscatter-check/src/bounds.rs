@@ -33,6 +33,10 @@ pub(crate) enum Flaw {
     UnsavedTimeout,
     /// Ranks hear that a veto is on most voters' disks when it has only been acknowledged.
     SaidSaved,
+    /// An epoch overrules any commit that its ancestor's log lacked, whatever the terms.
+    AnyTerm,
+    /// It overrules one of the very term in which that log ended.
+    SameTerm,
 }
 
 /// Whose saves can fail. Rounds then fail for a disk, and voters acknowledge that unsaved.
@@ -60,6 +64,8 @@ pub(crate) struct Bounds {
     pub old_disks: u8,
     /// Whether an old disk can be a copy. Otherwise it is a paused process's, which is far fewer states.
     pub backups: bool,
+    /// Whether a program can be started on snapshots of the disks, apart from the job, before one comes back as an old disk.
+    pub snapshots: bool,
     /// How many voters may have had a bad disk since the last complete recovery. Other ranks always may.
     pub bad_voters: usize,
     pub failing: Failing,
@@ -84,6 +90,7 @@ impl Bounds {
             elections,
             old_disks: 0,
             backups: false,
+            snapshots: false,
             bad_voters: ranks / 2,
             failing: Failing::Never,
             renames: false,
@@ -100,6 +107,10 @@ impl Bounds {
 
     pub fn with_old_disks(self, old_disks: u8) -> Bounds {
         Bounds { old_disks, backups: true, ..self }
+    }
+
+    pub fn with_started_snapshot(self) -> Bounds {
+        Bounds { old_disks: 1, snapshots: true, ..self }
     }
 
     pub fn with_sleeper(self) -> Bounds {
@@ -158,7 +169,8 @@ impl fmt::Display for Bounds {
         write!(f, "restarts {restarts} (old {old_disks}), proposals {proposals}, elections {elections}")?;
         let modes = [
             (self.always_seals, "sealed"),
-            (*old_disks > 0 && !self.backups, "no copies"),
+            (*old_disks > 0 && !self.backups && !self.snapshots, "no copies"),
+            (self.snapshots, "started snapshot"),
             (self.bare, "bare"),
             (self.renames, "renames"),
             (self.failing == Failing::AsBad, "failing disks"),

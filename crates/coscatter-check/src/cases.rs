@@ -2,7 +2,7 @@
 
 use crate::bounds::{Bounds, Failing, Flaw};
 use crate::finding::Finding::{
-    self, DiskForgotten, HistoryLost, LostCommit, OtherFault, ReusedNumber, Split, Stop, Unvoted,
+    self, DiskForgotten, Disputed, HistoryLost, LostCommit, OtherFault, ReusedNumber, Split, Stop, Unvoted,
 };
 use crate::path::Path::{
     self, EndedLog, Handover, HeardOnly, LatePendingConfig, Rivals, SealedPendingConfig, Skip, Unsaved, Woken,
@@ -67,7 +67,7 @@ impl fmt::Display for Case {
 
 /// Every case, by claim.
 pub fn cases() -> Vec<Case> {
-    [tolerated(), handover(), failing(), mended(), lost(), bare(), gathers(), old(), flawed()]
+    [tolerated(), handover(), failing(), mended(), lost(), bare(), gathers(), old(), snapshots(), flawed()]
         .into_iter()
         .flatten()
         .collect()
@@ -102,7 +102,6 @@ fn tolerated() -> Vec<Case> {
         [RUN(1, 3, 3, 1), RUN(2, 2, 1, 0).with_old_disks(1), RUN(2, 2, 1, 1), RUN(3, 2, 1, 0).sealed()];
     let large = [
         RUN(2, 2, 2, 1).with_old_disks(1),
-        RUN(2, 3, 1, 0).with_old_disks(2),
         RUN(2, 4, 1, 0),
         RUN(3, 1, 1, 2),
         RUN(3, 1, 2, 1),
@@ -117,7 +116,16 @@ fn tolerated() -> Vec<Case> {
         RUN(4, 2, 1, 0).with_old_disks(1),
         RUN(5, 2, 1, 0),
     ];
-    exhaustive("tolerated", (&[], &[]), &small, &large.map(Bounds::sealed))
+    let mut cases = exhaustive("tolerated", (&[], &[]), &small, &large.map(Bounds::sealed));
+    // But a voter can log a commit alone, be replaced, and come back on that disk. It is then just like a job whose other
+    // voter is on a started snapshot.
+    cases.extend(exhaustive(
+        "tolerated",
+        (&[Disputed], &[]),
+        &[],
+        &[RUN(2, 3, 1, 0).with_old_disks(2).sealed()],
+    ));
+    cases
 }
 
 /// Nor does it when logs hand over.
@@ -236,6 +244,13 @@ fn old() -> Vec<Case> {
     runs.map(|(bounds, finding)| counterexample("old", beyond(bounds), finding)).into()
 }
 
+/// An old disk on which a program has been started meanwhile can stop the job, but takes no commit from it.
+fn snapshots() -> Vec<Case> {
+    let started = |bounds: Bounds| bounds.sealed().with_started_snapshot();
+    let (small, large) = ([RUN(2, 2, 1, 0)], [RUN(2, 2, 1, 1), RUN(2, 3, 1, 0), RUN(3, 2, 1, 0)]);
+    exhaustive("snapshots", (&[Stop, Disputed, OtherFault], &[]), &small.map(started), &large.map(started))
+}
+
 /// Each part of the protocol is needed. Without its flaw, none of these finds the same.
 fn flawed() -> Vec<Case> {
     let flaws = [
@@ -247,6 +262,8 @@ fn flawed() -> Vec<Case> {
         (Flaw::EarlyAck, RUN(2, 2, 1, 0), LostCommit),
         (Flaw::MissingVote, RUN(2, 1, 1, 0), Unvoted),
         (Flaw::PendingConfigAfterSeal, RUN(2, 2, 1, 0).with_non_voter(), LostCommit),
+        (Flaw::AnyTerm, RUN(2, 2, 1, 0).sealed().with_started_snapshot(), LostCommit),
+        (Flaw::SameTerm, RUN(2, 2, 1, 0).sealed().with_started_snapshot(), LostCommit),
         (Flaw::ThinLabel, RUN(1, 2, 1, 0).with_non_voter(), Stop),
         (Flaw::EarlyJoin, RUN(3, 3, 0, 0), Stop),
         (Flaw::TwoUnsaved, RUN(1, 1, 3, 0).with_failing(Failing::All), ReusedNumber),

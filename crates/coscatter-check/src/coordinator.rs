@@ -198,7 +198,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             if heard.successor().is_some() {
                 member.leave();
             }
-            state.give(bounds, rank);
+            real::give(state, bounds, rank);
         }
         Step::Save { rank } => state.save(bounds, rank),
         Step::Elect { epoch, quorum } => {

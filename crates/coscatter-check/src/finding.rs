@@ -18,6 +18,8 @@ pub enum Finding {
     Retold,
     /// The recovery stops all ranks with an error.
     Stop,
+    /// It stops them because one side has logged a commit that the other has gone on without.
+    Disputed,
     /// A bare job is told that its history is lost.
     HistoryLost,
     /// An earlier epoch has failed one round for a disk, and a later one gives it another reason.
@@ -48,6 +50,9 @@ pub(crate) fn findings(state: &State, found: &mut impl FnMut(Finding)) {
     }
     if state.stage == Stage::Stopped {
         found(Finding::Stop);
+    }
+    if state.stage == Stage::Disputed {
+        found(Finding::Disputed);
     }
     let started = || state.epochs().iter().zip(0..).filter(|(epoch, _)| epoch.started);
     for (later, at) in started() {

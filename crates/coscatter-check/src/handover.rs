@@ -5,7 +5,7 @@
 
 use crate::bounds::{Bounds, Flaw};
 use crate::digits::MAX_EPOCHS;
-use crate::state::{Stage, State};
+use crate::state::{EVERY_TERM, Stage, State};
 use crate::{real, recovery};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +47,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             let at = recovery::draft(state, number);
             (state.epochs[at].history, state.epochs[at].from) =
                 (state.epochs[usize::from(from)].history, Some(from));
-            state.epochs[at].parent = Some(from);
+            (state.epochs[at].parent, state.epochs[at].terms) = (Some(from), (EVERY_TERM, None));
             state.members[..bounds.ranks]
                 .iter_mut()
                 .for_each(|member| member.process.pending_configs |= 1 << at);
@@ -61,7 +61,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             recovery::serve(member, pending_config);
             member.process.pending_configs &= u8::MAX << (pending_config + 1);
             member.process.unsaved.epoch_config = !bounds.bare;
-            state.give(bounds, rank);
+            real::give(state, bounds, rank);
         }
         (Step::Reopen, _) => state.enter(Stage::MembershipCheck),
     }

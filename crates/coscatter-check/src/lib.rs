@@ -16,6 +16,7 @@ mod real;
 mod recovery;
 mod restart;
 mod search;
+mod snapshot;
 mod state;
 mod step;
 mod tidy;

@@ -2,10 +2,10 @@
 
 use crate::bounds::{Bounds, Flaw};
 use crate::digits::{Digits, Verdict};
-use crate::state::{Disk, Memory, State};
+use crate::state::{self, Disk, EVERY_TERM, Memory, Stage, State};
 use coscatter_base::{
     CommitState, Durability, EpochId, Fault, HostName, Incarnation, JobConfig, MemberInfo, Op, Outcome,
-    Policy, Rank, Record, Round, Spec, Type,
+    Policy, Rank, Record, Round, Spec, Stop, Type,
 };
 use coscatter_control::history::state::{
     self as history, Ancestor, CommitId, Epoch, EpochConfig, Handover, RecoveryState, Tail,
@@ -71,15 +71,19 @@ fn pack(commit_state: &CommitState) -> Digits {
 fn epoch(state: &State, bounds: &Bounds, at: u8) -> Epoch {
     let voter = |rank: usize| (Rank(rank as u32), state.members[rank].stores[usize::from(at)].into());
     let (epoch, voters) = (&state.epochs[usize::from(at)], (0..bounds.voters).map(voter).collect());
-    let mut first = Digits::default();
-    let ancestor = |child: &crate::state::Epoch| {
+    let (mut first, mut recorded) = (Digits::default(), None);
+    let ancestor = |child: &state::Epoch| {
         // A pending config that was adopted before it was named has no commit state of its own.
         if child.inherited > 0 {
             first = child.first_commit_state();
         }
         let is_commit = |&round: &u8| matches!(Verdict::of(first.at(round)), Some(Verdict::Commit(_)));
         let last_commit = Round((1..=first.len()).rfind(is_commit).unwrap_or(0).into());
-        Some(Ancestor { id: id(child.parent?), last_commit })
+        let term = match std::mem::replace(&mut recorded, child.terms.1).unwrap_or(child.terms.0) {
+            term if term == EVERY_TERM || bounds.has(Flaw::AnyTerm) => Ancestor::EVERY_TERM,
+            term => u64::from(term) + u64::from(bounds.has(Flaw::SameTerm)),
+        };
+        Some(Ancestor { id: id(child.parent?), last_commit, term })
     };
     let line = std::iter::successors(Some(epoch), |child| Some(&state.epochs[usize::from(child.parent?)]));
     Epoch {
@@ -188,11 +192,13 @@ pub(crate) fn boot(state: &State, bounds: &Bounds, disk: &Disk) -> Memory {
     pack_memory(&history::Memory::recall(saved, labels).0)
 }
 
-/// What a process remembers once its caller may be told all that it has heard.
-pub(crate) fn give(state: &State, bounds: &Bounds, own: Memory) -> Memory {
-    let mut own = memory(state, bounds, own);
+/// A rank's caller may be told all that the rank has heard.
+///
+/// A real rank saves a new commit first. Here that save comes with a later one or never, as on a disk that fails.
+pub(crate) fn give(state: &mut State, bounds: &Bounds, rank: usize) {
+    let mut own = memory(state, bounds, state.members[rank].process.memory);
     own.give();
-    pack_memory(&own)
+    state.members[rank].process.memory = pack_memory(&own);
 }
 
 fn recovery_state(state: &State, bounds: &Bounds, first: usize) -> RecoveryState {
@@ -221,6 +227,13 @@ pub(crate) fn next_number(state: &State, bounds: &Bounds) -> u8 {
     recovery_state(state, bounds, 0).next_number() as u8
 }
 
+/// Whether a running process has missed the chosen epoch, and so stops when it is asked to promise.
+pub(crate) fn has_superseded_process(state: &State, bounds: &Bounds) -> bool {
+    let running = state.members.iter().map(|it| &it.process).filter(|it| it.last_yes.is_some());
+    let has_missed = |last| running.clone().any(|it| memory(state, bounds, it.memory).has_missed(last));
+    recovery_state(state, bounds, 0).last_epoch().is_some_and(has_missed)
+}
+
 /// The number to promise and the epoch to ask, if the membership check shows that one can hand over.
 pub(crate) fn handover(state: &State, bounds: &Bounds, has_entry: bool) -> Option<(u8, u8)> {
     let recovery_state = recovery_state(state, bounds, 0);
@@ -230,8 +243,8 @@ pub(crate) fn handover(state: &State, bounds: &Bounds, has_entry: bool) -> Optio
     recovery_state.handover(next, named).map(|handover| (handover.to.number as u8, place(handover.from)))
 }
 
-/// The history, the parent and the first commit state of the epoch after the last epoch config, unless the job must stop.
-pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Option<(u8, Option<u8>, Digits)> {
+/// The epoch after the last epoch config, which has been drafted, or how the job stops.
+pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Result<state::Epoch, Stage> {
     let durability = if bounds.bare { Durability::Bare } else { Durability::Stored };
     let job_config = JobConfig {
         size: bounds.ranks as u32,
@@ -250,9 +263,23 @@ pub(crate) fn adopt(state: &State, bounds: &Bounds, first: usize) -> Option<(u8,
     };
     let member_infos: Vec<MemberInfo> = (0..bounds.ranks).map(member_info).collect();
     let next = epoch(state, bounds, state.epoch_configs);
-    let epoch_config = recovery_state(state, bounds, first)
-        .adopt(&job_config, &member_infos, next, bounds.has(Flaw::Trusting))
-        .ok()?;
-    let parent = epoch_config.epoch.ancestors.first().map(|parent| place(parent.id));
-    Some((place(epoch_config.epoch.history), parent, pack(&epoch_config.commit_state)))
+    let recovery_state = recovery_state(state, bounds, first);
+    let EpochConfig { epoch, commit_state, .. } =
+        match recovery_state.adopt(&job_config, &member_infos, next, bounds.has(Flaw::Trusting)) {
+            Ok(epoch_config) => epoch_config,
+            Err(Stop::Disputed { .. }) => return Err(Stage::Disputed),
+            Err(_) => return Err(Stage::Stopped),
+        };
+    let (parent, chosen) =
+        (epoch.ancestors.first().map(|it| it.id), recovery_state.last_epoch().map(|it| it.id));
+    let term = |nth: usize| epoch.ancestors.get(nth).map(|it| u8::try_from(it.term).unwrap_or(EVERY_TERM));
+    let mut adopted = state::Epoch {
+        history: place(epoch.history),
+        number: epoch.number as u8,
+        parent: parent.map(place),
+        terms: (term(0).unwrap_or(0), term(1).filter(|_| parent != chosen)),
+        ..state::Epoch::default()
+    };
+    adopted.begin_with(pack(&commit_state));
+    Ok(adopted)
 }

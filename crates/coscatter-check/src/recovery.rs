@@ -63,7 +63,7 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
         }
         Stage::Promise(..) => awaited.for_each(|rank| offer(Step::Promise { rank })),
         Stage::Install => awaited.for_each(|rank| offer(Step::Install { rank })),
-        Stage::HandOver | Stage::Serve | Stage::Stopped | Stage::Erased => {}
+        Stage::HandOver | Stage::Serve | Stage::Stopped | Stage::Disputed | Stage::Erased => {}
     }
 }
 
@@ -75,6 +75,10 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
         }
         (Step::Seal { rank }, _) => seal(&mut state.members[rank], bounds),
         (Step::AllSeal, _) => state.members.iter_mut().for_each(|member| seal(member, bounds)),
+        // Other cases do without this stop, and so allow more.
+        (Step::ChooseNumber, _) if bounds.snapshots && real::has_superseded_process(state, bounds) => {
+            state.enter(Stage::Stopped)
+        }
         (Step::ChooseNumber, _) => state.enter(Stage::Promise(real::next_number(state, bounds), None)),
         (Step::Promise { rank }, Stage::Promise(number, _)) => {
             let Member { process, done, .. } = &mut state.members[rank];
@@ -95,7 +99,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             let at = state.last_epoch();
             start(state, bounds, at);
             state.members[..bounds.ranks].iter_mut().for_each(|member| serve(member, at));
-            (0..bounds.ranks).for_each(|rank| state.give(bounds, rank));
+            (0..bounds.ranks).for_each(|rank| real::give(state, bounds, rank));
         }
         (Step::Promise { .. } | Step::Adopt { .. }, _) => unreachable!("offered only while ranks promise"),
     }
@@ -126,11 +130,11 @@ fn adopt(state: &mut State, bounds: &Bounds, first: usize, number: u8) {
         return state.enter(Stage::Erased);
     }
     let at = draft(state, number);
-    let Some((history, parent, commit_state)) = real::adopt(state, bounds, first) else {
-        return state.enter(Stage::Stopped);
+    state.epochs[at] = match real::adopt(state, bounds, first) {
+        Ok(epoch) => epoch,
+        Err(stop) => return state.enter(stop),
     };
-    (state.epochs[at].history, state.epochs[at].parent) = (history, parent);
-    state.epochs[at].begin_with(commit_state);
+    let commit_state = state.epochs[at].decided;
     let has_begun =
         |it: &&Process| it.memory.epoch.is_some_and(|epoch| state.epochs[usize::from(epoch)].started);
     let survivors = state.members.iter().map(|member| &member.process).filter(|it| it.last_yes.is_some());

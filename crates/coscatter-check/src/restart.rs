@@ -5,8 +5,8 @@
 //! One that died just does none of that.
 
 use crate::bounds::{Bounds, Flaw};
-use crate::real;
 use crate::state::{Disk, Member, Past, Process, Stage, State};
+use crate::{real, snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum With {
@@ -28,6 +28,7 @@ pub(crate) enum Step {
     Backup {
         rank: usize,
     },
+    StartOnSnapshots(snapshot::Start),
     Restart {
         rank: usize,
         with: With,
@@ -55,9 +56,13 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
     for (rank, member) in state.members[..bounds.ranks].iter().enumerate() {
         let may_go_bad = state.may_go_bad(bounds, rank);
         let may_return = state.old_disks < bounds.old_disks && member.past.is_none();
+        let may_sleep = may_return && !bounds.snapshots;
         let has_label = member.disk.label.is_some();
         if may_return && bounds.backups {
             offer(Step::Backup { rank });
+        }
+        if may_return && bounds.snapshots {
+            snapshot::starts(rank).for_each(|start| offer(Step::StartOnSnapshots(start)));
         }
         if bounds.renames {
             offer(Step::Rename { rank });
@@ -67,7 +72,7 @@ pub(crate) fn steps(state: &State, bounds: &Bounds, offer: &mut impl FnMut(Step)
             (With::NoLabel, has_label),
             (With::EmptyDisk, may_go_bad),
             (With::DamagedState, may_go_bad && has_label),
-            (With::EmptyDiskForNow, may_go_bad && may_return && member.process.last_yes.is_some()),
+            (With::EmptyDiskForNow, may_go_bad && may_sleep && member.process.last_yes.is_some()),
             (With::ThePast, may_go_bad && member.past.is_some()),
         ];
         ways.iter()
@@ -82,6 +87,7 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
             state.members[rank].past = Some(Past::Backup(state.members[rank].disk));
             return state.old_disks += 1;
         }
+        Step::StartOnSnapshots(start) => return snapshot::start(state, bounds, start),
         Step::Restart { rank, with } => restart(state, bounds, rank, with),
         Step::PowerLoss => (0..bounds.ranks).for_each(|rank| restart(state, bounds, rank, With::IntactDisk)),
         Step::Rename { rank } => {
@@ -95,6 +101,9 @@ pub(crate) fn take(state: &mut State, bounds: &Bounds, step: Step) {
 }
 
 fn restart(state: &mut State, bounds: &Bounds, rank: usize, with: With) {
+    if let (With::ThePast, Some(Past::Started(disk, epoch))) = (with, state.members[rank].past) {
+        state.members[rank].past = Some(Past::Backup(snapshot::bring_back(state, bounds, disk, epoch)));
+    }
     let mut member = state.members[rank];
     let keeps_lock = matches!(with, With::IntactDisk | With::NoLabel);
     member.bad = member.counts_as_bad(bounds) || !keeps_lock;
@@ -118,7 +127,7 @@ fn restart(state: &mut State, bounds: &Bounds, rank: usize, with: With) {
         With::ThePast => match member.past.take() {
             Some(Past::Backup(disk)) => member.disk = disk,
             Some(Past::Sleeper(disk, process)) => (member.disk, woken) = (disk, Some(process)),
-            None => unreachable!("offered only to a rank with a past"),
+            Some(Past::Started(..)) | None => unreachable!("offered only to a rank with a past"),
         },
     }
     let boot = || Process { memory: real::boot(state, bounds, &member.disk), ..Process::default() };

@@ -7,6 +7,8 @@ use std::hash::{Hash, Hasher};
 
 const MAX_RANKS: usize = 5;
 pub(crate) const MAX_TERMS: usize = 3;
+/// The production `Ancestor::EVERY_TERM`.
+pub(crate) const EVERY_TERM: u8 = u8::MAX;
 
 /// The production `Memory`, with its epoch as a place in [`State::epochs`].
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -69,6 +71,8 @@ pub(crate) enum Past {
     Backup(Disk),
     /// A paused incarnation.
     Sleeper(Disk, Process),
+    /// A snapshot, and the epoch that a program which was started on it has stored there. See `snapshot`.
+    Started(Disk, Epoch),
 }
 
 /// One rank's part in one epoch. It outlives the process, as its messages can.
@@ -98,6 +102,8 @@ pub(crate) struct Member {
     pub past: Option<Past>,
     /// The greatest name that a store of this rank has had.
     pub newest_store: u8,
+    /// Its store in the epoch that was founded on snapshots, until that has a place.
+    pub snapshot_store: u8,
     /// By epoch: the store that its epoch config names.
     pub stores: [u8; MAX_EPOCHS],
     pub voter_indexs: [VoterIndex; MAX_EPOCHS],
@@ -123,6 +129,8 @@ pub(crate) struct Epoch {
     pub from: Option<u8>,
     /// The epoch whose log it takes over, by a handover or under seal.
     pub parent: Option<u8>,
+    /// The term that it records for its parent, and for the parent of that if it has adopted a pending config unseen.
+    pub terms: (u8, Option<u8>),
     /// A pending config has started once it is named, even if nobody has heard that.
     pub started: bool,
     /// The length of its first commit state.
@@ -161,6 +169,8 @@ pub(crate) enum Stage {
     Serve,
     /// All ranks have stopped with an error.
     Stopped,
+    /// They have stopped because a logged commit can neither be kept nor dropped.
+    Disputed,
     /// No disk is left that knows of the job, so whatever follows is another job.
     Erased,
 }
@@ -203,14 +213,6 @@ impl State {
         }
     }
 
-    /// A rank's caller may be told all that the rank has heard.
-    ///
-    /// A real rank saves a new commit first. Here that save comes with a later one or never, as on a disk that fails.
-    pub fn give(&mut self, bounds: &Bounds, rank: usize) {
-        self.members[rank].process.memory =
-            crate::real::give(self, bounds, self.members[rank].process.memory);
-    }
-
     pub fn note_saved(
         &mut self,
         bounds: &Bounds,
@@ -241,7 +243,7 @@ impl State {
             Stage::Serve => self.restarts == bounds.restarts,
             Stage::HandOver => self.restarts == bounds.restarts && !has_rival(),
             Stage::MembershipCheck | Stage::Seal | Stage::Promise(..) | Stage::Install => false,
-            Stage::Stopped | Stage::Erased => true,
+            Stage::Stopped | Stage::Disputed | Stage::Erased => true,
         }
     }
 
@@ -265,6 +267,7 @@ impl State {
                 it.disk,
                 it.past,
                 it.newest_store,
+                it.snapshot_store,
                 &it.stores[..epochs],
                 &it.voter_indexs[..epochs],
             ))

@@ -13,8 +13,12 @@ pub(crate) fn tidy(state: &mut State, bounds: &Bounds) {
         // A recovery reads only the greatest promise.
         let promised = state.members.iter().map(|member| member.process.memory.promised).max().unwrap_or(0);
         for member in &mut state.members {
-            (member.disk.saved, member.disk.label, member.past) = Default::default();
-            (member.process.memory.promised, member.process.unsaved.epoch_config) = (promised, false);
+            (member.disk.saved, member.disk.label, member.past, member.snapshot_store) = Default::default();
+            member.process.unsaved.epoch_config = false;
+            // But a process that has missed the epoch of a snapshot knows that by its own.
+            if !bounds.snapshots {
+                member.process.memory.promised = promised;
+            }
         }
     }
     rename_stores(state, bounds);

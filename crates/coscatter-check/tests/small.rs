@@ -53,6 +53,11 @@ fn an_old_disk_beyond_the_tolerance_can_lose_a_commit() {
 }
 
 #[test]
+fn a_snapshot_on_which_a_program_was_started_can_stop_the_job_but_drops_no_commit() {
+    check("snapshots");
+}
+
+#[test]
 fn each_flaw_gives_a_counterexample() {
     check("flawed");
 }

@@ -116,6 +116,16 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
     let twin = (0..pid).find(is_twin);
     match stop {
         Stop::LogLost { .. } if job.judge.losses.exceed_the_log() => Ok(Some(Ending::LogLost)),
+        // One side must be on old disks, and then gets empty ones, as the error says to.
+        Stop::Disputed { logged, lacking, .. }
+            if logged.iter().chain(lacking).any(|&it| job.judge.losses.is_old(it)) =>
+        {
+            let rank = job.net.ends[pid].rank;
+            let is_emptied =
+                job.judge.losses.is_old(rank) && logged.iter().chain(lacking).any(|&it| it == rank);
+            restart(job, pid, if is_emptied { Fate::Empty } else { Fate::Intact }, true);
+            Ok(None)
+        }
         // As the error says to. Nobody else may have cause to restart.
         Stop::Forked { ranks, .. } if process.had_cause => {
             let fate = if ranks.contains(&job.net.ends[pid].rank) { Fate::Empty } else { Fate::Intact };

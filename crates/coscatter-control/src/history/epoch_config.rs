@@ -3,7 +3,7 @@
 use coscatter_base::{CommitState, EpochId, Outcome, Rank, Round};
 use serde::{Deserialize, Serialize};
 
-/// How many ancestors an epoch records. Each takes about 12 bytes in the saved state and in a block's label.
+/// How many ancestors an epoch records. Each takes 12 to 22 bytes in the saved state and in a block's label.
 pub(crate) const MAX_ANCESTORS: usize = 64;
 
 /// One commit. Its round alone does not name it: after a restore from a backup, two histories use the same numbers.
@@ -37,6 +37,13 @@ pub struct Ancestor {
     pub id: EpochId,
     /// The last commit that was taken over. Old disks may have lacked later ones.
     pub last_commit: Round,
+    /// The last term of the log that was taken over. A commit of an earlier term that this log lacks was never decided.
+    pub term: u64,
+}
+
+impl Ancestor {
+    /// Stands for the term after a handover, or with a witness. Either shows that no further commit was decided in any term.
+    pub const EVERY_TERM: u64 = u64::MAX;
 }
 
 /// A time during which no rank restarts.
@@ -62,11 +69,17 @@ impl Epoch {
         self.voters.iter().any(|(voter, _)| *voter == rank)
     }
 
-    /// This epoch as the child of `parent`, whose log it takes over up to `last_commit`.
-    pub fn after(self, parent: &Epoch, last_commit: Round) -> Epoch {
-        let all =
-            [Ancestor { id: parent.id, last_commit }].into_iter().chain(parent.ancestors.iter().copied());
+    /// This epoch as the child of `parent`, whose log it takes over up to `last_commit`. That log ends in `term`.
+    pub fn after(self, parent: &Epoch, last_commit: Round, term: u64) -> Epoch {
+        let all = [Ancestor { id: parent.id, last_commit, term }]
+            .into_iter()
+            .chain(parent.ancestors.iter().copied());
         Epoch { history: parent.history, ancestors: all.take(MAX_ANCESTORS).collect(), ..self }
+    }
+
+    /// The ancestor with this id, if it records that.
+    pub fn ancestor(&self, id: EpochId) -> Option<&Ancestor> {
+        self.ancestors.iter().find(|ancestor| ancestor.id == id)
     }
 
     /// Its own id, and those of the ancestors that it records.
@@ -97,8 +110,7 @@ impl Epoch {
     /// Whether it began with `commit`. One from before all the ancestors that it records has the benefit of the doubt.
     pub fn has_inherited(&self, commit: CommitId) -> bool {
         let horizon = self.ancestors.get(MAX_ANCESTORS - 1).filter(|_| commit.history == self.history);
-        let ancestor = self.ancestors.iter().find(|ancestor| ancestor.id == commit.epoch);
-        ancestor.or(horizon).is_some_and(|ancestor| commit.round <= ancestor.last_commit)
+        self.ancestor(commit.epoch).or(horizon).is_some_and(|ancestor| commit.round <= ancestor.last_commit)
     }
 }
 

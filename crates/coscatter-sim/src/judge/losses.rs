@@ -67,6 +67,10 @@ impl Losses {
         self.lost.is_empty()
     }
 
+    pub fn is_old(&self, rank: Rank) -> bool {
+        self.old.contains(&rank)
+    }
+
     /// Whether a block may be on no disk any more.
     pub fn may_have_lost(&self, block: BlockId) -> bool {
         let spoiled = self.spoiled.get(&block).copied().unwrap_or(0);

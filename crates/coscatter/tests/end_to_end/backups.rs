@@ -55,7 +55,10 @@ fn a_host_on_a_backup_that_was_tested_with_a_scatter_does_not_drop_a_gather_that
     copy_into(&backup.path().join("rank-0"), job.folder.path());
     (0..2).for_each(|rank| job.spawn(rank));
     let got = job.agreed(&[0, 1]);
-    assert!(matches!(&got, Got::Other(it) if it.contains("the history of rank 0 has a commit")), "{got:?}");
+    assert!(
+        matches!(&got, Got::Other(it) if it.contains("rank 1 logged one, and rank 0 went on")),
+        "{got:?}"
+    );
 
     job.kill(&[0, 1]);
     fs::remove_dir_all(job.store(0)).unwrap();

@@ -89,6 +89,10 @@ impl RecoveryState {
         self.accounts.iter().filter(|(account, _)| is_wanted(account)).map(|(_, ranks)| ranks.len()).sum()
     }
 
+    pub(super) fn voters_of(&self, epoch: &Epoch, is_wanted: impl Fn(&Account) -> bool) -> Vec<Rank> {
+        self.ranks(is_wanted).into_iter().filter(|&rank| epoch.has_voter(rank)).collect()
+    }
+
     pub(super) fn ranks(&self, is_wanted: impl Fn(&Account) -> bool) -> Vec<Rank> {
         let wanted = self.accounts.iter().filter(|(account, _)| is_wanted(account));
         let mut ranks: Vec<Rank> = wanted.flat_map(|(_, ranks)| ranks).copied().collect();

@@ -60,10 +60,6 @@ impl Origin {
 }
 
 impl RecoveryState {
-    fn voters_of(&self, epoch: &Epoch, is_wanted: impl Fn(&Account) -> bool) -> Vec<Rank> {
-        self.ranks(is_wanted).into_iter().filter(|&rank| epoch.has_voter(rank)).collect()
-    }
-
     /// If every store that has `epoch` was copied just where that leaves the line of `other`: the least that any had reached.
     ///
     /// A copy that went on to a later epoch of that line was the job's store, and no test of a backup has an original.
@@ -142,48 +138,5 @@ impl RecoveryState {
             (is_earlier && !holders.is_empty() && !epoch.has_inherited(commit))
                 .then_some((last.round, holders))
         })
-    }
-
-    /// Whether any store that has `epoch` may have been copied just where that leaves the line of `other`.
-    ///
-    /// This is too little to set `epoch` aside, but enough for a doubt.
-    fn may_have_forked_on_a_copy(&self, epoch: &Epoch, other: &Epoch) -> bool {
-        let fork = epoch.lineage().find(|&id| other.descends_from(id));
-        let is_copy = |origin: &Origin| match fork {
-            Some(id) => id != epoch.id && origin.copied_in(id).is_some(),
-            None => {
-                epoch.history == other.history && epoch.has_forgotten_ancestors() && !origin.copied.is_empty()
-            }
-        };
-        self.accounts.iter().any(|(it, _)| it.has(epoch) && is_copy(&it.origin))
-    }
-
-    /// A scatter or a gather that `epoch` lacks, and that a voter has in the log of another epoch.
-    ///
-    /// If the stores that have `epoch` are copies, and few enough to be old disks, their originals may have decided it.
-    fn overruled_commit(&self, epoch: &Epoch) -> Option<Round> {
-        let are_few = self.voters_of(epoch, |it| it.has(epoch)).len() <= epoch.voters.len() / 2;
-        let commits = self.epochs().filter_map(|(other, Branch { memory, .. })| {
-            let commit = CommitId::last_in(&memory.tail.commit_state, other.history)
-                .filter(|&it| !epoch.may_have(it))?;
-            let holders = self.voters_of(epoch, |it| it.has(other) && it.logged >= commit.round);
-            (self.may_have_forked_on_a_copy(epoch, other) && !holders.is_empty()).then_some(commit.round)
-        });
-        commits.max().filter(|_| are_few)
-    }
-
-    /// Why the job cannot go on from `epoch`, if that would drop a commit of either kind which callers may have been given.
-    ///
-    /// The logs that have it don't show that it was decided, and the stores that voted may have been the rest.
-    pub(super) fn commit_in_doubt(&self, epoch: &Epoch) -> Option<Stop> {
-        let (_, branch) = self.epochs().find(|(it, branch)| it.id == epoch.id && branch.witness.is_none())?;
-        let overruled = self.overruled_commit(epoch);
-        let round = self.missed_commit(epoch).map(|(round, _)| round).max(overruled)?;
-        let ranks = self.ranks(|it| it.has(epoch));
-        match branch.memory.tail.commit_state.kept().last().filter(|own| own.round >= round) {
-            // Empty stores for those ranks would cost a scatter too, so the error must name that.
-            Some(own) => overruled.map(|_| Stop::Forked { ranks, round: own.round }),
-            None => Some(Stop::LogLost { round, voters: ranks.iter().map(|rank| rank.0).collect() }),
-        }
     }
 }

@@ -4,6 +4,7 @@
 
 mod ancestry;
 mod copies;
+mod disputes;
 mod voters;
 
 pub use super::epoch_config::{Ancestor, CommitId, Epoch, EpochConfig};
@@ -294,7 +295,7 @@ impl RecoveryState {
         let will_hear = self.logs.contains(&old.id) || named == Some(old.id);
         (will_hear && self.has_working_log(old)).then(|| Handover {
             from: old.id,
-            to: next.after(old, Round(0)),
+            to: next.after(old, Round(0), Ancestor::EVERY_TERM),
             fresh: self.fresh.clone(),
             extra_replicas: self.extra_replicas.clone(),
         })
@@ -354,9 +355,6 @@ impl RecoveryState {
         let Some((old, Branch { memory, witness })) = self.choose() else {
             return Ok(EpochConfig { epoch: next, commit_state: CommitState::default(), extra_replicas });
         };
-        if let Some(stop) = self.commit_in_doubt(old).filter(|_| !trusting) {
-            return Err(stop);
-        }
         let heard = &memory.heard;
         // That close fails, like one that was never logged. Adopted, it would leave the restarted ranks without a job.
         let tail = if self.has_unheard_close(old, memory) { heard } else { &memory.tail.commit_state };
@@ -396,16 +394,24 @@ impl RecoveryState {
             let voters = to_blame.map(|(rank, _)| rank.0).collect();
             return Err(Stop::LogLost { round: heard.decided().next(), voters });
         };
+        if let Some(stop) = self.dispute().filter(|_| !trusting) {
+            return Err(stop);
+        }
         commit_state.fail_until(tail.decided().max(commit_state.decided()).next(), &fault);
         // A pending config that the log has named began with these outcomes too. A replaced process may have begun it, and wake.
         let pending_config = memory.tail.commit_state.successor().or(heard.successor());
-        let pending_config =
-            pending_config.map(|id| Epoch { id, ..old.clone() }.after(old, commit_state.last_commit()));
-        Ok(EpochConfig {
-            epoch: next.after(pending_config.as_ref().unwrap_or(old), commit_state.last_commit()),
-            commit_state,
-            extra_replicas,
-        })
+        let term = |of_log| if is_witnessed { Ancestor::EVERY_TERM } else { of_log };
+        let (last_commit, old_term) = (commit_state.last_commit(), term(memory.tail.position.0));
+        let epoch = match pending_config {
+            // No log of the pending config has been seen.
+            Some(id) => next.after(
+                &Epoch { id, ..old.clone() }.after(old, last_commit, old_term),
+                last_commit,
+                term(0),
+            ),
+            None => next.after(old, last_commit, old_term),
+        };
+        Ok(EpochConfig { epoch, commit_state, extra_replicas })
     }
 }
 

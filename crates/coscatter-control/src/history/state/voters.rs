@@ -108,11 +108,11 @@ fn a_voter_that_has_stored_a_pending_config_of_the_running_epoch_is_not_lost_and
         Memory::of(&EpochConfig { epoch, commit_state: CommitState::default(), extra_replicas: Vec::new() })
     };
     // Rank 0 runs in epoch 2. Rank 1 has restarted on a store with epoch 3, which never began.
-    let old = epoch(2).after(&epoch(1), Round(0));
+    let old = epoch(2).after(&epoch(1), Round(0), 0);
     for (parent, lost) in [(old.clone(), vec![]), (epoch(1), vec![Rank(1)])] {
         let mut all =
             RecoveryState::of(Rank(0), memory(old.clone()), None, false, &[]).running(Some(&old), None);
-        all.merge(RecoveryState::of(Rank(1), memory(epoch(3).after(&parent, Round(0))), None, true, &[]));
+        all.merge(RecoveryState::of(Rank(1), memory(epoch(3).after(&parent, Round(0), 0)), None, true, &[]));
         assert_eq!(all.lost_voters(&old, &memory(old.clone()), &member_infos), lost);
     }
 }

@@ -20,6 +20,12 @@ pub(super) fn last_commit(trial: &Trial) -> Option<(Round, Outcome)> {
     trial.last_commit(trial.job.newest(Rank(0)))
 }
 
+/// The stop of two hosts of two ranks, of which the second has logged `round`, and the first has gone on without it.
+pub(super) fn disputed(round: u64, later: Option<u64>) -> Stop {
+    let (logged, lacking) = (vec![Rank(2), Rank(3)], vec![Rank(0), Rank(1)]);
+    Stop::Disputed { round: Round(round), logged, lacking, later: later.map(Round) }
+}
+
 /// Backs a job up, and has it commit ten more scatters. Each rank's store is then restored, empty or missed.
 fn restore(fates: &str) -> (Trial, Vec<Image>) {
     let mut trial = job(&Vec::from_iter(0..fates.len()), 0);
@@ -208,7 +214,7 @@ fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commi
         let pid = [trial.start_on(2, &second), trial.start_on(3, &third)][0];
         trial.pass(ms(5000));
         match trial.stop_of(pid) {
-            Some(stop) => assert_eq!(stop, Stop::LogLost { round, voters: vec![0, 1] }),
+            Some(stop) => assert_eq!(stop, disputed(round.0, None)),
             None => assert!(!was_given || last_commit(&trial).unwrap().0 == round, "after {delay:?}"),
         }
         rescued += usize::from(is_unheard && trial.stop_of(pid).is_none());
@@ -372,7 +378,7 @@ pub(super) fn restore_in(
 fn a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made() {
     for (is_gather, is_open) in [(true, false), (false, true)] {
         for stop in restore_the_host_that_heard(is_gather, is_open, |copy, _| copy.lock.place = 1) {
-            assert_eq!(stop, Some(Stop::LogLost { round: Round(2), voters: vec![0, 1] }));
+            assert_eq!(stop, Some(disputed(2, None)));
         }
     }
 }
@@ -403,9 +409,10 @@ fn known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job() {
 
 /// To its stores the test is a restart of the job, after which the other host is back on old disks.
 #[test]
-#[should_panic(expected = "promise 4: round 2 was Committed")]
-fn known_issue_a_snapshot_that_was_tested_in_the_place_of_its_original_can_drop_a_commit() {
-    restore_the_host_that_heard(false, false, |_, _| {});
+fn a_snapshot_that_was_tested_in_the_place_of_its_original_drops_no_commit() {
+    for stop in restore_the_host_that_heard(false, false, |_, _| {}) {
+        assert_eq!(stop, Some(disputed(2, None)));
+    }
 }
 
 /// The same disks are left by a job that has moved and made its grid, and whose other hosts are back on old ones.

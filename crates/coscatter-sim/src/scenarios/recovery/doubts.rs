@@ -1,9 +1,9 @@
 //! A last commit that only a lost host had heard, when that host is restored from a backup whose test has left odd traces.
 
 use super::backups::{
-    images, join_all, restore_after, restore_in, run_in, run_on_copies, run_on_the_backup, start_on_copies,
+    disputed, images, join_all, restore_after, restore_in, run_in, run_on_copies, run_on_the_backup,
+    start_on_copies,
 };
-use super::forks::forked;
 use super::*;
 use crate::disk::Image;
 use coscatter_base::codec::decode_prefix;
@@ -16,9 +16,9 @@ fn memory(image: &Image) -> Memory {
     decode_prefix(image.saved.as_ref().unwrap()).unwrap().0
 }
 
-fn assert_log_lost(stops: Vec<Option<Stop>>) {
+fn assert_disputed(stops: Vec<Option<Stop>>) {
     for stop in stops {
-        assert_eq!(stop, Some(Stop::LogLost { round: Round(2), voters: vec![0, 1] }));
+        assert_eq!(stop, Some(disputed(2, None)));
     }
 }
 
@@ -41,7 +41,7 @@ fn a_backup_that_was_tested_with_a_scatter_drops_no_commit() {
     for (is_gather, is_open) in LAST_ROUNDS {
         for stop in restore_after(is_gather, is_open, |trial, backup, _| run_on_the_backup(trial, backup, 1))
         {
-            assert_eq!(forked(stop), [0, 1]);
+            assert_eq!(stop, Some(disputed(2, Some(3))));
         }
     }
 }
@@ -64,13 +64,13 @@ fn a_backup_whose_test_was_killed_as_it_joined_drops_no_commit() {
         test.power_off()
     };
     for (is_gather, is_open) in LAST_ROUNDS {
-        assert_log_lost(restore_after(is_gather, is_open, kill_both));
+        assert_disputed(restore_after(is_gather, is_open, kill_both));
     }
 }
 
 #[test]
 fn a_backup_that_was_tested_more_often_than_an_epoch_has_ancestors_drops_no_commit() {
-    assert_log_lost(restore_after(false, false, |trial, backup, _| test_65_times(trial, backup, 0)));
+    assert_disputed(restore_after(false, false, |trial, backup, _| test_65_times(trial, backup, 0)));
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn a_backup_that_lacked_a_store_when_it_was_tested_drops_no_commit() {
         1 => *copy = empty(rank),
         _ => copy.lock.place = 1,
     };
-    assert_log_lost(restore_after(false, false, |trial, backup, _| {
+    assert_disputed(restore_after(false, false, |trial, backup, _| {
         run_on_copies(trial, backup, 0, lose_one)
     }));
 }
@@ -102,15 +102,14 @@ fn hosts_that_were_backed_up_in_two_epochs_and_tested_together_drop_no_commit() 
     };
     for is_gather in [false, true] {
         for stop in restore_in(restart, is_gather, false, test).into_iter().flatten() {
-            assert_eq!(stop, Stop::LogLost { round: Round(3), voters: vec![0, 1] });
+            assert_eq!(stop, disputed(3, None));
         }
     }
 }
 
 /// The same disks are left by a job that has gone on from that commit for 65 epochs, and has one host on old ones.
 #[test]
-#[should_panic(expected = "a commit has been dropped")]
-fn known_issue_a_backup_that_was_tested_65_times_with_commits_can_drop_a_commit() {
+fn a_backup_that_was_tested_65_times_with_commits_drops_no_commit() {
     restore_after(false, false, |trial, backup, _| {
         // The judge has not seen the calls of the tests.
         trial.roll_back();
@@ -120,8 +119,7 @@ fn known_issue_a_backup_that_was_tested_65_times_with_commits_can_drop_a_commit(
 
 /// The restored stores were made by the test, so none is a copy. They are like those of a spare that the job has taken in.
 #[test]
-#[should_panic(expected = "promise 4: round 2 was Committed")]
-fn known_issue_a_backup_that_lacked_the_restored_host_when_it_was_tested_can_drop_a_commit() {
+fn a_backup_that_lacked_the_restored_host_when_it_was_tested_drops_no_commit() {
     let lose_the_first = |copy: &mut Disk, rank| match rank {
         0 | 1 => *copy = empty(rank),
         _ => copy.lock.place = 1,

@@ -33,7 +33,29 @@ fn has_logged(image: &Image, round: Round) -> bool {
 /// Only the first host logs a commit, as all crash. A spare stands in for it, the round fails, and `more` commit. At the
 /// next start that host has its own disks again.
 fn bring_back_an_overruled_commit(places: &[usize], past: Past, more: usize) {
-    let (trial, commit) = start_with_an_overruled_commit(places, past, more);
+    let (mut trial, commit) = start_with_an_overruled_commit(places, past, more);
+    // Half of the voters contradict the rest. So they do if the second host is on a snapshot that was tested alone.
+    if places.last() == Some(&1) {
+        let (logged, lacking) = (0..places.len() as u32).map(Rank).partition(|it| places[it.index()] == 0);
+        let (round, later) = (Round(5), commit.as_ref().map(|it| it.0).filter(|_| more > 0));
+        assert_eq!(
+            trial.stop_of(trial.job.newest(Rank(0))),
+            Some(Stop::Disputed { round, logged, lacking, later })
+        );
+        for (rank, image) in trial.power_off().iter().enumerate() {
+            match places[rank] {
+                0 => _ = trial.start_afresh(rank as u32, 0),
+                _ => start_at(
+                    &mut trial,
+                    rank,
+                    image,
+                    u64::from(matches!(past, Past::Moved | Past::Moving)),
+                    false,
+                ),
+            }
+        }
+        join_all(&mut trial);
+    }
     let found = (trial.stop_of(trial.job.newest(Rank(0))), last_commit(&trial));
     assert_eq!(found, (None, commit), "{places:?}, {past:?}, with {more} more commit(s)");
 }
@@ -116,33 +138,10 @@ fn a_job_that_moves_as_it_overrules_a_commit_goes_on_with_most_voters() {
 }
 
 #[test]
-fn a_job_that_has_stopped_for_an_overruled_commit_goes_on_without_the_old_disks() {
-    for more in [0, 1] {
-        let (mut trial, commit) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, more);
-        let stores = trial.power_off();
-        (0..2).for_each(|rank| _ = trial.start_afresh(rank, 0));
-        (2..4).for_each(|rank| start_at(&mut trial, rank, &stores[rank], 1, false));
-        join_all(&mut trial);
-        assert_eq!(last_commit(&trial), commit);
+fn one_of_two_hosts_on_old_disks_with_an_overruled_commit_stops_the_job_until_it_has_empty_ones() {
+    for past in [Past::Stayed, Past::Moving] {
+        [0, 1].into_iter().for_each(|more| bring_back_an_overruled_commit(&[0, 0, 1, 1], past, more));
     }
-}
-
-/// The same disks are left if that commit was decided, and the second host is restored from a backup that was tested alone.
-#[test]
-#[should_panic(expected = "the old disks of one host stop the job: Some(LogLost")]
-fn known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_just_moved() {
-    let (trial, _) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, 0);
-    let stop = trial.stop_of(trial.job.newest(Rank(0)));
-    assert!(stop.is_none(), "the old disks of one host stop the job: {stop:?}");
-}
-
-/// So they are if that test has made a scatter.
-#[test]
-#[should_panic(expected = "the old disks of one host stop the job: Some(Forked { ranks: [Rank(2), Rank(3)]")]
-fn known_issue_one_of_two_hosts_on_old_disks_can_stop_a_job_that_has_moved_and_made_a_scatter() {
-    let (trial, _) = start_with_an_overruled_commit(&[0, 0, 1, 1], Past::Moving, 1);
-    let stop = trial.stop_of(trial.job.newest(Rank(0)));
-    assert!(stop.is_none(), "the old disks of one host stop the job: {stop:?}");
 }
 
 #[test]

@@ -86,7 +86,9 @@ pub(super) fn upgrade(old: Memory, upgrade_spec: impl Fn(Spec) -> Spec) -> state
             )
         };
     let epoch = old.epoch.map(|(Epoch { history, number, id, size, voters }, ancestors)| {
-        let ancestors = ancestors.into_iter().map(|(id, last_commit)| state::Ancestor { id, last_commit });
+        // No term was recorded, so these prove nothing about any commit that they lack.
+        let ancestors =
+            ancestors.into_iter().map(|(id, last_commit)| state::Ancestor { id, last_commit, term: 0 });
         state::Epoch { history, number, id, size, voters, ancestors: ancestors.collect() }
     });
     state::Memory {
