@@ -1,6 +1,5 @@
 //! `cargo xtask chaos`: builds the client, the oracle and the command. tests/chaos/README.md tells the rest.
 
-use crate::packages;
 use crate::workspace::{on_path, target_dir};
 use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
@@ -13,27 +12,22 @@ pub struct Args {
     options: Vec<String>,
 }
 
-/// The programs that the testbed starts, and the Debian packages that have them.
-const NEEDED: [(&str, &str); 4] =
-    [("python3", "python3"), ("ip", "iproute2"), ("nft", "nftables"), ("mkfs.ext4", "e2fsprogs")];
+/// The programs that the testbed starts.
+pub const DEBIAN_PACKAGES: &str = "e2fsprogs iproute2 nftables python3";
 
 pub fn run(sh: &Shell, args: Args) -> Result<()> {
+    // The debug profile is optimised, and only it keeps the assertions and the planted bugs.
+    cmd!(sh, "cargo build --locked -p chaos-client -p chaos-workload -p coscatter-cli").run()?;
     script(sh, "run.py", &args.options)
 }
 
-/// The part of `cargo xtask test`. It says so if it has to be skipped.
+/// The step of `cargo xtask test`. It says so if it has to be skipped.
 pub fn short(sh: &Shell) -> Result<()> {
-    let missing: Vec<_> = NEEDED.iter().filter(|it| !on_path(it.0)).map(|it| it.1).collect();
-    if let Some(line) = packages::install(sh, &missing)? {
-        println!("The chaos test lacks packages. To get them:\n  {line}");
-    }
     script(sh, "short.py", &[])
 }
 
 fn script(sh: &Shell, name: &str, options: &[String]) -> Result<()> {
     ensure!(on_path("python3"), "the chaos test needs python3, 3.9 or later");
-    // The debug profile is optimised, and only it keeps the assertions and the planted bugs.
-    cmd!(sh, "cargo build --locked -p chaos-client -p chaos-workload -p coscatter-cli").run()?;
     let built = target_dir()?.join("debug");
     Ok(cmd!(sh, "python3 tests/chaos/{name} --built {built} {options...}").run()?)
 }

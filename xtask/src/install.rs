@@ -45,7 +45,7 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
         place_all(sh, "bindings/python/coscatter", &package)?;
         place(sh, &built.join("libcoscatter_python.so"), &package.join("_native.abi3.so"))?;
     } else {
-        cmd!(sh, "cargo build --release --locked --package coscatter-c --package coscatter-cli").run()?;
+        build_release(sh)?;
     }
 
     let shared = concat!("libcoscatter.so.", env!("CARGO_PKG_VERSION_MAJOR"));
@@ -80,6 +80,10 @@ pub fn run(sh: &Shell, args: Args) -> Result<()> {
         "  export PATH={prefix}/bin:$PATH PKG_CONFIG_PATH={prefix}/lib/pkgconfig CMAKE_PREFIX_PATH={prefix}"
     );
     Ok(())
+}
+
+pub fn build_release(sh: &Shell) -> Result<()> {
+    Ok(cmd!(sh, "cargo build --release --locked --package coscatter-c --package coscatter-cli").run()?)
 }
 
 fn build_fortran(sh: &Shell, compiler: &str, prefix: &Path) -> Result<()> {

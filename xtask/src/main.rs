@@ -5,10 +5,12 @@ mod chaos;
 mod demo;
 mod install;
 mod model;
+mod nextest;
 mod packages;
 mod python;
 mod scale;
 mod sim;
+mod steps;
 mod store_fixture;
 mod test;
 mod workspace;
@@ -40,7 +42,7 @@ enum Task {
     /// Adds stores of the present format to the tests, after a file's version has been raised
     StoreFixture,
     /// Checks format, lints and documentation, and runs every test
-    Test,
+    Test(test::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -51,11 +53,11 @@ fn main() -> anyhow::Result<()> {
         Task::Chaos(args) => chaos::run(&sh, args),
         Task::Demo => demo::run(&sh),
         Task::Install(args) => install::run(&sh, args),
-        Task::LintPython => python::lint(&sh, &python::environment(&sh)?),
+        Task::LintPython => python::install_tools(&sh).and_then(|()| python::lint(&sh)),
         Task::Model(args) => model::run(&sh, args),
         Task::Scale(args) => scale::run(&sh, args),
         Task::Sim(args) => sim::run(&sh, args),
         Task::StoreFixture => store_fixture::run(&sh),
-        Task::Test => test::run(&sh),
+        Task::Test(args) => test::run(&sh, args),
     }
 }

@@ -5,24 +5,26 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Installs those that are missing, as root or in CI. Outside CI it is no error if that can't be done:
-/// the answer is then the command that would.
-pub fn install(sh: &Shell, packages: &[&str]) -> Result<Option<String>> {
+/// it then prints the command that would.
+pub fn install(sh: &Shell, packages: &str) -> Result<()> {
     let is_installed = |package: &str| {
         let query = sh.cmd("dpkg-query").args(["--show", "--showformat=${db:Status-Status}", package]);
         query.quiet().ignore_stderr().read().is_ok_and(|status| status == "installed")
     };
-    let missing: Vec<&str> = packages.iter().copied().filter(|package| !is_installed(package)).collect();
+    let missing: Vec<&str> = packages.split_whitespace().filter(|package| !is_installed(package)).collect();
     let (is_root, in_ci) = (rustix::process::geteuid().is_root(), sh.var_os("CI").is_some());
     if missing.is_empty() {
-        return Ok(None);
+        return Ok(());
     }
     if on_path("apt-get") && (is_root || in_ci) {
         if apt_get(sh, if is_root { "env" } else { "sudo" }, &missing).is_ok() {
-            return Ok(None);
+            return Ok(());
         }
         ensure!(!in_ci, "CI needs {}", missing.join(", "));
     }
-    Ok(Some(format!("sudo apt-get install {}", missing.join(" "))))
+    println!("Tests that need a missing package will be left out. To run them too:");
+    println!("  sudo apt-get install {}", missing.join(" "));
+    Ok(())
 }
 
 fn apt_get(sh: &Shell, as_root: &str, packages: &[&str]) -> xshell::Result<()> {

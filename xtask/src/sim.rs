@@ -1,5 +1,6 @@
 //! `cargo xtask sim`: the simulator, in the profile that keeps assertions and overflow checks.
 
+use crate::workspace::{cores, target_dir};
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
@@ -14,13 +15,26 @@ pub fn run(sh: &Shell, Args { options }: Args) -> Result<()> {
     Ok(cmd!(sh, "cargo run --locked --quiet --package coscatter-sim -- {options...}").run()?)
 }
 
+/// With the command among the packages, the dependencies have the features that `cargo xtask install` gives them,
+/// and are compiled once.
+const RELEASE_TEST: &str = "test --locked --release -p coscatter-cli -p coscatter-sim --test simulator";
+
+pub fn build_release(sh: &Shell) -> Result<()> {
+    crate::install::build_release(sh)?;
+    Ok(sh.cmd("cargo").args(RELEASE_TEST.split(' ')).arg("--no-run").run()?)
+}
+
+pub fn test_release(sh: &Shell) -> Result<()> {
+    Ok(sh.cmd("cargo").args(RELEASE_TEST.split(' ')).arg("release_build").run()?)
+}
+
 /// The share that every change must pass: always the first seeds, and more of them on more cores.
 pub fn share(sh: &Shell) -> Result<()> {
-    cmd!(sh, "cargo test --locked --release --package coscatter-sim --test simulator release_build").run()?;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(32);
-    // These have so few seeds, and such long ones, that they leave most cores to the rest.
-    let narrow = ["--seeds=2 --ranks=128".into(), format!("--seeds={} --many-buckets", cores.div_ceil(4))];
-    let wide = [
+    let cores = cores().min(32);
+    // The longest seeds come first, so that short ones fill the end.
+    let configurations = [
+        "--seeds=2 --ranks=128".into(),
+        format!("--seeds={} --many-buckets", cores.div_ceil(4)),
         format!("--seeds={cores} --many-hosts"),
         format!("--seeds={} --beyond-budget", cores.max(3)),
         format!("--seeds={} --fault-mix=disaster", 50 * cores),
@@ -46,12 +60,6 @@ pub fn share(sh: &Shell) -> Result<()> {
         format!("--seeds={} --out-of-step --fault-mix=crash-in-recovery", 5 * cores),
         format!("--seeds={}", 300 * cores),
     ];
-    let run_all = |sh: &Shell, shares: &[String]| {
-        shares
-            .iter()
-            .try_for_each(|share| run(sh, Args { options: share.split(' ').map(Into::into).collect() }))
-    };
-    let beside = sh.clone();
-    let (narrow, wide) = (std::thread::spawn(move || run_all(&beside, &narrow)), run_all(sh, &wide));
-    narrow.join().expect("a command gives an error, and does not panic").and(wide)
+    let simulator = target_dir()?.join("debug/coscatter-sim");
+    Ok(cmd!(sh, "{simulator} --batch").stdin(configurations.join("\n")).run()?)
 }

@@ -17,6 +17,11 @@ pub fn target_dir() -> Result<PathBuf> {
     Ok(xtask.ancestors().nth(2).context("run this as `cargo xtask`")?.to_owned())
 }
 
+/// The cores that this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// Whether a program of this name can be started.
 pub fn on_path(program: &str) -> bool {
     let path = std::env::var_os("PATH").unwrap_or_default();

@@ -1,12 +1,12 @@
 //! `cargo xtask sim`: runs many seeds at once, and names those that break a promise.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 use coscatter_base::{Policy, Rank};
 use coscatter_sim::scenarios::{Size, Trial};
 use coscatter_sim::{Ending, FaultMix, Options, RARE_PATHS, Report, run};
 use std::process::ExitCode;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Mutex;
 use std::sync::mpsc::channel;
 use std::thread;
 
@@ -65,6 +65,9 @@ struct Args {
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
+    /// Instead: reads a set of these options from each line of the input, and runs all their seeds from one queue
+    #[arg(long, conflicts_with_all = ["seeds", "replay", "hosts"])]
+    batch: bool,
     /// Instead: runs Tidewater's bad step on this many hosts of 2 or 3 ranks, and kills a rank and a host
     #[arg(long, value_parser = value_parser!(u32).range(2..), conflicts_with_all = ["seeds", "ranks"])]
     hosts: Option<u32>,
@@ -78,7 +81,11 @@ struct Args {
 
 fn main() -> Result<ExitCode> {
     let args = Args::parse();
-    let Some(hosts) = args.hosts else { return Ok(seeds(&args)) };
+    let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+    if args.batch {
+        return Ok(run_seeds(&read_batch()?, threads));
+    }
+    let Some(hosts) = args.hosts else { return Ok(run_seeds(&[(String::new(), args)], threads)) };
     let policy = if args.direct { Policy::Direct } else { Policy::Adaptive };
     let mut trial =
         Trial::join(Size { hosts: hosts as usize, writes: args.writes as usize, policy, planted: None })?;
@@ -94,7 +101,17 @@ fn main() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn seeds(args: &Args) -> ExitCode {
+/// Each line, as a heading and as options.
+fn read_batch() -> Result<Vec<(String, Args)>> {
+    let parse = |line: String| {
+        let args = Args::try_parse_from(["sim"].into_iter().chain(line.split_whitespace()))?;
+        ensure!(args.hosts.is_none() && !args.batch, "a batch has only seeds, but one line is `{line}`");
+        Ok((format!("{line}\n"), args))
+    };
+    std::io::stdin().lines().map(|line| parse(line?)).collect()
+}
+
+fn options(args: &Args) -> Options {
     let trace = u8::from(args.replay.is_some()) + u8::from(args.frames);
     let Args {
         ranks,
@@ -108,7 +125,7 @@ fn seeds(args: &Args) -> ExitCode {
         patterns,
         ..
     } = *args;
-    let options = Options {
+    Options {
         ranks,
         fault_mix,
         many_buckets,
@@ -123,21 +140,38 @@ fn seeds(args: &Args) -> ExitCode {
         moves: args.moves,
         planted: None,
         trace,
-    };
-    let (first, count) = args.replay.map_or((args.from, args.seeds), |seed| (seed, 1));
-    let threads = args.threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
-    let (taken, (sender, reports)) = (AtomicU64::new(0), channel());
-    let mut totals = Totals::default();
+    }
+}
+
+/// Runs the seeds of all configurations in their order, and prints the totals of each when it has ended.
+fn run_seeds(configurations: &[(String, Args)], threads: usize) -> ExitCode {
+    let count = |args: &Args| if args.replay.is_some() { 1 } else { args.seeds };
+    let queue = Mutex::new(configurations.iter().enumerate().flat_map(|(at, (_, args))| {
+        let first = args.replay.unwrap_or(args.from);
+        (0..count(args)).map(move |number| (at, first.wrapping_add(number), options(args)))
+    }));
+    let (sender, reports) = channel();
+    let mut totals = Vec::from_iter(configurations.iter().map(|_| Totals::default()));
     thread::scope(|scope| {
         for sender in std::iter::repeat_n(sender, threads.max(1)) {
-            let next = || Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < count);
-            let seeds = std::iter::from_fn(next).map(move |number| first.wrapping_add(number));
-            scope.spawn(move || seeds.for_each(|seed| _ = sender.send((seed, run(seed, &options)))));
+            let seeds = std::iter::from_fn(|| queue.lock().expect("taking a seed does not panic").next());
+            scope.spawn(move || {
+                seeds.for_each(|(at, seed, options)| _ = sender.send((at, seed, run(seed, &options))));
+            });
         }
-        reports.into_iter().for_each(|(seed, report)| totals.add(seed, &report));
+        for (at, seed, report) in reports {
+            let ((heading, args), totals) = (&configurations[at], &mut totals[at]);
+            if let Err(error) = &report.verdict {
+                println!("{heading}seed {seed} FAILED: {error:#}");
+            }
+            totals.add(&report);
+            if totals.passed() + totals.failed == count(args) {
+                print!("{heading}");
+                totals.print();
+            }
+        }
     });
-    totals.print();
-    ExitCode::from(u8::from(totals.failed > 0))
+    ExitCode::from(u8::from(totals.iter().any(|totals| totals.failed > 0)))
 }
 
 #[derive(Default)]
@@ -153,13 +187,10 @@ struct Totals {
 }
 
 impl Totals {
-    fn add(&mut self, seed: u64, report: &Report) {
+    fn add(&mut self, report: &Report) {
         match &report.verdict {
             Ok(ending) => self.endings[*ending as usize] += 1,
-            Err(error) => {
-                println!("seed {seed} FAILED: {error:#}");
-                self.failed += 1;
-            }
+            Err(_) => self.failed += 1,
         }
         self.took.iter_mut().zip(report.took).for_each(|(jobs, took)| *jobs += u64::from(took));
         self.faults += report.faults;
@@ -167,6 +198,10 @@ impl Totals {
         self.gathers += report.gathers;
         self.failures += report.failures;
         self.hours += report.time.as_secs_f64() / 3600.0;
+    }
+
+    fn passed(&self) -> u64 {
+        self.endings.iter().sum()
     }
 
     fn print(&self) {
@@ -185,6 +220,6 @@ impl Totals {
         if *failed > 0 {
             println!("To see a failure, add --replay SEED to the same options.");
         }
-        println!("{} passed, {failed} failed", endings.iter().sum::<u64>());
+        println!("{} passed, {failed} failed", self.passed());
     }
 }
