@@ -142,6 +142,9 @@ impl JobConfig {
     pub const UNSTOCKED_BYTES: usize = FIXED_BYTES;
 
     /// The code can make more resident than the pool gives up for it, so budgets up to 24 MiB pay so much more, from every share.
+    pub const RESERVED_BYTES: u64 = 5 << 20;
+
+    /// What the memory bound adds for the rest of the code. A shared library has about 10 MB, which the least budget can't hold.
     pub const CODE_BYTES: u64 = 5 << 20;
 
     /// The first setting in which two ranks differ, as each has it.
@@ -168,7 +171,7 @@ impl JobConfig {
         if is_legal {
             let under = |mib: u64| (mib << 20).saturating_sub(self.budget_bytes);
             // Under 12 MiB the pool has too little to give up for stacks and malloc's spares.
-            (under(32) / 8 * 5).min(JobConfig::CODE_BYTES) + under(12) / 4
+            (under(32) / 8 * 5).min(JobConfig::RESERVED_BYTES) + under(12) / 4
         } else {
             0
         }
@@ -325,7 +328,8 @@ impl JobConfig {
     pub fn memory_bound_bytes(&self, layout: &Layout, primaries: usize) -> u64 {
         let block_bytes = layout.largest_block().saturating_mul(8 * u64::from(layout.components()));
         let copies = if self.durability == Durability::Stored { 2 * primaries as u64 } else { 0 };
-        self.budget_bytes.saturating_add(block_bytes.saturating_mul(u64::from(self.keep) + 6 + copies))
+        let blocks = block_bytes.saturating_mul(u64::from(self.keep) + 6 + copies);
+        self.budget_bytes.saturating_add(JobConfig::CODE_BYTES).saturating_add(blocks)
     }
 }
 

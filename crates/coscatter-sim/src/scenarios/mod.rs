@@ -48,7 +48,7 @@ impl Size {
 
 /// The budget that leaves the shares 8 MiB and a little for each rank. The scenes' inputs are sized for those.
 fn small_budget_bytes(ranks: usize) -> u64 {
-    JobConfig::min_budget_bytes(ranks as u32) + JobConfig::CODE_BYTES
+    JobConfig::min_budget_bytes(ranks as u32) + JobConfig::RESERVED_BYTES
 }
 
 /// A stored job on Tidewater's links, with no faults and no input. Its callers wait to be let make each call.
