@@ -16,9 +16,22 @@ static long kib(const char *name) {
     return value;
 }
 
+/* How much code a run makes resident depends on the kernel and on its cache. This is the most that it can be. */
+static void touch_the_whole_library(void) {
+    char line[4352], mode[5];
+    unsigned long from, to, pages = 0;
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, "/libcoscatter.so") && sscanf(line, "%lx-%lx %4s", &from, &to, mode) == 3 && mode[0] == 'r')
+            for (; from < to; from += 4096, pages++) (void)*(volatile char *)from;
+    fclose(maps);
+    EXPECT(pages > 0);
+}
+
 int main(void) {
     memset(cells, 1, sizeof cells), memset(values, 1, sizeof values);
     long before = kib("VmRSS:");
+    touch_the_whole_library();
     coscatter_world *world;
     coscatter_layout *layout;
     coscatter_world_info me;
