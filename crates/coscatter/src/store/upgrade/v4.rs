@@ -48,7 +48,7 @@ pub(super) fn upgrade(Memory { promised, epoch, position, tail, heard }: Memory)
 
 /// The ancestors that the commit states of `own` prove, the latest first: those whose commits they keep.
 ///
-/// Without them, the labels of kept blocks would seem to be of another line of epochs.
+/// A later epoch is known to have inherited a commit only if it has that one's epoch among its ancestors.
 fn ancestors(own: EpochId, commit_states: [&History; 2]) -> Vec<(EpochId, Round)> {
     let mut commits = Vec::new();
     for History { kept, extras, .. } in commit_states {
