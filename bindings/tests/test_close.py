@@ -18,10 +18,10 @@ CASE = """if True:
 """
 
 
-def test_a_close_without_a_descriptor_to_spare_removes_its_temporary_store(tmp_path):
+def test_a_close_without_a_descriptor_to_spare_removes_its_store_in_the_launchers_folder(tmp_path):
     for value in 1, 100:
-        run("env", f"TMPDIR={tmp_path}", f"COSCATTER_KEY={tmp_path}", sys.executable, "-c", CASE, value)
-        assert list(tmp_path.glob("*rank*")) == []
+        run("env", f"COSCATTER_STORE={tmp_path}", f"TEMPORARY_COSCATTER_STORE={tmp_path}", sys.executable, "-c", CASE, value)
+        assert list(tmp_path.rglob("rank-*")) == []
 
 
 @pytest.mark.parametrize("values", ["1 100", "1 1"])

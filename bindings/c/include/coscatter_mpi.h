@@ -14,7 +14,7 @@ static inline int coscatter_mpi_allgather(void *comm, const void *mine, void *al
 
 /**
  * Collective over `comm`: makes a world of its ranks, in its order. There are no seeds or key to set.
- * `config` may be NULL, for the settings in the environment. Unless they name a store or a durability,
+ * `config` may be NULL, for the settings in the environment. Unless they name a store,
  * the world is bare: its results die with their ranks.
  *
  * MPI is used only during this call, and only on this thread, so any threading level will do.

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyDict};
 
 /// Collective: joins the ranks that a launcher started, or those of the mpi4py communicator `comm`.
-/// With neither, it makes a world of one. A communicator's world is bare, unless a store or a durability is named.
+/// With neither, it makes a world of one. A communicator's world is bare, unless a store is named.
 ///
 /// Keywords override the environment's settings: `durability="bare"` is COSCATTER_DURABILITY=bare.
 /// One that is None counts as not given.

@@ -152,7 +152,12 @@ impl JobConfig {
         let settings: [fn(&JobConfig) -> String; 5] = [
             |job_config| format!("size {}", job_config.size),
             |job_config| format!("a budget of {} bytes", job_config.budget_bytes),
-            |job_config| format!("durability {:?}", job_config.durability),
+            |job_config| match job_config.durability {
+                Durability::Stored => "durability Stored".into(),
+                Durability::Bare => {
+                    "durability Bare (no COSCATTER_STORE, or COSCATTER_DURABILITY=bare)".into()
+                }
+            },
             |job_config| format!("keep {}", job_config.keep),
             |job_config| format!("policy {:?}", job_config.policy),
         ];

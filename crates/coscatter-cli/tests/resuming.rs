@@ -378,10 +378,54 @@ const AS_UNDER_SRUN: &str = "export SLURM_PROCID=$COSCATTER_RANK SLURM_STEP_NUM_
     SLURM_JOB_ID=$HOME SLURM_STEP_ID=0; unset COSCATTER_RANK COSCATTER_KEY COSCATTER_SEEDS COSCATTER_STORE";
 
 #[test]
-fn a_derived_key_that_recurs_resumes_no_temporary_store() {
-    let temporary = tempdir().unwrap();
+fn under_a_derived_key_a_crash_leaves_nothing_behind_for_the_next_run() {
+    let home = tempdir().unwrap();
+    let temporary = home.path().join("tmp");
+    std::fs::create_dir(&temporary).unwrap();
     for end in ["crash", "close"] {
-        let ended = start_script("", temporary.path(), &format!("{AS_UNDER_SRUN}; END={end} rank")).wait();
+        let script = format!("{AS_UNDER_SRUN}; TMPDIR=$HOME/tmp END={end} rank");
+        let ended = start_script("", home.path(), &script).wait();
+        assert_eq!(
+            (counts(&ended.stdout), ended.stderr.matches("is bare").count()),
+            (vec!["1"], 1),
+            "{ended:?}"
+        );
+        assert!(is_empty(&temporary), "{end}");
+    }
+}
+
+#[test]
+fn under_a_derived_key_all_ranks_are_refused_if_only_some_name_a_store() {
+    for with in [0, 2] {
+        let temporary = tempdir().unwrap();
+        let script = format!(
+            "{AS_UNDER_SRUN}; [ $SLURM_PROCID = {with} ] && export COSCATTER_STORE=$HOME/store; END=close rank; true"
+        );
+        let ended = start_script("", temporary.path(), &script).wait();
+        assert!(
+            counts(&ended.stdout).is_empty() && ended.stderr.matches("no COSCATTER_STORE").count() == 3,
+            "{ended:?}"
+        );
+    }
+}
+
+#[test]
+fn the_default_store_of_a_launcher_that_would_delete_it_is_refused_with_nothing_written() {
+    let folder = tempdir().unwrap();
+    let (store, named) = (folder.path().join("default"), folder.path().join("named"));
+    // Its supervisor has this command line, and no `TEMPORARY_STORE`.
+    std::fs::write(folder.path().join("supervise"), r#""$PROGRAM" --exact rank --ignored --nocapture; exit"#)
+        .unwrap();
+    let start = |store_of_rank: &Path, durability| {
+        let mut command = Command::new("sh");
+        command.args(["supervise", "--launcher=1", "--temporary"]).arg(&store).current_dir(&folder);
+        command.env("PROGRAM", this_program()).env("COSCATTER_STORE", store_of_rank);
+        Job::start(command.envs([("END", "crash"), ("COSCATTER_DURABILITY", durability)])).wait()
+    };
+    for refused in [start(&store, ""), start(&store.join("ocean"), "stored")] {
+        assert!(refused.stderr.contains("upgrade that launcher") && !store.exists(), "{refused:?}");
+    }
+    for ended in [start(&named, ""), start(&store, "bare")] {
         assert_eq!(counts(&ended.stdout), ["1"], "{ended:?}");
     }
 }

@@ -12,7 +12,7 @@ mod liveness;
 mod membership;
 mod recovery;
 
-pub use control::{ClosedStore, Control, Output, Tombstone};
+pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
 pub use membership::members::{last_writer, upgraded_state};
 

@@ -20,7 +20,6 @@
 //!
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
-use super::control::Tombstone;
 use super::history::state::{Epoch, EpochConfig, Handover, RecoveryState};
 use super::membership::fencing::{Claim, Held};
 use coscatter_base::{CommitState, EpochId, Incarnation, Rank, Roster, Round, Stop, Time};
@@ -53,8 +52,6 @@ pub(crate) enum Order {
     Defer(Vec<Rank>, Duration),
     /// The running processes have missed the close of this epoch, which ends this commit state. They leave, as the others have.
     Leave(EpochId, CommitState),
-    /// These ranks have the stores of a job that has closed, and stop. They may start again without them.
-    Discard(Vec<Rank>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,8 +73,6 @@ pub(crate) enum Message {
     Done(Ballot, Step, Option<Box<RecoveryState>>, News),
     /// The last entry of an epoch's log, which is decided.
     HandedOver(CommitState),
-    /// Those of a whole subtree, if it has any. They go ahead of its answer to the membership check.
-    Tombstones(Ballot, Vec<Tombstone>),
 }
 
 /// What goes up with the answers to a membership check, and down with the order to promise.
@@ -117,7 +112,6 @@ pub(crate) struct Attempt {
     /// This rank and its children, as long as they have not done the step.
     pub awaited: BTreeSet<Rank>,
     pub recovery_state: Option<RecoveryState>,
-    pub tombstones: BTreeSet<Tombstone>,
     pub handover: Option<Handover>,
     /// The epoch that it goes on from, once that is known.
     pub last: Option<Epoch>,
@@ -138,7 +132,6 @@ impl Attempt {
             step: Step::MembershipCheck,
             awaited: BTreeSet::new(),
             recovery_state: None,
-            tombstones: BTreeSet::new(),
             handover: None,
             last: None,
             last_commit: None,
@@ -193,8 +186,7 @@ impl Attempt {
             | Order::Dismiss(..)
             | Order::CallOff
             | Order::Defer(..)
-            | Order::Leave(..)
-            | Order::Discard(_) => return,
+            | Order::Leave(..) => return,
         };
         self.awaited = children.into_iter().chain([mail.me]).collect();
     }
@@ -217,10 +209,6 @@ impl Attempt {
         }
         match self.roster.topology().parent(mail.me) {
             Some(parent) if self.awaited.is_empty() => {
-                let tombstones = Vec::from_iter(std::mem::take(&mut self.tombstones));
-                if !tombstones.is_empty() {
-                    mail.send(parent, Topic::Recovery, &Message::Tombstones(self.ballot, tombstones));
-                }
                 let news = if step == Step::MembershipCheck { self.news(mail) } else { News::default() };
                 mail.send(
                     parent,

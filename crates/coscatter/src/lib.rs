@@ -52,12 +52,12 @@ pub use api::pending::Pending;
 pub use api::pending::Stay;
 pub use api::scattered::{Commit, Scattered};
 pub use api::world::World;
-pub use bootstrap::config::Config;
+pub use bootstrap::config::{Config, Durability};
 pub use bootstrap::key::Key;
 pub use coscatter_base::Op::{And, Max, MaxLoc, Min, MinLoc, Or, Sum, Xor};
 pub use coscatter_base::{
-    BadInput, Durability, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order,
-    Policy, Rank, Round, Stats, Timeline, Type,
+    BadInput, Estimates, Fault, Field, GridError, HotRange, Layout, LayoutError, Op, Order, Policy, Rank,
+    Round, Stats, Timeline, Type,
 };
 pub use coscatter_core::node::{Status, Stop};
 pub use coscatter_data::combine::{Element, LocalCopy, Located};

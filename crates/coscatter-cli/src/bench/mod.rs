@@ -21,7 +21,7 @@ mod workload;
 
 pub use args::Args;
 
-use coscatter::{Config, Error, Fault, World};
+use coscatter::{Config, Durability, Error, Fault, World};
 use figures::{Record, Setup, Step, unix_now};
 use judge::Judge;
 use memory::Meter;
@@ -34,12 +34,14 @@ use step::Stepper;
 const WRONG: &str = "the benchmark found a wrong answer";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// What a world gets that joins with these settings from the environment.
+fn durability(config: &Config) -> Durability {
+    if config.durability == Durability::Stored { Durability::Stored } else { Durability::Bare }
+}
+
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let (mut config, meter) = (Config::from_env()?, Meter::start());
-    // A world of one would be bare without this and a key, and the table says what was measured.
-    config.set("COSCATTER_DURABILITY", &format!("{:?}", config.durability).to_lowercase())?;
-    config.key.get_or_insert_with(coscatter::Key::random);
-    let judge = (config.rank == 0).then(|| Judge::new(args, config.durability)).transpose()?;
+    let (config, meter) = (Config::from_env()?, Meter::start());
+    let judge = (config.rank == 0).then(|| Judge::new(args, durability(&config))).transpose()?;
     let world = World::join(config.clone())?;
     let rounds = Rounds::new(&world, args.digest());
     let stepper = Stepper::new(args, &rounds, meter)?;
@@ -97,7 +99,7 @@ impl Bench<'_> {
             seed: args.seed,
             link_mbit: args.link_mbit,
             policy: config.policy,
-            durability: config.durability,
+            durability: durability(config),
             budget_bytes: config.budget_bytes,
             floor_stride: self.stepper.remote.stride(),
             full_reference: self.stepper.reference.is_full(),

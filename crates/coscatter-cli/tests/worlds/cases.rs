@@ -49,7 +49,7 @@ fn a_rank_whose_join_has_timed_out_does_not_take_its_next_case_into_the_others_f
     let text = "[ $RANK = 2 ] && until [ -e ~/late ]; do sleep 0.05; done; \
                 (if [ $RANK = 1 ]; then export COSCATTER_JOIN_TIMEOUT=1s; fi; case_ 1 first-$RANK); \
                 touch ~/late; case_ 10 second-$RANK";
-    for launcher in ["true", AS_UNDER_SRUN] {
+    for launcher in ["true", &format!("{AS_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")] {
         let (home, text) = (tempdir().unwrap(), format!("RANK=$COSCATTER_RANK; {launcher}; {text}"));
         assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
     }
@@ -242,7 +242,7 @@ fn known_issue_ranks_with_their_own_commands_that_have_miscounted_join_after_a_c
 #[test]
 fn a_script_that_repeats_a_case_after_its_close_does_not_join_the_others_next() {
     let text = "for c in 1 10; do case_ $c $c || case_ $c $c; done";
-    for launcher in ["true", AS_UNDER_SRUN] {
+    for launcher in ["true", &format!("{AS_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")] {
         let home = tempdir().unwrap();
         let mut job =
             Job::start(&mut script("-n 3", home.path(), "1:1:end:die", &format!("{launcher}; {text}")));

@@ -4,12 +4,9 @@
 //! and `recovering` has this rank's part in it. The epoch's `coordinator` decides its rounds.
 
 mod beside;
-mod closed;
 mod newcomers;
 mod recovering;
 mod saving;
-
-pub use closed::{ClosedStore, Tombstone};
 
 use crate::commit::coordinator::{self, Coordinator, Yes};
 use crate::history::state::{Epoch, Memory, Origin};
@@ -91,8 +88,6 @@ pub struct Control {
     /// As in [`members::SavedMembers`].
     parting_yes: Option<(EpochId, Round)>,
     names_store: bool,
-    tombstones: Vec<Tombstone>,
-    pub closed_store: Option<ClosedStore>,
     /// The last ballot heard, and its attempt while that is under way.
     ballot: Ballot,
     attempt: Option<Attempt>,
@@ -158,8 +153,6 @@ impl Control {
             last_yes: None,
             parting_yes: members.and_then(|it| it.parting_yes),
             names_store: false,
-            tombstones: Vec::new(),
-            closed_store: None,
             ballot: Ballot::default(),
             attempt: None,
             attempt_at: Time::ZERO,

@@ -51,9 +51,6 @@ impl Control {
                 self.done(mail, from, step, recovery_state.map(|it| *it))
             }
             Message::HandedOver(last) => self.inherit(mail, last),
-            Message::Tombstones(ballot, more) if ballot == self.ballot => {
-                self.attempt.iter_mut().for_each(|attempt| attempt.tombstones.extend(&more))
-            }
             _ => {}
         }
         Ok(())
@@ -106,10 +103,7 @@ impl Control {
         let Some(attempt) = self.attempt.as_mut().filter(|_| !self.directory.has_withdrawn) else { return };
         attempt.pass_on(mail, &order);
         match order {
-            Order::MembershipCheck(_) => {
-                attempt.tombstones.extend(&self.tombstones);
-                self.out.push_back(Output::ReportState);
-            }
+            Order::MembershipCheck(_) => self.out.push_back(Output::ReportState),
             Order::Seal => {
                 self.pending_configs.clear();
                 self.seal();
@@ -161,7 +155,6 @@ impl Control {
             }
             Order::Abort(stop) => self.out.push_back(Output::Stopped(stop)),
             Order::Dismiss(ranks, stop) if ranks.contains(&mail.me) => self.part(mail, stop),
-            Order::Discard(ranks) if ranks.contains(&mail.me) => self.give_up_store(),
             Order::Leave(epoch, last) => {
                 self.attempt = None;
                 if let Some(coordinator) =
@@ -171,7 +164,7 @@ impl Control {
                 }
                 self.hear_coordinator(mail);
             }
-            Order::Dismiss(..) | Order::Discard(_) | Order::CallOff | Order::Defer(..) => {
+            Order::Dismiss(..) | Order::CallOff | Order::Defer(..) => {
                 if let Order::Defer(ranks, patience) = order {
                     self.defer(mail, &ranks, patience);
                 }
@@ -318,9 +311,6 @@ impl Control {
             None => dismiss(stragglers),
         };
         let order = match step {
-            Step::MembershipCheck if let Some(ranks) = recovery_state.closed_stores(&attempt.tombstones) => {
-                Order::Discard(ranks)
-            }
             Step::MembershipCheck | Step::Seal if let Some((ranks, stop)) = recovery_state.outsiders() => {
                 let has_waited = self.directory.has_awaited_successors(mail.now);
                 let stop = recovery_state.mistaken_for_a_test(member_infos).unwrap_or(stop);

@@ -1,4 +1,4 @@
-//! All ranks of a job name a store, or none does. A restart of the whole job would find the named ones only.
+//! All ranks of a job have the default store of `coscatter run`, or none does. A close would keep the named ones only.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,9 @@ impl StoreKind {
     pub fn difference(self, other: StoreKind) -> Option<[String; 2]> {
         let words = |kind| match kind {
             StoreKind::Named => Some("a named store (COSCATTER_STORE)".to_owned()),
-            StoreKind::Temporary => Some("a temporary store (no COSCATTER_STORE)".to_owned()),
+            StoreKind::Temporary => {
+                Some("the default store of `coscatter run` (no COSCATTER_STORE)".to_owned())
+            }
             StoreKind::Either => None,
         };
         if self == other { None } else { Some([words(self)?, words(other)?]) }

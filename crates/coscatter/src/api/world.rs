@@ -12,7 +12,7 @@ use crate::os::logs::Logs;
 use crate::os::spare;
 use crate::progress::engine::{self, Running};
 use crate::progress::requests::{End, Message};
-use coscatter_base::{Durability, JobConfig, Layout, Op, Rank, Roster, Round, Spec};
+use coscatter_base::{JobConfig, Layout, Op, Rank, Roster, Round, Spec};
 use coscatter_core::node::{Answer, Call, Request, Status};
 use coscatter_data::combine::Element;
 use std::fmt;
@@ -55,12 +55,7 @@ impl World {
         let called = Instant::now();
         coscatter_os::standard_streams::occupy()
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
-        let mut config = config.completed()?;
-        // A Rust program can still choose between `introduce` and here.
-        let is_bare_unasked = config.is_bare_by_default && !config.has_chosen_storage();
-        if is_bare_unasked {
-            config.durability = Durability::Bare;
-        }
+        let config = config.completed()?;
         let ancestor = crate::observe::ancestor_in_place_of(&config);
         let attempt = ancestor.is_none().then(|| Attempt::begin(&config)).flatten();
         crate::os::threads::check_that_they_start(config.join_timeout.max(engine::DISK_PATIENCE))?;
@@ -68,21 +63,6 @@ impl World {
         crate::os::loader::stay_loaded();
         for problem in &config.unresolved_seeds {
             tracing::warn!("{problem}, so this rank does without it");
-        }
-        if is_bare_unasked && config.rank == 0 {
-            tracing::warn!(
-                "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
-                 them, or COSCATTER_DURABILITY=bare to do without this warning"
-            );
-        }
-        // Alone and under a random key, a store could serve neither another rank nor a later start.
-        if config.size == 1 && config.key.is_none() && config.store.is_none() {
-            if config.has_chosen_storage() && config.durability == Durability::Stored {
-                let problem = "is needed for a stored world of one that has no key, since no restart could find a \
-                               temporary store; or set COSCATTER_DURABILITY=bare";
-                return Err(Error::bad_setting("COSCATTER_STORE", problem));
-            }
-            config.durability = Durability::Bare;
         }
         let settings = config.settings()?;
         if let Some(pid) = ancestor {
@@ -92,16 +72,18 @@ impl World {
             );
             return Err(Error::bad_setting("COSCATTER_RANK", problem));
         }
+        config.check_store()?;
+        if config.is_bare_unasked() && config.rank == 0 {
+            tracing::warn!(
+                "this world is bare: its results are lost if a rank dies. Set COSCATTER_STORE to keep \
+                 them, or COSCATTER_DURABILITY=bare to do without this warning"
+            );
+        }
         config.force_simd()?;
         crate::os::allocator::allow_idle(settings.job_config.stocked_heap_bytes());
-        let start = || engine::start(&config, settings, &logs, attempt.clone());
-        let patience = || config.join_timeout.saturating_sub(called.elapsed());
-        let mut engine = start()?;
-        if engine.requests.joined_within(patience()).is_err() && engine.has_discarded() {
-            drop(engine);
-            engine = start()?;
-        }
-        let Some((first_roster, restarted)) = engine.requests.joined_within(patience())? else {
+        let engine = engine::start(&config, settings, &logs, attempt.clone())?;
+        let patience = config.join_timeout.saturating_sub(called.elapsed());
+        let Some((first_roster, restarted)) = engine.requests.joined_within(patience)? else {
             return Err(Error::JoinTimeout { missing: engine.requests.status()?.unreachable });
         };
         attempt.iter().for_each(Attempt::note_join);
@@ -109,15 +91,8 @@ impl World {
         let is_derived = config.key.as_ref().is_some_and(crate::Key::is_derived);
         if restarted && is_derived && !crate::bootstrap::temporary::names_store(&config) {
             let problem = "is not set, and ranks of an earlier run in this launch are still there; \
-                           to restart a rank into their job, give all ranks a key, or COSCATTER_STORE";
+                           to restart a rank into their job, give all ranks COSCATTER_STORE, or a key and COSCATTER_DURABILITY=bare";
             return Err(Error::bad_setting("COSCATTER_KEY", problem));
-        }
-        if is_derived && config.rank == 0 && config.store.is_none() && config.durability == Durability::Stored
-        {
-            tracing::warn!(
-                "no later start will find this world's temporary stores. Set COSCATTER_STORE to keep its \
-                 results, or COSCATTER_DURABILITY=bare to do without this warning"
-            );
         }
         let world = World {
             engine,
@@ -281,7 +256,7 @@ impl World {
         self.engine.requests.refuse_within(why, deadline)
     }
 
-    /// Ends the job, and removes a temporary store. Collective. Closing again does nothing.
+    /// Ends the job, and removes the default store of `coscatter run`. Collective. Closing again does nothing.
     ///
     /// # Errors
     /// It is a round like any other, and can fail as one. The world is then still open.

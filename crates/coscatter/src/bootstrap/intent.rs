@@ -6,7 +6,7 @@ use crate::bootstrap::cases::Attempt;
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::temporary;
-use coscatter_base::{Durability, Intent, Origin, Topic};
+use coscatter_base::{Intent, Origin, Topic};
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Debug;
 use std::sync::{Mutex, PoisonError};
@@ -46,7 +46,7 @@ impl Place {
 
 /// Whether a world that follows a close resumes the one that closed.
 pub(crate) fn resumes(config: &Config) -> bool {
-    config.durability == Durability::Stored && temporary::names_store(config)
+    config.is_stored() && temporary::names_store(config)
 }
 
 /// `closes` are those since this start of the rank, by all its processes, if its launcher's folder tells.

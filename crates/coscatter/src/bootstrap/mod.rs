@@ -8,4 +8,3 @@ pub(crate) mod key;
 mod launchers;
 pub(crate) mod temporary;
 mod text;
-pub(crate) mod tombstones;

@@ -5,15 +5,13 @@
 //! | a store that the user named | `STORE/rank-R`, which is never removed. A copy of the launcher's folder keeps its `after-close-N` |
 //! | a store in the launcher's temporary folder | the same, and `STORE/after-close-N/rank-R` once N worlds have closed there |
 //! | the same, and fewer ranks than the launch | as above, in `STORE/size-N-by-rank-R`, since the other ranks have no part in its close |
-//! | no store, and a key that it was given | in `TMPDIR`, named after the key |
-//! | no store, and a key from its launcher's name for the job | in `TMPDIR`, with a random name, since that key can recur |
 //!
 //! Under the launcher each world has a folder of its own, so that the next is safe from the store of a rank that was
-//! killed between a close and the removal. In `TMPDIR`, [`tombstones`](crate::bootstrap::tombstones) see to that.
+//! killed between a close and the removal.
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
-use crate::store::{self, FolderName, Place};
+use crate::store::{self, Place};
 use coscatter_os::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
 use std::ffi::CString;
@@ -50,8 +48,6 @@ pub(crate) struct Site {
 
 impl Site {
     pub fn choose(config: &Config, key: &Key) -> io::Result<Site> {
-        let temporary =
-            |folder| Place::Temporary { folder, awaits_restart: config.size > 1 || config.key.is_some() };
         let lone = |place, depth| Site {
             place,
             depth,
@@ -60,10 +56,7 @@ impl Site {
             tally: None,
             witnesses: Vec::new(),
         };
-        let own = folder_name(config, key)(config.rank as u32);
-        let Some(store) = &config.store else {
-            return Ok(lone(temporary(std::env::temp_dir().join(own)), 0));
-        };
+        let store = config.store.as_ref().ok_or_else(|| io::Error::other("no store is named"))?;
         let is_named = names_store(config);
         // A copy of the launcher's folder has that subfolder too.
         let part = part_of_launch(config).map(|name| store.join(name)).filter(|it| !is_named || it.is_dir());
@@ -78,7 +71,7 @@ impl Site {
             }
             closes => closes?,
         };
-        let folder = world(root, closes).join(own);
+        let folder = world(root, closes).join(format!("rank-{}", config.rank));
         let top = config.temporary_folder.as_ref().filter(|_| !is_named).unwrap_or(store);
         let depth = folder.strip_prefix(top).map_or(0, |rest| rest.components().count());
         if is_named {
@@ -98,7 +91,7 @@ impl Site {
             ));
         }
         Ok(Site {
-            place: temporary(folder),
+            place: Place::Temporary(folder),
             depth,
             next_world: Some(world(root, closes + 1)),
             spare: Some(root.join(format!("{BEFORE_CLOSE}{}", closes + 1))),
@@ -141,17 +134,6 @@ impl Site {
             let _ = File::open(next.join("..")).and_then(|root| root.sync_all());
         }
     }
-}
-
-pub(crate) fn folder_name(config: &Config, key: &Key) -> FolderName {
-    if config.store.is_some() {
-        return Box::new(|rank| format!("rank-{rank}"));
-    }
-    let (key, size) = (if key.is_derived() { Key::random() } else { key.clone() }, config.size);
-    Box::new(move |rank| {
-        let tag = key.tag(&[b"temporary store", format!("{rank} of {size}").as_bytes()]);
-        format!("coscatter-{}-rank-{rank}", &tag.to_hex()[..24])
-    })
 }
 
 /// Empty files that say who made close number `closes`: this launch, and if the rank has been restarted, this start of it.

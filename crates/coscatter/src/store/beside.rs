@@ -16,16 +16,13 @@ use std::path::{Path, PathBuf};
 /// look at different ones.
 const MOST_LOOKED_AT: usize = 16;
 
-/// Gives the name of any rank's folder in this job. It ends in `rank-R`.
-pub(crate) type FolderName = Box<dyn Fn(u32) -> String + Send>;
-
 /// Some stores beside `folder` that hold blocks. It writes nothing.
 ///
 /// Only a store that `has_history` does without one whose disk hangs. Another might start from nothing beside it.
-pub(super) fn look(folder: &Folder, name_of: &FolderName, has_history: bool) -> Option<Vec<OtherStore>> {
+pub(super) fn look(folder: &Folder, has_history: bool) -> Option<Vec<OtherStore>> {
     let rank_of = |store: &Path| {
         let name = store.file_name()?.to_str()?;
-        name.rsplit_once("rank-")?.1.parse().ok().filter(|&rank| name == name_of(rank))
+        name.strip_prefix("rank-")?.parse().ok().filter(|rank: &u32| name == format!("rank-{rank}"))
     };
     let own = folder.path();
     let (me, root) = (rank_of(own)?, own.parent()?);

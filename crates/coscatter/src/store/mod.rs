@@ -27,7 +27,6 @@ mod tests;
 mod upgrade;
 mod writer;
 
-pub(crate) use beside::FolderName;
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
 pub(crate) use serving::Serving;
@@ -61,7 +60,6 @@ pub(crate) struct Found {
 pub(crate) struct Store {
     /// How many of the folders above its own must not look old either.
     pub depth: usize,
-    pub folder_name: FolderName,
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
@@ -97,7 +95,6 @@ impl Store {
             let found = Found { id: state.id(), lock: folder.lock_id()?, saved, blocks, has_damaged };
             let mut store = Store {
                 depth: 0,
-                folder_name: Box::new(|rank| format!("rank-{rank}")),
                 claim,
                 is_prepared: false,
                 ousted_by: None,
@@ -121,7 +118,7 @@ impl Store {
     }
 
     pub fn look_beside(&self) -> Vec<OtherStore> {
-        beside::look(&self.folder, &self.folder_name, !self.state.is_new()).unwrap_or_default()
+        beside::look(&self.folder, !self.state.is_new()).unwrap_or_default()
     }
 
     /// Makes the store ready for writes, unless it is: records the job's name, and puts in order what `open` found.

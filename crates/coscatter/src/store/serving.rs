@@ -32,8 +32,6 @@ enum Order {
     ReserveHeap(usize),
     /// With what must be done first.
     Close(Box<dyn FnOnce() + Send>),
-    /// Something that must be done under the lock.
-    Run(Box<dyn FnOnce() + Send>),
     Stop,
 }
 
@@ -112,7 +110,6 @@ impl Shared {
                     first();
                     store.close();
                 }
-                Order::Run(work) => work(),
                 Order::Stop => {
                     store.stop();
                     return Ok(());
@@ -164,11 +161,6 @@ impl Serving {
     /// The job is over: nobody will look for a temporary store again. `first` runs on the store's thread.
     pub fn close_after(&self, first: impl FnOnce() + Send + 'static) {
         let _ = self.orders.send(Order::Close(Box::new(first)));
-    }
-
-    /// Has `work` done on the store's thread, which holds the lock.
-    pub fn run(&self, work: impl FnOnce() + Send + 'static) {
-        let _ = self.orders.send(Order::Run(Box::new(work)));
     }
 
     #[cfg(test)]

@@ -96,14 +96,6 @@ impl Writer {
         self.folder != last.folder || (self.boot != last.boot && self.path != last.path)
     }
 
-    /// A copy can get the inode of a deleted original, and a machine that has booted may have been restored.
-    fn has_folder_of(&self, last: &Writer) -> bool {
-        self.folder == last.folder
-            && self.folder.born.is_some()
-            && self.boot.is_some()
-            && self.boot == last.boot
-    }
-
     /// Whether any process but `asker` holds the lock of its folder, if that is still to be found here.
     fn is_locked(&self, asker: &Writer) -> Option<bool> {
         let folder = path::open(Path::new(OsStr::from_bytes(&self.path)), false).ok()?;
@@ -155,15 +147,6 @@ impl Store {
             .ok()
             .zip(last)
             .is_some_and(|(own, last)| own.is_displaced_from(&last))
-    }
-
-    /// Whether this is surely the very folder in which the state was `saved`, and neither a copy nor rolled back to a snapshot.
-    pub fn is_original(&self, saved: Option<&[u8]>) -> bool {
-        let last = saved.and_then(last_writer).and_then(|bytes| decode(&bytes).ok());
-        Writer::own(self.folder.directory())
-            .ok()
-            .zip(last)
-            .is_some_and(|(own, last)| own.has_folder_of(&last))
     }
 
     /// How a successor can find this process, and what has become of the one that `saved` the state.
@@ -299,14 +282,6 @@ mod tests {
         let rebooted = |writer: &Writer| Writer { boot: Some(0), ..writer.clone() };
         assert!([&on_another_device, &rebooted(&renamed)].iter().all(|last| own.is_displaced_from(last)));
         assert!([&own, &renamed, &rebooted(&own)].iter().all(|last| !own.is_displaced_from(last)));
-    }
-
-    #[test]
-    #[should_panic(expected = "may be a backup")]
-    fn known_issue_a_store_that_missed_the_close_stops_the_next_run_after_a_reboot() {
-        let folder = tempdir().unwrap();
-        let own = Writer::own(&File::open(&folder).unwrap()).unwrap();
-        assert!(own.has_folder_of(&Writer { boot: Some(0), ..own.clone() }), "it may be a backup");
     }
 
     #[test]

@@ -91,29 +91,53 @@ fn a_communicators_world_that_names_a_store_or_a_durability_gets_it_without_a_wo
 }
 
 #[test]
-fn a_killed_world_of_one_leaves_a_temporary_store_only_if_a_key_can_find_it() {
-    for (key, stores) in [("", 0), ("a key that the next start has too", 1)] {
-        let mut job =
-            Job::start(&[1], &[("COSCATTER_STORE", ""), ("COSCATTER_SEEDS", ""), ("COSCATTER_KEY", key)]);
-        job.commit(1);
-        job.kill(&[0]);
-        let left = std::fs::read_dir(job.setting("TMPDIR")).unwrap().flatten();
-        assert_eq!((left.filter(|it| it.path().is_dir()).count(), job.log(0)), (stores, String::new()));
+fn a_communicators_world_in_which_only_some_ranks_name_a_store_is_refused_on_all() {
+    let (folder, said, barrier) = (tempdir().unwrap(), Mutex::new([vec![], vec![]]), Barrier::new(2));
+    let errors = each(vec![0, 1], |rank| {
+        let mut config = Config::default();
+        config.store = (rank == 1).then(|| folder.path().into());
+        let allgather = |mine: &[u8], all: &mut [u8]| {
+            said.lock().unwrap()[rank] = mine.to_vec();
+            barrier.wait();
+            all.copy_from_slice(&said.lock().unwrap().concat());
+            Ok(())
+        };
+        Config::introduce(Ok(config), rank, 2, allgather).unwrap_err().to_string()
+    });
+    assert!(
+        errors.iter().all(|it| it.contains("COSCATTER_STORE: is set on rank 1, but not on rank 0")),
+        "{errors:?}"
+    );
+}
+
+#[test]
+fn a_world_in_which_only_some_ranks_have_the_launchers_default_store_is_refused() {
+    for seed in [0, 1] {
+        let mut job = Job::new(&[1, 1], &[]);
+        let defaults = [job.setting("COSCATTER_STORE").to_owned(), String::new()];
+        job.set("TEMPORARY_COSCATTER_STORE", defaults[seed].clone());
+        job.spawn_seed(seed);
+        job.set("TEMPORARY_COSCATTER_STORE", defaults[1 - seed].clone());
+        job.spawn(1 - seed);
+        for got in [job.got(0), job.got(1)] {
+            assert!(matches!(&got, Got::Other(why) if why.contains("no COSCATTER_STORE")), "{got:?}");
+        }
     }
 }
 
 #[test]
 fn a_world_in_which_only_some_ranks_name_a_store_is_refused() {
-    for seed in [0, 1] {
-        let mut job = Job::new(&[1, 1], &[]);
-        let stores = [job.setting("COSCATTER_STORE").to_owned(), String::new()];
-        job.set("COSCATTER_STORE", stores[seed].clone());
-        job.spawn_seed(seed);
-        job.set("COSCATTER_STORE", stores[1 - seed].clone());
-        job.spawn(1 - seed);
-        for got in [job.got(0), job.got(1)] {
-            assert!(matches!(&got, Got::Other(why) if why.contains("no COSCATTER_STORE")), "{got:?}");
-        }
+    for with in [0, 1] {
+        let mut job = Job::new(&[1, 1], &[("COSCATTER_JOIN_TIMEOUT", "3s")]);
+        job.spawn_seed(with);
+        job.set("COSCATTER_STORE", String::new());
+        job.spawn(1 - with);
+        let [its, others] = [job.got(1 - with), job.got(with)];
+        assert!(matches!(&its, Got::Other(why) if why.contains("COSCATTER_STORE: is needed")), "{its:?}");
+        assert!(
+            matches!(&others, Got::Other(why) if why.contains(&format!("rank {}", 1 - with))),
+            "{others:?}"
+        );
     }
 }
 
@@ -124,34 +148,13 @@ fn a_rank_that_comes_back_without_the_jobs_named_store_is_refused_alone() {
     job.kill(&[2]);
     job.set("COSCATTER_STORE", String::new());
     job.spawn(2);
+    assert!(matches!(job.got(2), Got::Other(why) if why.contains("COSCATTER_STORE: is needed")));
+    job.set("COSCATTER_STORE", store.clone());
+    job.set("TEMPORARY_COSCATTER_STORE", store);
+    job.spawn(2);
     assert!(matches!(job.got(2), Got::Other(why) if why.contains("no COSCATTER_STORE")));
-    job.set("COSCATTER_STORE", store);
+    job.set("TEMPORARY_COSCATTER_STORE", String::new());
     job.restart(&[2]);
     job.hear_of_restart(&[2], round);
     job.commit(2);
-}
-
-#[test]
-fn a_world_of_one_is_not_stored_where_no_restart_could_find_it() {
-    let mut config = Config::default();
-    config.set("COSCATTER_DURABILITY", "stored").unwrap();
-    let refusal = World::join(config).err().unwrap();
-    assert!(refusal.to_string().contains("COSCATTER_STORE: is needed"), "{refusal}");
-}
-
-#[test]
-#[should_panic(expected = "made bare")]
-fn known_issue_a_world_of_one_whose_field_was_set_to_stored_is_made_bare() {
-    let mut config = Config::default();
-    config.durability = coscatter::Durability::Stored;
-    assert!(World::join(config).is_err(), "it was made bare");
-}
-
-#[test]
-fn a_communicators_world_is_not_stored_where_no_restart_could_find_it() {
-    let mut config = Config::default();
-    config.set("COSCATTER_DURABILITY", "stored").unwrap();
-    let alone = |mine: &[u8], all: &mut [u8]| std::io::Write::write_all(&mut &mut *all, mine);
-    let refusal = World::join(Config::introduce(Ok(config), 0, 1, alone).unwrap()).err().unwrap();
-    assert!(refusal.to_string().contains("COSCATTER_STORE: is needed"), "{refusal}");
 }

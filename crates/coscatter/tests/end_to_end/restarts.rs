@@ -163,15 +163,17 @@ fn survivors_hear_of_the_death_and_then_of_the_restart() {
 }
 
 #[test]
-fn a_temporary_store_is_found_again_and_removed_at_close() {
-    let mut job = after_two_steps(&[1, 1], &[("COSCATTER_STORE", "")]);
-    let stores =
-        |job: &Job| job.folder.path().read_dir().unwrap().flatten().filter(|it| it.path().is_dir()).count();
+fn a_store_in_the_launchers_folder_is_found_again_and_removed_at_close() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().to_str().unwrap();
+    let mut job =
+        after_two_steps(&[1, 1], &[("COSCATTER_STORE", folder), ("TEMPORARY_COSCATTER_STORE", folder)]);
+    let stores = || (0..2).filter(|rank| root.path().join(format!("rank-{rank}")).exists()).count();
     job.kill(&[0, 1]);
-    assert_eq!(stores(&job), 2);
+    assert_eq!(stores(), 2);
     restart_and_go_on(&mut job, &[0, 1]);
     job.close();
-    assert_eq!(stores(&job), 0);
+    assert_eq!(stores(), 0);
 }
 
 #[test]

@@ -138,8 +138,8 @@ fn start_with(job: &mut Job, machines: [&str; 2], of: impl Fn(&str, String) -> [
 #[test]
 fn machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_program_of_its_own_on_each() {
     for has_default_stores in [true, false] {
-        let of = |machine: &str, disk| match has_default_stores {
-            true => [("TMPDIR", disk), ("COSCATTER_STORE", String::new())],
+        let of = |machine: &str, disk: String| match has_default_stores {
+            true => [("TEMPORARY_COSCATTER_STORE", disk.clone()), ("COSCATTER_STORE", disk)],
             false => [("COSCATTER_STORE", disk), ("COSCATTER_JOB", machine.into())],
         };
         let mut job = Job::new(&[2, 2], &[]);

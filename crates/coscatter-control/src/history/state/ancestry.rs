@@ -7,10 +7,8 @@
 //! It is an *outsider*, and stops before any rank has saved anything.
 
 use super::{CommitId, Epoch, Memory, Origin, RecoveryState};
-use crate::control::Tombstone;
 use coscatter_base::{EpochId, Rank, Round, Stop};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 
 /// All that is remembered of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,12 +107,6 @@ impl RecoveryState {
     pub fn may_be_left_over(&self, outsiders: &[Rank]) -> bool {
         !self.epochs().any(|(epoch, _)| self.has_working_log(epoch))
             && self.ranks(|it| it.running.is_some()).iter().all(|rank| !outsiders.contains(rank))
-    }
-
-    /// From the recovery state of *all* ranks: those whose last epoch has closed. Running processes are dealt with first.
-    pub fn closed_stores(&self, tombstones: &BTreeSet<Tombstone>) -> Option<Vec<Rank>> {
-        let ranks = self.ranks(|it| it.epoch.is_some_and(|(.., id)| tombstones.contains(&Tombstone(id))));
-        (!ranks.is_empty() && !self.is_running()).then_some(ranks)
     }
 
     /// The epoch that the job goes on from.

@@ -6,7 +6,7 @@
 mod addresses;
 mod agreement;
 
-use crate::bootstrap::config::Config;
+use crate::bootstrap::config::{Config, Durability};
 use crate::bootstrap::key::Key;
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
@@ -36,9 +36,8 @@ impl Config {
     /// `config` gives all settings but the rank, size, seeds and key. It is a `Result`, as from
     /// [`Config::partly_from_env`], so that an error on one rank fails the call on all and leaves none waiting.
     ///
-    /// The key is new each time, so no later job could find a temporary store. Unless some rank has a
-    /// [`store`](Config::store), or has [`set`](Config::set) `COSCATTER_DURABILITY`, the world is therefore
-    /// [bare](crate::Durability::Bare), and rank 0 warns of that when it joins. A stored one needs a store.
+    /// Unless the ranks have a [`store`](Config::store) when they join, the world is [bare](Durability::Bare), and
+    /// rank 0 warns of that. If one rank asks for a stored world here, all need a store.
     pub fn introduce(
         config: Result<Config>,
         rank: usize,
@@ -52,15 +51,24 @@ impl Config {
         let agreement = Agreement::new(rank);
         let here = config.as_ref().map_err(Error::clone).and_then(|config| {
             let public_key = agreement.as_ref().map_err(Error::clone)?.public_key();
-            let chosen = [config.has_chosen_storage(), config.store.is_some()];
+            let chosen = [config.is_stored(), config.store.is_some()];
             Ok((Machine::here(config.interface.as_deref())?, chosen, public_key))
         });
         let (machines, chosen, public_keys): (Vec<Machine>, Vec<[bool; 2]>, Vec<Bits>) =
             group.share(here)?.into_iter().collect();
         let (mut config, agreement) = (config?, agreement?);
-        config.is_bare_by_default = !chosen.iter().any(|[storage, _]| *storage);
-        (config.is_introduced_without_store, config.unknown_place) =
-            (!chosen.iter().any(|[_, store]| *store), None);
+        if chosen.iter().any(|[is_stored, _]| *is_stored) {
+            let first_that = |has_store| chosen.iter().position(|[_, it]| *it == has_store);
+            if let Some((with, without)) = first_that(true).zip(first_that(false)) {
+                let problem =
+                    format!("is set on rank {with}, but not on rank {without}; all ranks need a store");
+                return Err(Error::bad_setting("COSCATTER_STORE", problem));
+            }
+            if config.durability == Durability::Auto {
+                config.durability = Durability::Stored;
+            }
+        }
+        (config.is_introduced, config.unknown_place) = (true, None);
 
         let reserved =
             (rank == 0).then(|| reserve(addresses::seed(&machines)?, config.ports.clone())).transpose();

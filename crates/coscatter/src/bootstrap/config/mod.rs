@@ -1,5 +1,6 @@
 //! A rank's settings, and how they come from the environment.
 
+mod durability;
 mod program;
 mod seeds;
 mod start;
@@ -9,6 +10,7 @@ mod tests;
 
 pub use crate::bootstrap::launchers::LAUNCHED_RANK;
 pub(crate) use crate::bootstrap::launchers::{ancestors_below_launcher, script_of_rank, started_at};
+pub use durability::Durability;
 pub(crate) use program::{executable, program};
 pub(crate) use seeds::MovedSeeds;
 pub(crate) use start::launchers_store;
@@ -20,7 +22,7 @@ use crate::bootstrap::temporary::TEMPORARY_STORE;
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::MAX_NAME_BYTES;
-use coscatter_base::{Bug, Durability, JobConfig, Policy, Rank, Settings};
+use coscatter_base::{Bug, JobConfig, Policy, Rank, Settings};
 use coscatter_os::cpu::Simd;
 use start::Start;
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,15 +67,14 @@ pub struct Config {
     pub interface: Option<String>,
     /// `COSCATTER_PORTS`: the ports on which a rank may listen. Default: any.
     pub ports: Option<RangeInclusive<u16>>,
-    /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: a temporary one, removed at close.
+    /// `COSCATTER_STORE`: rank r uses the folder `rank-r` in it. Default: none, so nothing is stored.
     pub store: Option<PathBuf>,
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
     /// `COSCATTER_FENCED`: the store may be a copy, and every process that had the original has ended. Default: no.
     pub fenced: bool,
-    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: stored, but bare for a world of one with no key
-    /// and no store; see also [`Config::introduce`]. To assign `Stored` leaves the default in force: insist on it with [`Config::set`].
+    /// `COSCATTER_DURABILITY`: what a commit waits for. Default: `Auto`, or `Stored` if the environment names a store.
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
     pub policy: Policy,
@@ -100,20 +101,16 @@ pub struct Config {
     /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank.
     pub restarts: u32,
     pub(crate) planted: Option<Bug>,
-    /// `COSCATTER_DURABILITY` was set, perhaps to the default.
-    durability_is_set: bool,
-    /// So was `COSCATTER_JOB`.
+    /// `COSCATTER_JOB` was set.
     pub(crate) job_is_set: bool,
-    /// The key is one that never recurs, and no rank chose a store or a durability when it was made.
-    pub(crate) is_bare_by_default: bool,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// Why the launcher's rank and size can't be trusted. A communicator has its own.
     pub(crate) unknown_place: Option<Error>,
     /// Why a size of 1 can't be, unless the program sets that itself.
     not_alone: Option<Error>,
-    /// It comes from [`Config::introduce`], and no rank had a store then.
-    pub(crate) is_introduced_without_store: bool,
+    /// It comes from [`Config::introduce`].
+    pub(crate) is_introduced: bool,
     /// The text of `COSCATTER_SEEDS`, and the seeds that it gave.
     seed_names: Option<(String, Vec<SocketAddr>)>,
     /// Why some seeds were left out. The join warns of them.
@@ -151,13 +148,11 @@ impl Default for Config {
             record: None,
             restarts: 0,
             planted: None,
-            durability_is_set: false,
             job_is_set: false,
-            is_bare_by_default: false,
             held_port: None,
             unknown_place: None,
             not_alone: None,
-            is_introduced_without_store: false,
+            is_introduced: false,
             seed_names: None,
             unresolved_seeds: Vec::new(),
             temporary_folder: None,
@@ -215,6 +210,9 @@ impl Config {
         for (name, value) in variables.iter().filter(|(name, _)| table::is_meant_as_setting(name)) {
             config.set(name, value.to_str().ok_or_else(|| Error::bad_setting(name, "is not UTF-8 text"))?)?;
         }
+        if config.is_stored() {
+            config.durability = Durability::Stored;
+        }
         if has("COSCATTER_KEY") && has("COSCATTER_KEY_FILE") {
             return Err(Error::bad_setting(
                 "COSCATTER_KEY",
@@ -234,11 +232,6 @@ impl Config {
         (config.launch, config.not_alone) = (placement.launch, placement.not_alone);
         config.unknown_place = placement.inherited_rank;
         Ok(config)
-    }
-
-    /// Whether the user has chosen a store or a durability.
-    pub(crate) fn has_chosen_storage(&self) -> bool {
-        self.store.is_some() || self.durability_is_set || self.durability != Durability::default()
     }
 
     /// The seeds as they were written, which is the same on all machines, wherever the names lead.
@@ -287,7 +280,7 @@ impl Config {
 
     /// What the protocol needs, if the settings can work together.
     pub(crate) fn settings(&self) -> Result<Settings> {
-        let Config { rank, size, budget_bytes, durability, keep, policy, timeout, planted, .. } = *self;
+        let Config { rank, size, budget_bytes, keep, policy, timeout, planted, .. } = *self;
         let refuse = |setting: &str, problem: &str| Err(Error::bad_setting(setting, problem));
         let Ok(size @ 1..) = u32::try_from(size) else {
             return refuse("COSCATTER_SIZE", &format!("a job cannot have {size} ranks"));
@@ -308,11 +301,6 @@ impl Config {
             refuse("COSCATTER_TIMEOUT", &format!("is {timeout:?}, but must be from 10ms to 720h"))
         } else if self.ports.as_ref().is_some_and(RangeInclusive::is_empty) {
             refuse("COSCATTER_PORTS", "holds no port; put the lower one first")
-        } else if self.is_introduced_without_store && durability == Durability::Stored && self.store.is_none()
-        {
-            let problem = "is needed for a stored world that joins from a communicator, since its key is new each \
-                           time, and no restart could find a temporary store; or set COSCATTER_DURABILITY=bare";
-            refuse("COSCATTER_STORE", problem)
         } else if size > 1 && self.key.is_none() {
             let problem = "several ranks need a secret; give all of them the same one, here or in \
                            COSCATTER_KEY_FILE, or start them with `coscatter run`";
@@ -322,6 +310,11 @@ impl Config {
                            machine of the job, or start them with `coscatter run`";
             refuse("COSCATTER_SEEDS", problem)
         } else {
+            let durability = if self.is_stored() {
+                coscatter_base::Durability::Stored
+            } else {
+                coscatter_base::Durability::Bare
+            };
             let job_config = JobConfig { size, budget_bytes, durability, keep, policy };
             Ok(Settings {
                 rank: Rank(rank as u32),

@@ -1,9 +1,9 @@
 //! Every setting: its variable, and how its text is read.
 
-use super::Config;
+use super::{Config, Durability};
 use crate::bootstrap::text::{self, Parsed, choice, duration, number};
 use crate::error::{Error, Result};
-use coscatter_base::{Durability, Policy};
+use coscatter_base::Policy;
 use coscatter_os::cpu::Simd;
 use tracing::level_filters::LevelFilter;
 
@@ -29,9 +29,7 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
         text::name(text).map(|name| (config.job, config.job_is_set) = (name, true))
     }),
     ("COSCATTER_FENCED", |config, text| choice(text, ANSWERS).map(|fenced| config.fenced = fenced)),
-    ("COSCATTER_DURABILITY", |config, text| {
-        choice(text, DURABILITIES).map(|it| (config.durability, config.durability_is_set) = (it, true))
-    }),
+    ("COSCATTER_DURABILITY", |config, text| choice(text, DURABILITIES).map(|it| config.durability = it)),
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),
     ("COSCATTER_KEEP", |config, text| number(text).map(|keep| config.keep = keep)),

@@ -13,7 +13,7 @@ mod nesting;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use ancestry::started_at;
+pub(crate) use ancestry::{ancestors, started_at};
 pub(crate) use claim::Variables;
 pub(crate) use daemon::{Nearest, ancestors_below_launcher, script_of_rank};
 pub use known::LAUNCHED_RANK;

@@ -18,7 +18,6 @@ use crate::bootstrap::config::{Config, MovedSeeds};
 use crate::bootstrap::intent::{self, Place};
 use crate::bootstrap::key::Key;
 use crate::bootstrap::temporary;
-use crate::bootstrap::tombstones::Tombstones;
 use crate::error::{Error, Result};
 use crate::observe::Observer;
 use crate::os::logs::Logs;
@@ -28,7 +27,7 @@ use crate::store::Found;
 use crate::transport::{Net, NetConfig};
 use alarm::Alarm;
 use bytes::Bytes;
-use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Predecessor, Settings, Stop, Uptime};
+use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Predecessor, Settings, Uptime};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
 use coscatter_os::fork;
@@ -36,8 +35,6 @@ use drivers::{Shared, alarm_failed, callers_stack};
 use headroom::Headroom;
 use opening::Opened;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 use turns::{Clock, Engine};
@@ -48,15 +45,7 @@ pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(3);
 /// A running engine. Dropping this stops it, and tells no other rank.
 pub(crate) struct Running {
     pub requests: Arc<RequestQueue>,
-    has_discarded: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
-}
-
-impl Running {
-    /// Whether it has ended before its join, to set aside the temporary store of a job that had closed.
-    pub fn has_discarded(&self) -> bool {
-        self.has_discarded.load(SeqCst)
-    }
 }
 
 impl Drop for Running {
@@ -88,7 +77,7 @@ pub(crate) fn start(
     let is_stored = settings.job_config.durability == Durability::Stored;
     let names_store = temporary::names_store(config);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
-    let (site, opened, found, (beside, closed, is_original), writers) = if is_stored {
+    let (site, opened, found, beside, writers) = if is_stored {
         let Opened { site, store, found, beside, writers } = opening::open(config, &settings, &key)?;
         (Some(site), Some(store), found, beside, writers)
     } else {
@@ -107,7 +96,7 @@ pub(crate) fn start(
         )
     };
     let intent = intent::of(config, &key, site.as_ref().and_then(temporary::Site::closes), attempt.as_ref());
-    let (place, tombstones) = (Place::of(config, &key), Tombstones::of(config, &key));
+    let place = Place::of(config, &key);
     let observer = Observer::new(config, &key)?;
     let net = Net::bind(net_config(config, &settings, key))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
@@ -123,8 +112,7 @@ pub(crate) fn start(
     let boot = boot(config, &settings, &net, (found, writers), (&clock, wall_clock))?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let moved_seeds = MovedSeeds::of(config)?;
-    let has_discarded = Arc::<AtomicBool>::default();
-    let (engine_requests, discards) = (requests.clone(), has_discarded.clone());
+    let engine_requests = requests.clone();
     let thread = threads::spawn("coscatter", move || {
         let mut logs = Logs::share(subscriber);
         let (requests, mut store) = (engine_requests, store);
@@ -134,7 +122,6 @@ pub(crate) fn start(
             let mut node = Node::new(settings, boot);
             node.set_intent(intent);
             node.set_names_store(is_stored && names_store);
-            node.set_tombstones(closed);
             node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(beside)));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
             engine.moved_seeds = moved_seeds;
@@ -144,28 +131,13 @@ pub(crate) fn start(
         });
         // However it ended, the node and the sockets are gone after this: to its peers, the rank is.
         let engine = shared.progress_lock.lock().take();
-        let closed_store = engine.as_ref().and_then(|it| it.node.closed_store());
-        let tombstone = engine.as_ref().and_then(|it| it.node.tombstone());
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
-        let mut end = dropped.and(ran).unwrap_or_else(End::Broken);
+        let end = dropped.and(ran).unwrap_or_else(End::Broken);
         place.filter(|_| matches!(end, End::Closed)).into_iter().for_each(Place::note_close);
         attempt.filter(|_| matches!(end, End::Closed)).iter().for_each(Attempt::note_close);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
-            store.close_after(move || {
-                tombstones.zip(tombstone).into_iter().for_each(|(tombstones, it)| tombstones.add(it));
-                site.iter().for_each(|site| site.note_close());
-            });
+            store.close_after(move || site.iter().for_each(|site| site.note_close()));
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);
-        } else if let (Some(store), Some(site), Some(closed), Some(tombstones)) =
-            (&store, &site, closed_store, &tombstones)
-        {
-            let folder = site.place.path().to_owned();
-            if is_original && !closed.has_promised {
-                store.run(move || crate::bootstrap::tombstones::set_aside(&folder));
-                discards.store(true, SeqCst);
-            } else if let End::Broken(Error::Stopped(Stop::CannotJoin { cause, .. })) = &mut end {
-                *cause = tombstones.explain(&folder, closed.tombstone);
-            }
         } else if let (Some(site), End::Closed) = (site, &end) {
             opening::note_bare_close(site);
         }
@@ -173,7 +145,7 @@ pub(crate) fn start(
         requests.finish(end);
         store.into_iter().for_each(|store| store.stop(|| true, DISK_PATIENCE));
     })?;
-    Ok(Running { requests, has_discarded, thread: Some(thread) })
+    Ok(Running { requests, thread: Some(thread) })
 }
 
 fn net_config(config: &Config, settings: &Settings, key: Key) -> NetConfig {

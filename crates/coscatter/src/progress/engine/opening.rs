@@ -5,7 +5,6 @@
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::bootstrap::temporary::{self, Site};
-use crate::bootstrap::tombstones::Tombstones;
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::logs::Logs;
@@ -14,7 +13,6 @@ use crate::store::{Found, Store};
 use crate::transport::StandIn;
 use bytes::Bytes;
 use coscatter_base::{OtherStore, Predecessor, Settings};
-use coscatter_control::Tombstone;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -27,8 +25,7 @@ pub(super) struct Opened {
     pub site: Site,
     pub store: Store,
     pub found: Found,
-    /// With the tombstones, and [`Store::is_original`].
-    pub beside: (Vec<OtherStore>, Vec<Tombstone>, bool),
+    pub beside: Vec<OtherStore>,
     /// See [`Store::writers`] and [`Store::is_displaced`].
     pub writers: (Bytes, Predecessor, bool),
 }
@@ -71,7 +68,7 @@ fn beside_the_caller<T: Send + 'static>(
     })?;
     // A short timeout is meant for the other ranks, and leaves a sound disk the time for its few syncs.
     let (patience, mut warn_at) = (config.join_timeout.max(super::DISK_PATIENCE), config.timeout);
-    let store = config.store.as_ref().map_or("a temporary folder".into(), |it| it.display().to_string());
+    let store = config.store.clone().unwrap_or_default().display().to_string();
     let mut stand_in = None;
     loop {
         let (mut left, age) = (warn_at.min(patience).saturating_sub(began.elapsed()), began.elapsed());
@@ -113,7 +110,7 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
         let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
         if !site.is_outdated(config, key).map_err(unchosen(config))? {
             site.prepare_close();
-            (store.depth, store.folder_name) = (site.depth, temporary::folder_name(config, key));
+            store.depth = site.depth;
             let (own, predecessor) = store.writers(found.saved.as_deref());
             let predecessor = if config.fenced {
                 store.vouch();
@@ -122,8 +119,7 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
                 predecessor
             };
             let writers = (own, predecessor, store.is_displaced(found.saved.as_deref()));
-            let tombstones = Tombstones::of(config, key).map_or(Vec::new(), |it| it.read());
-            let beside = (store.look_beside(), tombstones, store.is_original(found.saved.as_deref()));
+            let beside = store.look_beside();
             return Ok(Opened { site, beside, store, found, writers });
         }
     }

@@ -274,13 +274,13 @@ fn a_store_with_one_header_of_another_format_is_refused_with_every_byte_untouche
     for (name, at, format) in cases {
         let root = tempdir().unwrap();
         let (folder, file) = (root.path().join("store"), root.path().join("store").join(name));
-        let place = |awaits_restart| Place::Temporary { folder: folder.clone(), awaits_restart };
+        let place = || Place::Temporary(folder.clone());
         let requests = [block(1, &["a"]), block(2, &["b"]), vec![Save("s".into()), Remove(id(2))]];
-        ask(&mut Store::open(place(true), "job").unwrap().0, requests.concat());
+        ask(&mut Store::open(place(), "job").unwrap().0, requests.concat());
         let file = fs::File::options().write(true).create(true).truncate(false).open(file).unwrap();
         std::os::unix::fs::FileExt::write_all_at(&file, &format.header(), at as u64).unwrap();
         let before = contents(&folder);
-        for place in [Place::Given(folder.clone()), place(false)] {
+        for place in [Place::Given(folder.clone()), place()] {
             let error = Store::open(place, "job").err().unwrap().to_string();
             assert!(error.contains("another version") && error.contains(&format!("`{name}`")), "{error}");
             assert!(contents(&folder) == before);
@@ -380,24 +380,22 @@ fn a_dying_predecessor_is_waited_for_and_a_living_one_is_named() {
 fn a_temporary_store_is_private_and_stays_only_for_a_restart() {
     let root = tempdir().unwrap();
     let folder = root.path().join("store");
-    let serve = |awaits_restart, requests| {
-        let (store, _) = Store::open(Place::Temporary { folder: folder.clone(), awaits_restart }, "job")?;
+    let serve = |requests| {
+        let (store, _) = Store::open(Place::Temporary(folder.clone()), "job")?;
         assert_eq!(fs::metadata(&folder).unwrap().permissions().mode() & 0o777, 0o700);
         store.serve(drop).inspect(|serving| serving.request(requests))
     };
-    drop(serve(true, vec![]).unwrap());
+    drop(serve(vec![]).unwrap());
     assert!(!folder.exists());
-    drop(serve(false, vec![Save("s".into())]).unwrap());
-    assert!(!folder.exists());
-    drop(serve(true, vec![Save("s".into())]).unwrap());
-    drop(serve(true, vec![]).unwrap());
+    drop(serve(vec![Save("s".into())]).unwrap());
+    drop(serve(vec![]).unwrap());
     assert!(folder.exists());
-    serve(true, vec![]).unwrap().close();
+    serve(vec![]).unwrap().close();
     assert!(!folder.exists());
 
     fs::create_dir(&folder).unwrap();
     fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
-    assert!(serve(true, vec![]).err().unwrap().to_string().contains("not private"));
+    assert!(serve(vec![]).err().unwrap().to_string().contains("not private"));
 }
 
 #[test]

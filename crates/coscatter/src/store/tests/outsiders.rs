@@ -72,24 +72,23 @@ fn a_start_that_never_writes_changes_no_byte_of_a_store_with_a_history() {
 fn only_a_close_removes_a_temporary_store_that_an_earlier_process_has_left() {
     let root = tempdir().unwrap();
     let folder = root.path().join("store");
-    let start =
-        |awaits_restart| Store::open(Place::Temporary { folder: folder.clone(), awaits_restart }, "job");
-    ask(&mut start(true).unwrap().0, [block(1, &["a"]), vec![Save("s".into())]].concat());
-    for awaits_restart in [true, false] {
-        ask(&mut start(awaits_restart).unwrap().0, [Save("t".into())]);
+    let start = || Store::open(Place::Temporary(folder.clone()), "job");
+    ask(&mut start().unwrap().0, [block(1, &["a"]), vec![Save("s".into())]].concat());
+    for _ in 0..2 {
+        ask(&mut start().unwrap().0, [Save("t".into())]);
         fs::write(folder.join(names::STATE), "damaged").unwrap();
-        drop(start(awaits_restart).unwrap());
+        drop(start().unwrap());
         fs::remove_file(folder.join(names::STATE)).unwrap();
-        assert_eq!(start(awaits_restart).unwrap().1.blocks.len(), 1);
+        assert_eq!(start().unwrap().1.blocks.len(), 1);
     }
-    start(true).unwrap().0.close();
+    start().unwrap().0.close();
     assert!(!folder.exists());
 }
 
 #[test]
 fn a_temporary_store_whose_removal_was_cut_short_is_not_resumed() {
     let root = tempdir().unwrap();
-    let place = Place::Temporary { folder: root.path().join("rank-0"), awaits_restart: true };
+    let place = Place::Temporary(root.path().join("rank-0"));
     let (mut store, _) = Store::open(place.clone(), "job").unwrap();
     ask(&mut store, [block(1, &["a"]), vec![Save("s".into())]].concat());
     store.close();
@@ -108,7 +107,7 @@ fn a_store_that_closed_as_a_named_one_is_resumed_as_a_temporary_one() {
     ask(&mut store, [block(1, &["a"]), vec![Save("s".into())]].concat());
     store.close();
     drop(store);
-    let (_, found) = Store::open(Place::Temporary { folder, awaits_restart: true }, "job").unwrap();
+    let (_, found) = Store::open(Place::Temporary(folder), "job").unwrap();
     assert_eq!((found.saved, found.blocks.len()), (Some("s".into()), 1));
 }
 
@@ -161,8 +160,7 @@ fn a_store_with_a_history_does_without_one_beside_it_whose_disk_hangs() {
 fn a_users_own_files_outlast_a_restart_a_repair_and_the_close_of_a_temporary_store() {
     let root = tempdir().unwrap();
     let folder = root.path().join("store");
-    let start =
-        || Store::open(Place::Temporary { folder: folder.clone(), awaits_restart: true }, "job").unwrap();
+    let start = || Store::open(Place::Temporary(folder.clone()), "job").unwrap();
     ask(&mut start().0, [block(1, &["a"]), vec![Save("s".into())]].concat());
     let backup = names(&folder)[0].with_extension("bak");
     fs::copy(&names(&folder)[0], &backup).unwrap();

@@ -3,12 +3,24 @@
 use super::{PATIENCE, hosts_of, new_seed};
 use coscatter::{Config, Key, World};
 use std::panic::resume_unwind;
+use std::path::Path;
+use tempfile::{TempDir, tempdir, tempdir_in};
+
+thread_local! {
+    /// Holds the stores that a test does not look at, until it ends.
+    static STORES: TempDir = tempdir().unwrap();
+}
 
 /// The settings of all ranks of a job with `shape[h]` ranks on host `h`.
 pub fn configs(shape: &[usize], adjust: impl Fn(&mut Config)) -> Vec<Config> {
+    configs_in(&STORES.with(|all| tempdir_in(all).unwrap().keep()), shape, adjust)
+}
+
+fn configs_in(store: &Path, shape: &[usize], adjust: impl Fn(&mut Config)) -> Vec<Config> {
     let (hosts, mut config) = (hosts_of(shape), Config::default());
     (config.size, config.seeds, config.key) = (hosts.len(), vec![new_seed()], Some(Key::random()));
     (config.join_timeout, config.deadline) = (PATIENCE, Some(PATIENCE));
+    config.store = Some(store.into());
     let of_rank = |(rank, host)| {
         let mut config = config.clone();
         (config.rank, config.host) = (rank, Some(host));
@@ -32,7 +44,8 @@ pub fn job_with<R: Send>(
     adjust: impl Fn(&mut Config),
     body: impl Fn(&World) -> R + Sync,
 ) -> Vec<R> {
-    each(configs(shape, adjust), |config| {
+    let store = tempdir().unwrap();
+    each(configs_in(store.path(), shape, adjust), |config| {
         let world = World::join(config).unwrap();
         let result = body(&world);
         world.close().unwrap();
