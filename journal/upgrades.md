@@ -1,6 +1,6 @@
 # Upgrades: old stores are read, and never converted
 
-**A saved state and a block's label pass through a chain of frozen formats whenever they are read.** No file is converted. The first save
+**A saved state and a block's label pass through a chain of frozen formats whenever they are read.** No file is converted. The first write
 switches the state to the present format, and old blocks go as their rounds expire.
 
 | option | room that it needs | a kill halfway | a join that is refused | |
@@ -57,6 +57,8 @@ Layouts' digests, the encoding of pieces and the choice of partners never change
 
 - That the call which syncs a state at its opening "changes no byte". It wrote back the slot as it had encoded it anew, which would have switched the format
   under a join that was then refused. It now writes the bytes that it read.
+- That writing both slots again is harmless. It begins with the newest, which was safe while the bytes stayed the same. Across formats a torn write could
+  spoil the only slot with the last save, so the spare now goes first. Kills tear no write, and the copied fixtures had a mode that gave them a new file: it was found by reading.
 - That format 4's `heard` is as new as its log. In the fixture it lags, so ancestors are taken from both.
 
 ## Format 6

@@ -3,7 +3,7 @@
 use super::block;
 use super::entries::{open_in, state_names};
 use super::folder::Folder;
-use super::format::is_foreign;
+use super::foreign::is_foreign;
 use super::glance::glance;
 use super::job::{End, JobRecord, name_digest};
 use super::names::{self, JOB};

@@ -6,7 +6,7 @@
 //! access. A lock without a mark is a stranger's, and the rank makes the next state file, which nobody else has open.
 
 use super::entries::{is_on_network, open_in, state_names};
-use super::format::has_no_marks;
+use super::foreign::has_no_marks;
 use super::names::StateName;
 use crate::os::close_on_fork::CloseOnFork;
 use rustix::fs::{AtFlags, FlockOperation, OFlags, fstat, statat};

@@ -11,6 +11,7 @@ mod block;
 mod entries;
 mod files;
 mod folder;
+mod foreign;
 mod format;
 mod glance;
 mod holder;
@@ -83,7 +84,7 @@ impl Store {
                 drop(folder);
                 folder = Folder::lock(place)?;
             }
-            let claimed = format::check(folder.directory()).and_then(|()| Claim::new(&folder, job_name));
+            let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, job_name));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
             let (state, saved) = StateFile::open(&folder, random()?)?;
             let (files, blocks) = Files::open(&folder, random()?)?;

@@ -167,6 +167,13 @@ impl StateFile {
     /// This must succeed before the first save.
     pub fn mend(&mut self, folder: &mut Folder) -> io::Result<()> {
         self.secure(folder)?;
+        // The newest slot may be the only one, and of an earlier format. A torn write of other bytes would spoil it.
+        let (mut header, at) = ([0; FORMAT_BYTES], ((1 - self.spare) * SLOT_BYTES) as u64);
+        self.file.read_at(&mut header, at)?;
+        if !self.is_new() && !self.image.starts_with(&header) {
+            self.file.write_all_at(&self.image, (self.spare * SLOT_BYTES) as u64)?;
+            self.file.sync_data()?;
+        }
         self.write_both(&self.file)
     }
 

@@ -11,6 +11,7 @@ use coscatter_base::codec::{checksum, decode};
 use coscatter_core::Label;
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::{TempDir, tempdir};
@@ -47,6 +48,8 @@ pub fn write(root: &Path, contents: &Contents) {
     for (name, bytes) in contents {
         fs::create_dir_all(root.join(name).parent().unwrap()).unwrap();
         fs::write(root.join(name), bytes).unwrap();
+        // As in a real store. A state that others can read would be given a new file.
+        fs::set_permissions(root.join(name), fs::Permissions::from_mode(0o600)).unwrap();
     }
 }
 

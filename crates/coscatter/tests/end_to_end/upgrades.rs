@@ -235,6 +235,27 @@ fn a_kill_at_any_sync_of_the_first_start_loses_nothing() {
     );
 }
 
+/// A write that a power loss tears must leave an intact slot, also if the release has left only one.
+#[test]
+fn the_first_write_of_the_new_format_spares_the_only_slot_of_the_old() {
+    const SLOT_BYTES: usize = 64 << 10;
+    each(vec![(RELEASED[0], 0), (RELEASED[1], 1), (RELEASED[2], 0), (RELEASED[2], 1)], |(release, only)| {
+        let (mut before, state) = (contents(&fixture(release)), Path::new("rank-0/state"));
+        before.get_mut(state).unwrap()[(1 - only) * SLOT_BYTES..][..SLOT_BYTES].fill(0);
+        let mut written = (0..).map(|syncs| {
+            let (root, mut command) = (copy_of(&before), Command::new(env::current_exe().unwrap()));
+            command.env("UPGRADE_VICTIM", state).env("UPGRADE_SYNCS", syncs.to_string());
+            assert_eq!(run_child(&mut command, root.path(), release).status.signal(), Some(libc::SIGKILL));
+            fs::read(root.path().join(state)).unwrap()
+        });
+        let first = written.find(|bytes| *bytes != before[state]).unwrap();
+        assert!(
+            first.chunks(SLOT_BYTES).nth(only) == before[state].chunks(SLOT_BYTES).nth(only),
+            "{release}"
+        );
+    });
+}
+
 #[test]
 fn stores_of_a_release_resume_on_a_disk_with_no_room() {
     let unshared = || {

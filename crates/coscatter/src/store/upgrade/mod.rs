@@ -1,7 +1,7 @@
 //! Reads what earlier releases have stored: a chain of steps, each from one frozen format to the next.
 //!
 //! A state and a block's label pass through the chain whenever they are read, and no file is converted. So an upgrade
-//! needs no room and has no halfway point. The first save switches the state, and old blocks go as their rounds expire.
+//! needs no room and has no halfway point. The first write switches the state, and old blocks go as their rounds expire.
 //!
 //! Each module says how its format differs from the next, and the last one builds the types of today. Postcard writes
 //! fields one after another, so a tuple has the bytes of a struct, and `()` has none.
