@@ -88,6 +88,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [slow-disks](slow-disks.md) | Why did one disk with syncs of a second stop the log for good? |
 | [fencing](fencing.md) | Why did rare seeds still let an older process in, or stop the newer? |
 | [state-files](state-files.md) | How does a start shut out an older one that only hangs, where locks do not reach across machines? |
+| [passed-over-stores](passed-over-stores.md) | When must a job stop for a store that lies unused beside its own? |
 | [replaced-majority](replaced-majority.md) | Can replaced voters be kept from using the job's round numbers? |
 | [suspicion](suspicion.md) | Whom does a failure name, when a rank cannot tell which side of a partition it is on? |
 | [store](store.md) | What does a round pay for its disk? |

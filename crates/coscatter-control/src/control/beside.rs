@@ -2,16 +2,31 @@
 //!
 //! A store is *passed over* if it lies beside a rank's own, and no rank of the roster has it, or only an older copy of it. One from before the epoch
 //! that the job goes on from is only left over: the job has been through a recovery without it.
+//!
+//! A job that needs nothing from a store goes on, as it does when a disk is lost. It may need one in three ways:
+//!
+//! | the job | is stopped |
+//! |---|---|
+//! | has too few logs, or no block of the last scatter on either of two partners | before any promise, by [`Step::Look`] |
+//! | has no history, or one that lacks an epoch or a commit which that store has, if only in its log | before its promise is saved |
+//! | finds a block lost as it catches up | before any round, by [`Control::find_lost`] |
 
 use super::{Control, decode_state};
-use crate::history::state::Epoch;
+use crate::history::state::{Epoch, EpochConfig, RecoveryState};
 use crate::recovery::Step;
-use coscatter_base::{BlockId, CommitState, OtherStore, Stop};
+use coscatter_base::{BlockId, CommitState, OtherStore, Roster, Stop};
 use coscatter_channel::Mail;
 use std::collections::BTreeSet;
 
 /// How many are named.
 const MOST_NAMED: usize = 4;
+
+/// Whether some owner and its partner both lack the last scatter that `next` keeps.
+pub(super) fn may_lack_blocks(all: &RecoveryState, roster: &Roster, next: &EpochConfig) -> bool {
+    let Some(last) = next.commit_state.kept().last() else { return false };
+    let lacking = BTreeSet::from_iter(all.without_blocks_since(last.round));
+    lacking.iter().any(|&owner| roster.topology().partner(owner).is_none_or(|it| lacking.contains(&it)))
+}
 
 impl Control {
     /// Whether this process has joined no epoch, and is saving its promise of one, or is about to stop.
@@ -29,7 +44,7 @@ impl Control {
         let is_current = |its: &Epoch| {
             attempt.last.as_ref().is_none_or(|last| its.history == last.history && its.number >= last.number)
         };
-        if let Some(cause) = self.name_passed_over(mail, is_current) {
+        if let Some(cause) = self.name_passed_over(mail, attempt.step == Step::Look, is_current) {
             self.attempt = None;
             self.withdraw(mail.now, cause);
         }
@@ -39,13 +54,19 @@ impl Control {
     /// A job that stops for want of its stores is told where some are.
     pub fn explain(&self, mail: &Mail, stop: &Stop) {
         if matches!(stop, Stop::LogLost { .. })
-            && let Some(cause) = self.name_passed_over(mail, |_| true)
+            && let Some(cause) = self.name_passed_over(mail, true, |_| true)
         {
             tracing::warn!("{cause}");
         }
     }
 
-    fn name_passed_over(&self, mail: &Mail, is_wanted: impl Fn(&Epoch) -> bool) -> Option<String> {
+    /// Unless the job `is_short` of logs or blocks, only a store that knows more than the job is named.
+    fn name_passed_over(
+        &self,
+        mail: &Mail,
+        is_short: bool,
+        is_wanted: impl Fn(&Epoch) -> bool,
+    ) -> Option<String> {
         let member_infos = mail.channels.roster()?.member_infos();
         let last = self.attempt.as_ref().and_then(|attempt| attempt.last.as_ref());
         let last_commit = self.attempt.as_ref().and_then(|attempt| attempt.last_commit);
@@ -62,11 +83,16 @@ impl Control {
             };
             let Ok((memory, _)) = decode_state(saved) else { return false };
             let has_more = last_commit.is_some_and(|last| memory.heard.last_commit() > last);
+            let has_logged_more =
+                last_commit.is_some_and(|last| memory.tail.commit_state.last_commit() > last);
             memory.epoch.zip(member_infos.get(store.rank.index())).is_some_and(|(its, member_info)| {
                 let is_newer =
                     !store.is_locked && (has_more || last.is_some_and(|last| its.number > last.number));
                 let is_other = member_info.store != store.id && !self.was_only_tried(&its, &memory.heard);
-                (is_other || is_newer) && its.size as usize == member_infos.len() && is_wanted(&its)
+                let is_ahead = has_more || has_logged_more || last.is_none_or(|last| its.id != last.id);
+                ((is_other && (is_short || is_ahead)) || is_newer)
+                    && its.size as usize == member_infos.len()
+                    && is_wanted(&its)
             })
         };
         self.name_stores(is_passed_over)

@@ -1,5 +1,6 @@
 //! One rank's part in a recovery: it obeys the orders, and on rank 0 it gives them too.
 
+use super::beside::may_lack_blocks;
 use super::{Control, Output, Saver, newcomers};
 use crate::commit::coordinator::Coordinator;
 use crate::history::state::{CommitId, Epoch, EpochConfig, Fence, RecoveryState};
@@ -325,6 +326,9 @@ impl Control {
                 send_off(stragglers)
             }
             Step::Seal => match adopt() {
+                Ok(epoch_config) if may_lack_blocks(&recovery_state, &attempt.roster, &epoch_config) => {
+                    Order::Look(recovery_state.last_epoch().cloned())
+                }
                 Ok(epoch_config) => promise(None, Some(epoch_config.commit_state.last_commit())),
                 // The survivors wait for new processes that are vouched for.
                 Err(Stop::Unfenced { ranks, round }) if recovery_state.is_running() => {
@@ -333,6 +337,9 @@ impl Control {
                 // A promise would make old stores look current at the next try, so a job that must stop does so first.
                 Err(_) => Order::Look(recovery_state.last_epoch().cloned()),
             },
+            Step::Look if let Ok(epoch_config) = adopt() => {
+                promise(None, Some(epoch_config.commit_state.last_commit()))
+            }
             Step::Promise if attempt.handover.is_some() => Order::HandOver,
             Step::Look | Step::Promise => adopt().map_or_else(Order::Abort, Order::Install),
             Step::HandOver => return self.directory.reopen(),

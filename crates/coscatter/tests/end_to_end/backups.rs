@@ -19,7 +19,7 @@ fn copy_into(store: &Path, folder: &Path) {
 }
 
 /// The first of these `saves` that has the commit of `round` in its log.
-fn first_with(saves: &Path, round: Round) -> Vec<u8> {
+pub fn first_with(saves: &Path, round: Round) -> Vec<u8> {
     let has_logged = |slot: &[u8]| {
         let memory = slot.get(HEADER_BYTES..).and_then(|it| decode_prefix::<Memory>(it).ok());
         memory.is_some_and(|(it, _)| it.tail.commit_state.last_commit() == round)

@@ -1,7 +1,8 @@
 //! Ranks that are started again: in other places, with another `COSCATTER_KEEP`, or while others are still away.
 
+use crate::backups::first_with;
 use crate::harness::processes::Job;
-use crate::harness::rank::{Got, Order};
+use crate::harness::rank::{Got, Order, SAVES};
 use crate::harness::threads::job_with;
 use crate::harness::wait_until;
 use coscatter::{Config, Error, Fault, Layout, Round, Sum};
@@ -41,6 +42,110 @@ fn a_job_whose_machines_have_changed_places_stops_and_names_its_stores_and_resum
         start_on(&mut job, &mended);
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
         job.check_kept(round, 1);
+    }
+}
+
+/// Starts all ranks of three machines, and gives those that are `astray` an empty folder somewhere else.
+fn start_astray(job: &mut Job, astray: &[usize]) {
+    job.kill(&job.running());
+    for rank in job.all() {
+        job.hosts[rank] = ["a", "b", "c"][rank / 2].into();
+        let folder = if astray.contains(&rank) { "elsewhere" } else { &job.hosts[rank] };
+        job.set("COSCATTER_STORE", job.folder.path().join(folder).display().to_string());
+        job.spawn(rank);
+    }
+}
+
+/// A job that has ended after its first step, which is in the round that is given.
+fn ended_on_three() -> (Job, Round) {
+    let mut job = Job::new(&[2, 2, 2], &[]);
+    start_astray(&mut job, &[]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+    let round = job.commit(1);
+    job.kill(&job.all());
+    (job, round)
+}
+
+#[test]
+fn a_whole_restart_goes_on_with_an_empty_folder_though_the_old_one_lies_beside_a_neighbours() {
+    for astray in 0..6 {
+        let (mut job, first) = ended_on_three();
+        start_astray(&mut job, &[astray]);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        job.check_kept(first, 1);
+        let second = job.commit(2);
+        // Back on its old folder, it has an old disk like any other.
+        start_astray(&mut job, &[]);
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+        job.check_kept(first, 1);
+        job.check_kept(second, 2);
+    }
+}
+
+#[test]
+fn a_whole_restart_stops_before_any_rank_joins_if_a_block_is_only_in_folders_that_it_passes_over() {
+    let (mut job, round) = ended_on_three();
+    // Rank 3 has the copy of rank 1's block.
+    start_astray(&mut job, &[1, 3]);
+    wait_until(|| job.has_answered(0) || job.has_answered(2));
+    let got = job.got(if job.has_answered(0) { 0 } else { 2 });
+    assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
+    for rank in [1, 3, 4, 5].into_iter().filter(|&rank| job.has_answered(rank)) {
+        assert!(matches!(job.got(rank), Got::Other(_)), "rank {rank} has joined");
+    }
+    start_astray(&mut job, &[]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
+}
+
+#[test]
+fn a_whole_restart_does_not_pass_over_the_only_good_copy_of_a_block() {
+    let (mut job, round) = ended_on_three();
+    // Rank 3 loses an older round's blocks, which shows only as the ranks catch up.
+    let older = Vec::from_iter(fs::read_dir(job.folder.path().join("b/rank-3")).unwrap().flatten());
+    start_astray(&mut job, &[]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.commit(2);
+    job.kill(&job.all());
+    let blocks = older.iter().filter(|file| file.file_name().to_string_lossy().starts_with("block-"));
+    blocks.for_each(|file| fs::remove_file(file.path()).unwrap());
+    start_astray(&mut job, &[1]);
+    assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
+    start_astray(&mut job, &[]);
+    assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
+    job.check_kept(round, 1);
+}
+
+#[test]
+fn a_whole_restart_does_not_pass_over_the_only_store_that_has_a_commit_if_only_in_its_log() {
+    for is_only_logged in [false, true] {
+        let (mut job, saves) = (Job::new(&[2, 2, 2], &[]), tempfile::tempdir().unwrap());
+        let state =
+            |job: &Job, rank: usize| job.folder.path().join(format!("{}/rank-{rank}/state", job.hosts[rank]));
+        for rank in job.all().into_iter().rev() {
+            job.hosts[rank] = ["a", "b", "c"][rank / 2].into();
+            job.set("COSCATTER_STORE", job.folder.path().join(&job.hosts[rank]).display().to_string());
+            if rank == 0 {
+                job.set(SAVES, saves.path().display().to_string());
+            }
+            job.spawn(rank);
+        }
+        assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
+        let scatter = job.commit(1);
+        job.all().into_iter().for_each(|rank| job.pause(rank));
+        let old = Vec::from_iter((1..6).map(|rank| state(&job, rank)).map(|it| (fs::read(&it).unwrap(), it)));
+        job.all().into_iter().for_each(|rank| job.resume(rank));
+        assert_eq!(job.ask(&job.all(), Order::Gather(2)), Got::Done);
+        job.kill(&job.all());
+        // All other disks forget the gather.
+        old.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        if is_only_logged {
+            fs::write(state(&job, 0), first_with(saves.path(), scatter.next())).unwrap();
+        }
+        job.set(SAVES, tempfile::tempdir_in(job.folder.path()).unwrap().keep().display().to_string());
+        start_astray(&mut job, &[0]);
+        let got = job.got(1);
+        assert!(matches!(&got, Got::Other(error) if error.contains("has results of this job in")), "{got:?}");
     }
 }
 

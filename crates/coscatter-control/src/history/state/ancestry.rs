@@ -98,6 +98,11 @@ impl RecoveryState {
         ranks
     }
 
+    /// The ranks that have no block of `round`, nor of a later one.
+    pub fn without_blocks_since(&self, round: Round) -> Vec<Rank> {
+        self.ranks(|it| it.stored < round)
+    }
+
     /// Whether any of these processes has begun an epoch.
     pub fn is_running(&self) -> bool {
         self.count(|it| it.running.is_some()) > 0
