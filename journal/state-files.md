@@ -39,12 +39,15 @@ It is still honoured on a state of format 4 or older, whose ranks took no marks.
 - **Three FUSE mounts of one folder** (`store/tests/fuse.rs`, with bindfs) broke the first draft in 7 of 7 runs, within a second: a start found no state at all. I had taken it that opening a file anew and
   dropping its pages shows another machine's writes. But FUSE keeps a file's *length* for a second, and a file that was first seen empty read as empty. A `statx` with `AT_STATX_FORCE_SYNC` before each read mends that.
   In the same change, a process whose file is missing from the listing stopped trusting a cached `stat` of it. It then passed 160 runs of 160.
+- **The real releases**, by hand: a job of 152685a9 on one FUSE mount was stopped with `SIGSTOP`, and resumed by this version on another, under another boot id. When it woke, it ended, and had changed no byte.
+  152685a9 and c5f75ab then both refused the store untouched.
 
 It was not tried on NFS or Lustre: the kernel at hand had no client for either.
 
 ## Cost
 
 A save on a local disk lists nothing while the folder's time of change stays the same. As in git's index, a time counts only once it is 50 ms old, since two changes in one tick get the same.
+By `strace`, a save makes as many calls as before: three `stat`s of `state` by name became three of the open folder. A job of 2,000 small steps, with about 16,000 saves, listed its folder 94 times, against 12. It was not timed.
 
 On a network, each look opens the folder anew, which is a round trip: one for each batch of requests, and two more for a save. A takeover writes 256 KiB and syncs five times. Neither was timed.
 
@@ -59,4 +62,5 @@ On a network, each look opens the folder anew, which is a round trip: one for ea
 - Listings must be fresh, which they are not on sshfs with its cache, or on NFS with `nocto`.
 - A process of format 5 can save unnoticed if it wakes just as one of *two overlapping* first starts of this version hangs or dies between the rename and the creation of `state`. The model has starts beside such a process one at a time.
 - A process of format 4 or older looks only whether its file has been deleted, so nothing fences it before the successor's first save.
+- On a full *local* disk a start goes on in the old file. A process that hangs on another machine, to which that disk is exported, then only looks for a later save before each of its own, and one of format 5 cannot read that.
 - On a network, a lock without a mark on a private file may be a rank's on another machine, and is honoured.
