@@ -30,6 +30,7 @@ A folder named `state` could never be moved aside again, and so would close the 
 
 **A stranger's lock** is one without the mark that only a writer can take. It was honoured unless the file was readable and intact, since ousting a rank by mistake could lose a save. It no longer can.
 It is still honoured on a state of format 4 or older, whose ranks took no marks.
+A rank takes its mark just after its lock. Under load, one of four starts at once fell into that gap, and superseded the winner. So the mark must now be missing for a whole second.
 
 ## What the checks found
 

@@ -16,12 +16,17 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Beyond the file's end, since some file systems bar other descriptors from locked bytes.
 const MARKED_BYTE: libc::off_t = 1 << 30;
 /// How often the lock of a new file is tried, 10 ms apart. A process that only looks at the store has it for a moment.
 const TRIES: usize = 100;
+/// A rank's lock lacks its mark for a moment, and so does that of a look at the store. A stranger's lacks it for this long.
+const STRANGER_TIME: Duration = Duration::from_secs(1);
+
+/// The file that has been locked without a mark at every try since that time.
+pub(super) type Unmarked = Option<(StateName, Instant)>;
 
 pub(super) struct Lock {
     file: CloseOnFork<File>,
@@ -40,13 +45,17 @@ pub(super) enum Attempt {
 
 impl Lock {
     /// Locks the highest state file, or makes the first.
-    pub fn attempt(directory: &File, ousts_strangers: bool) -> io::Result<Attempt> {
+    pub fn attempt(directory: &File, ousts_strangers: bool, unmarked: &mut Unmarked) -> io::Result<Attempt> {
+        let earlier = unmarked.take();
         let attempt = match state_names(directory)?.last() {
             None => Lock::create(directory, StateName::First),
             Some(&name) => match Lock::open(directory, name) {
-                Ok(Attempt::Refused(Some(file)))
-                    if ousts_strangers && is_strangers(directory, name, &file) =>
-                {
+                Ok(Attempt::Refused(Some(file))) if is_strangers(directory, name, &file) => {
+                    let (_, since) =
+                        *unmarked.insert(earlier.filter(|it| it.0 == name).unwrap_or((name, Instant::now())));
+                    if !ousts_strangers || since.elapsed() < STRANGER_TIME {
+                        return Ok(Attempt::Refused(Some(file)));
+                    }
                     tracing::warn!(
                         "the store's `{name}` is locked by something else than a rank, so a new file replaces it"
                     );
@@ -107,6 +116,7 @@ impl Lock {
         if held.is_none() && names.last() == Some(&self.name) && self.is_named(directory)? == Some(true) {
             return Ok(Attempt::Taken(self));
         }
+        self.remove_if_unused(directory);
         Ok(Attempt::Refused(held))
     }
 

@@ -104,7 +104,8 @@ def damaged_files_wait_for_good_copies(stage):
         with stage.killed([rank], disks="damaged") as fault:
             # Of a spare file, which holds no block, only the first bytes matter. Those are left alone.
             flip = lambda it: it[:20] + bytes([it[20] ^ 1]) + it[21:] if any(it[20:44]) else it
-            flipped = {name: (it, flip(it)) for name, it in disk.snapshot().items() if name.name != "state"}
+            others = {name: it for name, it in disk.snapshot().items() if not name.name.startswith("state")}
+            flipped = {name: (it, flip(it)) for name, it in others.items()}
             for name, (_, content) in flipped.items():
                 (disk.folder / name).write_bytes(content)
             damaged = {hashlib.sha256(new).hexdigest() for old, new in flipped.values() if new != old}

@@ -411,6 +411,19 @@ fn a_strangers_lock_does_not_hold_on_a_readable_state_that_is_damaged() {
 }
 
 #[test]
+fn a_lock_that_has_only_just_been_taken_is_no_strangers_though_its_mark_has_yet_to_follow() {
+    let folder = with_history();
+    let (directory, state) = (fs::File::open(&folder).unwrap(), open_exposed(folder.path()));
+    state.lock().unwrap();
+    let before = names(folder.path());
+    let on_another_file = (names::StateName::Numbered(1), std::time::Instant::now() - Duration::from_secs(9));
+    for mut unmarked in [None, Some(on_another_file)] {
+        let attempt = lock::Lock::attempt(&directory, true, &mut unmarked).unwrap();
+        assert!(matches!(attempt, lock::Attempt::Refused(_)) && names(folder.path()) == before);
+    }
+}
+
+#[test]
 fn a_ranks_own_lock_holds_though_others_can_read_its_state() {
     let folder = with_history();
     let mut older = open(folder.path()).0;
