@@ -79,6 +79,8 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [stalls](stalls.md) | How long may a connection be quiet under load before it counts as cut? |
 | [pacing](pacing.md) | How is a link kept full without flooding it? |
 | [founding](founding.md) | How does the log survive voters with old or empty disks? |
+| [commit-dropped-only-on-proof](commit-dropped-only-on-proof.md) | When may a recovery go on without a commit that a voter has logged? |
+| [restore](restore.md) | How does a copy of a job become a job, with no guess about its originals? |
 | [gather](gather.md) | How are values read back once for each host, with no hot link, and in the order asked? |
 | [gather-rounds](gather-rounds.md) | How does a bounded log remember rounds that commit and store nothing? |
 | [handover](handover.md) | How do survivors hear of a crash in the middle of a restart? |

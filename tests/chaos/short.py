@@ -33,6 +33,7 @@ SCENES = {
     16_000_000: (3, "kill just after a cut until named"),
     17_000_000: (6, "retries that failed for their caller alone"),
     18_000_000: (3, "disks stalled before a call"),
+    19_000_000: (3, "stores of a copied job"),
 }
 # A reused voter shows in 9 of 10 such jobs.
 REUSED_VOTER_SEEDS = range(8_600_000, 8_600_004)

@@ -103,34 +103,32 @@ pub enum DiskReply {
     Beside(Vec<OtherStore>),
 }
 
-/// What tells a store's lock from that of a copy, which has the same id. It outlasts a reboot.
+/// Where a process has its store. A copy of the store has its id, and only this tells the two apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LockId {
-    /// A digest of the machine's name and the folder's inode.
-    pub place: u64,
+pub struct Location {
+    /// A digest of the machine's name.
+    pub machine: u32,
+    /// The kernel's name for this boot, if it says.
+    pub boot: Option<u128>,
+    /// The folder's device. Its number can change whenever it is mounted.
+    pub device: u64,
+    /// The folder's inode.
+    pub inode: u64,
     /// When the folder was made, if its file system says.
     pub born: Option<u64>,
+    /// A digest of the folder's path.
+    pub path: u32,
 }
 
-impl LockId {
-    /// Whether a process could hold `other` while another holds this.
-    pub fn differs_from(self, other: LockId) -> bool {
-        self.place != other.place || self.born.zip(other.born).is_some_and(|(ours, theirs)| ours != theirs)
+impl Location {
+    /// Whether both are known to be on one machine, with no reboot between.
+    pub fn has_kernel_of(&self, other: &Location) -> bool {
+        self.boot.is_some() && self.boot == other.boot
     }
-}
 
-/// What the driver has found out about the process that saved a store's state, which may have had another copy of it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Predecessor {
-    /// Nothing, so only the locks can tell.
-    #[default]
-    Unknown,
-    /// It had this very folder, as far as its inode shows, but on another machine.
-    Elsewhere,
-    /// It still has its store open.
-    Alive,
-    /// It has ended, or given up its store.
-    Gone,
-    /// The user says that every process which had an original of this store has ended.
-    Vouched,
+    /// Whether both are one folder under one kernel, which gives its lock to one process at a time.
+    pub fn has_lock_of(&self, other: &Location) -> bool {
+        self.has_kernel_of(other)
+            && (self.device, self.inode, self.born) == (other.device, other.inode, other.born)
+    }
 }

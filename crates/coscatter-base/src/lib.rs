@@ -19,7 +19,7 @@ pub use call::writes::{Cells, Input, Next, Values, Writes};
 pub use codec::Malformed;
 pub use commit_state::{CommitState, Outcome, Record};
 pub use disk::{
-    BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LEAST_RECORD_BYTES, LockId, OtherStore, Predecessor,
+    BATCH_BYTES, Batch, BlockId, DiskReply, DiskRequest, LEAST_RECORD_BYTES, Location, OtherStore,
     SHORT_BATCH_BYTES,
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};

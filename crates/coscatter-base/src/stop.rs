@@ -18,7 +18,7 @@ pub enum Stop {
     /// Too many of the log's disks are lost or old to know how the last round ended.
     #[error(
         "the outcome of round {round} cannot be known: the stores of ranks {voters:?} are lost or old; \
-         bring them back, or start afresh on empty stores. If they are of a backup that has been tested, move only theirs away"
+         bring them back, or start afresh on empty stores. If the other ranks are on a snapshot on which a program was started, move only those away"
     )]
     LogLost { round: Round, voters: Vec<u32> },
     /// A rank lacks something that it needs in order to join, as from the system, so the job cannot go on.
@@ -41,14 +41,30 @@ pub enum Stop {
     /// Other ranks have been started again while this one's `close` was in doubt, and may be the program's next run.
     #[error("the job may have closed in round {round}, and other ranks have been started again since; exit")]
     MayHaveClosed { round: Round },
-    /// Most voters have restarted on copies of their stores, whose locks do not show that the old processes are dead.
+    /// Most voters have restarted on other machines, whose locks do not show that the old processes are dead.
     #[error(
-        "the outcome of round {round} cannot be known: the stores of {} were copied or moved while in use, and their old processes \
-         could still commit it. Make sure that those are dead, and then start the ranks that have stopped again, on the newest stores, \
-         with COSCATTER_FENCED=yes",
+        "the outcome of round {round} cannot be known: the stores of {} have moved to other machines while the job ran, and \
+         their old processes could still commit it. End all processes of the job, and start it again on the same stores",
         name_ranks(.ranks)
     )]
     Unfenced { ranks: Vec<Rank>, round: Round },
+    /// Too few voters have their own stores. These ranks have copies, which become a job only by `coscatter store restore`.
+    #[error(
+        "the stores of {} are copies, or were moved to another file system, and the job can't tell whether the originals are in \
+         use. No result has been changed. To go on from them as a job of its own, end its ranks and run `coscatter store \
+         restore FOLDER --as NAME` on the stores of all ranks, with one new NAME",
+        name_ranks(.ranks)
+    )]
+    Copied { ranks: Vec<Rank> },
+    /// The stores of `ranks` were not restored under the same name as those of the `others`, so they are another job's.
+    #[error(
+        "the stores of {} are of another job than those of {}: only one side was restored, or each under its own name. No result \
+         has been changed. If all are of one backup, run `coscatter store restore FOLDER --as NAME` on all of them, with one \
+         NAME. Otherwise move the stores of one side away, and start it on empty ones",
+        name_ranks(.ranks),
+        name_ranks(.others)
+    )]
+    Mixed { ranks: Vec<Rank>, others: Vec<Rank> },
     /// Some voters have `logged` an outcome, those `lacking` it went on without it, and nothing shows which side is the job.
     /// `later` is the last commit that the second side has made since.
     #[error(

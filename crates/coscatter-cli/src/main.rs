@@ -6,6 +6,7 @@ mod processes;
 mod report;
 mod run;
 mod status;
+mod store;
 mod straggler;
 mod units;
 
@@ -33,6 +34,9 @@ enum Command {
     Report(report::Args),
     /// Write a new key to a file, for a job on several machines
     Key(key::Args),
+    /// Work on the stores of a job that is not running
+    #[command(subcommand)]
+    Store(store::Command),
     #[command(hide = true)]
     Supervise(run::SuperviseArgs),
 }
@@ -44,6 +48,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::show(&args),
         Command::Report(args) => report::write(&args),
         Command::Key(args) => key::write(&args),
+        Command::Store(command) => store::run(&command),
         Command::Supervise(args) => run::supervise(&args),
     };
     ended.unwrap_or_else(|error| {

@@ -14,7 +14,8 @@ mod recovery;
 
 pub use control::{Control, Output};
 pub use liveness::watch::Heartbeat;
-pub use membership::members::{last_writer, upgraded_state};
+pub use membership::members::{last_location, upgraded_state};
+pub use membership::restore::{RestoreError, restored_state};
 
 /// The digests of sample messages of this crate, which its tests keep up to date.
 pub const WIRE_DIGESTS: &str = include_str!("../wire-digests.txt");

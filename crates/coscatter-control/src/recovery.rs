@@ -20,7 +20,7 @@
 //!
 //! If any rank restarts meanwhile, rank 0 begins again under a greater ballot.
 
-use super::history::state::{Epoch, EpochConfig, Handover, RecoveryState};
+use super::history::state::{Epoch, EpochConfig, Handover, RecoveryState, Timeline};
 use super::membership::fencing::{Claim, Held};
 use coscatter_base::{CommitState, EpochId, Incarnation, Rank, Roster, Round, Stop, Time};
 use coscatter_channel::{Mail, Topic};
@@ -39,7 +39,8 @@ pub(crate) enum Order {
     /// The job cannot go on from this epoch. Before it stops, newcomers look for its stores beside their own.
     Look(Option<Epoch>),
     /// The new epoch's number, and the epoch that it goes on from. With no handover, also the last commit of that.
-    Promise(u64, Option<Epoch>, Option<Handover>, Option<Round>),
+    /// And the job's timeline, which a new store saves with its promise.
+    Promise(u64, Option<Epoch>, Option<Handover>, Option<Round>, Timeline),
     HandOver,
     Install(EpochConfig),
     Start,

@@ -2,7 +2,9 @@
 
 use crate::agenda::Draw;
 use bytes::Bytes;
-use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest, LockId, Outcome, Predecessor, Round};
+use coscatter_base::{Batch, BlockId, DiskReply, DiskRequest, Location, Outcome, Round};
+use coscatter_control::history::state::Timeline;
+use coscatter_control::restored_state;
 use fastrand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -12,6 +14,7 @@ use std::time::Duration;
 #[derive(Clone, Default)]
 pub struct Image {
     pub id: u64,
+    pub location: Location,
     pub saved: Option<Bytes>,
     pub sealed: BTreeMap<BlockId, Rc<[Bytes]>>,
     /// The blocks whose files are set aside.
@@ -20,6 +23,26 @@ pub struct Image {
     pub orphans: Vec<BlockId>,
     /// For the judge: the last commit that a caller was given while this store could record it.
     pub given: Option<(Round, Outcome)>,
+}
+
+impl Image {
+    /// A copy in a new folder.
+    pub fn copied(&self) -> Image {
+        Image { location: Location { inode: self.location.inode + 1, ..self.location }, ..self.clone() }
+    }
+
+    /// The same folder on another machine, or a snapshot of its volume there.
+    #[cfg(test)]
+    pub fn moved(&self) -> Image {
+        Image { location: Location { machine: self.location.machine + 1, ..self.location }, ..self.clone() }
+    }
+
+    /// What `coscatter store restore --as name` makes of it.
+    pub fn restored(&self, name: u64) -> Image {
+        let restore = |saved| restored_state(saved, self.location, Timeline(name)).expect("the name is new");
+        let saved = self.saved.as_deref().and_then(restore).map(Bytes::from).or(self.saved.clone());
+        Image { saved, ..self.clone() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -44,10 +67,6 @@ pub enum Fate {
 #[derive(Default)]
 pub struct Disk {
     pub image: Image,
-    pub lock: LockId,
-    /// What the next process is to find of the one that saved the state.
-    pub predecessor: Predecessor,
-    pub is_displaced: bool,
     pub health: Health,
     /// What each wait for the device takes, beyond the usual.
     pub stall: Duration,

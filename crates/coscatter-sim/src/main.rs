@@ -59,7 +59,7 @@ struct Args {
     /// While a fault lasts, has one caller retry alone, and the others rest, lag or sit in reads
     #[arg(long)]
     out_of_step: bool,
-    /// Has all restarts, or every third, find that their stores have been moved
+    /// Has all restarts, or every third, find their stores copied, and restores the job whenever it stops for that
     #[arg(long)]
     moves: bool,
     /// How many seeds run at a time [default: one for each core]

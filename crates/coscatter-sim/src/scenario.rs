@@ -63,7 +63,7 @@ pub struct Options {
     pub on_demand: bool,
     /// Whether, while a fault lasts, one caller retries alone and the others rest, lag or read. No seed chooses this itself.
     pub out_of_step: bool,
-    /// Whether restarts find that their stores have been moved: all, or every third. No seed chooses this itself.
+    /// Whether restarts are on copies of their stores: all, or every third. No seed chooses this itself.
     pub moves: bool,
     /// A bug for the checks to find.
     pub planted: Option<Bug>,
@@ -141,7 +141,7 @@ pub struct Scenario {
     pub more_operations: bool,
     pub has_patterns: bool,
     pub on_demand: bool,
-    /// One in so many restarts finds that its store has been moved.
+    /// One in so many restarts is on a copy of its store.
     pub moves: Option<usize>,
     pub planted: Option<Bug>,
 }

@@ -2,7 +2,7 @@
 
 use crate::agenda::{Due, Pid, ms};
 use crate::disk::Fate;
-use crate::job::{Exit, Job, restart};
+use crate::job::{Exit, Job, restart, restore};
 use crate::scenario::{FaultMix, Habits};
 use anyhow::{Result, bail, ensure};
 use coscatter_base::{Rank, Stop, Time};
@@ -132,9 +132,12 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
             restart(job, pid, fate, true);
             Ok(None)
         }
-        // With most voters' disks lost, and one of them old, stores that have moved and committed are just like a tested backup's.
-        Stop::Forked { .. } if job.scenario.moves.is_some() && job.judge.losses.may_roll_back_the_log() => {
-            Ok(Some(Ending::LogLost))
+        // Copies excuse no loss. A store from before a restore may come back as an old disk.
+        Stop::Copied { .. } | Stop::Mixed { .. } if job.scenario.moves.is_some() => {
+            if job.newest(job.net.ends[pid].rank) == pid {
+                restore(job);
+            }
+            Ok(None)
         }
         Stop::MayHaveClosed { .. } if process.had_cause => Ok(Some(Ending::Closed)),
         Stop::Superseded { .. } if twin.is_some() => {

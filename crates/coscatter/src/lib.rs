@@ -72,3 +72,4 @@ pub use os::floats::with_default_floats;
 pub use os::threads::thread_local_bytes;
 #[doc(hidden)]
 pub use progress::requests::while_wanted;
+pub use store::{Restored, restore_stores};

@@ -17,20 +17,28 @@ def a_repair_on_a_full_disk_is_not_taken_as_done(history):
                 yield "S", f"ranks {fault['ranks']} were short of copies, but only {ranks} {what}"
 
 
+# For each kind of store that must be refused: what the error says.
+REFUSALS = {"another version": "version", "a copied job": "coscatter store restore"}
+
+
+def refusals(history):
+    return [(it["foreign"], it["foreign"].get("kind", "another version")) for it in history.faults or [] if "foreign" in it]
+
+
 def was_refused(history, process):
-    """Whether this process was started on a store of another version, and said so."""
-    is_tried = any(process.name in it.get("foreign", {}).get("tried", []) for it in history.faults or [])
-    return is_tried and not process.joined and any("version" in it["text"] for it in process.events["stop"])
+    """Whether this process was started on a store of another version or on a copy, and said so."""
+    words = [REFUSALS[kind] for seen, kind in refusals(history) if process.name in seen["tried"]]
+    return not process.joined and any(word in it.get("text", "") for word in words for it in process.events["stop"])
 
 
 def a_foreign_store_is_refused_untouched(history):
-    for seen in (it["foreign"] for it in history.faults or [] if "foreign" in it):
-        history.counts["stores of another version"] += len(seen["before"])
+    for seen, kind in refusals(history):
+        history.counts[f"stores of {kind}"] += len(seen["before"])
         for process in (it for it in history.processes if it.name in seen["tried"]):
             if not was_refused(history, process):
-                yield "V", f"{process} did not refuse a store of another version"
+                yield "V", f"{process} did not refuse a store of {kind}"
         if changed := sum(before != after for before, after in zip(seen["before"], seen["after"])):
-            yield "V", f"{changed} stores of another version were changed"
+            yield "V", f"{changed} stores of {kind} were changed"
 
 
 def damaged_files_outlast_the_wait_for_a_copy(history):

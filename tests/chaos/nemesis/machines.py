@@ -142,11 +142,21 @@ class Disk:
         return {path.relative_to(self.folder): path.read_bytes() for path in self.files()}
 
     def restore(self, snapshot):
-        for folder in self.folder.glob("rank-*"):
+        """The folder stays, as on a volume that is rolled back, so nothing shows the rank that its store is old."""
+        for path in self.files():
+            path.unlink()
+        for folder in [] if snapshot else self.folder.glob("rank-*"):
             shutil.rmtree(folder)
         for name, content in snapshot.items():
             (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
             (self.folder / name).write_bytes(content)
+        sh("sync", "--file-system", self.folder)
+
+    def move_to_copy(self):
+        for folder in list(self.folder.glob("rank-*")):
+            copy = shutil.copytree(folder, self.folder / "copy")
+            shutil.rmtree(folder)
+            copy.rename(folder)
         sh("sync", "--file-system", self.folder)
 
     def damage(self, dice):

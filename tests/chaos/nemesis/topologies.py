@@ -211,6 +211,10 @@ LONE_RETRIES = [
 # A disk stalls just before its owner calls a scatter.
 FIRST_STALL_SEED = 18_000_000
 STALLS = [Topology("4x2-stalls", (2,) * 4, **LIGHT, scenes=("a_disk_stalls_before_its_owner_calls",))]
+# The whole job is killed, and its stores are copied and restored.
+FIRST_RESTORE_SEED = 19_000_000
+MOVING = {**REPAIRING, "scenes": ("the_job_moves_to_copies",)}
+RESTORES = [Topology("2x2-restores", (2, 2), **MOVING), Topology("4x2-restores", (2,) * 4, **MOVING)]
 RANGES = {
     0: TOPOLOGIES,
     FIRST_LARGE_SEED: LARGE,
@@ -232,6 +236,7 @@ RANGES = {
     FIRST_FRESH_CUT_SEED: FRESH_CUTS,
     FIRST_LONE_SEED: LONE_RETRIES,
     FIRST_STALL_SEED: STALLS,
+    FIRST_RESTORE_SEED: RESTORES,
 }
 
 

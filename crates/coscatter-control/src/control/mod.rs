@@ -19,8 +19,8 @@ use crate::recovery::{Attempt, Ballot, PendingConfig, Step};
 use bytes::Bytes;
 use coscatter_base::codec::encode;
 use coscatter_base::{
-    CommitState, Durability, EpochId, Fault, LockId, Malformed, MemberInfo, OtherStore, Outcome, Predecessor,
-    Rank, Roster, Round, Settings, Spec, Stop, Time, Uptime,
+    CommitState, Durability, EpochId, Fault, Location, Malformed, MemberInfo, OtherStore, Outcome, Rank,
+    Roster, Round, Settings, Spec, Stop, Time, Uptime,
 };
 use coscatter_channel::Mail;
 use std::collections::VecDeque;
@@ -78,8 +78,7 @@ pub struct Control {
     memory: Memory,
     /// What the labels of its blocks say apart from that, until it stores an epoch.
     other_labels: Vec<Memory>,
-    lock: LockId,
-    writer: Bytes,
+    location: Location,
     origin: Origin,
     /// The last round in which this rank has agreed to close.
     last_close: Option<Round>,
@@ -107,14 +106,14 @@ pub struct Control {
 }
 
 impl Control {
-    /// `job` is a digest of the job's name. The store has a `lock` and a `saved` state, and its blocks have `labels`.
+    /// `job` is a digest of the job's name. The store has a `location` and a `saved` state, and its blocks have `labels`.
     pub fn new(
         settings: &Settings,
         (member_info, job): (MemberInfo, u64),
         seeds: Vec<SocketAddr>,
         entropy: u64,
         started: Uptime,
-        (lock, writer, predecessor): (LockId, Bytes, (Predecessor, bool)),
+        location: Location,
         (saved, labels): (Option<Bytes>, &[Bytes]),
     ) -> Control {
         let mut out = VecDeque::new();
@@ -127,11 +126,9 @@ impl Control {
             decode_state(bytes).inspect_err(unreadable).ok()
         };
         let (saved, members) = saved.as_ref().and_then(&mut read).unzip();
-        let (members, labels) =
-            (members.flatten(), Vec::from_iter(labels.iter().filter_map(|it| Some(read(it)?.0))));
-        let (memory, other_labels) = Memory::recall(saved, labels.clone());
-        let origin =
-            members.as_ref().map(|it| it.origin((&memory, &labels), lock, predecessor)).unwrap_or_default();
+        let labels = Vec::from_iter(labels.iter().filter_map(|it| Some(read(it)?.0)));
+        let (memory, other_labels) = Memory::recall(saved, labels);
+        let origin = members.as_ref().map(|it| it.origin(&memory, &location)).unwrap_or_default();
         let mut directory = Directory::new(member_info, job, seeds);
         directory.recalled.extend(members.iter().flat_map(|it| it.recall(started)));
         directory.vetting = Vetting::of(other_labels.iter().chain([&memory]), &origin);
@@ -146,8 +143,7 @@ impl Control {
             directory,
             memory,
             other_labels,
-            lock,
-            writer,
+            location,
             origin,
             last_close: None,
             last_yes: None,

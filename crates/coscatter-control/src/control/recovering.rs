@@ -125,7 +125,8 @@ impl Control {
             {
                 self.out.push_back(Output::Stopped(Stop::Superseded { rank: mail.me }));
             }
-            Order::Promise(number, last, handover, last_commit) => {
+            Order::Promise(number, last, handover, last_commit, timeline) => {
+                self.origin.timeline = Some(timeline);
                 if let Some(handover) = &handover {
                     let (roster, claims) = (attempt.roster.clone(), std::mem::take(&mut attempt.claims));
                     self.pending_configs
@@ -228,9 +229,11 @@ impl Control {
         let epochs =
             serving.map(|coordinator| (coordinator.epoch(), &coordinator.roster)).into_iter().chain(promised);
         let is_last = |(id, _): &(EpochId, _)| self.memory.epoch.as_ref().is_some_and(|it| it.id == *id);
-        let last_yes = self.last_yes.or(self.parting_yes.filter(is_last).map(|(_, round)| round));
+        // A copy's word would let a job go on beside its original.
+        let parting_yes = self.parting_yes.filter(|_| self.origin.fence != Fence::Copied);
+        let last_yes = self.last_yes.or(parting_yes.filter(is_last).map(|(_, round)| round));
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
-            .with_store(&self.other_labels, &self.origin, blocks.iter().map(|id| id.round).max())
+            .with_store(&self.other_labels, self.origin, blocks.iter().map(|id| id.round).max())
             .running(
                 self.coordinator.as_ref().map(|coordinator| &coordinator.epoch_config.epoch),
                 self.last_close,
@@ -301,6 +304,7 @@ impl Control {
                 recovery_state.last_epoch().cloned(),
                 handover,
                 last_commit,
+                recovery_state.timeline(),
             )
         };
         let adopt = || {
@@ -314,7 +318,6 @@ impl Control {
         let order = match step {
             Step::MembershipCheck | Step::Seal if let Some((ranks, stop)) = recovery_state.outsiders() => {
                 let has_waited = self.directory.has_awaited_successors(mail.now);
-                let stop = recovery_state.mistaken_for_a_test(member_infos).unwrap_or(stop);
                 newcomers::verdict(&self.settings, &recovery_state, (ranks, stop), has_waited)
             }
             Step::MembershipCheck if recovery_state.has_epoch_for_all() => Order::CallOff,
@@ -330,9 +333,11 @@ impl Control {
                     Order::Look(recovery_state.last_epoch().cloned())
                 }
                 Ok(epoch_config) => promise(None, Some(epoch_config.commit_state.last_commit())),
-                // The survivors wait for new processes that are vouched for.
-                Err(Stop::Unfenced { ranks, round }) if recovery_state.is_running() => {
-                    dismiss((ranks.clone(), Stop::Unfenced { ranks, round }))
+                // The survivors wait for the originals, or to be ended.
+                Err(ref stop @ (Stop::Copied { ref ranks } | Stop::Unfenced { ref ranks, .. }))
+                    if recovery_state.is_running() =>
+                {
+                    dismiss((ranks.clone(), stop.clone()))
                 }
                 // A promise would make old stores look current at the next try, so a job that must stop does so first.
                 Err(_) => Order::Look(recovery_state.last_epoch().cloned()),
@@ -419,7 +424,6 @@ impl Control {
     }
 
     fn install(&mut self, mail: &mut Mail, epoch_config: &EpochConfig, saver: Saver) {
-        self.origin.note_next(&self.memory, &epoch_config.epoch);
         self.memory.install(epoch_config);
         (self.other_labels, self.origin.fence) = (Vec::new(), Fence::Holds);
         self.last_yes.get_or_insert(Round(0));

@@ -3,4 +3,5 @@
 pub(crate) mod directory;
 pub(crate) mod fencing;
 pub(crate) mod members;
+pub(crate) mod restore;
 pub(crate) mod store_kind;

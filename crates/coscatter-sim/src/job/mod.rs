@@ -8,7 +8,7 @@ mod store;
 mod traffic;
 mod turn;
 
-pub use restart::restart;
+pub use restart::{restart, restore};
 pub use traffic::{Purpose, Traffic};
 
 use crate::agenda::{Agenda, Draw, Due, Pid, ms, us};
@@ -191,10 +191,7 @@ impl Job {
             pool,
             member_info,
             job: self.job_name,
-            lock: disk.lock,
-            writer: Default::default(),
-            predecessor: disk.predecessor,
-            is_displaced: disk.is_displaced,
+            location: disk.image.location,
             seeds: scenario.seeds.iter().map(|&machine| seed_address(machine)).collect(),
             saved: disk.image.saved.clone(),
             blocks: disk.image.sealed.iter().map(|(id, records)| (*id, records[0].clone())).collect(),

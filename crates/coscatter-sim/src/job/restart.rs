@@ -6,7 +6,7 @@ use crate::disk::{Disk, Fate, Health};
 use crate::judge::Witness;
 use crate::mangle;
 use crate::scenario::FaultMix;
-use coscatter_base::{Round, Topology};
+use coscatter_base::{Rank, Round, Topology};
 
 /// Starts `old`'s rank again, unless that has been done. A living `old` keeps its disk.
 pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
@@ -44,10 +44,25 @@ pub fn restart(job: &mut Job, old: Pid, fate: Fate, may_move: bool) {
     if job.forger.is_some() && rng.one_in(3) {
         disk.image.saved = disk.image.saved.map(|saved| mangle::mutate(rng, &saved));
     }
-    disk.is_displaced = job.scenario.moves.is_some_and(|every| job.processes.len().is_multiple_of(every));
+    if job.scenario.moves.is_some_and(|every| job.processes.len().is_multiple_of(every)) {
+        disk.image = disk.image.copied();
+        job.judge.losses.copy(rank);
+    }
     job.judge.losses.placed(&Topology::new(places));
     job.start(rank, machine, disk);
     if fate != Fate::Intact || !stored {
         job.lose_disk(rank, fate == Fate::Old && stored);
+    }
+}
+
+/// Ends all processes, restores the stores of all ranks under a new name, and starts the job on them.
+pub fn restore(job: &mut Job) {
+    let name = job.processes.len() as u64;
+    job.say(1, || format!("the job is restored as {name}"));
+    (0..job.processes.len()).for_each(|pid| job.kill(pid));
+    for rank in (0..job.scenario.size() as u32).map(Rank) {
+        let old = job.newest(rank);
+        let image = std::mem::take(&mut job.processes[old].disk).image.restored(name);
+        job.start(rank, job.net.ends[old].machine, Disk::of(image));
     }
 }

@@ -81,7 +81,8 @@ impl Judge {
     /// Whether every rank has called `close` in `round`, or `rank` has and the log that could say otherwise is lost.
     pub fn may_have_closed(&self, round: Round, rank: Rank) -> bool {
         let closers = self.closers_of(round);
-        closers.len() == self.scenario.size() || (closers.contains(&rank) && self.losses.exceed_the_log())
+        closers.len() == self.scenario.size()
+            || (closers.contains(&rank) && self.losses.leave_the_log_unfenced())
     }
 
     /// Whether old disks have brought back a commit whose calls the judge has already settled in another way.

@@ -11,6 +11,8 @@ pub struct Losses {
     /// The ranks whose disks have refused to save the log, and whether they still do.
     failing: BTreeMap<Rank, bool>,
     old: BTreeSet<Rank>,
+    /// The ranks that have come back on copies. Those have lost nothing.
+    copied: BTreeSet<Rank>,
     ever: bool,
     /// The ways in which the ranks have been placed since.
     topologies: Vec<Topology>,
@@ -36,6 +38,10 @@ impl Losses {
         self.ever = true;
     }
 
+    pub fn copy(&mut self, rank: Rank) {
+        self.copied.insert(rank);
+    }
+
     pub fn fail(&mut self, rank: Rank) {
         self.failing.insert(rank, true);
     }
@@ -51,6 +57,7 @@ impl Losses {
     /// All ranks have caught up, and committed `round` while placed as in `topology`.
     pub fn recovered(&mut self, round: Round, topology: &Topology) {
         self.failing.retain(|_, still| *still);
+        self.copied.clear();
         let doomed: Vec<Rank> = topology.ranks().filter(|&owner| self.dooms(owner)).collect();
         self.doomed.extend(doomed.into_iter().map(|owner| (owner, round)));
         (self.lost, self.old, self.topologies) = (BTreeSet::new(), BTreeSet::new(), vec![topology.clone()]);
@@ -89,6 +96,11 @@ impl Losses {
         self.are_most_voters(|voter| self.lost.contains(voter))
     }
 
+    /// Whether most voters are on lost disks or on copies, neither of which shuts out the old process.
+    pub fn leave_the_log_unfenced(&self) -> bool {
+        self.are_most_voters(|voter| self.lost.contains(voter) || self.copied.contains(voter))
+    }
+
     /// Whether a round that a rank voted against may be on no voter's disk.
     pub fn may_lack_a_failure(&self) -> bool {
         self.are_most_voters(|voter| self.lost.contains(voter) || self.failing.contains_key(voter))
@@ -106,12 +118,6 @@ impl Losses {
     /// Whether old disks may have rolled the job back, as they can if no other disk or process has heard more.
     pub fn may_roll_back(&self) -> bool {
         !self.old.is_empty() && self.exceed_the_log()
-    }
-
-    /// The same, where the old disk is a voter's.
-    pub fn may_roll_back_the_log(&self) -> bool {
-        self.may_roll_back()
-            && self.topologies.iter().flat_map(Topology::voters).any(|it| self.old.contains(&it))
     }
 
     /// Whether nobody may remember that there was a job.

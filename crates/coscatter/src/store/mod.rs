@@ -16,25 +16,27 @@ mod format;
 mod glance;
 mod holder;
 mod job;
+mod location;
 mod lock;
 mod names;
 mod path;
 mod quarantine;
+mod restore;
 mod serving;
 mod slot;
 mod state;
 #[cfg(test)]
 mod tests;
 mod upgrade;
-mod writer;
 
 pub(crate) use folder::Place;
 pub(crate) use job::{MAX_NAME_BYTES, holds_unclosed_job, name_digest};
+pub use restore::{Restored, restore_stores};
 pub(crate) use serving::Serving;
 
 use crate::error::{Error, Result};
 use bytes::Bytes;
-use coscatter_base::{BlockId, DiskReply, DiskRequest, LockId, OtherStore};
+use coscatter_base::{BlockId, DiskReply, DiskRequest, Location, OtherStore};
 use files::{Files, is_beyond_repair};
 use folder::{Folder, SUPERSEDED, Standing};
 use job::{Claim, End};
@@ -50,7 +52,7 @@ const OVERTAKEN: &str =
 #[derive(Debug, PartialEq)]
 pub(crate) struct Found {
     pub id: u64,
-    pub lock: LockId,
+    pub location: Location,
     pub saved: Option<Bytes>,
     /// The sealed blocks, each with its first record.
     pub blocks: Vec<(BlockId, Bytes)>,
@@ -86,14 +88,15 @@ impl Store {
             }
             let claimed = foreign::check(folder.directory()).and_then(|()| Claim::new(&folder, job_name));
             let claim = claimed.inspect_err(|_| folder.leave_untouched())?;
-            let (state, saved) = StateFile::open(&folder, random()?)?;
+            let (mut state, saved) = StateFile::open(&folder, random()?)?;
+            let location = location::locate(&folder, &mut state, saved.as_deref())?;
             let (files, blocks) = Files::open(&folder, random()?)?;
             let quarantine = Quarantine::open(&folder, random()?)?;
             let has_damaged = claim.has_damaged(&folder)
                 || state.is_damaged()
                 || files.has_damaged()
                 || !quarantine.is_empty();
-            let found = Found { id: state.id(), lock: folder.lock_id()?, saved, blocks, has_damaged };
+            let found = Found { id: state.id(), location, saved, blocks, has_damaged };
             let mut store = Store {
                 depth: 0,
                 claim,

@@ -5,13 +5,13 @@
 use crate::harness::reference::{Value, assert_same, bits, combine};
 use crate::harness::threads::{configs, each, job_with};
 use crate::harness::wait_until;
-use coscatter::{Config, Layout, Max, Min, Op, Or, Order, Round, Sum, World};
+use coscatter::{Config, Layout, Max, Min, Op, Or, Order, Round, Sum, World, restore_stores};
 use coscatter_base::Subarray;
-use coscatter_base::codec::{checksum, decode};
+use coscatter_base::codec::{checksum, decode, encode};
 use coscatter_core::Label;
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::{TempDir, tempdir};
@@ -32,6 +32,42 @@ pub fn fixtures() -> PathBuf {
 
 fn on(root: &Path) -> impl Fn(&mut Config) {
     move |config| (config.store, config.keep, config.job) = (Some(root.to_owned()), 4, "fixture".into())
+}
+
+/// Has each state of format 5 under `root` say that it was saved in the folder where it is, as that of a job in its place does.
+pub fn put_in_place(root: &Path) {
+    /// The boot, the process, the folder's device, inode and birth, and its path.
+    type Writer = (Option<u128>, (Option<u64>, u32, i32), (u64, u64, Option<u64>), Vec<u8>);
+    type Tail = (Vec<u8>, u32, Vec<(u64, u64)>);
+    for path in entries(root).map(|store| store.join("state")).filter(|it| it.is_file()) {
+        let (mut bytes, inode) = (fs::read(&path).unwrap(), path.parent().unwrap().metadata().unwrap().ino());
+        for slot in bytes.chunks_mut(64 << 10).filter(|it| it.starts_with(b"COSCstat\x05")) {
+            let end = 40 + u32::from_le_bytes(slot[20..24].try_into().unwrap()) as usize;
+            if slot.get(20..end).is_none_or(|body| slot[16..20] != checksum(body).to_le_bytes()) {
+                continue;
+            }
+            let tail_at = |at: usize| {
+                let (writer, fence, copied): Tail = decode(&slot[at..end]).ok()?;
+                let (_, process, _, path): Writer = decode(&writer).ok()?;
+                Some((
+                    at,
+                    encode(&(
+                        encode(&(None::<u128>, process, (0_u64, inode, None::<u64>), path)),
+                        fence,
+                        copied,
+                    )),
+                ))
+            };
+            // The first states of that format name no writer.
+            let Some((at, tail)) = (40..end).find_map(tail_at) else { continue };
+            let (end, length) = (at + tail.len(), (at + tail.len() - 40) as u32);
+            slot[at..end].copy_from_slice(&tail);
+            slot[20..24].copy_from_slice(&length.to_le_bytes());
+            let sum = checksum(&slot[20..end]);
+            slot[16..20].copy_from_slice(&sum.to_le_bytes());
+        }
+        fs::File::options().write(true).open(&path).unwrap().write_all_at(&bytes, 0).unwrap();
+    }
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
@@ -120,13 +156,16 @@ fn stores_of_the_present_format_resume_with_their_values() {
     let fixture = fixtures().join(present(&new_stores()));
     assert!(fixture.exists(), "{fixture:?} is missing: run `cargo xtask store-fixture`");
     println!("If this fails, a format has changed: raise its version, and run `cargo xtask store-fixture`.");
-    assert!(run_the_job(copy_of(&contents(&fixture)).path()));
+    let root = copy_of(&contents(&fixture));
+    restore_stores(&[&root], "copy").unwrap();
+    assert!(run_the_job(root.path()));
 }
 
 #[test]
 fn stores_of_every_release_resume_with_their_values() {
     for release in RELEASED {
         let root = copy_of(&contents(&fixtures().join(release)));
+        put_in_place(root.path());
         // The second start finds states of the present format beside the old blocks.
         assert!(run_the_job(root.path()) && run_the_job(root.path()), "{release}");
     }
@@ -207,6 +246,7 @@ fn a_refused_job_changes_no_byte_of_a_store_that_has_lost_its_name_and_the_right
         assert!(configs(&[1], stranger).into_iter().all(|config| World::join(config).is_err()));
         assert!(contents(root.path()) == before, "the stores have changed");
 
+        restore_stores(&[&root], "copy").unwrap();
         assert!(run_the_job(root.path()));
         for config in configs(SHAPE, stranger) {
             assert!(World::join(config).err().unwrap().to_string().contains("COSCATTER_JOB=fixture"));

@@ -280,6 +280,12 @@ fn mirror(job: &Job, first_rank: usize, [a, b]: [&str; 2]) {
     }
 }
 
+/// Restores the copies that `mirror` has made for the first four ranks.
+fn restore_mirror(job: &Job) {
+    let copies = ["b/rank-0", "b/rank-1", "a/rank-2", "a/rank-3"].map(|it| job.folder.path().join(it));
+    coscatter::restore_stores(&copies, "mirror").unwrap();
+}
+
 #[test]
 fn copies_that_were_made_earlier_in_the_same_run_do_not_win_over_the_stores_beside_them() {
     let mut job = Job::new(&[2, 2], &[]);
@@ -288,6 +294,10 @@ fn copies_that_were_made_earlier_in_the_same_run_do_not_win_over_the_stores_besi
     job.commit(1);
     mirror(&job, 0, ["a", "b"]);
     let round = job.commit(2);
+    start_on(&mut job, &["b", "a"]);
+    assert!(matches!(job.got(0), Got::Other(error) if error.contains("are copies")));
+    job.kill(&job.all());
+    restore_mirror(&job);
     start_on(&mut job, &["b", "a"]);
     assert!(matches!(job.got(0), Got::Other(error) if error.contains("has results of this job in")));
     start_on(&mut job, &["a", "b"]);
@@ -303,6 +313,7 @@ fn old_copies_do_not_win_over_the_newer_stores_beside_them() {
     job.commit(1);
     job.kill(&job.all());
     mirror(&job, 0, ["a", "b"]);
+    restore_mirror(&job);
     start_on(&mut job, &["b", "a"]);
     assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: true });
     job.commit(2);

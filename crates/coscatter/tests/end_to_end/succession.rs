@@ -7,7 +7,6 @@ use crate::restarts::restart_and_go_on;
 use coscatter::{Key, Rank, Round, observe};
 use std::fs;
 use std::net::SocketAddr;
-use std::process::Command;
 use std::time::Duration;
 
 /// Promise 11 lets wall clocks order starts that are closer than this.
@@ -246,32 +245,5 @@ fn a_rank_of_another_job_with_the_same_key_that_gets_a_dead_ranks_port_or_a_seed
         [1, 2].into_iter().for_each(|rank| new.spawn(rank));
         assert_eq!(new.agreed(&new.all()), Got::Joined { restarted: false });
         assert_eq!(new.commit(2), Round(1));
-    }
-}
-
-#[test]
-fn a_job_starts_on_copies_of_its_stores_only_once_the_old_processes_are_dead_or_vouched_for() {
-    for is_vouched in [false, true] {
-        let mut job = Job::start(&[2, 1], &[]);
-        let (round, copies) = (job.commit(1), tempfile::tempdir().unwrap());
-        job.all().into_iter().for_each(|rank| job.pause(rank));
-        for rank in job.all() {
-            let copy = Command::new("cp").arg("-a").arg(job.store(rank)).arg(copies.path()).status();
-            assert!(copy.unwrap().success());
-            job.move_aside(rank, OLDER + rank);
-        }
-        // A paused process keeps its seed's address.
-        job.set("COSCATTER_SEEDS", new_seed().to_string());
-        job.set("COSCATTER_STORE", copies.path().display().to_string());
-        (0..3).for_each(|rank| job.spawn(rank));
-        let got = job.agreed(&[0, 1, 2]);
-        assert!(matches!(&got, Got::Other(text) if text.contains("COSCATTER_FENCED=yes")), "{got:?}");
-        job.kill(&[0, 1, 2]);
-        match is_vouched {
-            true => job.set("COSCATTER_FENCED", "yes".into()),
-            false => job.kill(&[OLDER, OLDER + 1, OLDER + 2]),
-        }
-        job.restart(&[0, 1, 2]);
-        job.check_kept(round, 1);
     }
 }

@@ -3,11 +3,12 @@
 //! `tests/stores/crashed/writer.rs` has the program that they ran: three lives on three hosts, with a close, failed
 //! rounds and every kind of layout.
 
-use crate::formats::{Contents, RELEASED, contents, copy_of, fixtures, labels, write};
+use crate::formats::{Contents, RELEASED, contents, copy_of, fixtures, labels, put_in_place, write};
 use crate::harness::hang::KILL_AT;
 use crate::harness::threads::{configs, each, job_with};
 use coscatter::{
     Commit, Config, Element, Error, Fault, Item, Layout, Order, Round, Scattered, Sum, Type, World,
+    restore_stores,
 };
 use std::fmt::Debug;
 use std::os::unix::process::ExitStatusExt;
@@ -30,11 +31,8 @@ fn stores(release: &str) -> TempDir {
 }
 
 fn on(root: &Path) -> impl Fn(&mut Config) {
-    move |config| {
-        (config.store, config.keep, config.job) = (Some(root.to_owned()), 6, "fixture".into());
-        // Format 5 knows that it has been copied, and that its processes have not closed.
-        config.fenced = true;
-    }
+    put_in_place(root);
+    move |config| (config.store, config.keep, config.job) = (Some(root.to_owned()), 6, "fixture".into())
 }
 
 fn layout(tag: u64) -> Layout {
@@ -143,16 +141,17 @@ fn a_result_of_the_first_release_counts_as_the_language_that_opens_it_did() {
 fn a_refused_join_leaves_the_stores_of_a_release_as_they_were() {
     each(RELEASED.into(), |release| {
         let root = stores(release);
+        let (on, before) = (on(root.path()), contents(root.path()));
         let refuse = |shape: &[usize], job: &str, ranks: usize, complaint: &str| {
             let adjust = |config: &mut Config| {
-                on(root.path())(config);
+                on(config);
                 (config.job, config.join_timeout) = (job.into(), Duration::from_millis(500));
             };
             let some = configs(shape, adjust).into_iter().take(ranks).collect();
             for error in each(some, |config| World::join(config).err().unwrap().to_string()) {
                 assert!(error.contains(complaint), "{release}: {error}");
             }
-            assert!(contents(root.path()) == contents(&fixture(release)), "{release}: {complaint}");
+            assert!(contents(root.path()) == before, "{release}: {complaint}");
         };
         refuse(&[1, 1], "fixture", 2, "a job of 3 ranks");
         refuse(SHAPE, "fixture", 2, "still waiting for rank");
@@ -207,7 +206,11 @@ fn child() {
             .set((root.canonicalize().unwrap().join(store), syncs.parse::<usize>().unwrap().into()))
             .unwrap();
     }
-    resume(&root, &release);
+    if env::var_os("UPGRADE_RESTORE").is_some() {
+        restore_stores(&[root], "copy").unwrap();
+    } else {
+        resume(&root, &release);
+    }
 }
 
 fn run_child(command: &mut Command, root: &Path, release: &str) -> Output {
@@ -254,6 +257,38 @@ fn the_first_write_of_the_new_format_spares_the_only_slot_of_the_old() {
             "{release}"
         );
     });
+}
+
+#[test]
+fn a_copy_of_any_release_is_restored_whole_after_a_kill_at_any_sync_of_the_restore() {
+    each(RELEASED.into(), |release| {
+        for syncs in 0.. {
+            let (root, mut command) = (stores(release), Command::new(env::current_exe().unwrap()));
+            command
+                .env("UPGRADE_RESTORE", "1")
+                .env("UPGRADE_VICTIM", "")
+                .env("UPGRADE_SYNCS", syncs.to_string());
+            let output = run_child(&mut command, root.path(), release);
+            assert_eq!(restore_stores(&[&root], "copy").unwrap().len(), 3);
+            resume(root.path(), release);
+            assert_nothing_is_set_aside(root.path());
+            if output.status.signal() != Some(libc::SIGKILL) {
+                assert!(output.status.success() && syncs >= 9, "{release}, {syncs} syncs: {output:?}");
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_copy_of_format_5_is_known_for_one() {
+    let root = stores(RELEASED[3]);
+    let adjust =
+        |config: &mut Config| (config.store, config.job) = (Some(root.path().to_owned()), "fixture".into());
+    for error in each(configs(SHAPE, adjust), |config| World::join(config).err().unwrap().to_string()) {
+        assert!(error.contains("coscatter store restore"), "{error}");
+    }
+    assert!(contents(root.path()) == contents(&fixture(RELEASED[3])));
 }
 
 #[test]

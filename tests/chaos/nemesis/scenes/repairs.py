@@ -3,7 +3,9 @@
 import contextlib
 import hashlib
 import struct
+import subprocess
 import time
+from pathlib import Path
 
 from ..job import RECORDS
 
@@ -75,6 +77,33 @@ def from_a_later_version(content):
     return content and content.replace(content[:HEADER_BYTES], header + struct.pack("<I", crc32c(header)))
 
 
+def try_to_start(stage, ranks):
+    """Starts ranks that must refuse their stores, and gives what the checker needs."""
+    job = stage.job
+    before = [digests(job.disks[it]) for it in ranks]
+    job.ending = True
+    job.start(ranks)
+    tried = [job.processes[it] for it in ranks]
+    stage.hold(stage.overdue, lambda: all(it.child.poll() is not None for it in tried))
+    job.kill(ranks)
+    job.ending = False
+    after = [digests(job.disks[it]) for it in ranks]
+    return {"tried": [it.name for it in tried], "before": before, "after": after}
+
+
+def the_job_moves_to_copies(stage):
+    """It is killed under load. It must refuse copies of its stores, and lose nothing once they are restored."""
+    job = stage.job
+    stage.hold(stage.dice.random())
+    with stage.killed(job.ranks) as fault:
+        for disk in job.disks:
+            disk.move_to_copy()
+        fault["foreign"] = try_to_start(stage, job.ranks) | {"kind": "a copied job"}
+        command = [Path(job.client).with_name("coscatter"), "store", "restore", "--as", f"turn {stage.turn}"]
+        for valve in job.valves:
+            subprocess.run([*command, valve.folder], check=True, stdout=subprocess.DEVNULL)
+
+
 def ranks_meet_stores_of_a_later_version(stage):
     """As after a downgrade. Then the stores are put back as they were, and the job goes on."""
     job = stage.job
@@ -83,15 +112,7 @@ def ranks_meet_stores_of_a_later_version(stage):
         stores = {it: job.disks[it].snapshot() for it in ranks}
         for rank, store in stores.items():
             job.disks[rank].restore({name: from_a_later_version(it) for name, it in store.items()})
-        before = [digests(job.disks[it]) for it in ranks]
-        job.ending = True
-        job.start(ranks)
-        tried = [job.processes[it] for it in ranks]
-        stage.hold(stage.overdue, lambda: all(it.child.poll() is not None for it in tried))
-        job.kill(ranks)
-        job.ending = False
-        after = [digests(job.disks[it]) for it in ranks]
-        fault["foreign"] = {"tried": [it.name for it in tried], "before": before, "after": after}
+        fault["foreign"] = try_to_start(stage, ranks)
         for rank, store in stores.items():
             job.disks[rank].restore(store)
 
@@ -117,4 +138,9 @@ def damaged_files_wait_for_good_copies(stage):
             fault["damaged"] = {"files": len(damaged), "left": left()}
 
 
-SCENES = [a_repair_meets_a_full_disk, ranks_meet_stores_of_a_later_version, damaged_files_wait_for_good_copies]
+SCENES = [
+    a_repair_meets_a_full_disk,
+    ranks_meet_stores_of_a_later_version,
+    the_job_moves_to_copies,
+    damaged_files_wait_for_good_copies,
+]

@@ -83,7 +83,7 @@ impl RecoveryState {
         self.branches.iter().filter_map(|branch| Some((branch.memory.epoch.as_ref()?, branch)))
     }
 
-    fn count(&self, is_wanted: impl Fn(&Account) -> bool) -> usize {
+    pub(super) fn count(&self, is_wanted: impl Fn(&Account) -> bool) -> usize {
         self.accounts.iter().filter(|(account, _)| is_wanted(account)).map(|(_, ranks)| ranks.len()).sum()
     }
 
@@ -126,7 +126,7 @@ impl RecoveryState {
             // After a restore the abandoned epochs have the job's history too, and commits that it lacks.
             let is_run = self.count(|it| it.running.is_some_and(|(_, id)| epoch.descends_from(id))) > 0;
             let may_be_run = is_run || (members > 0 && self.may_have_forgotten_a_running_one(epoch));
-            let is_aside = self.was_founded_on_copies(epoch, branch);
+            let is_aside = branch.witness.is_none() && self.is_unknown_to_running_voters(epoch);
             let running = (self.epochs().filter(is_served).count(), members, may_be_run && !is_aside);
             // Then the one that leaves the fewest ranks outside.
             let has_all = |it: &Account| it.lacking_in(branch).is_none();
@@ -137,16 +137,27 @@ impl RecoveryState {
             let history = (kin().any(|(_, it)| it.matters()), has_voters);
             // Two epochs have one number only if no disk took part in both recoveries.
             let has_begun = self.count(|it| it.running.is_some_and(|(_, id)| id == epoch.id)) > 0;
-            (
-                running,
-                !(is_aside && self.is_dispensable(epoch, branch)),
-                insiders,
-                history,
-                epoch.number,
-                has_begun,
-                epoch.id,
-            )
+            (running, insiders, history, epoch.number, has_begun, epoch.id)
         })
+    }
+
+    /// Whether `epoch` was founded on snapshots, to judge by its voters that run in another and don't await it.
+    ///
+    /// Most of them must have missed its recovery. If all its stores had moved, half are enough, whatever they have promised
+    /// since. Otherwise those may be replaced processes that have woken.
+    fn is_unknown_to_running_voters(&self, epoch: &Epoch) -> bool {
+        let is_running = |id| self.count(|it| it.running.is_some_and(|(_, running)| running == id)) > 0;
+        let have_moved = self.count(|it| it.has(epoch) && !it.origin.moved_in.is_some_and(is_running)) == 0;
+        let runs_apart = |it: &Account| {
+            let is_apart = it.running.is_some_and(|(history, _)| history == epoch.history) && !it.has(epoch);
+            is_apart && (have_moved || !it.may_have_founded(epoch))
+        };
+        // A recovery that was cut short may have taken over a commit which they have yet to hear.
+        let has_news = self.epochs().filter(|(it, _)| is_running(it.id)).any(|(it, branch)| {
+            epoch.ancestor(it.id).is_some_and(|it| it.last_commit > branch.memory.heard.last_commit())
+        });
+        let apart = 2 * self.voters_of(epoch, runs_apart).len() + usize::from(have_moved);
+        apart > epoch.voters.len() && !has_news && !self.promised_logs.contains(&epoch.id)
     }
 
     /// Whether a running process's epoch may be among the ancestors that `epoch` no longer records.
@@ -165,7 +176,7 @@ impl RecoveryState {
 
     /// Whether a job that goes on from `branch` has `commit`.
     ///
-    /// With nobody running and no witness, it adopts the log or stops. A test of a backup has adopted the same log, and
+    /// With nobody running and no witness, it adopts the log or stops. A start on snapshots has adopted the same log, and
     /// may have given its last commit, which no store of the job has heard.
     fn keeps(&self, Branch { memory, witness }: &Branch, commit: CommitId) -> bool {
         let logged =
@@ -175,6 +186,9 @@ impl RecoveryState {
 
     /// From the recovery state of *all* ranks: those that cannot go on from the chosen epoch, and why.
     pub fn outsiders(&self) -> Option<(Vec<Rank>, Stop)> {
+        if let Some(mixed) = self.other_timelines() {
+            return Some(mixed);
+        }
         let (epoch, branch) = self.choose()?;
         let lacking = |it: &Account| it.given.iter().copied().find(|&commit| !self.keeps(branch, commit));
         if let Some(commit) = self.accounts.iter().filter_map(|(it, _)| lacking(it)).max() {

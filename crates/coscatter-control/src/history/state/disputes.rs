@@ -61,9 +61,12 @@ fn lacking_failure(
 ) -> Option<Round> {
     let (Memory { tail, heard, .. }, round) = (theirs, theirs.heard.decided());
     let is_earlier = other.history == epoch.history && other.number <= epoch.number;
-    let is_saved = tail.position > (0, 0) && heard.saved() == round;
+    // With an empty log it may never have begun. That excuses the lack of its last failures, but no commit in their place.
+    let has_begun = tail.position > (0, 0);
+    let is_contradicted = round <= commit_state.decided() && !commit_state.extends(heard);
     let is_witnessed = epoch.ancestor(other.id).is_some_and(|it| it.term == Ancestor::EVERY_TERM);
     let known = |it: &CommitState| it.outcome(round).filter(|it| *it != Outcome::Failed(Fault::Forgotten));
     let is_retold = known(commit_state).zip(known(heard)).is_some_and(|(ours, theirs)| ours != theirs);
-    (is_earlier && is_saved && !is_witnessed && (is_retold || !commit_state.extends(heard))).then_some(round)
+    let is_lacking = is_contradicted || (has_begun && (is_retold || round > commit_state.decided()));
+    (is_earlier && heard.saved() == round && !is_witnessed && is_lacking).then_some(round)
 }

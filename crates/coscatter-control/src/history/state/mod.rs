@@ -3,20 +3,19 @@
 //! The rule is a pure function, so that the model check runs this very code. `ancestry` chooses whose log it is.
 
 mod ancestry;
-mod copies;
 mod disputes;
+mod origin;
 mod voters;
 
 pub use super::epoch_config::{Ancestor, CommitId, Epoch, EpochConfig};
 pub use super::handover::Handover;
 use ancestry::{Account, Branch, Close};
-pub use copies::Origin;
 use coscatter_base::{
     CommitState, Durability, EpochId, Fault, JobConfig, MemberInfo, Outcome, Rank, Record, Round, Stop,
 };
+pub use origin::{Fence, Origin, Timeline};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-pub use voters::Fence;
 
 /// The end of a voter's log, decided or not. Each entry is a whole commit state, so the last says it all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -188,9 +187,9 @@ impl RecoveryState {
 
     /// The recovery state of a rank whose store also has the labels that [`Memory::recall`] has given apart, may be a copy,
     /// and has no block after the round `stored`.
-    pub fn with_store(mut self, labels: &[Memory], origin: &Origin, stored: Option<Round>) -> RecoveryState {
+    pub fn with_store(mut self, labels: &[Memory], origin: Origin, stored: Option<Round>) -> RecoveryState {
         for (account, _) in &mut self.accounts {
-            (account.origin, account.stored) = (origin.clone(), stored.unwrap_or_default());
+            (account.origin, account.stored) = (origin, stored.unwrap_or_default());
             account.given.extend(labels.iter().filter_map(|label| label.given));
         }
         labels.iter().filter_map(|label| Branch::of(label.clone(), None)).for_each(|it| self.add_branch(it));
@@ -372,13 +371,19 @@ impl RecoveryState {
         // Nothing commits without every rank's yes, so nothing has committed after a witness's last.
         let is_witnessed = witness.is_some_and(|last_yes| last_yes <= heard.decided());
 
-        // A copy has a voter's log, but not its lock. If the old processes live and are a majority, they can still commit
-        // the next round. A whole job that starts on the same folders must resume, on whatever machines.
-        let copies =
-            self.unfenced_voters(old, &lost, if witness.is_some() { Fence::Moved } else { Fence::Open });
-        let is_open = !is_witnessed && !self.is_closed_by_most(old, tail, member_infos);
-        if is_open && meets_every_majority && lost.len() + copies.len() > old.voters.len() / 2 {
-            return Err(Stop::Unfenced { ranks: copies, round: heard.decided().next() });
+        // Old processes that have kept their locks may only hang. If they are a majority, they can commit the next round.
+        let unfenced = |fence| {
+            let ranks = self.unfenced_voters(old, &lost, fence);
+            let are_most = meets_every_majority && lost.len() + ranks.len() > old.voters.len() / 2;
+            (are_most && !is_witnessed).then_some(ranks)
+        };
+        if unfenced(Fence::Copied).is_some() {
+            return Err(Stop::Copied { ranks: self.ranks(|it| it.origin.fence == Fence::Copied) });
+        }
+        // But a whole job that starts on the same folders must resume, on whatever machines.
+        let may_go_on = witness.is_none() || self.is_closed_by_most(old, tail, member_infos);
+        if let Some(ranks) = unfenced(Fence::Moved).filter(|_| !may_go_on) {
+            return Err(Stop::Unfenced { ranks, round: heard.decided().next() });
         }
 
         let ranks = self.fresh.clone();

@@ -1,22 +1,9 @@
 //! Which voters of the last epoch a recovery can rely on: those that have its log, and whose old processes are fenced.
 
 use super::ancestry::Account;
-use super::{Epoch, Memory, RecoveryState};
+use super::{Epoch, Fence, Memory, RecoveryState};
 use coscatter_base::{CommitState, EpochId, MemberInfo, Rank, Round};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// How far a process can rule out that the one which stored its last epoch still serves that. The surest comes first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Fence {
-    /// It is that process, or holds its lock, or knows that it has ended.
-    #[default]
-    Holds,
-    /// It has the same folder on another machine. That may be a snapshot, or have a lock for each machine.
-    Moved,
-    /// It has a copy of the folder, and the process with the original may be alive.
-    Open,
-}
 
 impl RecoveryState {
     /// The voters of `old` whose stores are not among those with these member infos, or are from before that epoch, or
@@ -32,11 +19,12 @@ impl RecoveryState {
         // A copy of a store has its id, so that alone shows nothing.
         // A running process's epoch is chosen before a later one that never began, which a sound disk may have stored.
         let is_running = self.is_running();
-        let is_pending_config =
-            |id| self.epochs().any(|(epoch, _)| epoch.id == id && epoch.descends_from(old.id));
-        // Not one that was copied in `old`: it has not seen what its original has logged since, nor has it that one's lock.
+        // Not one that lacks a commit of `old`: that was founded on a snapshot, which has not seen what came after.
+        let has_all = |epoch: &Epoch| {
+            epoch.ancestor(old.id).is_some_and(|it| it.last_commit >= all.heard.last_commit())
+        };
         let has_pending_config = |it: &Account| {
-            it.epoch.is_some_and(|(.., id)| is_pending_config(id)) && it.origin.copied_in(old.id).is_none()
+            self.epochs().any(|(epoch, _)| it.has(epoch) && (epoch.id == old.id || has_all(epoch)))
         };
         let founders = self.ranks(|it| it.may_have_founded(old) || (is_running && has_pending_config(it)));
         let lost_with = |stale: &[Rank]| {

@@ -43,7 +43,7 @@ impl Vetting {
     pub fn of<'a>(memories: impl Iterator<Item = &'a Memory>, origin: &Origin) -> Vetting {
         Vetting {
             stores: memories
-                .filter_map(|it| Some((origin.since_copy(it.epoch.clone()?), it.given?)))
+                .filter_map(|it| Some((origin.since_move(it.epoch.clone()?), it.given?)))
                 .collect(),
             ..Vetting::default()
         }

@@ -3,8 +3,8 @@
 use super::forks::{come_back_on, forked};
 use super::*;
 use crate::disk::Image;
+use coscatter_base::BlockId;
 use coscatter_base::codec::decode_prefix;
-use coscatter_base::{BlockId, Predecessor};
 use coscatter_control::history::state::Memory;
 
 pub(super) fn images(trial: &Trial) -> Vec<Image> {
@@ -18,12 +18,6 @@ pub(super) fn join_all(trial: &mut Trial) {
 
 pub(super) fn last_commit(trial: &Trial) -> Option<(Round, Outcome)> {
     trial.last_commit(trial.job.newest(Rank(0)))
-}
-
-/// The stop of two hosts of two ranks, of which the second has logged `round`, and the first has gone on without it.
-pub(super) fn disputed(round: u64, later: Option<u64>) -> Stop {
-    let (logged, lacking) = (vec![Rank(2), Rank(3)], vec![Rank(0), Rank(1)]);
-    Stop::Disputed { round: Round(round), logged, lacking, later: later.map(Round) }
 }
 
 /// Backs a job up, and has it commit ten more scatters. Each rank's store is then restored, empty or missed.
@@ -104,79 +98,160 @@ fn a_store_from_before_a_restore_stops_only_its_own_rank_also_after_64_epochs() 
     come_back_on(&mut trial, 1, &abandoned[1]);
 }
 
-/// What a job that is started on a copy of these stores leaves there. It runs apart from `trial`'s.
-pub(super) fn test_the_backup(trial: &Trial, backup: &[Image]) -> Vec<Image> {
-    run_on_the_backup(trial, backup, 0)
+/// How a program is started on a backup, to test it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Way {
+    /// On a copy, after `coscatter store restore`.
+    Restore,
+    /// On a snapshot of the volume, on another machine.
+    Snapshot,
+    /// On a snapshot in the very place of its original.
+    InPlace,
 }
 
-pub(super) fn run_on_the_backup(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
-    run_on_copies(trial, backup, commits, |copy, _| copy.lock.place = 1)
+pub(super) const WAYS: [Way; 3] = [Way::Restore, Way::Snapshot, Way::InPlace];
+
+fn ranks(ranks: std::ops::Range<u32>) -> Vec<Rank> {
+    ranks.map(Rank).collect()
 }
 
-/// How the store of a rank shows that it is a copy.
-pub(super) type Mark = fn(&mut Disk, usize);
-
-pub(super) fn run_on_copies(trial: &Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
-    run_in(job(&trial.job.scenario.places, 0), backup, commits, mark)
-}
-
-pub(super) fn start_on_copies(test: &mut Trial, backup: &[Image], mark: Mark) {
-    test.power_off();
-    test.roll_back();
-    for (rank, image) in backup.iter().enumerate() {
-        let mut copy = Disk::of(image.clone());
-        copy.predecessor = Predecessor::Vouched;
-        mark(&mut copy, rank);
-        test.job.start(Rank(rank as u32), test.job.scenario.places[rank], copy);
+impl Way {
+    /// The stop of two hosts of two ranks, if the second has logged `round`, and the first is on a backup that was tested so.
+    pub fn stop(self, round: u64, later: Option<u64>) -> Option<Stop> {
+        Some(match self {
+            Way::Restore => Stop::Mixed { ranks: ranks(0..2), others: ranks(2..4) },
+            _ => Stop::Disputed {
+                round: Round(round),
+                logged: ranks(2..4),
+                lacking: ranks(0..2),
+                later: later.map(Round),
+            },
+        })
     }
 }
 
-pub(super) fn run_in(mut test: Trial, backup: &[Image], commits: usize, mark: Mark) -> Vec<Image> {
-    start_on_copies(&mut test, backup, mark);
+pub(super) fn empty(rank: usize) -> Image {
+    Image { id: rank as u64, ..Image::default() }
+}
+
+/// What a job that is started on `backup` leaves there. It runs apart from `trial`'s.
+pub(super) fn test_the_backup(trial: &Trial, backup: &[Image], way: Way) -> Vec<Image> {
+    run_in(job(&trial.job.scenario.places, 0), backup, 0, way)
+}
+
+/// The same for so many tests in a row, each with so many `commits`.
+pub(super) fn test_again(
+    trial: &Trial,
+    backup: &[Image],
+    (tests, commits): (u64, usize),
+    way: Way,
+) -> Vec<Image> {
+    (0..tests).fold(backup.to_vec(), |backup, nth| {
+        let mut test = job(&trial.job.scenario.places, 0);
+        // Or all tests would draw the same id for their epochs.
+        test.job.agenda.rng.seed(nth);
+        run_in(test, &backup, commits, way)
+    })
+}
+
+pub(super) fn start_test(test: &mut Trial, backup: &[Image], way: Way) {
+    test.power_off();
+    test.roll_back();
+    let new_name = 1 + backup.iter().map(|it| it.location.inode).max().unwrap();
+    let prepare = |image: &Image| match way {
+        Way::Restore => image.copied().restored(new_name),
+        Way::Snapshot => image.moved(),
+        Way::InPlace => image.clone(),
+    };
+    test.start_all_on(&Vec::from_iter(backup.iter().map(prepare)));
+}
+
+pub(super) fn run_in(mut test: Trial, backup: &[Image], commits: usize, way: Way) -> Vec<Image> {
+    start_test(&mut test, backup, way);
     join_all(&mut test);
     (0..commits).for_each(|_| _ = test.commit_among(&test.newest()));
     test.power_off()
 }
 
-pub(super) fn start_restored(trial: &mut Trial, rank: usize, image: &Image) {
-    let mut disk = Disk::of(image.clone());
-    disk.predecessor = Predecessor::Gone;
-    trial.job.start(Rank(rank as u32), trial.job.scenario.places[rank], disk);
+pub(super) fn start_on_old(trial: &mut Trial, rank: usize, image: &Image) {
+    trial.start_on(rank, image);
     trial.job.lose_disk(Rank(rank as u32), true);
 }
 
+/// Starts a job of three hosts on its `own` stores, but the last host on a `tested` backup. It must stop with no store
+/// changed, and then go on from its last `commit` with empty stores for that host. Gives the stop.
+fn refuse_the_last_host(
+    trial: &mut Trial,
+    own: &[Image],
+    tested: &[Image],
+    commit: Option<(Round, Outcome)>,
+) -> Stop {
+    (4..6).for_each(|rank| trial.job.lose_disk(Rank(rank), true));
+    let stop = trial.refuse(&[&own[..4], &tested[4..]].concat());
+    trial.start_all_on(&[&own[..4], &[empty(4), empty(5)]].concat());
+    join_all(trial);
+    assert_eq!(last_commit(trial), commit);
+    trial.commit_among(&trial.newest());
+    stop
+}
+
+fn assert_last_host_is_named(stop: Option<Stop>) {
+    assert_eq!(stop, Some(Stop::Mixed { ranks: ranks(4..6), others: ranks(0..4) }));
+}
+
 #[test]
-fn a_host_is_restored_from_a_backup_that_has_been_started_and_the_job_goes_on() {
-    for (is_running, restarts) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+fn a_host_on_a_backup_that_has_been_started_stops_the_start_until_it_has_empty_stores() {
+    for (way, tests, restarts) in
+        WAYS.into_iter().flat_map(|it| [(it, 2, 0), (it, 2, 1), (it, 4, 0), (it, 64, 0)])
+    {
         let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
         trial.pass(ms(100));
-        let commit = last_commit(&trial);
-        let tested = test_the_backup(&trial, &test_the_backup(&trial, &images(&trial)));
+        let (commit, tested) = (last_commit(&trial), test_again(&trial, &images(&trial), (tests, 0), way));
         for _ in 0..restarts {
             let stores = trial.power_off();
             trial.start_all_on(&stores);
             join_all(&mut trial);
         }
-        if is_running {
-            trial.newest()[4..].iter().for_each(|&pid| trial.job.kill(pid));
-        } else {
-            let stores = trial.power_off();
-            trial.start_all_on(&stores[..4]);
+        let own = trial.power_off();
+        match refuse_the_last_host(&mut trial, &own, &tested, commit) {
+            Stop::LogLost { .. } if way != Way::Restore => {}
+            stop => assert_last_host_is_named(Some(stop)),
         }
-        (4..6).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+    }
+}
+
+#[test]
+fn a_running_job_goes_on_if_a_host_comes_back_on_a_backup_that_has_been_started() {
+    for (way, restarts) in WAYS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
+        trial.pass(ms(100));
+        let (commit, tested) = (last_commit(&trial), test_again(&trial, &images(&trial), (2, 0), way));
+        for _ in 0..restarts {
+            let stores = trial.power_off();
+            trial.start_all_on(&stores);
+            join_all(&mut trial);
+        }
+        let alive = trial.newest();
+        alive[4..].iter().for_each(|&pid| trial.job.kill(pid));
+        (4..6).for_each(|rank| start_on_old(&mut trial, rank, &tested[rank]));
+        if way == Way::Restore {
+            trial.pass(ms(5000));
+            trial.newest()[4..].iter().for_each(|&pid| assert_last_host_is_named(trial.stop_of(pid)));
+            (4..6).for_each(|rank| _ = trial.start_afresh(rank, 2));
+        }
         join_all(&mut trial);
-        assert_eq!(last_commit(&trial), commit);
+        assert_eq!((last_commit(&trial), &trial.newest()[..4]), (commit, &alive[..4]));
         trial.commit_among(&trial.newest());
     }
 }
 
 /// A survivor that has voted for the open round may have missed its commit, which only the others' lost disks had.
 #[test]
-fn most_voters_on_a_tested_backup_from_before_the_last_restart_stop_a_running_job() {
+fn most_voters_on_a_tested_snapshot_from_before_the_last_restart_stop_a_running_job() {
     let stops = |&delay: &Duration| {
         let mut trial = job(&[0, 0, 1], 0);
         trial.pass(ms(100));
-        let tested = test_the_backup(&trial, &images(&trial));
+        let tested = test_the_backup(&trial, &images(&trial), Way::Snapshot);
         // Or both jobs would draw the same id for their next epochs.
         trial.commit_among(&trial.newest());
         let stores = trial.power_off();
@@ -185,7 +260,7 @@ fn most_voters_on_a_tested_backup_from_before_the_last_restart_stop_a_running_jo
         trial.call();
         trial.pass_time(delay).unwrap();
         pids[..2].iter().for_each(|&pid| trial.job.kill(pid));
-        (0..2).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        (0..2).for_each(|rank| start_on_old(&mut trial, rank, &tested[rank]));
         trial.pass(ms(5000));
         matches!(trial.stop_of(pids[2]), Some(Stop::LogLost { .. }))
     };
@@ -194,11 +269,11 @@ fn most_voters_on_a_tested_backup_from_before_the_last_restart_stop_a_running_jo
 
 #[test]
 fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commit_is_dropped() {
-    let mut rescued = 0;
-    for delay in (0..80).map(|nth| us(250 * nth)) {
+    let mut rescued = Vec::new();
+    for (way, delay) in WAYS.into_iter().flat_map(|it| (0..80).map(move |nth| (it, us(250 * nth)))) {
         let mut trial = job(&[0, 0, 1, 1], 0);
         trial.pass(ms(100));
-        let tested = test_the_backup(&trial, &images(&trial));
+        let tested = test_the_backup(&trial, &images(&trial), way);
         let round = trial.call();
         trial.pass_time(delay).unwrap();
         (2..4).for_each(|pid| trial.job.set_paused(pid, true));
@@ -210,31 +285,37 @@ fn one_of_two_hosts_is_restored_from_a_backup_that_has_been_started_and_no_commi
         let [second, third] = [2, 3].map(|pid| trial.job.processes[pid].disk.image.clone());
         let is_unheard = was_given && stores[2].given.as_ref().is_none_or(|it| it.0 < round);
         (0..2).for_each(|pid| trial.job.kill(pid));
-        (0..2).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        (0..2).for_each(|rank| start_on_old(&mut trial, rank, &tested[rank]));
         let pid = [trial.start_on(2, &second), trial.start_on(3, &third)][0];
         trial.pass(ms(5000));
-        match trial.stop_of(pid) {
-            Some(stop) => assert_eq!(stop, disputed(round.0, None)),
-            None => assert!(!was_given || last_commit(&trial).unwrap().0 == round, "after {delay:?}"),
+        if let Some(stop) = trial.stop_of(pid) {
+            assert_eq!(Some(stop), way.stop(round.0, None));
+            trial.start_all_on(&[empty(0), empty(1), second, third]);
+            join_all(&mut trial);
         }
-        rescued += usize::from(is_unheard && trial.stop_of(pid).is_none());
+        assert!(!was_given || last_commit(&trial).unwrap().0 == round, "{way:?}, after {delay:?}");
+        rescued.extend(is_unheard.then_some(way));
     }
-    assert!(rescued > 0);
+    assert!(WAYS.iter().all(|way| rescued.contains(way)));
 }
 
 #[test]
 fn a_running_job_goes_on_from_its_own_log_if_a_host_on_a_tested_backup_is_killed_as_it_joins() {
-    for (places, delay) in [&[0, 0, 1, 1, 2, 2][..], &[0, 0, 1, 1]]
-        .into_iter()
-        .flat_map(|it| (0..30).map(move |nth| (it, ms(nth))))
-    {
+    let (three, two) = (&[0, 0, 1, 1, 2, 2][..], &[0, 0, 1, 1][..]);
+    let cases = [(three, Way::Restore), (two, Way::Restore), (three, Way::Snapshot), (two, Way::Snapshot)];
+    for ((places, way), delay) in cases.into_iter().flat_map(|it| (0..30).map(move |nth| (it, ms(nth)))) {
         let mut trial = job(places, 0);
         trial.pass(ms(100));
-        let (tested, host) = (test_the_backup(&trial, &images(&trial)), places.len() - 2..places.len());
+        let (tested, host) = (test_the_backup(&trial, &images(&trial), way), places.len() - 2..places.len());
         for _ in 0..2 {
             trial.newest()[host.clone()].iter().for_each(|&pid| trial.job.kill(pid));
-            host.clone().for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+            host.clone().for_each(|rank| start_on_old(&mut trial, rank, &tested[rank]));
             trial.pass_time(delay).unwrap();
+        }
+        if way == Way::Restore {
+            trial.pass(ms(10_000));
+            assert!(matches!(trial.stop_of(trial.newest()[host.start]), Some(Stop::Mixed { .. })));
+            host.for_each(|rank| _ = trial.start_afresh(rank as u32, places[rank]));
         }
         join_all(&mut trial);
         let saved = trial.job.processes[0].disk.image.saved.clone().unwrap();
@@ -246,43 +327,50 @@ fn a_running_job_goes_on_from_its_own_log_if_a_host_on_a_tested_backup_is_killed
 
 #[test]
 fn a_tested_backup_on_one_of_two_hosts_does_not_undo_the_failures_that_the_other_has_saved() {
-    let mut trial = job(&[0, 0, 1, 1], 0);
-    trial.pass(ms(100));
-    let tested = test_the_backup(&trial, &images(&trial));
-    trial.job.kill(3);
-    for _ in 0..6 {
-        trial.call();
-        trial.pass(ms(1500));
+    for way in WAYS {
+        let mut trial = job(&[0, 0, 1, 1], 0);
+        trial.pass(ms(100));
+        let tested = test_the_backup(&trial, &images(&trial), way);
+        trial.job.kill(3);
+        for _ in 0..6 {
+            trial.call();
+            trial.pass(ms(1500));
+        }
+        let failed = trial.job.processes[0].caller.commit_state.decided();
+        assert!(failed > Round(5));
+        trial.job.habits.rest_after = Some(Round(0));
+        let stores = trial.power_off();
+        (2..4).for_each(|rank| trial.job.lose_disk(Rank(rank), true));
+        let sides = match trial.refuse(&[&stores[..2], &tested[2..]].concat()) {
+            Stop::Mixed { ranks, others } if way == Way::Restore => (ranks, others),
+            Stop::Disputed { lacking, logged, .. } if way != Way::Restore => (lacking, logged),
+            stop => panic!("{way:?}: {stop}"),
+        };
+        assert_eq!(sides, (ranks(2..4), ranks(0..2)));
+        trial.start_all_on(&[&stores[..2], &[empty(2), empty(3)]].concat());
+        join_all(&mut trial);
+        assert!(trial.job.processes[trial.job.newest(Rank(0))].caller.commit_state.decided() > failed);
     }
-    let failed = trial.job.processes[0].caller.commit_state.decided();
-    assert!(failed > Round(5));
-    trial.job.habits.rest_after = Some(Round(0));
-    let stores = images(&trial);
-    (0..3).for_each(|pid| trial.job.kill(pid));
-    trial.start_all_on(&stores[..2]);
-    (2..4).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
-    join_all(&mut trial);
-    assert!(trial.job.processes[trial.job.newest(Rank(0))].caller.commit_state.decided() > failed);
 }
 
 #[test]
 fn a_backup_that_has_commits_of_its_own_is_the_one_that_is_named_and_ousts_nobody() {
-    let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
-    trial.pass(ms(2000));
-    let tested = run_on_the_backup(&trial, &images(&trial), 1);
-    let alive = trial.newest();
-    let mut stores = images(&trial);
-    start_restored(&mut trial, 5, &tested[5]);
-    trial.pass(ms(5000));
-    assert_eq!(forked(trial.stop_of(trial.job.newest(Rank(5)))), [5]);
-    assert!(alive.iter().all(|&pid| trial.stop_of(pid).is_none()));
+    for way in [Way::Restore, Way::Snapshot] {
+        let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
+        trial.pass(ms(2000));
+        let tested = run_in(job(&trial.job.scenario.places, 0), &images(&trial), 1, way);
+        let (alive, own, commit) = (trial.newest(), images(&trial), last_commit(&trial));
+        start_on_old(&mut trial, 5, &tested[5]);
+        trial.pass(ms(5000));
+        assert_eq!(forked(trial.stop_of(trial.job.newest(Rank(5)))), [5]);
+        assert!(alive.iter().all(|&pid| trial.stop_of(pid).is_none()));
 
-    alive.into_iter().for_each(|pid| trial.job.kill(pid));
-    stores[4..].clone_from_slice(&tested[4..]);
-    trial.start_all_on(&stores[..4]);
-    (4..6).for_each(|rank| start_restored(&mut trial, rank, &stores[rank]));
-    trial.pass(ms(5000));
-    assert_eq!(forked(trial.stop_of(trial.job.newest(Rank(0)))), [4, 5]);
+        alive.into_iter().for_each(|pid| trial.job.kill(pid));
+        match refuse_the_last_host(&mut trial, &own, &tested, commit) {
+            stop if way == Way::Restore => assert_last_host_is_named(Some(stop)),
+            stop => assert!(matches!(stop, Stop::LogLost { .. }), "{stop}"),
+        }
+    }
 }
 
 #[test]
@@ -293,7 +381,7 @@ fn a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_c
     (0..10).for_each(|_| _ = trial.commit_among(&trial.newest()));
     trial.job.habits.rest_after = Some(Round(0));
     (2..4).for_each(|pid| trial.job.kill(pid));
-    start_restored(&mut trial, 2, &backup[2]);
+    start_on_old(&mut trial, 2, &backup[2]);
     let full = trial.start_afresh(3, 1);
     trial.job.processes[full].disk.health = Health::Full;
     trial.pass(ms(5000));
@@ -301,13 +389,8 @@ fn a_rank_gives_up_its_withheld_blocks_when_another_of_its_host_has_no_room_to_c
     assert!(image.orphans.is_empty() && backup[2].sealed.keys().all(|id| !image.sealed.contains_key(id)));
 }
 
-/// Of two hosts, only the first hears a round commit before both crash. It is restored from a backup that was made before
-/// the round or while it `is_open`, and tested. Gives the stop of each such run, or none if the job has gone on with the commit.
-fn restore_the_host_that_heard(is_gather: bool, is_open: bool, mark: Mark) -> Vec<Option<Stop>> {
-    restore_after(is_gather, is_open, |trial, backup, _| run_on_copies(trial, backup, 0, mark))
-}
-
-/// The same after any `test`, which is given the backup and the crashed stores, and gives what it has made of the first.
+/// Of two hosts, only the first hears a round commit before both crash. It comes back on what a `test` has made of a backup
+/// from before the round, or from while it `is_open`. That is also given the crashed stores. Gives the stop of each such run.
 pub(super) fn restore_after(
     is_gather: bool,
     is_open: bool,
@@ -355,7 +438,7 @@ pub(super) fn restore_in(
         let start = |trial: &mut Trial, is_restored: bool| {
             for (rank, image) in tested[..2].iter().enumerate() {
                 if is_restored {
-                    start_restored(trial, rank, image);
+                    start_on_old(trial, rank, image);
                 } else {
                     trial.start_afresh(rank as u32, 0);
                 }
@@ -375,85 +458,17 @@ pub(super) fn restore_in(
 }
 
 #[test]
-fn a_tested_backup_drops_no_last_gather_and_no_scatter_that_was_open_as_it_was_made() {
-    for (is_gather, is_open) in [(true, false), (false, true)] {
-        for stop in restore_the_host_that_heard(is_gather, is_open, |copy, _| copy.lock.place = 1) {
-            assert_eq!(stop, Some(disputed(2, None)));
-        }
-    }
-}
-
-#[test]
-fn a_backup_of_one_host_that_was_tested_beside_empty_stores_drops_no_commit() {
-    let empty_the_second = |copy: &mut Disk, rank| match rank {
-        0 | 1 => copy.lock.place = 1,
-        _ => *copy = Disk::of(Image { id: rank as u64, ..Image::default() }),
-    };
-    for (is_gather, is_open) in [(true, false), (false, true)] {
-        restore_the_host_that_heard(is_gather, is_open, empty_the_second);
-    }
-}
-
-#[test]
-fn a_snapshot_that_was_tested_on_its_own_machine_drops_no_commit() {
-    restore_the_host_that_heard(false, false, |copy, _| copy.is_displaced = true);
-}
-
-/// The same disks are left by a job that has moved and failed that round, and whose other host is back on old ones.
-#[test]
-#[should_panic(expected = "the loss of one host stops the job")]
-fn known_issue_one_of_two_hosts_on_a_tested_backup_can_stop_the_job() {
-    let stops = restore_the_host_that_heard(true, false, |copy, _| copy.lock.place = 1);
-    assert!(stops.iter().all(Option::is_none), "the loss of one host stops the job");
-}
-
-/// To its stores the test is a restart of the job, after which the other host is back on old disks.
-#[test]
-fn a_snapshot_that_was_tested_in_the_place_of_its_original_drops_no_commit() {
-    for stop in restore_the_host_that_heard(false, false, |_, _| {}) {
-        assert_eq!(stop, Some(disputed(2, None)));
-    }
-}
-
-/// The same disks are left by a job that has moved and made its grid, and whose other hosts are back on old ones.
-#[test]
-#[should_panic(expected = "the loss of one host stops the job: Some(Forked { ranks: [Rank(4), Rank(5)]")]
-fn known_issue_a_host_on_a_backup_that_was_tested_with_a_grid_stops_the_job() {
+fn a_host_on_a_backup_that_was_tested_with_a_grid_is_named() {
     let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
     trial.pass(ms(100));
     let mut test = job(&trial.job.scenario.places, 0);
     // `World::grid` is a gather. The round before it fails for the restart.
     let gathers = Scenario { gather_percent: 100, ..Scenario::clone(&test.job.scenario) };
     test.job.judge.prescribe(Round(3), Shape::of(&gathers, Round(3)));
-    let tested = run_in(test, &images(&trial), 1, |copy, _| copy.lock.place = 1);
+    let tested = run_in(test, &images(&trial), 1, Way::Restore);
     assert!(matches!(tested[4].given, Some((Round(3), Outcome::Gathered(_)))));
-    trial.commit_among(&trial.newest());
+    let commit = trial.commit_among(&trial.newest());
     trial.job.habits.rest_after = Some(Round(0));
-    let stores = trial.power_off();
-    trial.start_all_on(&stores[..4]);
-    (4..6).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
-    trial.pass(ms(5000));
-    let stop = trial.stop_of(trial.job.newest(Rank(0)));
-    assert!(stop.is_none(), "the loss of one host stops the job: {stop:?}");
-}
-
-#[test]
-fn a_backup_is_known_for_one_after_as_many_tests_as_an_epoch_has_ancestors() {
-    for tests in [4, 64] {
-        let mut trial = job(&[0, 0, 1, 1, 2, 2], 0);
-        trial.pass(ms(100));
-        let commit = last_commit(&trial);
-        let test = |backup: Vec<Image>, nth| {
-            let mut test = job(&trial.job.scenario.places, 0);
-            // Or all tests would draw the same id for their epochs.
-            test.job.agenda.rng.seed(nth);
-            run_in(test, &backup, 0, |copy, _| copy.is_displaced = true)
-        };
-        let tested = (0..tests).fold(images(&trial), test);
-        let stores = trial.power_off();
-        trial.start_all_on(&stores[..4]);
-        (4..6).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
-        join_all(&mut trial);
-        assert_eq!(last_commit(&trial), commit);
-    }
+    let own = trial.power_off();
+    assert_last_host_is_named(Some(refuse_the_last_host(&mut trial, &own, &tested, commit)));
 }

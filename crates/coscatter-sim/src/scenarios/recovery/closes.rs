@@ -127,8 +127,7 @@ fn voters_on_copied_stores_fail_no_close_that_their_hung_predecessors_can_decide
     (0..2).for_each(|pid| trial.job.set_paused(pid, true));
     trial.pass(ms(1500));
     for rank in 0..2 {
-        let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
-        copy.lock.place = 1;
+        let copy = Disk::of(trial.job.processes[rank].disk.image.copied());
         trial.job.start(Rank(rank as u32), 2, copy);
         trial.job.lose_disk(Rank(rank as u32), true);
     }

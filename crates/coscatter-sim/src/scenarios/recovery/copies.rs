@@ -1,19 +1,27 @@
 //! Voters that start on copies of their stores, while the processes with the originals may only hang.
 
+use super::backups::{images, join_all, last_commit};
 use super::forks::forked;
 use super::*;
-use coscatter_base::Predecessor;
+use crate::disk::Image;
+use crate::job::restore;
 
-fn start_on_a_copy(trial: &mut Trial, rank: usize, predecessor: Predecessor) {
-    let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
-    (copy.lock.place, copy.predecessor) = (1, predecessor);
-    trial.job.start(Rank(rank as u32), 2, copy);
+/// What becomes of a store on its way to another machine.
+type Transfer = fn(&Image) -> Image;
+
+fn start_elsewhere(trial: &mut Trial, rank: usize, transfer: Transfer) {
+    let disk = Disk::of(transfer(&trial.job.processes[rank].disk.image));
+    trial.job.start(Rank(rank as u32), 2, disk);
 }
 
-/// Ranks 0 and 1, two of the three voters, hang so long after a round is called, and are started on copies of their
-/// stores, where they `find` this of them. Rank 2 survives, or restarts too. Then the two wake. Gives the outcomes that
+fn copied(ranks: &[u32]) -> Stop {
+    Stop::Copied { ranks: ranks.iter().copied().map(Rank).collect() }
+}
+
+/// Ranks 0 and 1, two of the three voters, hang so long after a round is called, and are started on their stores
+/// after a `transfer`. Rank 2 survives, or restarts too. Then the two wake. Gives the outcomes that
 /// any caller has heard of that round.
-fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, find: Predecessor) -> (Trial, Vec<bool>) {
+fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, transfer: Transfer) -> (Trial, Vec<bool>) {
     let mut trial = job(&[0, 0, 1], 1);
     trial.pass(ms(100));
     let round = trial.call();
@@ -25,7 +33,7 @@ fn copy_the_stores_of_a_hung_host(delay: Duration, survives: bool, find: Predece
         restart(&mut trial.job, 2, Fate::Intact, false);
     }
     for rank in 0..2 {
-        start_on_a_copy(&mut trial, rank, find);
+        start_elsewhere(&mut trial, rank, transfer);
         // The judge is to go on, so that the callers' commit states tell the whole story.
         trial.job.lose_disk(Rank(rank as u32), true);
     }
@@ -41,36 +49,33 @@ fn is_split(commits: &[bool]) -> bool {
     commits.contains(&true) && commits.contains(&false)
 }
 
-/// Kills the old processes and starts all ranks again, as the error says to.
-fn vouch_and_resume(trial: &mut Trial) {
-    (0..2).for_each(|pid| trial.job.kill(pid));
-    for pid in trial.newest() {
-        trial.job.processes[pid].disk.predecessor = Predecessor::Vouched;
-        restart(&mut trial.job, pid, Fate::Intact, false);
-    }
-    trial.await_join(trial.job.newest(Rank(2)));
-}
-
 #[test]
 fn voters_on_copied_stores_fail_no_round_that_their_hung_predecessors_can_commit() {
-    for find in [Predecessor::Unknown, Predecessor::Elsewhere] {
+    let moved = Stop::Unfenced { ranks: vec![Rank(0), Rank(1)], round: Round(2) };
+    for (transfer, expected) in [(Image::copied as Transfer, copied(&[0, 1])), (Image::moved, moved)] {
         let mut refusals = 0;
         for delay in (0..80).map(|nth| us(250 * nth)) {
-            let (mut trial, commits) = copy_the_stores_of_a_hung_host(delay, true, find);
+            let (mut trial, commits) = copy_the_stores_of_a_hung_host(delay, true, transfer);
             assert!(!is_split(&commits), "after {delay:?}");
             assert_eq!(trial.stop_of(2), None, "after {delay:?}");
             let Some(stop) = trial.stop_of(3) else { continue };
-            assert_eq!(stop, Stop::Unfenced { ranks: vec![Rank(0), Rank(1)], round: Round(2) });
+            assert_eq!(stop, expected);
             refusals += 1;
-            trial.job.kill(2);
-            vouch_and_resume(&mut trial);
+            // As each error says to.
+            if matches!(stop, Stop::Copied { .. }) {
+                restore(&mut trial.job);
+            } else {
+                (0..3).for_each(|pid| trial.job.kill(pid));
+                trial.newest().into_iter().for_each(|pid| restart(&mut trial.job, pid, Fate::Intact, false));
+            }
+            trial.await_join(trial.job.newest(Rank(2)));
         }
         assert!((1..80).contains(&refusals), "{refusals} of 80 were refused");
     }
 }
 
 #[test]
-fn survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_are_vouched_for() {
+fn survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_have_the_originals() {
     let mut refusals = 0;
     for delay in (0..80).map(|nth| us(250 * nth)) {
         let mut trial = job(&[0, 0, 1], 1);
@@ -79,13 +84,12 @@ fn survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_are_vo
         trial.pass_time(delay).unwrap();
         trial.job.habits.rest_after = Some(Round(0));
         (0..2).for_each(|pid| trial.job.kill(pid));
-        (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
+        (0..2).for_each(|rank| start_elsewhere(&mut trial, rank, Image::copied));
         trial.pass(ms(5000));
-        for pid in 3..5 {
-            if trial.stop_of(pid).is_some() {
+        for rank in 0..2 {
+            if trial.stop_of(3 + rank).is_some() {
                 refusals += 1;
-                trial.job.processes[pid].disk.predecessor = Predecessor::Vouched;
-                restart(&mut trial.job, pid, Fate::Intact, false);
+                start_elsewhere(&mut trial, rank, Image::clone);
             }
         }
         assert_eq!(trial.newest()[2], 2);
@@ -97,44 +101,118 @@ fn survivors_wait_while_voters_on_copies_are_refused_and_go_on_once_those_are_vo
 #[test]
 fn a_whole_job_that_restarts_on_copies_of_live_stores_fails_no_round_that_the_old_voters_commit() {
     for delay in (0..80).map(|nth| us(250 * nth)) {
-        let (trial, commits) = copy_the_stores_of_a_hung_host(delay, false, Predecessor::Unknown);
+        let (trial, commits) = copy_the_stores_of_a_hung_host(delay, false, Image::copied);
         assert!(!is_split(&commits), "one round has both committed and failed");
-        for pid in trial.newest() {
-            assert!(matches!(trial.stop_of(pid), Some(Stop::Unfenced { .. })), "after {delay:?}");
-        }
+        trial.newest().into_iter().for_each(|pid| assert_eq!(trial.stop_of(pid), Some(copied(&[0, 1]))));
     }
-    vouch_and_resume(&mut copy_the_stores_of_a_hung_host(ms(0), false, Predecessor::Alive).0);
 }
 
 #[test]
 fn a_process_that_is_shut_out_by_a_history_without_its_commit_says_so() {
-    let runs = (0..80).map(|nth| copy_the_stores_of_a_hung_host(us(250 * nth), false, Predecessor::Vouched));
+    let runs = (0..80).map(|nth| copy_the_stores_of_a_hung_host(us(250 * nth), false, Image::moved));
     let (trial, _) = runs.into_iter().find(|(_, commits)| is_split(commits)).unwrap();
     assert_eq!(forked(trial.stop_of(0)), [0]);
 }
 
 #[test]
-fn a_whole_job_resumes_unasked_on_the_same_folders_or_if_most_old_voters_are_known_to_be_dead() {
-    use Predecessor::{Alive, Elsewhere, Gone};
-    for finds in [[Elsewhere; 2], [Gone; 2], [Gone, Alive]] {
+fn a_whole_job_resumes_unasked_on_the_same_folders_or_if_few_voters_are_on_copies() {
+    for transfers in
+        [[Image::moved as Transfer; 2], [Image::clone, Image::copied], [Image::moved, Image::copied]]
+    {
         let mut trial = job(&[0, 0, 1], 1);
+        let commit = last_commit(&trial);
         trial.power_off();
         restart(&mut trial.job, 2, Fate::Intact, false);
-        (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, finds[rank]));
-        trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+        (0..2).for_each(|rank| start_elsewhere(&mut trial, rank, transfers[rank]));
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), commit);
+    }
+}
+
+/// The judge excuses no loss here.
+#[test]
+fn a_job_resumes_on_copies_only_after_a_restore_whether_it_has_crashed_or_closed() {
+    for (places, has_closed) in
+        [&[0][..], &[0, 1], &[0, 0, 1]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut trial = job(places, 0);
+        trial.pass(ms(100));
+        let commit = last_commit(&trial);
+        if has_closed {
+            trial.job.habits.close_at = Some(0);
+            trial.call();
+            trial.until("the close", |job| job.processes.iter().all(|it| it.node.is_none())).unwrap();
+            trial.job.habits.close_at = None;
+        }
+        let copies = Vec::from_iter(trial.power_off().iter().map(Image::copied));
+        assert_eq!(trial.refuse(&copies), copied(&Vec::from_iter(0..places.len() as u32)));
+        restore(&mut trial.job);
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial), commit);
     }
 }
 
 #[test]
-fn a_job_that_has_closed_resumes_unasked_on_copies_of_its_stores() {
-    let mut trial = job(&[0, 0, 1], 1);
-    trial.job.habits.close_at = Some(0);
-    trial.call();
-    trial.until("the close", |job| job.processes.iter().all(|it| it.node.is_none())).unwrap();
-    trial.job.habits.close_at = None;
-    restart(&mut trial.job, 2, Fate::Intact, false);
-    (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
-    trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
+fn a_restore_that_has_missed_a_store_or_used_two_names_stops_the_start_until_it_is_made_whole() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.pass(ms(100));
+    let (commit, mut stores) =
+        (last_commit(&trial), Vec::from_iter(trial.power_off().iter().map(Image::copied)));
+    let mixed = Stop::Mixed { ranks: vec![Rank(2)], others: vec![Rank(0), Rank(1)] };
+    stores = vec![stores[0].restored(1), stores[1].restored(1), stores[2].clone()];
+    assert_eq!(trial.refuse(&stores), mixed);
+    stores[2] = stores[2].restored(2);
+    assert_eq!(trial.refuse(&stores), mixed);
+    trial.start_all_on(&Vec::from_iter(stores.iter().map(|it| it.restored(1))));
+    join_all(&mut trial);
+    assert_eq!(last_commit(&trial), commit);
+}
+
+#[test]
+fn a_copy_stays_one_after_it_has_saved_a_promise() {
+    let mut trial = job(&[0, 1, 2], 0);
+    trial.pass(ms(100));
+    let mut stores = trial.power_off();
+    stores[0] = stores[0].copied();
+    trial.start_all_on(&stores);
+    while images(&trial)[0].saved == stores[0].saved {
+        trial.advance().unwrap();
+    }
+    let promised = trial.power_off().remove(0);
+    assert_eq!(trial.refuse(&[promised, stores[1].copied(), stores[2].clone()]), copied(&[0, 1]));
+}
+
+/// They are another job, and may commit what they like. But they must take no part in the restored one.
+#[test]
+fn originals_that_wake_after_a_restore_neither_join_the_restored_job_nor_change_it() {
+    for (delay, absent) in (0..40).flat_map(|nth| [(us(500 * nth), None), (us(500 * nth), Some(2))]) {
+        let mut trial = job(&[0, 1, 2], 0);
+        trial.pass(ms(100));
+        trial.call();
+        trial.pass_time(delay).unwrap();
+        trial.job.habits.rest_after = Some(Round(0));
+        let stores = Vec::from_iter(images(&trial).iter().map(|it| it.copied().restored(1)));
+        // A paused process would keep the seed's address.
+        trial.job.kill(0);
+        (1..3).for_each(|pid| trial.job.set_paused(pid, true));
+        trial.pass(ms(1500));
+        trial.roll_back();
+        let pids =
+            Vec::from_iter((0..3).filter(|&it| Some(it) != absent).map(|it| trial.start_on(it, &stores[it])));
+        trial.pass(ms(3000));
+        let commit = absent.is_none().then(|| last_commit(&trial));
+        (1..3).for_each(|pid| trial.job.set_paused(pid, false));
+        trial.pass(ms(15_000));
+        match commit {
+            Some(commit) => {
+                assert!(
+                    pids.iter().all(|&pid| trial.stop_of(pid).is_none()) && last_commit(&trial) == commit
+                );
+                assert!((1..3).all(|pid| trial.stop_of(pid).is_some()));
+            }
+            None => assert!(pids.iter().all(|&pid| !trial.job.processes[pid].caller.has_joined)),
+        }
+    }
 }
 
 #[test]
@@ -149,13 +227,11 @@ fn a_close_in_one_log_does_not_count_twice_if_two_ranks_start_on_copies_of_it() 
     trial.job.habits.close_at = None;
     let stores = trial.power_off();
     for (rank, of) in [0, 0, 2].into_iter().enumerate() {
-        let mut copy = Disk::of(stores[of].clone());
-        copy.lock.place = 1;
-        trial.job.start(Rank(rank as u32), 1, copy);
+        trial.job.start(Rank(rank as u32), 1, Disk::of(stores[of].copied()));
     }
     trial.roll_back();
     trial.pass(ms(5000));
-    assert!(matches!(trial.stop_of(3), Some(Stop::Unfenced { .. })), "{:?}", trial.stop_of(3));
+    assert_eq!(trial.stop_of(3), Some(copied(&[0, 1, 2])));
 }
 
 /// The new ranks read the bytes of a power loss, and the old ones see a pause.
@@ -163,21 +239,9 @@ fn a_close_in_one_log_does_not_count_twice_if_two_ranks_start_on_copies_of_it() 
 #[should_panic(expected = "one round has both committed and failed")]
 fn known_issue_a_job_that_restarts_on_snapshots_of_whole_volumes_does_not_fence_its_hung_processes() {
     for delay in (0..80).map(|nth| us(250 * nth)) {
-        let (_, commits) = copy_the_stores_of_a_hung_host(delay, false, Predecessor::Elsewhere);
+        let (_, commits) = copy_the_stores_of_a_hung_host(delay, false, Image::moved);
         assert!(!is_split(&commits), "one round has both committed and failed");
     }
-}
-
-/// Nothing tells it that the processes which had the originals do not only hang.
-#[test]
-#[should_panic(expected = "it needs the user's word")]
-fn known_issue_a_job_that_has_crashed_does_not_resume_unasked_on_copies_on_other_machines() {
-    let mut trial = job(&[0, 0, 1], 1);
-    trial.power_off();
-    restart(&mut trial.job, 2, Fate::Intact, false);
-    (0..2).for_each(|rank| start_on_a_copy(&mut trial, rank, Predecessor::Unknown));
-    trial.pass(ms(5000));
-    assert!(!matches!(trial.stop_of(3), Some(Stop::Unfenced { .. })), "it needs the user's word");
 }
 
 #[test]
@@ -195,12 +259,11 @@ fn a_sealed_detached_rank_is_found_again_though_the_sibling_that_spoke_for_it_is
         trial.job.habits.rest_after = Some(Round(0));
         (0..3).for_each(|pid| trial.job.kill(pid));
         for rank in 0..3 {
-            let mut copy = Disk::of(trial.job.processes[rank].disk.image.clone());
-            copy.lock.place = 1;
+            let copy = Disk::of(trial.job.processes[rank].disk.image.copied());
             trial.job.start(Rank(rank as u32), rank.min(1), copy);
         }
         trial.pass(ms(5000));
-        assert!(matches!(trial.stop_of(5), Some(Stop::Unfenced { .. })), "{:?}", trial.stop_of(5));
+        assert!(matches!(trial.stop_of(5), Some(Stop::Copied { .. })), "{:?}", trial.stop_of(5));
         if is_killed {
             trial.job.kill(3)
         } else {
@@ -208,9 +271,10 @@ fn a_sealed_detached_rank_is_found_again_though_the_sibling_that_spoke_for_it_is
         }
         trial.pass(ms(2000));
         trial.start_afresh(3, 1);
-        for pid in 5..8 {
-            trial.job.processes[pid].disk.predecessor = Predecessor::Vouched;
-            restart(&mut trial.job, pid, Fate::Intact, false);
+        for (rank, original) in
+            (0..3).map(|pid| (pid, trial.job.processes[pid].disk.image.clone())).collect::<Vec<_>>()
+        {
+            trial.start_on(rank, &original);
         }
         trial.newest().into_iter().for_each(|pid| trial.await_join(pid));
     }

@@ -1,8 +1,8 @@
 //! A last commit that only a lost host had heard, when that host is restored from a backup whose test has left odd traces.
 
 use super::backups::{
-    disputed, images, join_all, restore_after, restore_in, run_in, run_on_copies, run_on_the_backup,
-    start_on_copies,
+    WAYS, Way, empty, images, join_all, restore_after, restore_in, run_in, start_test, test_again,
+    test_the_backup,
 };
 use super::*;
 use crate::disk::Image;
@@ -16,72 +16,82 @@ fn memory(image: &Image) -> Memory {
     decode_prefix(image.saved.as_ref().unwrap()).unwrap().0
 }
 
-fn assert_disputed(stops: Vec<Option<Stop>>) {
-    for stop in stops {
-        assert_eq!(stop, Some(disputed(2, None)));
+/// Each of these `stops` names both sides. `restore_after` has seen to it that empty stores then resume the job with the commit.
+fn check(stops: Vec<Option<Stop>>, expected: Option<Stop>) {
+    stops.into_iter().for_each(|stop| assert_eq!(stop, expected));
+}
+
+fn ways_and_rounds() -> impl Iterator<Item = (Way, (bool, bool))> {
+    WAYS.into_iter().flat_map(|way| LAST_ROUNDS.map(|round| (way, round)))
+}
+
+#[test]
+fn a_tested_backup_drops_no_last_round_that_only_the_lost_host_had_heard() {
+    for (way, (is_gather, is_open)) in ways_and_rounds().chain(WAYS.map(|way| (way, (false, false)))) {
+        let test = |trial: &mut Trial, backup: &[Image], _: &mut [Image]| test_the_backup(trial, backup, way);
+        check(restore_after(is_gather, is_open, test), way.stop(2, None));
     }
-}
-
-/// Tests `backup` 65 times in a row, each with so many `commits`. The last epoch no longer records the job's.
-fn test_65_times(trial: &Trial, backup: &[Image], commits: usize) -> Vec<Image> {
-    (0..65).fold(backup.to_vec(), |backup, nth| {
-        let mut test = job(&trial.job.scenario.places, 0);
-        // Or all tests would draw the same id for their epochs.
-        test.job.agenda.rng.seed(nth);
-        run_in(test, &backup, commits, |copy, _| copy.is_displaced = true)
-    })
-}
-
-fn empty(rank: usize) -> Disk {
-    Disk::of(Image { id: rank as u64, ..Image::default() })
 }
 
 #[test]
 fn a_backup_that_was_tested_with_a_scatter_drops_no_commit() {
-    for (is_gather, is_open) in LAST_ROUNDS {
-        for stop in restore_after(is_gather, is_open, |trial, backup, _| run_on_the_backup(trial, backup, 1))
-        {
-            assert_eq!(stop, Some(disputed(2, Some(3))));
-        }
+    for (way, (is_gather, is_open)) in ways_and_rounds() {
+        let test =
+            |_: &mut Trial, backup: &[Image], _: &mut [Image]| run_in(job(&[0, 0, 1, 1], 0), backup, 1, way);
+        check(restore_after(is_gather, is_open, test), way.stop(2, Some(3)));
     }
 }
 
 /// The other host has promised the number of the test's epoch, in a recovery of its own that was cut short too.
 #[test]
 fn a_backup_whose_test_was_killed_as_it_joined_drops_no_commit() {
-    let kill_both = |trial: &mut Trial, backup: &[Image], stores: &mut [Image]| {
-        let (mut test, number) = (job(&trial.job.scenario.places, 0), memory(&backup[0]).promised + 1);
-        start_on_copies(&mut test, backup, |copy, _| copy.lock.place = 1);
-        while images(&test)[..2].iter().any(|it| memory(it).epoch.unwrap().number < number) {
-            test.advance().unwrap();
-        }
-        (0..2).for_each(|rank| _ = trial.start_afresh(rank, 0));
-        (2..4).for_each(|rank| _ = trial.start_on(rank, &stores[rank]));
-        while images(trial)[2..].iter().any(|it| memory(it).promised < number) {
-            trial.advance().unwrap();
-        }
-        stores[2..].clone_from_slice(&trial.power_off()[2..]);
-        test.power_off()
-    };
-    for (is_gather, is_open) in LAST_ROUNDS {
-        assert_disputed(restore_after(is_gather, is_open, kill_both));
+    for (way, (is_gather, is_open)) in ways_and_rounds() {
+        let kill_both = |trial: &mut Trial, backup: &[Image], stores: &mut [Image]| {
+            let (mut test, number) = (job(&trial.job.scenario.places, 0), memory(&backup[0]).promised + 1);
+            start_test(&mut test, backup, way);
+            while images(&test)[..2].iter().any(|it| memory(it).epoch.unwrap().number < number) {
+                test.advance().unwrap();
+            }
+            (0..2).for_each(|rank| _ = trial.start_afresh(rank, 0));
+            (2..4).for_each(|rank| _ = trial.start_on(rank, &stores[rank]));
+            while images(trial)[2..].iter().any(|it| memory(it).promised < number) {
+                trial.advance().unwrap();
+            }
+            stores[2..].clone_from_slice(&trial.power_off()[2..]);
+            test.power_off()
+        };
+        check(restore_after(is_gather, is_open, kill_both), way.stop(2, None));
     }
 }
 
+/// The last epoch no longer records the job's.
 #[test]
 fn a_backup_that_was_tested_more_often_than_an_epoch_has_ancestors_drops_no_commit() {
-    assert_disputed(restore_after(false, false, |trial, backup, _| test_65_times(trial, backup, 0)));
+    for (way, commits) in [(Way::Restore, 0), (Way::Snapshot, 0), (Way::Snapshot, 1)] {
+        let test = |trial: &mut Trial, backup: &[Image], _: &mut [Image]| {
+            // The judge has not seen the calls of the tests.
+            if commits > 0 {
+                trial.roll_back();
+            }
+            test_again(trial, backup, (65, commits), way)
+        };
+        check(restore_after(false, false, test), way.stop(2, (commits > 0).then_some(131)));
+    }
 }
 
+/// The stores that come back may all have been made by the test, like those of a spare that the job has taken in.
 #[test]
-fn a_backup_that_lacked_a_store_when_it_was_tested_drops_no_commit() {
-    let lose_one = |copy: &mut Disk, rank| match rank {
-        1 => *copy = empty(rank),
-        _ => copy.lock.place = 1,
-    };
-    assert_disputed(restore_after(false, false, |trial, backup, _| {
-        run_on_copies(trial, backup, 0, lose_one)
-    }));
+fn a_backup_that_lacked_some_stores_when_it_was_tested_drops_no_commit() {
+    for (way, (is_gather, is_open)) in ways_and_rounds().chain(WAYS.map(|way| (way, (false, false)))) {
+        for lacking in [1..2, 0..2, 2..4] {
+            let test = |trial: &mut Trial, backup: &[Image], _: &mut [Image]| {
+                let mut backup = backup.to_vec();
+                lacking.clone().for_each(|rank| backup[rank] = empty(rank));
+                test_the_backup(trial, &backup, way)
+            };
+            check(restore_after(is_gather, is_open, test), way.stop(2, None));
+        }
+    }
 }
 
 #[test]
@@ -94,35 +104,37 @@ fn hosts_that_were_backed_up_in_two_epochs_and_tested_together_drop_no_commit() 
         join_all(&mut trial);
         trial
     };
-    let test = |trial: &mut Trial, backup: &[Image], _: &mut [Image]| {
-        let mut test = job(&trial.job.scenario.places, 0);
-        // Or it would draw the id of the job's epoch.
-        test.job.agenda.rng.seed(1);
-        run_in(test, &[&earlier[..2], &backup[2..]].concat(), 0, |copy, _| copy.lock.place = 1)
-    };
-    for is_gather in [false, true] {
-        for stop in restore_in(restart, is_gather, false, test).into_iter().flatten() {
-            assert_eq!(stop, disputed(3, None));
-        }
+    for (way, is_gather) in WAYS.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+        let test = |trial: &mut Trial, backup: &[Image], _: &mut [Image]| {
+            let mut test = job(&trial.job.scenario.places, 0);
+            // Or it would draw the id of the job's epoch.
+            test.job.agenda.rng.seed(1);
+            run_in(test, &[&earlier[..2], &backup[2..]].concat(), 0, way)
+        };
+        check(restore_in(restart, is_gather, false, test), way.stop(3, None));
     }
 }
 
-/// The same disks are left by a job that has gone on from that commit for 65 epochs, and has one host on old ones.
+/// The commit was open at a crash, and it is the next epoch's beginning that has decided it.
 #[test]
-fn a_backup_that_was_tested_65_times_with_commits_drops_no_commit() {
-    restore_after(false, false, |trial, backup, _| {
-        // The judge has not seen the calls of the tests.
-        trial.roll_back();
-        test_65_times(trial, backup, 1)
-    });
-}
-
-/// The restored stores were made by the test, so none is a copy. They are like those of a spare that the job has taken in.
-#[test]
-fn a_backup_that_lacked_the_restored_host_when_it_was_tested_drops_no_commit() {
-    let lose_the_first = |copy: &mut Disk, rank| match rank {
-        0 | 1 => *copy = empty(rank),
-        _ => copy.lock.place = 1,
+fn a_snapshot_with_a_later_term_drops_no_commit_that_a_later_epoch_has_begun_with() {
+    use coscatter_control::history::state::{Epoch, EpochConfig, RecoveryState};
+    let mut trial = job(&[0, 1], 0);
+    trial.pass(ms(100));
+    let (before, round) = (memory(&images(&trial)[0]), trial.call());
+    trial.commit(round).unwrap();
+    let (first, with_it) = (before.epoch.unwrap(), memory(&images(&trial)[0]).tail.commit_state);
+    let child = |number, commit_state: &CommitState, term| {
+        let epoch = Epoch { id: coscatter_base::EpochId(number), number, ..first.clone() };
+        let epoch = epoch.after(&first, commit_state.last_commit(), term);
+        Memory::of(&EpochConfig { epoch, commit_state: commit_state.clone(), extra_replicas: Vec::new() })
     };
-    restore_after(false, false, |trial, backup, _| run_on_copies(trial, backup, 0, lose_the_first));
+    let mut all = RecoveryState::of(Rank(0), child(3, &before.heard, 9), None, true, &[]);
+    all.merge(RecoveryState::of(Rank(1), child(2, &with_it, 1), None, true, &[]));
+    let roster = trial.job.processes[0].roster.clone().unwrap();
+    let adopted = all.adopt(&trial.job.scenario.job_config, roster.member_infos(), first, false);
+    assert_eq!(
+        adopted,
+        Err(Stop::Disputed { round, logged: vec![Rank(1)], lacking: vec![Rank(0)], later: None })
+    );
 }

@@ -1,7 +1,7 @@
 //! A process is left over from a launch whose other machines have fallen silent, and the next launch begins on spares.
 
 use super::*;
-use coscatter_base::{Intent, Predecessor, Topic};
+use coscatter_base::{Intent, Topic};
 
 fn launch_as(trial: &mut Trial, pid: Pid, launch: u64) {
     let intent = Intent { answers: [(Topic::Launch, launch)].into(), ..Intent::default() };
@@ -23,7 +23,7 @@ fn launch_beside(left: usize, seeds: &[usize], shared: bool) -> (Trial, Option<S
     trial.pass(ms(10_000));
     for rank in others {
         let mut disk = std::mem::take(&mut trial.job.processes[rank].disk);
-        (disk.lock.place, disk.predecessor) = (1, Predecessor::Elsewhere);
+        disk.image = disk.image.moved();
         if !shared {
             disk = Disk::empty(&mut trial.job.agenda.rng);
         }

@@ -1,29 +1,22 @@
-//! Jobs whose stores have been copied, and whose epochs must not pass for those of a tested backup, nor the other way about.
+//! Jobs whose stores have moved, and whose epochs must not pass for those of a tested backup, nor the other way about.
 
-use super::backups::{images, join_all, last_commit, start_restored, test_the_backup};
+use super::backups::{WAYS, Way, empty, images, join_all, last_commit, start_on_old, test_the_backup};
 use super::*;
 use crate::disk::Image;
-use coscatter_base::Predecessor;
 use coscatter_base::codec::decode_prefix;
 use coscatter_control::history::state::Memory;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Past {
     Stayed,
-    /// To other folders, or on machines of other names.
+    /// To other folders, by a restore.
     Moved,
-    /// The same folders, on devices of other numbers.
-    Renumbered,
-    /// It has stayed, but one voter is restored from a backup that was never started, just as the round fails.
+    /// The same folders, on machines of other names.
+    Renamed,
+    /// It has stayed, but one voter is on a copy of a backup that was never started, just as the round fails.
     Restored,
     /// It moves in the very recovery that fails the round.
     Moving,
-}
-
-fn start_at(trial: &mut Trial, rank: usize, image: &Image, place: u64, is_displaced: bool) {
-    let mut disk = Disk::of(image.clone());
-    (disk.lock.place, disk.is_displaced, disk.predecessor) = (place, is_displaced, Predecessor::Gone);
-    trial.job.start(Rank(rank as u32), trial.job.scenario.places[rank], disk);
 }
 
 fn has_logged(image: &Image, round: Round) -> bool {
@@ -43,16 +36,7 @@ fn bring_back_an_overruled_commit(places: &[usize], past: Past, more: usize) {
             Some(Stop::Disputed { round, logged, lacking, later })
         );
         for (rank, image) in trial.power_off().iter().enumerate() {
-            match places[rank] {
-                0 => _ = trial.start_afresh(rank as u32, 0),
-                _ => start_at(
-                    &mut trial,
-                    rank,
-                    image,
-                    u64::from(matches!(past, Past::Moved | Past::Moving)),
-                    false,
-                ),
-            }
+            trial.start_on(rank, &if places[rank] == 0 { empty(rank) } else { image.clone() });
         }
         join_all(&mut trial);
     }
@@ -66,10 +50,15 @@ fn start_with_an_overruled_commit(
     past: Past,
     more: usize,
 ) -> (Trial, Option<(Round, Outcome)>) {
-    let (mut trial, place) = (job(places, 0), u64::from(past == Past::Moved));
+    let mut trial = job(places, 0);
     let is_first = |rank: usize| places[rank] == 0;
-    for (rank, image) in trial.power_off().iter().enumerate() {
-        start_at(&mut trial, rank, image, place, past == Past::Renumbered);
+    for (rank, image) in trial.power_off().into_iter().enumerate() {
+        let image = match past {
+            Past::Moved => image.copied().restored(1),
+            Past::Renamed => image.moved(),
+            _ => image,
+        };
+        trial.start_on(rank, &image);
     }
     trial.commit_among(&trial.newest());
     trial.pass(ms(100));
@@ -88,15 +77,12 @@ fn start_with_an_overruled_commit(
     trial.job.habits.rest_after = Some(Round(0));
     let own = trial.power_off();
     assert!(has_logged(&own[0], round));
-    let place = place + u64::from(past == Past::Moving);
     for (rank, image) in crashed.iter().enumerate() {
         match rank {
             _ if is_first(rank) => _ = trial.start_afresh(rank as u32, 0),
-            1 if past == Past::Restored => {
-                start_at(&mut trial, rank, &backup[rank], 1, false);
-                trial.job.lose_disk(Rank(1), true);
-            }
-            _ => start_at(&mut trial, rank, image, place, false),
+            1 if past == Past::Restored => start_on_old(&mut trial, rank, &backup[rank].copied()),
+            _ if past == Past::Moving => _ = trial.start_on(rank, &image.moved()),
+            _ => _ = trial.start_on(rank, image),
         }
     }
     join_all(&mut trial);
@@ -105,7 +91,7 @@ fn start_with_an_overruled_commit(
     let commit = last_commit(&trial);
     assert_ne!(commit.as_ref().unwrap().0, round);
     for (rank, image) in trial.power_off().iter().enumerate() {
-        start_at(&mut trial, rank, if is_first(rank) { &own[rank] } else { image }, place, false);
+        trial.start_on(rank, if is_first(rank) { &own[rank] } else { image });
         if is_first(rank) {
             trial.job.lose_disk(Rank(rank as u32), true);
         }
@@ -117,7 +103,7 @@ fn start_with_an_overruled_commit(
 #[test]
 fn a_job_that_has_once_moved_takes_no_later_epoch_of_its_own_for_a_tested_backup() {
     for places in [&[0, 1][..], &[0, 0, 1, 1], &[0, 1, 2], &[0, 0, 1, 1, 2, 2], &[0, 1, 2, 3, 4]] {
-        for past in [Past::Stayed, Past::Moved, Past::Renumbered] {
+        for past in [Past::Stayed, Past::Moved, Past::Renamed] {
             [0, 4].into_iter().for_each(|more| bring_back_an_overruled_commit(places, past, more));
         }
     }
@@ -150,7 +136,7 @@ fn a_job_that_has_moved_and_lost_the_states_of_most_voters_names_those_and_not_i
     trial.commit_among(&trial.newest());
     trial.job.habits.rest_after = Some(Round(0));
     for (rank, image) in trial.power_off().iter().enumerate() {
-        start_at(&mut trial, rank, image, 0, true);
+        trial.start_on(rank, &image.copied().restored(1));
     }
     join_all(&mut trial);
     // The labels of their blocks are from before the last commit, as are the stores of a job that has not been tested.
@@ -164,10 +150,9 @@ fn a_job_that_has_moved_and_lost_the_states_of_most_voters_names_those_and_not_i
 
 /// The test finishes the round that the crash has left open, as the job must.
 #[test]
-fn a_host_is_restored_from_a_backup_that_was_made_and_tested_after_a_crash_in_a_round() {
-    for (places, gather_percent) in
-        [&[0, 1, 2][..], &[0, 0, 1, 1, 2, 2]].into_iter().flat_map(|it| [(it, 0), (it, 100)])
-    {
+fn a_host_on_a_backup_that_was_made_and_tested_after_a_crash_in_a_round_costs_no_commit() {
+    let jobs = [&[0, 1, 2][..], &[0, 0, 1, 1, 2, 2]].into_iter().flat_map(|it| [(it, 0), (it, 100)]);
+    for ((places, gather_percent), way) in jobs.flat_map(|it| WAYS.map(|way| (it, way))) {
         let mut trial = job(places, 0);
         trial.pass(ms(100));
         let scenario = Scenario { gather_percent, ..Scenario::clone(&trial.job.scenario) };
@@ -178,10 +163,14 @@ fn a_host_is_restored_from_a_backup_that_was_made_and_tested_after_a_crash_in_a_
         }
         trial.job.habits.rest_after = Some(Round(0));
         let (stores, first) = (trial.power_off(), places.iter().position(|&it| it == 2).unwrap());
-        let tested = test_the_backup(&trial, &stores);
+        let tested = test_the_backup(&trial, &stores, way);
         assert_eq!(tested[first].given.as_ref().map(|it| it.0), Some(round));
-        trial.start_all_on(&stores[..first]);
-        (first..places.len()).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        (first..places.len()).for_each(|rank| trial.job.lose_disk(Rank(rank as u32), true));
+        match trial.refuse(&[&stores[..first], &tested[first..]].concat()) {
+            Stop::Mixed { ranks, .. } if way == Way::Restore => assert_eq!(ranks[0].index(), first),
+            stop => assert!(way != Way::Restore && matches!(stop, Stop::LogLost { .. }), "{stop}"),
+        }
+        trial.start_all_on(&[&stores[..first], &Vec::from_iter((first..places.len()).map(empty))].concat());
         join_all(&mut trial);
         assert_eq!(last_commit(&trial), tested[first].given);
         trial.commit_among(&trial.newest());
@@ -190,25 +179,29 @@ fn a_host_is_restored_from_a_backup_that_was_made_and_tested_after_a_crash_in_a_
 
 #[test]
 fn voters_on_a_tested_backup_of_the_running_epoch_fail_no_round_that_their_hung_predecessors_can_commit() {
-    let mut stops = 0;
-    for delay in (0..80).map(|nth| us(250 * nth)) {
+    let mut stops = Vec::new();
+    for (way, delay) in WAYS.into_iter().flat_map(|it| (0..80).map(move |nth| (it, us(250 * nth)))) {
         let mut trial = job(&[0, 0, 1], 1);
         trial.pass(ms(100));
-        let tested = test_the_backup(&trial, &images(&trial));
+        let tested = test_the_backup(&trial, &images(&trial), way);
         (0..2).for_each(|_| _ = trial.commit_among(&trial.newest()));
         trial.pass(ms(100));
         let round = trial.call();
         trial.pass_time(delay).unwrap();
         (0..2).for_each(|pid| trial.job.set_paused(pid, true));
         trial.pass(ms(1500));
-        (0..2).for_each(|rank| start_restored(&mut trial, rank, &tested[rank]));
+        (0..2).for_each(|rank| start_on_old(&mut trial, rank, &tested[rank]));
         trial.pass(ms(5000));
         (0..2).for_each(|pid| trial.job.set_paused(pid, false));
         trial.pass(ms(5000));
         let outcomes = trial.job.processes.iter().filter_map(|it| it.caller.commit_state.outcome(round));
         let commits = Vec::from_iter(outcomes.map(|outcome| !matches!(outcome, Outcome::Failed(_))));
         assert!(!(commits.contains(&true) && commits.contains(&false)), "a split outcome, after {delay:?}");
-        stops += usize::from(matches!(trial.stop_of(2), Some(Stop::LogLost { .. })));
+        let is_stopped = match way {
+            Way::Restore => matches!(trial.stop_of(3), Some(Stop::Mixed { .. })),
+            _ => matches!(trial.stop_of(2), Some(Stop::LogLost { .. })),
+        };
+        stops.extend(is_stopped.then_some(way));
     }
-    assert!(stops > 0);
+    assert!(WAYS.iter().all(|way| stops.contains(way)));
 }

@@ -72,8 +72,6 @@ pub struct Config {
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
-    /// `COSCATTER_FENCED`: the store may be a copy, and every process that had the original has ended. Default: no.
-    pub fenced: bool,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: `Auto`, or `Stored` if the environment names a store.
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
@@ -135,7 +133,6 @@ impl Default for Config {
             ports: None,
             store: None,
             job: program::name(),
-            fenced: false,
             durability: Durability::default(),
             policy: Policy::default(),
             budget_bytes: 256 << 20,
@@ -338,7 +335,6 @@ impl fmt::Debug for Config {
             .field("ports", &self.ports)
             .field("store", &self.store)
             .field("job", &self.job)
-            .field("fenced", &self.fenced)
             .field("durability", &self.durability)
             .field("policy", &self.policy)
             .field("budget_bytes", &self.budget_bytes)

@@ -28,7 +28,6 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_JOB", |config, text| {
         text::name(text).map(|name| (config.job, config.job_is_set) = (name, true))
     }),
-    ("COSCATTER_FENCED", |config, text| choice(text, ANSWERS).map(|fenced| config.fenced = fenced)),
     ("COSCATTER_DURABILITY", |config, text| choice(text, DURABILITIES).map(|it| config.durability = it)),
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),
@@ -43,8 +42,6 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     #[cfg(debug_assertions)]
     ("COSCATTER_PLANTED", |config, text| choice(text, BUGS).map(|bug| config.planted = Some(bug))),
 ];
-
-const ANSWERS: &[(&str, bool)] = &[("yes", true), ("no", false), ("true", true), ("false", false)];
 
 const DURABILITIES: &[(&str, Durability)] = &[("stored", Durability::Stored), ("bare", Durability::Bare)];
 
@@ -96,6 +93,11 @@ pub(super) fn is_meant_as_setting(name: &str) -> bool {
 pub(super) fn find(name: &str) -> Result<Setter> {
     if let Some((_, setter)) = SETTINGS.iter().find(|(known, _)| *known == name) {
         return Ok(*setter);
+    }
+    if name == "COSCATTER_FENCED" {
+        let advice =
+            "to start a job on copies of its stores, run `coscatter store restore FOLDER --as NAME` on them";
+        return Err(Error::bad_setting(name, format!("no such setting any more, so unset it; {advice}")));
     }
     let bare = |name: &str| name.to_ascii_uppercase().trim_start_matches("COSCATTER_").to_owned();
     let wanted = bare(name);

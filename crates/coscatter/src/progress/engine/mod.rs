@@ -26,8 +26,7 @@ use crate::progress::requests::{End, Message, RequestQueue};
 use crate::store::Found;
 use crate::transport::{Net, NetConfig};
 use alarm::Alarm;
-use bytes::Bytes;
-use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Predecessor, Settings, Uptime};
+use coscatter_base::{DiskReply, Durability, Incarnation, MemberInfo, Settings, Uptime};
 use coscatter_core::Node;
 use coscatter_core::node::{Event, StartupState};
 use coscatter_os::fork;
@@ -77,21 +76,20 @@ pub(crate) fn start(
     let is_stored = settings.job_config.durability == Durability::Stored;
     let names_store = temporary::names_store(config);
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
-    let (site, opened, found, beside, writers) = if is_stored {
-        let Opened { site, store, found, beside, writers } = opening::open(config, &settings, &key)?;
-        (Some(site), Some(store), found, beside, writers)
+    let (site, opened, found, beside) = if is_stored {
+        let Opened { site, store, found, beside } = opening::open(config, &settings, &key)?;
+        (Some(site), Some(store), found, beside)
     } else {
         (
             opening::bare_site(config, &settings, &key)?,
             None,
             Found {
                 id: random()?,
-                lock: Default::default(),
+                location: Default::default(),
                 saved: None,
                 blocks: Vec::new(),
                 has_damaged: false,
             },
-            Default::default(),
             Default::default(),
         )
     };
@@ -109,7 +107,7 @@ pub(crate) fn start(
     };
     let store = opened.map(|store| store.serve(report)).transpose()?;
 
-    let boot = boot(config, &settings, &net, (found, writers), (&clock, wall_clock))?;
+    let boot = boot(config, &settings, &net, found, (&clock, wall_clock))?;
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let moved_seeds = MovedSeeds::of(config)?;
     let engine_requests = requests.clone();
@@ -164,7 +162,7 @@ fn boot(
     config: &Config,
     settings: &Settings,
     net: &Net,
-    (found, (writer, predecessor, is_displaced)): (Found, (Bytes, Predecessor, bool)),
+    found: Found,
     (clock, wall_clock): (&Clock, Duration),
 ) -> Result<StartupState> {
     let member_info = MemberInfo {
@@ -182,10 +180,7 @@ fn boot(
         member_info,
         job: crate::store::name_digest(&config.job),
         seeds: config.seeds.clone(),
-        lock: found.lock,
-        writer,
-        predecessor,
-        is_displaced,
+        location: found.location,
         saved: found.saved,
         blocks: found.blocks,
         has_damaged: found.has_damaged,

@@ -11,8 +11,7 @@ use crate::os::logs::Logs;
 use crate::os::threads;
 use crate::store::{Found, Store};
 use crate::transport::StandIn;
-use bytes::Bytes;
-use coscatter_base::{OtherStore, Predecessor, Settings};
+use coscatter_base::{OtherStore, Settings};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -26,8 +25,6 @@ pub(super) struct Opened {
     pub store: Store,
     pub found: Found,
     pub beside: Vec<OtherStore>,
-    /// See [`Store::writers`] and [`Store::is_displaced`].
-    pub writers: (Bytes, Predecessor, bool),
 }
 
 pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Opened> {
@@ -111,16 +108,8 @@ fn open_here(config: &Config, key: &Key) -> Result<Opened> {
         if !site.is_outdated(config, key).map_err(unchosen(config))? {
             site.prepare_close();
             store.depth = site.depth;
-            let (own, predecessor) = store.writers(found.saved.as_deref());
-            let predecessor = if config.fenced {
-                store.vouch();
-                Predecessor::Vouched
-            } else {
-                predecessor
-            };
-            let writers = (own, predecessor, store.is_displaced(found.saved.as_deref()));
             let beside = store.look_beside();
-            return Ok(Opened { site, beside, store, found, writers });
+            return Ok(Opened { site, beside, store, found });
         }
     }
 }

@@ -249,13 +249,14 @@ fn a_block_of_another_history_is_left_to_the_user_for_good() {
 }
 
 #[test]
-fn a_copy_of_a_store_has_its_id_and_another_lock() {
+fn a_copy_of_a_store_has_its_id_and_is_known_for_a_copy() {
     let (folder, copy) = (tempdir().unwrap(), tempdir().unwrap());
     ask(&mut open(folder.path()).0, [Save("state".into())]);
     fs::copy(folder.path().join("state"), copy.path().join("state")).unwrap();
     let [first, again, copied] = [&folder, &folder, &copy].map(|it| open(it.path()).1);
-    assert!(first.id == copied.id && first.lock.differs_from(copied.lock));
-    assert!(!first.lock.differs_from(again.lock));
+    use coscatter_control::history::state::Fence;
+    let fences = [&again, &copied].map(|it| (it.id, Fence::between(&it.location, &first.location)));
+    assert_eq!(fences, [(first.id, Fence::Holds), (first.id, Fence::Copied)]);
 }
 
 fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {

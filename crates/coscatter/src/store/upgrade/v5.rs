@@ -3,8 +3,8 @@
 //! Its labels have no subarray, its records no number of ranks, and its commit states no place for a checkpoint.
 
 use bytes::Bytes;
-use coscatter_base::codec::{decode, decode_prefix};
-use coscatter_base::{EpochId, Fault, LockId, Malformed, Rank, Record, Round, Spec};
+use coscatter_base::codec::{checksum, decode, decode_prefix};
+use coscatter_base::{EpochId, Fault, Location, Malformed, Rank, Record, Round, Spec};
 use coscatter_control::history::state;
 use coscatter_control::upgraded_state;
 use serde::Deserialize;
@@ -105,7 +105,7 @@ pub(super) fn upgrade(old: Memory, upgrade_spec: impl Fn(Spec) -> Spec) -> state
 struct Members {
     _uptime: (u64, Duration),
     _claims: Vec<Claim>,
-    /// Place and birth.
+    /// A digest of the machine's name in the upper half, xor the folder's inode. Then the folder's birth.
     lock: (u64, Option<u64>),
     is_copy: bool,
 }
@@ -125,7 +125,19 @@ enum Ground {
 struct Writer {
     process: Bytes,
     fence: Fence,
-    copied: Vec<(EpochId, Round)>,
+    _copied: Vec<(EpochId, Round)>,
+}
+
+/// The bytes of [`Writer::process`]. They are empty if the writer could not look at its folder.
+#[derive(Deserialize)]
+struct Process {
+    boot: Option<u128>,
+    /// Its namespace, its id and its descriptor of the folder.
+    _pid: (Option<u64>, u32, i32),
+    device: u64,
+    inode: u64,
+    born: Option<u64>,
+    path: Vec<u8>,
 }
 
 #[derive(Deserialize)]
@@ -139,16 +151,22 @@ const NO_YES: (EpochId, Round) = (EpochId(0), Round(u64::MAX));
 
 /// The saved state of today, from an upgraded memory and the bytes that followed it.
 pub(super) fn state(memory: &state::Memory, members: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let (Members { lock: (place, born), is_copy, .. }, rest) = decode_prefix(members)?;
+    let (Members { lock: (place, _), is_copy, .. }, rest) = decode_prefix(members)?;
     let (yes, rest) = if rest.is_empty() { (NO_YES, rest) } else { decode_prefix(rest)? };
-    let writer = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
-    let writer = writer.map(|Writer { process, fence, copied }| {
-        let fence = match fence {
-            Fence::Holds => state::Fence::Holds,
-            Fence::Moved => state::Fence::Moved,
-            Fence::Open => state::Fence::Open,
-        };
-        (process, state::Origin { fence, copied })
+    let writer: Option<Writer> = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
+    let fence = match &writer {
+        Some(Writer { fence: Fence::Open, .. }) => state::Fence::Copied,
+        _ if is_copy => state::Fence::Moved,
+        _ => state::Fence::Holds,
+    };
+    let process = writer.and_then(|it| decode(&it.process).ok());
+    let location = process.map(|Process { boot, device, inode, born, path, .. }| Location {
+        machine: ((place ^ inode) >> 32) as u32,
+        boot,
+        device,
+        inode,
+        born,
+        path: checksum(&path),
     });
-    Ok(upgraded_state(memory, (LockId { place, born }, is_copy), (yes != NO_YES).then_some(yes), writer))
+    Ok(upgraded_state(memory, (location, fence), (yes != NO_YES).then_some(yes)))
 }
