@@ -23,5 +23,4 @@ Each other part would break programs or weaken a promise, to close entries that 
 | [A handler's exception beside a bad argument](bug-paths-and-threads.md#open-a-handlers-exception-beside-a-bad-argument) | The round fails on all ranks, as it had to. The handler has run, but its exception is gone. |
 | [A daemon thread in a call at the end](bug-daemon-thread-at-exit.md) | The process aborts, which is a crash like any other. |
 
-One wrong guess remains possible. If an argument's own code calls a function with an integer and its own frame, and that raises, the exception passes for a handler's and the call makes no round.
-A program that catches it and goes on to its next step is then a step ahead, as after a signal that comes just before the call. Rounds with tags fail as a *mismatch* instead.
+An argument's own error could still pass for a handler's, and so make no round. [A second look](second-look-stores-and-bindings.md#an-arguments-own-error-that-made-no-round) closed that.

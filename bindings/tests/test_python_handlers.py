@@ -1,5 +1,6 @@
 """An argument's own error fails its round everywhere, even if it has passed through a signal handler. A handler's is raised."""
 
+import functools
 import inspect
 import signal
 import sys
@@ -38,6 +39,72 @@ def test_an_argument_that_calls_a_handler_or_raises_its_old_exception_is_bad_inp
             signal.raise_signal(signal.SIGUSR1)
         with coscatter.join(durability="bare") as world, pytest.raises(coscatter.RoundFailed, match="bad input"):
             world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], type("Lazy", (), dict(__array__=load))())
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("way", ["a helper", "the handler", "its own timeout"])
+@pytest.mark.parametrize("call", ["scatter", "begin", "gather", "pattern", "pattern.gather", "scatter_from", "grid"])
+def test_an_arguments_own_error_takes_its_round_though_it_comes_with_a_number_and_a_frame(call, way):
+    def abort(number, frame):
+        raise OSError("no input")
+
+    def fail(line, frame):
+        raise OSError("no input")
+
+    class Lazy:
+        def __array__(self, *_, **__):
+            if way == "a helper":
+                fail(int(signal.SIGUSR1), inspect.currentframe())
+            if way == "the handler":
+                abort(signal.SIGUSR1, inspect.currentframe())
+            before = signal.signal(signal.SIGUSR2, abort)
+            try:
+                signal.raise_signal(signal.SIGUSR2)
+            finally:
+                signal.signal(signal.SIGUSR2, before)
+
+        __index__ = __iter__ = __array__
+
+    before = signal.signal(signal.SIGUSR1, abort)
+    try:
+        with coscatter.join(durability="bare") as world:
+            one = coscatter.Layout.blocks(1, 1)
+            calls = {
+                "scatter": lambda: world.scatter(one, "sum", [0], Lazy()),
+                "begin": lambda: world.begin(one, "sum", [0], Lazy()).wait(),
+                "gather": lambda: world.gather(one, Lazy(), [0]),
+                "pattern": lambda: world.pattern(one, [0]).scatter("sum", Lazy()),
+                "pattern.gather": lambda: world.pattern(one, [0]).gather(Lazy()),
+                "scatter_from": lambda: world.scatter_from(one, "sum", Lazy(), print),
+                "grid": lambda: world.grid([1, 1], Lazy()),
+            }
+            with pytest.raises(coscatter.RoundFailed, match="bad input"):
+                calls[call]()
+            assert world.scatter(one, "sum", [0], [1.0]).round == 2
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("kind", ["method", "partial of a method", "decorated"])
+def test_the_exception_of_a_wrapped_handler_makes_no_round(kind):
+    class Job:
+        def stop(self, *_):
+            raise OSError("time is up")
+
+    stop = Job().stop
+    handlers = {
+        "method": stop,
+        "partial of a method": functools.partial(stop, "now"),
+        "decorated": functools.wraps(stop)(lambda *arguments: stop(*arguments)),
+    }
+    slow = type("Slow", (), dict(__array__=lambda *_, **__: signal.raise_signal(signal.SIGUSR1)))()
+    before = signal.signal(signal.SIGUSR1, handlers[kind])
+    try:
+        with coscatter.join(durability="bare") as world:
+            with pytest.raises(OSError, match="time is up"):
+                world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], slow)
+            assert world.scatter(coscatter.Layout.blocks(1, 1), "sum", [0], [1.0]).round == 1
     finally:
         signal.signal(signal.SIGUSR1, before)
 
@@ -104,6 +171,6 @@ def test_lists_are_converted_without_a_generator_which_would_hide_a_handlers_exc
 
 @pytest.mark.xfail(strict=True, raises=coscatter.RoundFailed, reason="the argument's own error is raised in its place")
 def test_known_issue_no_signal_is_lost_while_a_bad_argument_is_refused(alarm, monkeypatch):
-    monkeypatch.setattr("coscatter._errors._has_handler", lambda _: alarm())
+    monkeypatch.setattr("coscatter._errors._has_handler", lambda *_: alarm())
     with coscatter.join(durability="bare") as world, pytest.raises(OSError, match="time is up"):
         world.scatter(coscatter.Layout.blocks(1, 1), "no such operation", [0], [1.0])

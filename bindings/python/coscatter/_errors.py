@@ -1,9 +1,12 @@
 """What can go wrong. The library sets the attributes."""
 
+# `signal.getsignal` looks for an enum member, which takes twenty times as long.
+import _signal  # type: ignore[import-not-found]
+import functools
 import inspect
 import itertools
 import traceback
-from types import FrameType, TracebackType
+from types import CodeType, FrameType, TracebackType
 
 
 class Error(Exception):
@@ -68,27 +71,41 @@ class Stopped(Error):
     """This rank cannot go on, and should exit."""
 
 
-def _has_handler(trace: TracebackType | None) -> bool:
-    """Whether an exception has just come out of a signal handler.
+def _handlers() -> list[object]:
+    """What is installed for each signal, from number 1 on."""
+    return [*map(_signal.getsignal, range(1, _signal.NSIG))]
 
-    A wrong yes makes no round, and so puts the rank out of step. A wrong no only fails the round. So a frame's code
-    does not count: the program may call a handler itself, and a decorator gives many functions one code.
+
+def _has_handler(trace: TracebackType | None, handlers: list[object] | None) -> bool:
+    """Whether an exception has just come out of one of these signal handlers, or with `None` out of what may be one.
+
+    A wrong yes makes no round, and so puts the rank out of step. A wrong no only fails the round.
     """
     caller = None
     for frame, _ in traceback.walk_tb(trace):
         # The rest may be from an earlier raise of a stored exception.
         if caller not in (None, frame, frame.f_back):
             return False
-        if _is_handling(frame):
+        number = _signal_of(frame)
+        if number and (handlers is None or _code_of(handlers[number - 1]) is frame.f_code):
             return True
         caller = frame
     return False
 
 
-def _is_handling(frame: FrameType) -> bool:
-    """Whether it has a handler's arguments: a signal's number, and the frame that it has interrupted."""
+def _signal_of(frame: FrameType) -> int | None:
+    """The signal, if the frame has a handler's arguments: its plain number, and the frame that it has interrupted."""
     names, rest, _, values = inspect.getargvalues(frame)
     more = values.get(rest or "")
     arguments = [*map(values.get, names), *(more if isinstance(more, tuple) else ())]
-    pairs = itertools.pairwise(arguments)
-    return frame.f_back is not None and any(isinstance(number, int) and it is frame.f_back for number, it in pairs)
+    for number, it in itertools.pairwise(arguments):
+        if type(number) is int and 0 < number < _signal.NSIG and it is not None and it is frame.f_back:
+            return number
+    return None
+
+
+def _code_of(handler: object) -> CodeType | None:
+    """The code that a call of a function, a method, a `partial` or a callable object runs first."""
+    while isinstance(handler, functools.partial):
+        handler = handler.func
+    return getattr(handler if inspect.isroutine(handler) else type(handler).__call__, "__code__", None)

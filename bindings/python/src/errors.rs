@@ -2,6 +2,7 @@
 
 use coscatter::{Error, Fault, Rank, Round};
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
 pub(crate) fn raise(error: Error) -> PyErr {
@@ -52,11 +53,30 @@ fn fault_name(fault: &Fault) -> &'static str {
     }
 }
 
-/// Whether an exception in the conversion of arguments is about them. Ctrl-C is not, nor what a signal handler has raised.
+/// Converts arguments. The inner error is about them. The outer one is Ctrl-C, or what a signal handler has raised.
+///
+/// An outer error makes no round. So only the handlers that are installed now count: one that an argument installs for
+/// itself, as a timeout, is a part of that argument.
+pub(crate) fn converted<T>(py: Python<'_>, convert: impl FnOnce() -> PyResult<T>) -> PyResult<PyResult<T>> {
+    static HANDLERS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let handlers = HANDLERS.import(py, "coscatter._errors", "_handlers")?.call0()?;
+    match convert() {
+        Err(error) if is_interrupt(py, &error, Some(&handlers)) => Err(error),
+        converted => Ok(converted),
+    }
+}
+
+/// Whether an exception may be reworded. One that could be a signal handler's is left for [`converted`] to judge.
 pub(crate) fn is_complaint(py: Python<'_>, error: &PyErr) -> bool {
-    let is_from_handler =
-        || py.import("coscatter._errors")?.call_method1("_has_handler", (error.traceback(py),))?.is_truthy();
-    error.is_instance_of::<pyo3::exceptions::PyException>(py) && !is_from_handler().unwrap_or(false)
+    !is_interrupt(py, error, None)
+}
+
+fn is_interrupt(py: Python<'_>, error: &PyErr, handlers: Option<&Bound<'_, PyAny>>) -> bool {
+    let is_from_handler = || {
+        let errors = py.import("coscatter._errors")?;
+        errors.call_method1("_has_handler", (error.traceback(py), handlers))?.is_truthy()
+    };
+    !error.is_instance_of::<pyo3::exceptions::PyException>(py) || is_from_handler().unwrap_or(false)
 }
 
 /// Chains an argument's own exception to the failure of its round. A complaint of ours is all in that one's text.

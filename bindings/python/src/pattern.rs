@@ -2,7 +2,7 @@
 
 use crate::arrays::{Array, flat_view, with_index};
 use crate::cells;
-use crate::errors::{add_cause, is_complaint, raise, usage};
+use crate::errors::{add_cause, converted, raise, usage};
 use crate::layout::Layout;
 use crate::results::Scattered;
 use crate::round::{Argument, Keywords, Value};
@@ -51,15 +51,15 @@ impl Pattern {
         &self,
         py: Python<'_>,
         keywords: Keywords,
-        ended: Ended<T>,
+        call: impl FnOnce() -> Ended<T>,
     ) -> PyResult<T> {
-        match ended {
-            Err(complaint) if is_complaint(py, &complaint) => {
+        match converted(py, call)? {
+            Err(complaint) => {
                 let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
                 waiting::blocking(py, || Err(self.prepared.refuse_within(&why, deadline)))
                     .inspect_err(|error| add_cause(py, error, complaint))
             }
-            ended => ended?,
+            Ok(ended) => ended,
         }
     }
 }
@@ -101,11 +101,11 @@ impl Pattern {
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Scattered> {
         let keywords = Keywords { tag, fill, deadline, first_index: None };
-        let ended = Array::new(values, "values").and_then(|values| {
+        self.unless_refused(op.py(), keywords, || {
+            let values = Array::new(values, "values")?;
             values.check_rows(self.rows, self.prepared.layout())?;
             with_element!(values.ty, scatter(self, op, &values, &keywords))
-        });
-        self.unless_refused(op.py(), keywords, ended)
+        })
     }
 
     /// Collective: `World.gather`, with this pattern's layout, cells and first index.
@@ -117,12 +117,11 @@ impl Pattern {
         tag: Option<Argument<'_, 'py>>,
         deadline: Option<Argument<'_, 'py>>,
     ) -> PyResult<Py<PyAny>> {
-        let arrays = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out);
         let keywords = Keywords { tag, fill: None, deadline, first_index: None };
-        let ended = arrays.and_then(|(block, out)| {
+        self.unless_refused(block.py(), keywords, || {
+            let (block, out) = gather::arrays((self.prepared.layout(), self.rank), &[block], self.rows, out)?;
             Ok(with_element!(block.ty, gather(self, &block, &out, &keywords))?.map(|()| out.unbind()))
-        });
-        self.unless_refused(block.py(), keywords, ended)
+        })
     }
 
     /// The layout that it was made for.

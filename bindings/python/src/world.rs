@@ -1,7 +1,7 @@
 //! One rank's handle on its job.
 
 use crate::convert;
-use crate::errors::{add_cause, is_complaint, raise, usage};
+use crate::errors::{add_cause, converted, raise, usage};
 use crate::gather;
 use crate::grid;
 use crate::layout::Layout;
@@ -61,13 +61,14 @@ impl World {
         } else {
             Stay::Overdue
         };
-        let begun = match call.begin(&world, self.deadline, stay) {
-            Err(complaint) if stays_open && is_complaint(py, &complaint) => {
+        let begun = match converted(py, || call.begin(&world, self.deadline, stay))? {
+            Ok(begun) => begun,
+            Err(complaint) if stays_open => {
                 let deadline = call.keywords.deadline_if_sound().or(self.deadline);
                 let open = world.begin_refusal(stay, &complaint.value(py).to_string(), None);
                 open.map(|open| Pending::new(open, Item::Plain(u32::TYPE), deadline))
             }
-            checked => self.unless_refused(py, call.keywords, checked)?,
+            Err(complaint) => self.refuse_for(py, call.keywords, complaint)?,
         };
         begun.map_err(raise)
     }
@@ -76,18 +77,21 @@ impl World {
         &self,
         py: Python<'_>,
         keywords: Keywords,
-        checked: PyResult<T>,
+        convert: impl FnOnce() -> PyResult<T>,
     ) -> PyResult<T> {
-        match checked {
-            Ok(begun) => Ok(begun),
-            Err(complaint) if is_complaint(py, &complaint) => {
-                let world = self.joined()?;
-                let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
-                waiting::blocking(py, move || Err(world.refuse_within(&why, deadline)))
-                    .inspect_err(|error| add_cause(py, error, complaint))
-            }
-            Err(interrupt) => Err(interrupt),
-        }
+        converted(py, convert)?.or_else(|complaint| self.refuse_for(py, keywords, complaint))
+    }
+
+    fn refuse_for<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        keywords: Keywords,
+        complaint: PyErr,
+    ) -> PyResult<T> {
+        let world = self.joined()?;
+        let (why, deadline) = (complaint.value(py).to_string(), keywords.deadline_if_sound());
+        waiting::blocking(py, move || Err(world.refuse_within(&why, deadline)))
+            .inspect_err(|error| add_cause(py, error, complaint))
     }
 }
 
@@ -172,7 +176,8 @@ impl World {
     ) -> PyResult<Py<Scattered>> {
         let keywords = Keywords { tag, fill, deadline, first_index };
         let call = OnDemand { layout, op, items, callback, dtype, keywords };
-        self.unless_refused(layout.py(), keywords, call.run(&*self.joined()?, self.deadline))?
+        let world = self.joined()?;
+        self.unless_refused(layout.py(), keywords, || call.run(&world, self.deadline))?
     }
 
     /// Prepares `cells` that stay the same for many rounds. They are not needed afterwards. Not collective.
@@ -201,7 +206,7 @@ impl World {
             PyResult::Ok((shape, mine, order, periodic, components.map_or(Ok(1), |it| it.extract())?))
         };
         let keywords = Keywords { tag: None, fill: None, deadline: None, first_index: None };
-        let (shape, mine, order, periodic, components) = self.unless_refused(py, keywords, checked())?;
+        let (shape, mine, order, periodic, components) = self.unless_refused(py, keywords, checked)?;
         waiting::blocking(py, move || {
             world.grid_with_components((&shape, &mine), order, &periodic, components).map(Layout)
         })
@@ -228,7 +233,8 @@ impl World {
     ) -> PyResult<Py<PyAny>> {
         let keywords = Keywords { tag, fill: None, deadline, first_index };
         let call = gather::Call { layout, block, cells, out, keywords };
-        self.unless_refused(layout.py(), keywords, call.gather(&*self.joined()?))?
+        let world = self.joined()?;
+        self.unless_refused(layout.py(), keywords, || call.gather(&world))?
     }
 
     /// Collective: takes this rank's place in the next round, and raises RoundFailed on all ranks.
@@ -236,7 +242,7 @@ impl World {
     fn refuse(&self, py: Python<'_>, why: Argument) -> PyResult<()> {
         let world = self.joined()?;
         // Were pyo3 to refuse the argument, it would leave the other ranks waiting.
-        let why = why.str().map(|text| text.to_string_lossy().into_owned());
+        let why = || why.str().map(|text| text.to_string_lossy().into_owned());
         let why = self.unless_refused(py, Keywords::default(), why)?;
         waiting::blocking(py, move || Err(world.refuse(&why)))
     }
