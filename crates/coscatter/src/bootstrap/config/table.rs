@@ -80,8 +80,9 @@ const BUGS: &[(&str, coscatter_base::Bug)] = {
 };
 
 /// The words of which CMake and module systems make the variables that say where a package is installed.
-const INSTALLATION_WORDS: &str = "BASE BIN BINDIR CFLAGS DIR DIRS FFLAGS HOME INC INCDIR INCLUDE INCLUDEDIR INSTALL \
-                                  LDFLAGS LIB LIBDIR LIBRARIES LIBRARY LIBS PATH PREFIX ROOT VER VERSION";
+const INSTALLATION_WORDS: &str = "BASE BASEDIR BIN BINDIR CFLAGS DIR DIRS DOC FFLAGS HOME INC INCDIR INCLUDE \
+                                  INCLUDEDIR INSTALL INSTALLDIR LDFLAGS LIB LIB64 LIBDIR LIBRARIES LIBRARY LIBS \
+                                  MAN PATH PREFIX ROOT ROOTDIR SHLIB SRC VER VERSION WWW";
 
 /// Whether a variable of the environment is a setting, or a misspelt one, as `COSCATTER_STORE_DIR` is.
 pub(super) fn is_meant_as_setting(name: &str) -> bool {

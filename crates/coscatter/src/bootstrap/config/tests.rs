@@ -31,6 +31,8 @@ fn the_variables_of_a_module_system_are_no_settings() {
     let module =
         "COSCATTER_ROOT=/opt COSCATTER_DIR=/opt COSCATTER_VERSION=1 COSCATTER_INCLUDE_DIR=/opt/include";
     assert!(parse(module).unwrap().store.is_none());
+    parse("COSCATTER_ROOTDIR=/opt COSCATTER_LIB64=/opt COSCATTER_SHLIB=-lcoscatter COSCATTER_DOC=/opt")
+        .unwrap();
     assert!(complaint(&format!("{module} COSCATTER_STORE_DIR=/s")).contains("did you mean COSCATTER_STORE?"));
     assert!(complaint("COSCATTER_=1").contains("no such setting"));
     assert!(Config::default().set("COSCATTER_DIR", "/s").is_err());
