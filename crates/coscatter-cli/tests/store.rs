@@ -89,6 +89,14 @@ fn a_copy_by_hard_links_is_restored_without_a_change_to_its_original() {
 }
 
 #[test]
+fn a_store_behind_a_link_is_restored_if_that_is_named() {
+    let (root, copy) = copied();
+    shell(&root, "mv copy/rank-1 disk && ln -s ../disk copy/rank-1");
+    assert_eq!(restore(&root, &["copy/rank-0", "copy/rank-1", "copy/rank-2", "--as", "test"]).code, Some(0));
+    assert_resumes(&copy);
+}
+
+#[test]
 fn a_store_without_a_state_is_named_and_the_job_resumes_with_it() {
     let (root, copy) = copied();
     shell(&root, "rm copy/rank-1/state*");

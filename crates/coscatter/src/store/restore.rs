@@ -50,8 +50,9 @@ pub fn restore_stores(folders: &[impl AsRef<Path>], name: &str) -> Result<Vec<(P
     };
     let (timeline, mut stores, mut ids) = (Timeline(name_digest(name)), Vec::new(), BTreeMap::new());
     for folder in folders.iter().map(AsRef::as_ref) {
-        let found =
-            fs::canonicalize(folder).and_then(|it| stores_in(&it)).map_err(|it| failure(folder, &it))?;
+        // A link that is named is followed, whatever its target is called.
+        let find = |path: PathBuf| if is_store(folder) { Ok(vec![path]) } else { stores_in(&path) };
+        let found = fs::canonicalize(folder).and_then(find).map_err(|error| failure(folder, &error))?;
         if found.is_empty() {
             return Err(failure(
                 folder,
