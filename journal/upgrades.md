@@ -49,7 +49,7 @@ Layouts' digests, the encoding of pieces and the choice of partners never change
 - **The last commit given** stays empty for format 4. The last one heard would be a fair guess, but an old disk whose commit has expired
   would then stop the job as forked, for want of ancestors.
 - **Saved claims are dropped.** They keep out older processes of a rank, and no process of an earlier release can talk to this one. That also frees the
-  claim's type to change. The lock and the notes of copies are kept.
+  claim's type to change. Where the store was, and whether it was a copy, are kept.
 - **Spare files** begin with their own release's header. Compared with today's, they would have been set aside as damaged.
 - **Sync marks** came with format 5. Older blocks are written once more at the first write, by the code that does so after a crash, and keep their format.
 
@@ -86,6 +86,8 @@ version at a random write, rename, removal or sync. The next start had to give t
 | | runs for each release | right |
 |---|--:|--:|
 | 7 ranks on 3 hosts, 3,000 cells | 24 | all 96 |
+| the same, once each start had its own state file | 32 | all 128 |
+| the same, once copies needed `restore` | 16 | all 64 |
 | 4 ranks on 3 hosts, 2 million cells, 44 to 57 MB of blocks | 2 | all 8 |
 
 Afterwards 4922cfc, c5f75ab and 152685a9 refused the stores. 6707c7e deletes what it cannot read, which no later format can prevent.
