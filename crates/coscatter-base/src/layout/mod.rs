@@ -24,12 +24,12 @@ use std::sync::Arc;
 /// Cloning is cheap. Every rank must pass an equal layout to a round.
 ///
 /// ```
-/// # use coscatter_base::layout::Layout;
+/// # use coscatter_base::Layout;
 /// assert_eq!(Layout::blocks(10, 4).block(3), 9..10);
 ///
 /// let momentum = Layout::ranges([0..7, 7..7, 7..10])?.with_components(3);
 /// assert_eq!(momentum.owner(7), Some(2));
-/// # Ok::<(), coscatter_base::layout::LayoutError>(())
+/// # Ok::<(), coscatter_base::LayoutError>(())
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -152,11 +152,11 @@ impl Layout {
     /// each dimension of a cell, next to each other. A block holds its box in `order`, with the components innermost.
     ///
     /// ```
-    /// # use coscatter_base::layout::{Layout, Order};
+    /// # use coscatter_base::{Layout, Order};
     /// let grid = Layout::grid([4, 6], [[0..4, 0..2], [0..1, 2..6], [1..4, 2..6]], Order::C)?.periodic([true, false]);
     /// let cell = grid.cell_at([-1, 3]).unwrap();
     /// assert_eq!((grid.owner(cell), grid.coordinates(cell)), (Some(2), Some([3, 3])));
-    /// # Ok::<(), coscatter_base::layout::GridError>(())
+    /// # Ok::<(), coscatter_base::GridError>(())
     /// ```
     ///
     /// # Errors
@@ -182,9 +182,9 @@ impl Layout {
     /// boxes of PETSc's DMDA in Fortran order, and of mpi4py-fft over `MPI_Cart_create` in C order.
     ///
     /// ```
-    /// # use coscatter_base::layout::{Layout, Order};
+    /// # use coscatter_base::{Layout, Order};
     /// assert_eq!(Layout::even_grid([5, 8], [2, 2], Order::C)?.box_of(1), [0..3, 4..8]);
-    /// # Ok::<(), coscatter_base::layout::GridError>(())
+    /// # Ok::<(), coscatter_base::GridError>(())
     /// ```
     pub fn even_grid(
         shape: impl AsRef<[u64]>,
