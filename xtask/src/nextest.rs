@@ -20,7 +20,9 @@ pub fn install(sh: &Shell) -> Result<()> {
 }
 
 pub fn simulated(sh: &Shell) -> Result<()> {
-    run(sh, "simulated", cores())
+    let machine = rustix::system::sysinfo();
+    let is_large = cores() >= 16 && (machine.totalram >> 30) * u64::from(machine.mem_unit) >= 64;
+    run(sh, if is_large { "simulated-at-once" } else { "simulated" }, cores())
 }
 
 /// Most of them start several ranks, so each gets two cores.
