@@ -1,5 +1,7 @@
 # Bug: a rank joined another world of its launch, and wrong sums committed
 
+The notes that this page describes have been replaced by [an id for each world](world-id.md).
+
 **Found by** a tester of the clients, and one of the operator's tools.
 
 **How it showed.** In a sweep, a crashed rank's next case was taken for its restart. A restarted rank that skipped a world landed in it all the same. A rebooted machine began with its

@@ -27,6 +27,6 @@ def test_a_close_without_a_descriptor_to_spare_removes_its_store_in_the_launcher
 @pytest.mark.parametrize("values", ["1 100", "1 1"])
 @pytest.mark.parametrize("durability", ["stored", "bare"])
 def test_the_next_world_of_a_launch_joins_after_a_close_without_a_descriptor_to_spare(values, durability):
-    script = f'for value in {values}; do "$0" -c "$1" $value || exit; done'
+    script = f'for value in {values}; do COSCATTER_WORLD=$((n += 1)) "$0" -c "$1" $value || exit; done'
     settings = f"COSCATTER_DURABILITY={durability}", "COSCATTER_JOIN_TIMEOUT=60s"
     run("env", *settings, "coscatter", "run", "-n", 2, "--", "sh", "-c", script, sys.executable, CASE)

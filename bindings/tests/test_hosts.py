@@ -112,7 +112,7 @@ def threadless():
 
 
 def test_a_bare_close_with_no_thread_to_spare_is_noted_for_the_scripts_next_case():
-    script = ["sh", "-c", '"$0" close && "$0" close', threadless()]
+    script = ["sh", "-c", '"$0" close && COSCATTER_WORLD=next "$0" close', threadless()]
     assert launch(2, "env", "COSCATTER_DURABILITY=bare", "COSCATTER_JOIN_TIMEOUT=60s", *script).count("passed") == 4
 
 

@@ -41,7 +41,7 @@ fn config(py: Python<'_>, settings: Option<&Bound<'_, PyDict>>) -> PyResult<cosc
     if let Ok(config) = &mut config
         && std::env::var_os("COSCATTER_JOB").is_none_or(|name| name.is_empty())
     {
-        config.job = unless_signalled(default_job_name(py))?.unwrap_or_default();
+        config.set_default_job(unless_signalled(default_job_name(py))?.unwrap_or_default());
     }
     for (name, value) in settings.into_iter().flatten().filter(|(_, value)| !value.is_none()) {
         let name = name.str()?.to_string_lossy().into_owned();

@@ -6,12 +6,12 @@ mod commit_state;
 mod disk;
 mod fault;
 mod ids;
-mod intent;
 mod layout;
 mod settings;
 mod stats;
 mod stop;
 mod topology;
+mod world_id;
 
 pub use call::gathering::{Gathering, ValuesMut};
 pub use call::spec::{Op, Spec, Type};
@@ -24,7 +24,6 @@ pub use disk::{
 };
 pub use fault::{BadInput, Fault, Field, name_ranks};
 pub use ids::{EpochId, Host, Incarnation, Rank, Round, Time, Uptime, mix};
-pub use intent::{Case, Intent, LastWorld, Origin, Topic};
 pub use layout::{GridError, Layout, LayoutError, Order, Subarray};
 pub use settings::{Bug, Durability, JobConfig, Policy, Settings};
 pub use stats::round::{Estimates, HotRange, Stats};
@@ -32,3 +31,4 @@ pub use stats::straggler::{Busy, Finish, Limit, Straggler};
 pub use stats::timeline::Timeline;
 pub use stop::Stop;
 pub use topology::{HostName, MemberInfo, Roster, Topology};
+pub use world_id::{OtherId, WorldId};

@@ -157,7 +157,7 @@ fn a_rank_that_is_gone_for_good_is_named_and_ends_the_job() {
 
 #[test]
 fn ranks_with_different_options_are_told_so() {
-    let script = format!("exec {COSCATTER} bench --writes 1e3 --seed $COSCATTER_RANK");
+    let script = format!("COSCATTER_WORLD=one exec {COSCATTER} bench --writes 1e3 --seed $COSCATTER_RANK");
     let ended = Job::start(run("-n 2").args(["sh", "-c", &script])).wait();
     assert!(ended.code == Some(1) && ended.stderr.contains("same calls"), "{ended:?}");
 }

@@ -174,9 +174,10 @@ fn another_program_is_refused_a_jobs_store_and_is_told_how_to_resume_or_start_af
     assert!(Job::start(&mut renamed).wait().stdout.contains("count 2"));
 }
 
-/// Its ranks are a shell script, in which `rank` starts the program.
+/// Its ranks are a shell script, in which `rank` starts the program, and `next` does so for a second world.
 fn start_script(options: &str, temporary: &Path, script: &str) -> Job {
-    let script = format!("rank() {{ \"$0\" --exact rank --ignored --nocapture; }}; {script}");
+    let rank = "rank() { \"$0\" --exact rank --ignored --nocapture; }; next() { COSCATTER_WORLD=next rank; }";
+    let script = format!("{rank}; {script}");
     let mut command = run(&format!("-n 3 --hosts 2 {options}"));
     command.args(["sh", "-c", &script]).arg(this_program());
     Job::start(command.env("TMPDIR", temporary).env("HOME", temporary).env("COSCATTER_TIMEOUT", "60s"))
@@ -190,9 +191,9 @@ fn counts(stdout: &str) -> Vec<&str> {
 fn a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its_store() {
     // Each rank puts back a copy of its store, as if it had been killed before it could remove that.
     let leaves_a_store =
-        "cd $COSCATTER_STORE; END=copy-and-close rank; mv $HOME/rank-$COSCATTER_RANK .; END=close rank";
-    let subfolder = "COSCATTER_STORE=$COSCATTER_STORE/ocean; END=close rank; END=close rank";
-    for script in ["END=close rank; END=close rank", subfolder, leaves_a_store] {
+        "cd $COSCATTER_STORE; END=copy-and-close rank; mv $HOME/rank-$COSCATTER_RANK .; END=close next";
+    let subfolder = "COSCATTER_STORE=$COSCATTER_STORE/ocean; END=close rank; END=close next";
+    for script in ["END=close rank; END=close next", subfolder, leaves_a_store] {
         let temporary = tempdir().unwrap();
         let ended = start_script("", temporary.path(), script).wait();
         assert_eq!((ended.code, counts(&ended.stdout)), (Some(0), vec!["1", "1"]), "{ended:?}");
@@ -203,18 +204,18 @@ fn a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its
 #[test]
 fn the_printed_command_resumes_the_world_that_was_open_and_the_next_starts_from_nothing() {
     let temporary = tempdir().unwrap();
-    let crashed = start_script("", temporary.path(), "END=${END:-close} rank; END=${END:-crash} rank").wait();
+    let crashed = start_script("", temporary.path(), "END=${END:-close} rank; END=${END:-crash} next").wait();
     assert_eq!(counts(&resume(&crashed.stderr).stdout), ["2", "1"]);
 }
 
 #[test]
 fn a_kept_folder_that_is_saved_and_named_resumes_the_world_that_was_open() {
     let (temporary, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
-    start_script("", temporary.path(), "END=close rank; END=crash rank").wait();
+    start_script("", temporary.path(), "END=close rank; END=crash next").wait();
     let saved = elsewhere.path().join("saved");
     std::fs::rename(temporary.path().read_dir().unwrap().next().unwrap().unwrap().path(), &saved).unwrap();
     let options = format!("--store {}", saved.display());
-    let ended = start_script(&options, temporary.path(), "END=close rank; END=close rank").wait();
+    let ended = start_script(&options, temporary.path(), "END=close rank; END=close next").wait();
     assert_eq!(counts(&ended.stdout), ["2", "3"], "{ended:?}");
 }
 
@@ -332,7 +333,7 @@ fn the_close_of_a_bare_world_leaves_the_commits_of_a_stored_one_that_is_open() {
 #[test]
 fn the_launchers_folder_does_not_look_old() {
     let temporary = tempdir().unwrap();
-    let mut job = start_script("", temporary.path(), "END=close rank; END=hang rank");
+    let mut job = start_script("", temporary.path(), "END=close rank; END=hang next");
     (0..2).for_each(|_| while !job.line().starts_with("count 1") {});
     let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
     for folder in [folder.join("after-close-1"), folder] {
@@ -399,7 +400,8 @@ fn under_a_derived_key_all_ranks_are_refused_if_only_some_name_a_store() {
     for with in [0, 2] {
         let temporary = tempdir().unwrap();
         let script = format!(
-            "{AS_UNDER_SRUN}; [ $SLURM_PROCID = {with} ] && export COSCATTER_STORE=$HOME/store; END=close rank; true"
+            "{AS_UNDER_SRUN}; [ $SLURM_PROCID = {with} ] && export COSCATTER_STORE=$HOME/store; \
+             COSCATTER_WORLD=one END=close rank; true"
         );
         let ended = start_script("", temporary.path(), &script).wait();
         assert!(
@@ -433,10 +435,13 @@ fn the_default_store_of_a_launcher_that_would_delete_it_is_refused_with_nothing_
 #[test]
 fn the_next_run_of_one_launch_does_not_join_the_survivors_of_the_last() {
     let temporary = tempdir().unwrap();
-    let script = format!("{AS_UNDER_SRUN}; END=kill-rank-1 rank; END=close rank; echo over");
-    let mut job = start_script("", temporary.path(), &script);
-    eventually("the second run has joined or failed", || job.stderr().contains("earlier run"));
-    while job.line() != "over" {}
+    for (restarts, cause) in [(0, "has used this world's name"), (1, "earlier run")] {
+        let second = format!("COSCATTER_RESTARTS={restarts} END=close rank");
+        let script = format!("{AS_UNDER_SRUN}; END=kill-rank-1 rank; {second}; echo over");
+        let mut job = start_script("", temporary.path(), &script);
+        eventually("the second run has joined or failed", || job.stderr().contains(cause));
+        while job.line() != "over" {}
+    }
 }
 
 #[test]
@@ -476,7 +481,8 @@ fn a_superseded_rank_is_not_restarted_and_the_others_go_on() {
     let mut replacement = Command::new("env");
     replacement.args(settings.lines()).args(["COSCATTER_RANK=1", "COSCATTER_SIZE=3", "END=until-superseded"]);
     replacement.arg(format!("COSCATTER_STORE={}", temporary.path().join("other").display()));
-    let _replacement = Job::start(replacement.arg(this_program()).args(["--exact", "rank", "--ignored"]));
+    let _replacement =
+        Job::start(replacement.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture"]));
     eventually("the old rank ends", || job.stderr().contains("rank 1 ended"));
     let said = job.stderr();
     assert!(said.contains("a newer process has its place") && !said.contains("still running"), "{said}");

@@ -1,6 +1,7 @@
 //! Ranks that mean different worlds of one launch never join each other.
 //!
-//! The ranks are shell scripts, in which `case_ N` runs this test program on the input N.
+//! The ranks are shell scripts, in which `case_ N` runs this test program on the input N, with any further word as an
+//! argument. `named N` also calls its world N.
 
 #[path = "worlds/cases.rs"]
 mod cases;
@@ -79,12 +80,34 @@ const AS_UNDER_SRUN: &str = "export SLURM_PROCID=$COSCATTER_RANK SLURM_STEP_NUM_
     SLURM_STEP_NUM_NODES=1 SLURM_JOB_ID=$HOME SLURM_STEP_ID=${STEP:-0}; \
     unset COSCATTER_RANK COSCATTER_STORE LAUNCH_OF_COSCATTER";
 
+/// Begins the script again as a rank of `srun`. A copy of the shell passes for Slurm's daemon.
+const SCRIPT_UNDER_SRUN: &str = "[ $SLURM_PROCID ] || { mkdir ~/bin-$$; cp /bin/sh ~/bin-$$/slurmstepd; \
+    exec ~/bin-$$/slurmstepd -c \"$AS_UNDER_SRUN\"'; sh -c \"$SCRIPT\" $0; exit' $0; }";
+
+const ANOTHER_NAME: &str = "theirs has another name";
+const ANOTHER_COUNT: &str = "called the join more or less often";
+const USED_NAME: &str = "has used this world's name";
+
 fn script(options: &str, home: &Path, at: &str, script: &str) -> Command {
-    let case = "case_() { INPUT=$1 \"$0\" --exact rank --ignored --nocapture $2; }";
+    let case = "case_() { INPUT=$1 \"$0\" --exact rank --ignored --nocapture $2; }; named() { COSCATTER_WORLD=$1 case_ $@; }";
     let mut command = run(options);
-    command.args(["sh", "-c", &format!("{case}; {script}")]).arg(std::env::current_exe().unwrap());
+    let script = format!("{case}; export RANK=${{COSCATTER_RANK:-$RANK}}; {script}");
+    command.args(["sh", "-c", &script]).arg(std::env::current_exe().unwrap());
+    command.env("SCRIPT", script).env("AS_UNDER_SRUN", AS_UNDER_SRUN);
     command.env("TMPDIR", home).env("HOME", home).env("AT", at).env("COSCATTER_TIMEOUT", "60s");
     command
+}
+
+/// Runs `inner` as the `"$@"` of `text`, which may mount what it likes.
+fn with_own_mounts(text: &str, inner: &Command) -> Option<Command> {
+    if !Command::new("unshare").args(["--mount", "true"]).output().is_ok_and(|it| it.status.success()) {
+        common::leave_out("it takes root");
+        return None;
+    }
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", text, "-"]).arg(inner.get_program()).args(inner.get_args());
+    command.envs(inner.get_envs().filter_map(|(name, it)| Some((name, it?))));
+    Some(command)
 }
 
 fn results(ended: &Ended) -> Vec<&str> {
@@ -109,7 +132,7 @@ fn shared(home: &TempDir, port: u16) -> String {
 #[test]
 fn the_next_case_of_a_crashed_rank_does_not_join_the_survivors_of_the_last() {
     let stores = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
-    let under_srun = format!("{AS_UNDER_SRUN}; unset COSCATTER_KEY; {stores}");
+    let under_srun = format!("{SCRIPT_UNDER_SRUN}; unset COSCATTER_KEY; {stores}");
     let (arguments, folders) =
         ("for c in 1 10; do case_ $c $c; done", "for c in 1 10; do mkdir -p ~/$c; cd ~/$c; case_ $c; done");
     let cases =
@@ -122,7 +145,7 @@ fn the_next_case_of_a_crashed_rank_does_not_join_the_survivors_of_the_last() {
     });
     for (mut job, _home) in jobs {
         assert_refused(next_result(&mut job), 10, "");
-        assert!(job.stderr().contains("had another command"));
+        assert!(job.stderr().contains(ANOTHER_NAME));
     }
 }
 
@@ -141,7 +164,7 @@ fn the_next_case_of_a_crashed_rank_waits_until_the_others_come_to_it() {
 
 #[test]
 fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world() {
-    let text = "for c in 1 10; do case_ $c || COSCATTER_RESTARTS=1 case_ $c again || exit; done";
+    let text = "for c in 1 10; do export COSCATTER_WORLD=$c; case_ $c || COSCATTER_RESTARTS=1 case_ $c again || exit; done";
     for at in ["1:1:step:die", "10:1:step:die"] {
         let home = tempdir().unwrap();
         let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), at, text)).wait();
@@ -150,15 +173,26 @@ fn a_restart_that_a_script_announces_does_not_keep_its_rank_from_the_next_world(
 }
 
 #[test]
-fn a_script_restarts_its_rank_by_the_same_command_or_by_saying_so() {
+fn a_script_restarts_its_rank_by_saying_so() {
     for text in [
-        "export COSCATTER_STORE=$HOME/disk-$COSCATTER_RANK; case_ 1 || case_ 1",
-        "COSCATTER_STORE=$HOME/old case_ 1 || COSCATTER_RESTARTS=1 COSCATTER_STORE=$HOME/new case_ 1 again",
+        "case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
+        "export COSCATTER_JOB=a COSCATTER_STORE=$HOME/disk-$RANK; case_ 1 || COSCATTER_RESTARTS=1 case_ 1",
+        "export COSCATTER_JOB=a; \
+         COSCATTER_STORE=$HOME/old case_ 1 || COSCATTER_RESTARTS=1 COSCATTER_STORE=$HOME/new case_ 1 again",
     ] {
         let home = tempdir().unwrap();
         let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), "1:1:step:die", text)).wait();
         assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
     }
+}
+
+#[test]
+fn a_restart_that_a_script_does_not_announce_is_refused_and_loses_nothing() {
+    let (home, text) = (tempdir().unwrap(), "case_ 1 || case_ 1 || COSCATTER_RESTARTS=1 case_ 1");
+    let mut job = Job::start(&mut script("-n 3 --hosts 3", home.path(), "1:1:step:die", text));
+    assert_refused(next_result(&mut job), 1, "raise COSCATTER_RESTARTS");
+    assert_eq!(next_result(&mut job), "1 right");
+    assert_eq!(job.wait().code, Some(0));
 }
 
 /// Ranks that wait for each other in vain say so, and the test need not wait for their timeouts.
@@ -179,13 +213,13 @@ fn a_case_of_another_name_does_not_join_ranks_that_still_wait_for_the_last() {
     let home = tempdir().unwrap();
     let text = "for c in 1 10; do COSCATTER_JOB=case-$c COSCATTER_STORE=$HOME/$c case_ $c; done";
     let mut command = script("-n 3", home.path(), "1:1:join:die", &format!("{AS_UNDER_SRUN}; {text}"));
-    assert_kept_apart(Job::start(&mut command), "under another COSCATTER_JOB");
+    assert_kept_apart(Job::start(&mut command), ANOTHER_NAME);
 }
 
 #[test]
 fn different_programs_of_one_job_keep_their_own_names() {
     let home = tempdir().unwrap();
-    let text = "export COSCATTER_JOB=part-$COSCATTER_RANK; ln -s \"$0\" ~/$COSCATTER_JOB; \
+    let text = "export COSCATTER_WORLD=all COSCATTER_JOB=part-$COSCATTER_RANK; ln -s \"$0\" ~/$COSCATTER_JOB; \
                 INPUT=1 ~/$COSCATTER_JOB --exact rank --ignored --nocapture";
     let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
     assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
@@ -205,11 +239,13 @@ fn a_restarted_rank_joins_only_the_world_of_its_subfolder() {
         let options = format!("-n 3 --hosts 3 --max-restarts 1 --store {}", home.path().display());
         (Job::start(&mut script(&options, home.path(), at, text)), home)
     };
-    let (mut too_far, _home) = start("1:1:step:die", &skips);
+    let soon = "[ $COSCATTER_RESTARTS = 1 ] && export COSCATTER_JOIN_TIMEOUT=10s";
+    let (mut too_far, _home) = start("1:1:step:die", &format!("{soon}; {skips}"));
     let (not_far_enough, _home) = start("1:1:end:die", &repeats);
     let (right, _home) = start("10:1:step:die", &skips);
-    assert_refused(next_result(&mut too_far), 10, "another subfolder");
-    assert_kept_apart(not_far_enough, "another subfolder");
+    assert_refused(next_result(&mut too_far), 10, "");
+    assert!(too_far.stderr().contains(ANOTHER_NAME));
+    assert_kept_apart(not_far_enough, ANOTHER_NAME);
     assert_eq!(results(&right.wait()), ["1 right", "10 right"]);
 }
 
@@ -220,13 +256,13 @@ fn a_rebooted_machine_does_not_take_a_later_world_for_its_first() {
         let options = shared(&home, port);
         let machine = |node| {
             let options = format!("-n 1 --nodes 3 --node {node} {options}");
-            let mut command = script(&options, home.path(), "10:2:step:die", "case_ 1 && case_ 10");
+            let mut command = script(&options, home.path(), "10:2:step:die", "case_ 1,10");
             Job::start(command.env("COSCATTER_DURABILITY", durability))
         };
         let _survivors = [machine(0), machine(1)];
         assert_eq!(machine(2).wait().code, Some(137));
         let rebooted = machine(2).wait();
-        assert_refused(results(&rebooted).concat(), 1, "closed more or fewer worlds");
+        assert_refused(results(&rebooted).concat(), 1, ANOTHER_COUNT);
     }
 }
 
@@ -238,12 +274,12 @@ fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_th
         let options = format!("-n 1 --nodes 3 --node {node} --max-restarts 1 {options}");
         Job::start(&mut script(&options, home.path(), at, text))
     };
-    let [owner, _other] = [0, 1].map(|node| machine(node, "", "case_ 1 && case_ 10"));
+    let [owner, _other] = [0, 1].map(|node| machine(node, "", "case_ 1,10"));
     // It leaves its folder as it was before the close, as if it had been killed after its vote.
-    let text = "cd $COSCATTER_STORE; [ $COSCATTER_RESTARTS = 1 ] && { case_ 1; exit; }; \
-                case_ 1 & until [ -e ~/1:2:close:wait ]; do sleep 0.05; done; cp -a . ~/copy; rm ~/1:2:close:wait; \
-                wait; rm -r *; cp -a ~/copy/* .; kill -9 $$";
-    assert_kept_apart(machine(2, "1:2:close:wait", text), "closed more or fewer worlds");
+    let text = "S=$COSCATTER_STORE; [ $COSCATTER_RESTARTS = 1 ] && { case_ 1; exit; }; \
+                case_ 1 & until [ -e ~/1:2:close:wait ]; do sleep 0.05; done; cp -a $S ~/copy; rm ~/1:2:close:wait; \
+                wait; rm -r ${S:?}/*; cp -a ~/copy/* $S; kill -9 $$";
+    assert_kept_apart(machine(2, "1:2:close:wait", text), ANOTHER_COUNT);
     assert_no_wrong_sum(owner.end());
 }
 
@@ -253,7 +289,7 @@ fn a_process_that_is_restarted_by_hand_does_not_take_a_later_world_for_its_first
     let text = "unset LAUNCH_OF_COSCATTER; case_ 1,10 || case_ 1,10";
     let mut job = Job::start(&mut script("-n 3", home.path(), "10:1:step:die", text));
     assert_eq!(next_result(&mut job), "1 right");
-    assert_refused(next_result(&mut job), 1, "closed more or fewer worlds");
+    assert_refused(next_result(&mut job), 1, ANOTHER_COUNT);
 }
 
 #[test]
@@ -415,26 +451,13 @@ fn the_close_of_a_serial_tool_leaves_the_stores_of_a_job_that_is_open() {
 
 #[test]
 fn a_close_on_a_full_disk_still_gives_the_next_world_its_own_folder() {
-    if !Command::new("unshare").args(["--mount", "true"]).output().is_ok_and(|it| it.status.success()) {
-        return common::leave_out("it takes root");
-    }
     let home = tempdir().unwrap();
     let text = "[ $COSCATTER_RANK = 0 ] || { case_ 1; exit; }; cd $COSCATTER_STORE; case_ 1 & \
                 until [ -e ~/1:0:close:wait ]; do sleep 0.05; done; n=0; while touch ../filler-$n; do n=$((n + 1)); done; \
                 rm ~/1:0:close:wait; wait $! && [ -d after-close-1 ]";
     let inner = script("-n 1", home.path(), "1:0:close:wait", text);
-    let mut command = Command::new("unshare");
-    command.args([
-        "--mount",
-        "sh",
-        "-c",
-        "mkdir $TMPDIR; mount -t tmpfs -o nr_inodes=64 none $TMPDIR && exec \"$@\"",
-        "-",
-    ]);
-    command
-        .arg(inner.get_program())
-        .args(inner.get_args())
-        .envs(inner.get_envs().filter_map(|(name, it)| Some((name, it?))));
+    let mount = "mkdir $TMPDIR; mount -t tmpfs -o nr_inodes=64 none $TMPDIR && exec \"$@\"";
+    let Some(mut command) = with_own_mounts(mount, &inner) else { return };
     let ended = Job::start(command.env("TMPDIR", home.path().join("disk"))).wait();
     assert_eq!((ended.code, results(&ended)), (Some(0), vec!["1 right"]), "{ended:?}");
 }

@@ -97,7 +97,7 @@ pub enum Error {
     /// Not all ranks joined in time.
     #[error(
         "the job did not come together in time: still waiting for {}; check that all ranks were started \
-         with the same seeds and key, or raise COSCATTER_JOIN_TIMEOUT",
+         with the same seeds, key and arguments or COSCATTER_WORLD, or raise COSCATTER_JOIN_TIMEOUT",
         list(.missing, "ranks to catch up")
     )]
     JoinTimeout {

@@ -38,6 +38,9 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
     supervisor.env("COSCATTER_SIZE", place.size.to_string());
     supervisor.envs(args.ports.as_ref().map(|ports| ("COSCATTER_PORTS", ports)));
     supervisor.envs(args.interface.as_ref().map(|interface| ("COSCATTER_INTERFACE", interface)));
+    // By this a rank sees whether its script has changed the folder. Only shells keep it up to date.
+    let named = env::var_os("PWD").and_then(|it| fs::canonicalize(it).ok());
+    supervisor.envs(env::current_dir().ok().filter(|it| Some(it) != named.as_ref()).map(|it| ("PWD", it)));
     let _port = settle_seeds(args, place, &mut supervisor)?;
     settle_key(args, place, &mut supervisor)?;
     let store = settle_store(args, &mut supervisor)?;
@@ -74,6 +77,7 @@ pub fn launch(args: &Args) -> Result<ExitCode> {
         descendants.spare();
     } else {
         drop(descendants);
+        observe::remove_stale_ids();
         crate::complain(format_args!("the supervisor ended with {status}, so the ranks were killed"));
         if is_outermost {
             nesting::clean_up_inner_stores(&root).into_iter().for_each(crate::complain);
@@ -100,12 +104,6 @@ fn raise_descriptor_limit(args: &Args) -> Result<()> {
         args.ranks
     );
     Ok(())
-}
-
-/// How many descriptors the supervisor can use beyond those that it needs.
-pub fn spare_descriptors(args: &Args) -> u64 {
-    let pipes = if args.no_labels { 0 } else { 2 * u64::from(args.ranks) };
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_sub(pipes + SPARE_DESCRIPTORS)
 }
 
 fn is_set(variable: &str) -> bool {

@@ -2,13 +2,12 @@
 
 use super::args::{Args, Place, RestartOn, SuperviseArgs};
 use super::input::Input;
-use super::launcher::spare_descriptors;
 use super::nesting::{clean_up_inner_stores, outermost_store};
 use super::output::{Output, Stream, Undelivered};
 use super::process::{self, Descendants, ENDING, HURRY};
 use super::store::TemporaryStore;
 use anyhow::{Context, Result};
-use coscatter::observe::{CaseLog, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded};
+use coscatter::observe::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, Superseded, remove_stale_ids};
 use rustix::process::{
     Pid, Signal, getpid, getppid, kill_process_group, set_parent_process_death_signal,
     test_kill_process_group,
@@ -44,6 +43,7 @@ pub fn supervise(args: &SuperviseArgs) -> Result<ExitCode> {
     let code = job.run(&signals, launcher_lives);
     let was_asked_to_stop = job.is_asked_to_stop;
     drop(descendants);
+    remove_stale_ids();
     if let Some(ours) =
         outermost_store().filter(|it| env::var_os("COSCATTER_STORE").is_some_and(|store| store == *it))
     {
@@ -114,8 +114,6 @@ struct Job<'a> {
     /// Further groups that were asked to end. A script's program has its own under `timeout`, `setsid` or `set -m`.
     strays: HashSet<Pid>,
     superseded: Option<Superseded>,
-    /// For this machine's ranks in order, as far as there are descriptors for them.
-    case_logs: Vec<CaseLog>,
     input: Input,
     is_asked_to_stop: bool,
     phase: Phase,
@@ -146,9 +144,6 @@ impl<'a> Job<'a> {
             headless: Vec::new(),
             strays: HashSet::new(),
             superseded: superseded.context("cannot make a file in memory")?,
-            case_logs: (0..spare_descriptors(args).min(place.ranks.into()))
-                .map_while(|_| CaseLog::new().ok())
-                .collect(),
             is_asked_to_stop: false,
             phase: Phase::Running,
             deadline: None,
@@ -340,8 +335,6 @@ impl<'a> Job<'a> {
         command.env(LAUNCHED_RANK, rank.to_string()).env(LAUNCHERS_RESTARTS, restarts.to_string());
         command.envs(self.superseded.as_ref().map(Superseded::variable));
         let local = rank - self.place.first_rank;
-        let case_log = self.case_logs.get(local as usize).map(|it| (CaseLog::VARIABLE, it.path()));
-        command.env_remove(CaseLog::VARIABLE).envs(case_log);
         if let Some(hosts) = self.args.hosts {
             command.env("COSCATTER_HOST", self.place.pretend_host(&self.machine, hosts, local));
         }

@@ -3,14 +3,17 @@
 use super::*;
 
 const OWN_STORES: &str = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
-const ANOTHER_CASE: &str = "come to another case";
+
+fn bare_under_srun() -> String {
+    format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")
+}
 
 #[test]
 fn a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_first() {
-    for text in [OWN_STORES, &format!("{AS_UNDER_SRUN}; {OWN_STORES}")] {
+    for text in [OWN_STORES, &format!("{SCRIPT_UNDER_SRUN}; {OWN_STORES}")] {
         for at in ["1:0:join:die", "1:1:join:die"] {
             let home = tempdir().unwrap();
-            assert_kept_apart(Job::start(&mut script("-n 3", home.path(), at, text)), ANOTHER_CASE);
+            assert_kept_apart(Job::start(&mut script("-n 3", home.path(), at, text)), ANOTHER_NAME);
         }
     }
 }
@@ -18,7 +21,7 @@ fn a_rank_that_dies_before_it_joins_does_not_take_its_next_case_into_the_others_
 /// The warning is not looked for, since ranks on a busy machine may not meet before so short a timeout.
 #[test]
 fn no_sum_is_wrong_up_to_the_end_of_a_script_whose_rank_dies_before_it_joins() {
-    let jobs = ["true", AS_UNDER_SRUN].map(|launcher| {
+    let jobs = ["true", SCRIPT_UNDER_SRUN].map(|launcher| {
         ["1:0:join:die", "1:1:join:die"].map(|at| {
             let (home, text) = (tempdir().unwrap(), format!("{launcher}; {OWN_STORES}; true"));
             let mut command = script("-n 3", home.path(), at, &text);
@@ -37,9 +40,9 @@ fn no_sum_is_wrong_up_to_the_end_of_a_script_whose_rank_dies_before_it_joins() {
 fn a_rank_that_ends_before_its_first_call_does_not_take_its_next_case_into_the_others_first() {
     // On that input the program panics, with the same command line as on any other.
     let text = OWN_STORES.replace("case_ $c", "case_ $([ $c$RANK = 11 ] && echo bad || echo $c)");
-    for launcher in ["true", AS_UNDER_SRUN] {
-        let (home, text) = (tempdir().unwrap(), format!("RANK=$COSCATTER_RANK; {launcher}; {text}"));
-        assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
+    for launcher in ["true", SCRIPT_UNDER_SRUN] {
+        let (home, text) = (tempdir().unwrap(), format!("{launcher}; {text}"));
+        assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_NAME);
     }
 }
 
@@ -47,104 +50,175 @@ fn a_rank_that_ends_before_its_first_call_does_not_take_its_next_case_into_the_o
 fn a_rank_whose_join_has_timed_out_does_not_take_its_next_case_into_the_others_first() {
     // Each rank has arguments of its own, and rank 2 is too late for rank 1.
     let text = "[ $RANK = 2 ] && until [ -e ~/late ]; do sleep 0.05; done; \
-                (if [ $RANK = 1 ]; then export COSCATTER_JOIN_TIMEOUT=1s; fi; case_ 1 first-$RANK); \
-                touch ~/late; case_ 10 second-$RANK";
-    for launcher in ["true", &format!("{AS_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")] {
-        let (home, text) = (tempdir().unwrap(), format!("RANK=$COSCATTER_RANK; {launcher}; {text}"));
-        assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
+                (if [ $RANK = 1 ]; then export COSCATTER_JOIN_TIMEOUT=1s; fi; named 1 first-$RANK); \
+                touch ~/late; named 10 second-$RANK";
+    for launcher in ["true", &bare_under_srun()] {
+        let (home, text) = (tempdir().unwrap(), format!("{launcher}; {text}"));
+        assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_NAME);
     }
 }
 
 #[test]
 fn a_rank_whose_join_fails_at_once_does_not_take_its_next_case_into_the_others_first() {
-    let text = "([ $COSCATTER_RANK = 1 ] && export NO_BUDGET=1; case_ 1 first-$COSCATTER_RANK); \
-                case_ 10 second-$COSCATTER_RANK";
+    let text = "([ $COSCATTER_RANK = 1 ] && export NO_BUDGET=1; named 1 first-$RANK); named 10 second-$RANK";
     let home = tempdir().unwrap();
     let mut job = Job::start(&mut script("-n 3", home.path(), "", text));
     assert_refused(next_result(&mut job), 1, "COSCATTER_BUDGET");
-    assert_kept_apart(job, ANOTHER_CASE);
+    assert_kept_apart(job, ANOTHER_NAME);
 }
 
 #[test]
 fn ranks_that_have_all_given_up_a_case_join_in_the_next_whatever_their_arguments() {
-    let text = "COSCATTER_STORE=/dev/null case_ 1 first-$COSCATTER_RANK; case_ 10 second-$COSCATTER_RANK";
+    let text = "COSCATTER_STORE=/dev/null named 1 first-$RANK; named 10 second-$RANK";
     let home = tempdir().unwrap();
     let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
     assert_eq!((ended.code, results(&ended).pop()), (Some(0), Some("10 right")), "{ended:?}");
 }
 
-/// No code of the library has run in that case. So these are ranks of one job, with other arguments and disks.
 #[test]
-#[should_panic(expected = "two cases were summed")]
-fn known_issue_a_rank_whose_script_passes_over_a_case_takes_the_next_into_the_others_first() {
-    let text = "for c in 1 10; do [ $c$COSCATTER_RANK = 11 ] || COSCATTER_STORE=$HOME/$c case_ $c; done";
-    let home = tempdir().unwrap();
-    let mut job = Job::start(&mut script("-n 3", home.path(), "", text));
-    assert!(!next_result(&mut job).contains("WRONG"), "two cases were summed");
+fn a_rank_whose_script_passes_over_a_case_does_not_take_the_next_into_the_others_first() {
+    let jobs = [
+        "COSCATTER_STORE=$HOME/$c case_ $c",
+        "case_ $c $c",
+        "named $c",
+        "(mkdir -p ~/$c; cd ~/$c; case_ $c)",
+    ]
+    .map(|case| {
+        let (home, text) =
+            (tempdir().unwrap(), format!("for c in 1 10; do [ $c$RANK = 11 ] || {case}; done"));
+        (Job::start(&mut script("-n 3", home.path(), "", &text)), home)
+    });
+    jobs.into_iter().for_each(|(job, _home)| assert_kept_apart(job, ANOTHER_NAME));
 }
 
-/// Begins a script under `srun`, whose notes are at `$NOTES`. The next launch of scripts removes what is left there.
-fn with_notes(text: &str) -> String {
-    let name = "coscatter-cases-$(id -u)-$(stat -Lc %i /proc/self/ns/pid)-$$-$(cut -d' ' -f22 /proc/$$/stat)";
-    format!("RANK=$COSCATTER_RANK; {AS_UNDER_SRUN}; NOTES=/dev/shm/{name}; {text}")
-}
-
-/// The link stands for another user's. A full `/dev/shm` does the same.
-const DENY: &str = "ln -s /dev/null $NOTES";
+/// Its agent has no name to know it by. Nor is it the script, which it may start again.
+const SCRIPT_UNDER_TORCHRUN: &str = "[ $WORLD_SIZE ] || { \
+    export RANK WORLD_SIZE=$COSCATTER_SIZE TORCHELASTIC_RUN_ID=none MASTER_ADDR=localhost MASTER_PORT=1; \
+    unset COSCATTER_RANK COSCATTER_SIZE LAUNCH_OF_COSCATTER; for attempt in ${ATTEMPTS:-1}; do sh -c \"$SCRIPT\" $0; done; exit; }";
 
 #[test]
-fn a_script_that_is_denied_its_notes_does_not_take_its_next_case_into_the_others_first() {
-    let for_a_while = OWN_STORES.replace("; done", "; rm $NOTES; done");
-    for text in [
-        format!("{DENY}; {OWN_STORES}"),
-        format!("{DENY}; {for_a_while}"),
-        format!("[ $RANK = 1 ] || {DENY}; {OWN_STORES}"),
-        // It can't be marked either.
-        format!("{DENY}; prlimit --pid $$ --locks=100; {OWN_STORES}"),
-        // Its file gets a second name.
-        OWN_STORES.replace("; done", "; ln $NOTES $NOTES-$c; done"),
-    ] {
-        let home = tempdir().unwrap();
-        let mut command = script("-n 3", home.path(), "1:1:join:die", &with_notes(&text));
-        assert_kept_apart(Job::start(&mut command), ANOTHER_CASE);
-    }
+fn a_script_that_its_launcher_starts_again_under_the_same_id_may_use_its_ids_again() {
+    let (home, text) = (tempdir().unwrap(), format!("{SCRIPT_UNDER_TORCHRUN}; case_ 1; true"));
+    let mut command = script("-n 2", home.path(), "", &text);
+    let ended = Job::start(command.env("ATTEMPTS", "1 2").env("COSCATTER_DURABILITY", "bare")).wait();
+    assert_eq!(results(&ended), ["1 right"; 2], "{ended:?}");
 }
 
+/// They differ only in their environment. A shell may become its last case, and a case may have a session of its own.
 #[test]
-fn a_script_that_is_denied_its_notes_runs_one_case_with_any_arguments_or_several_with_the_same() {
-    let retried = "for try in 1 2; do COSCATTER_STORE=$HOME/$RANK case_ 1 $RANK && break; done";
-    for (text, at, right) in [
-        (retried, "", &["1 right"][..]),
-        (retried, "1:1:join:die", &["1 right"]),
-        (retried, "1:1:step:die", &["1 right"]),
-        (OWN_STORES, "", &["1 right", "10 right"]),
-    ] {
-        for who in ["true", "[ $RANK = 1 ]"] {
-            let (home, text) = (tempdir().unwrap(), with_notes(&format!("{who} && {DENY}; {text}")));
-            let ended = Job::start(&mut script("-n 3 --hosts 3", home.path(), at, &text)).wait();
-            assert_eq!((ended.code, &*results(&ended)), (Some(0), right), "{ended:?}");
+fn cases_that_nothing_tells_apart_are_refused_in_a_run_with_no_fault() {
+    let program = "\"$0\" --exact rank --ignored --nocapture";
+    for launcher in ["true", AS_UNDER_SRUN, SCRIPT_UNDER_SRUN, SCRIPT_UNDER_TORCHRUN] {
+        for text in [
+            "case_ 1; case_ 10".to_owned(),
+            "export COSCATTER_JOB=sweep; case_ 1 1; case_ 10 10".to_owned(),
+            format!("case_ 1; export INPUT=10; exec {program}"),
+            format!("for c in 1 10; do (TMPDIR=~/$c INPUT=$c timeout 60 setsid -w {program}); done"),
+        ] {
+            let (home, text) =
+                (tempdir().unwrap(), format!("{launcher}; export COSCATTER_DURABILITY=bare; {text}"));
+            let ended = Job::start(&mut script("-n 2", home.path(), "", &text)).wait();
+            let (refused, others): (Vec<_>, Vec<_>) = results(&ended)
+                .into_iter()
+                .partition(|it| it.starts_with("10 refused") && it.contains(USED_NAME));
+            assert_eq!((refused.len(), others), (2, vec!["1 right"]), "{ended:?}");
         }
     }
 }
 
-/// The same mark is left if one rank has died in a case that the others still wait in.
 #[test]
-#[should_panic(expected = "they wait for each other")]
-fn known_issue_ranks_with_their_own_commands_that_are_denied_their_notes_are_kept_from_their_second_case() {
-    let text = with_notes(&format!("{DENY}; {}", OWN_STORES.replace("case_ $c", "case_ $c $RANK")));
+fn a_crashed_ranks_next_case_that_nothing_tells_from_the_last_is_refused() {
+    for (at, first) in [("1:1:step:die", "case_ 1"), ("", "([ $RANK = 1 ] && export NO_BUDGET=1; case_ 1)")] {
+        let (home, text) = (tempdir().unwrap(), format!("{first}; case_ 10"));
+        let ended = Job::start(&mut script("-n 3 --grace 0s", home.path(), at, &text)).wait();
+        assert_refused(results(&ended).pop().unwrap().into(), 10, USED_NAME);
+        assert_no_wrong_sum(ended);
+    }
+}
+
+#[test]
+fn ranks_with_their_own_arguments_are_told_to_name_their_world_and_then_run_case_after_case() {
     let home = tempdir().unwrap();
-    let mut job = Job::start(&mut script("-n 3", home.path(), "", &text));
-    assert_eq!(next_result(&mut job), "1 right");
-    eventually("they hear of each other", || job.stderr().contains(ANOTHER_CASE) || job.has_ended());
-    assert!(!job.stderr().contains(ANOTHER_CASE), "they wait for each other");
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", "case_ 1 $RANK")), "COSCATTER_WORLD");
+    for launcher in ["true", SCRIPT_UNDER_SRUN] {
+        for name in ["COSCATTER_WORLD", "COSCATTER_JOB"] {
+            let text = format!(
+                "{launcher}; for c in 1 10 100; do {name}=$c COSCATTER_STORE=$(mktemp -d) case_ $c $RANK; done"
+            );
+            let ended = Job::start(&mut script("-n 3", home.path(), "", &text)).wait();
+            assert_eq!(results(&ended), ["1 right", "10 right", "100 right"], "{ended:?}");
+        }
+    }
+}
+
+#[test]
+fn a_launcher_inside_a_rank_is_no_part_of_its_own_ranks_scripts() {
+    let inner =
+        format!("{} run -n 2 -- \"$0\" --exact rank --ignored --nocapture", env!("CARGO_BIN_EXE_coscatter"));
+    let (home, text) = (tempdir().unwrap(), format!("cd ~; for c in 1 10; do INPUT=$c {inner}; done"));
+    let ended = Job::start(&mut script("-n 1", home.path(), "", &text)).wait();
+    assert_eq!(results(&ended), ["1 right", "10 right"], "{ended:?}");
+}
+
+/// Runs a script with a `/dev/shm` of its own, mounted with these options, and lists what is left there.
+fn with_own_shm(options: &str, at: &str, text: &str) -> Option<Ended> {
+    let home = tempdir().unwrap();
+    let mount = format!("mount -t tmpfs -o {options} none /dev/shm || exit; \"$@\"; ls /dev/shm");
+    Some(Job::start(&mut with_own_mounts(&mount, &script("-n 3 --hosts 3", home.path(), at, text))?).wait())
+}
+
+#[test]
+fn a_script_that_cannot_record_its_ids_joins_nothing_and_a_program_without_one_needs_no_record() {
+    for options in ["ro", "nr_inodes=1"] {
+        for launcher in ["true", SCRIPT_UNDER_SRUN] {
+            let Some(ended) = with_own_shm(options, "1:1:join:die", &format!("{launcher}; {OWN_STORES}"))
+            else {
+                return;
+            };
+            assert_eq!(results(&ended).len(), 5, "{ended:?}");
+            assert!(
+                results(&ended).iter().all(|it| it.contains("refused: recording in /dev/shm")),
+                "{ended:?}"
+            );
+        }
+        let text = "export INPUT=1; exec \"$0\" --exact rank --ignored --nocapture";
+        assert_eq!(results(&with_own_shm(options, "", text).unwrap()), ["1 right"]);
+    }
+}
+
+#[test]
+fn the_records_need_no_room_and_end_with_the_launch() {
+    let fill = "[ $RANK = 0 ] && { cat /dev/zero >/dev/shm/filler; touch ~/full; }; \
+                until [ -e ~/full ]; do sleep 0.05; done";
+    let text = format!("{fill}; {OWN_STORES}; ls /dev/shm | grep -q coscatter-id && echo recorded");
+    let Some(ended) = with_own_shm("size=4k", "", &text) else { return };
+    assert_eq!(results(&ended), ["1 right", "10 right"], "{ended:?}");
+    assert!(ended.stdout.contains("recorded") && !ended.stdout.contains("coscatter-id"), "{ended:?}");
+}
+
+#[test]
+fn a_launch_is_not_refused_the_ids_of_an_earlier_one_that_had_its_name_key_and_seeds() {
+    let home = tempdir().unwrap();
+    let options = format!("-n 2 {}", shared(&home, 14_014));
+    let text = format!(
+        "{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare; case_ 1; touch ~/closed-$RANK; sleep $STAY"
+    );
+    let launch = |stay| Job::start(script(&options, home.path(), "", &text).env("STAY", stay));
+    // The first launch's scripts are still there, and so are their records.
+    let mut first = launch("600");
+    assert_eq!(next_result(&mut first), "1 right");
+    eventually("its world has closed", || {
+        home.path().join("closed-0").exists() && home.path().join("closed-1").exists()
+    });
+    assert_eq!(results(&launch("0").wait()), ["1 right"]);
 }
 
 const LOSES_STORES: &str = "rm -rf ~/*/rank-$COSCATTER_RANK; \
-    for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c $COSCATTER_RANK || exit; done";
+    for c in 1 10; do COSCATTER_STORE=$HOME/$c named $c $COSCATTER_RANK || exit; done";
 
 #[test]
 fn a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second() {
-    for (at, cause) in [("10:1:step:die", "had another command"), ("10:0:join:die", ANOTHER_CASE)] {
+    for (at, cause) in [("10:1:step:die", ANOTHER_NAME), ("10:0:join:die", ANOTHER_NAME)] {
         let home = tempdir().unwrap();
         let mut job =
             Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), at, LOSES_STORES));
@@ -157,7 +231,7 @@ fn a_restarted_script_that_has_lost_its_stores_does_not_take_its_first_case_into
 fn no_sum_is_wrong_up_to_the_end_of_a_restarted_script_that_has_lost_its_stores() {
     let text = format!("[ $COSCATTER_RESTARTS = 1 ] && export COSCATTER_JOIN_TIMEOUT=5s; {LOSES_STORES}");
     for at in ["10:1:step:die", "10:0:join:die"] {
-        for text in [&text, &text.replace("$c $COSCATTER_RANK", "$c")] {
+        for text in [&text, &text.replace("named $c $COSCATTER_RANK", "case_ $c")] {
             let (home, options) = (tempdir().unwrap(), "-n 3 --hosts 3 --max-restarts 1 --grace 0s");
             let ended = Job::start(&mut script(options, home.path(), at, text)).wait();
             let results = Vec::from_iter(results(&ended).into_iter().map(|it| it.split(':').next()));
@@ -168,7 +242,7 @@ fn no_sum_is_wrong_up_to_the_end_of_a_restarted_script_that_has_lost_its_stores(
 
 #[test]
 fn a_rebooted_machine_that_has_lost_its_stores_does_not_take_its_first_case_into_the_others_second() {
-    let cases = [("10:2:step:die", "had another command", 14_009), ("10:2:join:die", ANOTHER_CASE, 14_010)];
+    let cases = [("10:2:step:die", ANOTHER_NAME, 14_009), ("10:2:join:die", ANOTHER_NAME, 14_010)];
     for (at, cause, port) in cases {
         let home = tempdir().unwrap();
         let options = shared(&home, port);
@@ -186,7 +260,7 @@ fn a_rebooted_machine_that_has_lost_its_stores_does_not_take_its_first_case_into
 #[test]
 fn a_restarted_script_that_skips_its_finished_cases_goes_on_with_any_disk_and_arguments() {
     let text = "for c in 1 10; do [ $c$COSCATTER_RESTARTS = 11 ] && continue; \
-                COSCATTER_STORE=$HOME/$c-$COSCATTER_RESTARTS case_ $c $COSCATTER_RANK-$COSCATTER_RESTARTS || exit; done";
+                COSCATTER_STORE=$HOME/$c-$COSCATTER_RESTARTS named $c $COSCATTER_RANK-$COSCATTER_RESTARTS || exit; done";
     for at in ["10:1:step:die", "10:1:join:die"] {
         let home = tempdir().unwrap();
         let ended = Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), at, text)).wait();
@@ -206,58 +280,50 @@ fn a_rank_that_has_once_died_before_its_join_is_not_joined_by_a_later_restart_of
     let mut job = Job::start(command.env("COSCATTER_DURABILITY", "bare"));
     assert_refused(next_result(&mut job), 1, "");
     assert_eq!(next_result(&mut job), "10 right");
-    assert_kept_apart(job, ANOTHER_CASE);
+    assert_kept_apart(job, ANOTHER_NAME);
 }
 
-/// Each rank has commands of its own, and rank 1 has no notes of the second case, as after a reboot. After the `third`,
-/// rank 0 is restarted and runs it again. Rank 1 fails to join the fourth, and tries once more.
-fn miscounted(home: &Path, at: &str, third: &str) -> Job {
-    let text = format!(
-        "R=$COSCATTER_RANK; late() {{ until [ -e ~/$1 ]; do sleep 0.05; done; }}; \
-         if [ $COSCATTER_RESTARTS = 1 ]; then late fourth; case_ 100 c$R; exit; fi; \
-         case_ 1 a$R; (if [ $R = 1 ]; then unset CASES_OF_COSCATTER_RANK; fi; case_ 10 b$R); \
-         INPUT=100 \"$0\" --exact rank --ignored --nocapture c$R & {third}; wait; touch ~/third-$R; \
-         [ $R = 0 ] && kill -9 $$; late third-0; \
-         (export COSCATTER_JOIN_TIMEOUT=1s; case_ 1000 d$R); touch ~/fourth; case_ 1000 d$R"
-    );
-    let options = format!("-n 2 --hosts 2 --max-restarts 1 --store {}", home.display());
-    Job::start(script(&options, home, at, &text).env("COSCATTER_DURABILITY", "bare"))
-}
-
+/// Each rank has commands of its own. After the third case, closed or not, rank 0 is restarted and runs it again. Rank 1
+/// fails to join the fourth, and tries once more.
 #[test]
-fn ranks_with_their_own_commands_check_their_numbers_by_a_closed_world_though_a_join_has_failed_since() {
-    let home = tempdir().unwrap();
-    assert_kept_apart(miscounted(home.path(), "", "true"), ANOTHER_CASE);
-    assert!(home.path().join("fourth").exists());
-}
-
-/// The same notes are left if rank 1 has counted right, and its failed join has gone through on rank 0.
-#[test]
-#[should_panic(expected = "two cases were summed")]
-fn known_issue_ranks_with_their_own_commands_that_have_miscounted_join_after_a_crash_and_a_failed_join() {
-    let (home, third) = (tempdir().unwrap(), "late 100:0:close:wait; late 100:1:close:wait; kill -9 $!");
-    assert_no_wrong_sum(miscounted(home.path(), "100:0:close:wait 100:1:close:wait", third).wait());
-}
-
-#[test]
-fn a_script_that_repeats_a_case_after_its_close_does_not_join_the_others_next() {
-    let text = "for c in 1 10; do case_ $c $c || case_ $c $c; done";
-    for launcher in ["true", &format!("{AS_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")] {
+fn a_rank_that_runs_a_case_again_after_a_crash_does_not_join_one_that_tries_the_next_again() {
+    let crash = "late 100:0:close:wait; late 100:1:close:wait; kill -9 $!";
+    for (at, third) in [("", "true"), ("100:0:close:wait 100:1:close:wait", crash)] {
+        let text = format!(
+            "R=$RANK; late() {{ until [ -e ~/$1 ]; do sleep 0.05; done; }}; \
+             if [ $COSCATTER_RESTARTS = 1 ]; then late fourth; named 100 c$R; exit; fi; named 1 a$R; named 10 b$R; \
+             COSCATTER_WORLD=100 INPUT=100 \"$0\" --exact rank --ignored --nocapture c$R & {third}; wait; touch ~/third-$R; \
+             [ $R = 0 ] && kill -9 $$; late third-0; \
+             (export COSCATTER_JOIN_TIMEOUT=1s; named 1000 d$R); touch ~/fourth; COSCATTER_RESTARTS=1 named 1000 d$R"
+        );
         let home = tempdir().unwrap();
-        let mut job =
-            Job::start(&mut script("-n 3", home.path(), "1:1:end:die", &format!("{launcher}; {text}")));
-        assert_eq!(next_result(&mut job), "1 right");
-        assert_kept_apart(job, ANOTHER_CASE);
+        let options = format!("-n 2 --hosts 2 --max-restarts 1 --store {}", home.path().display());
+        let job = Job::start(script(&options, home.path(), at, &text).env("COSCATTER_DURABILITY", "bare"));
+        eventually("the fourth case has failed", || home.path().join("fourth").exists());
+        assert_kept_apart(job, ANOTHER_NAME);
     }
 }
 
 #[test]
-fn a_master_that_agrees_with_both_does_not_join_a_rank_to_the_case_that_it_has_missed() {
+fn a_script_that_repeats_a_case_after_its_close_does_not_join_the_others_next() {
+    for (launcher, case) in
+        [("true", "case_ $c $c"), (&bare_under_srun(), "case_ $c $c"), ("true", "named $c $c$RANK")]
+    {
+        let text = format!("for c in 1 10; do {case} || COSCATTER_RESTARTS=1 {case}; done");
+        let home = tempdir().unwrap();
+        let mut job =
+            Job::start(&mut script("-n 3", home.path(), "1:1:end:die", &format!("{launcher}; {text}")));
+        assert_eq!(next_result(&mut job), "1 right");
+        assert_kept_apart(job, ANOTHER_NAME);
+    }
+}
+
+#[test]
+fn a_master_does_not_join_a_rank_to_the_case_that_it_has_missed() {
     // In any order they stay apart. In this one the master holds the seed, and the other two never meet.
-    let text = "case $COSCATTER_RANK in 0) COSCATTER_STORE=$HOME/1 case_ 1 master;; \
-                1) sleep 2; COSCATTER_STORE=$HOME/1 case_ 1;; *) sleep 1; OWN;; esac";
-    let (home, text) = (tempdir().unwrap(), text.replace("OWN", OWN_STORES));
-    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "1:2:join:die", &text)), ANOTHER_CASE);
+    let text = "case $COSCATTER_RANK in 0) named 1 master;; 1) sleep 2; named 1;; *) sleep 1; named 1; named 10;; esac";
+    let home = tempdir().unwrap();
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "1:2:join:die", text)), ANOTHER_NAME);
 }
 
 #[test]
@@ -265,12 +331,27 @@ fn a_process_without_a_script_does_not_take_its_next_case_into_the_others_first(
     let home = tempdir().unwrap();
     std::fs::create_dir(home.path().join("1")).unwrap();
     std::fs::write(home.path().join("1/rank-1"), "no store").unwrap();
-    // The shell passes for Slurm's daemon, so the program itself is the rank.
-    let text = format!(
-        "mkdir ~/bin-$$; cp /bin/sh ~/bin-$$/slurmstepd; {AS_UNDER_SRUN}; \
-        ~/bin-$$/slurmstepd -c '$0 --exact cases::sweep --ignored --nocapture; exit' \"$0\""
-    );
-    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_CASE);
+    let text = format!("{SCRIPT_UNDER_SRUN}; exec \"$0\" --exact cases::sweep --ignored --nocapture");
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_COUNT);
+}
+
+#[test]
+fn a_process_that_drops_its_world_does_not_take_its_next_case_for_a_restart() {
+    let (home, text) =
+        (tempdir().unwrap(), "exec \"$0\" --exact cases::careless_sweep --ignored --nocapture");
+    assert_kept_apart(Job::start(&mut script("-n 3 --hosts 3", home.path(), "", text)), ANOTHER_COUNT);
+}
+
+/// Rank 1 gives its first case up after the join, and goes on.
+#[test]
+#[ignore = "not a test: another starts it as its ranks"]
+fn careless_sweep() {
+    for input in [1, 10].into_iter().filter(|_| std::env::var_os("SCRIPT").is_some()) {
+        let world = World::join(Config::from_env().unwrap()).unwrap();
+        while (input, world.rank()) != (1, 1) && solve(&world, input).is_err() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
 }
 
 #[test]
@@ -288,7 +369,7 @@ fn sweep() {
 #[test]
 fn a_rank_that_is_restarted_between_two_worlds_of_one_job_joins_the_second() {
     let text = "export COSCATTER_STORE=$HOME/disk-$COSCATTER_RANK; \
-                [ $COSCATTER_RESTARTS = 1 ] || case_ 1 || exit; case_ 1";
+                [ $COSCATTER_RESTARTS = 1 ] || named 1 || exit; COSCATTER_WORLD=second case_ 1";
     let home = tempdir().unwrap();
     let mut command = script("-n 3 --max-restarts 1", home.path(), "1:1:end:die", text);
     let ended = Job::start(command.env("COSCATTER_JOIN_TIMEOUT", "60s")).wait();

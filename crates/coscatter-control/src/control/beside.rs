@@ -72,7 +72,7 @@ impl Control {
         let last_commit = self.attempt.as_ref().and_then(|attempt| attempt.last_commit);
         // The ranks of one job may be different programs, each with a name of its own.
         let claims = self.attempt.iter().flat_map(|it| &it.claims).map(|held| held.at(mail.now));
-        let names = BTreeSet::from_iter(claims.map(|claim| claim.job.name).chain([self.directory.job()]));
+        let names = BTreeSet::from_iter(claims.map(|claim| claim.job).chain([self.directory.job()]));
         let is_passed_over = |store: &&OtherStore| {
             if store.job.is_some_and(|job| !names.contains(&job)) {
                 return false;

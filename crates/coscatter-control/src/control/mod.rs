@@ -168,8 +168,8 @@ impl Control {
         self.directory.member_info()
     }
 
-    pub fn set_intent(&mut self, intent: coscatter_base::Intent) {
-        self.directory.set_intent(intent);
+    pub fn set_world(&mut self, id: coscatter_base::WorldId, is_one_of_several: bool) {
+        (self.directory.world.id, self.directory.world.is_one_of_several) = (id, is_one_of_several);
     }
 
     pub fn set_names_store(&mut self, names_store: bool) {

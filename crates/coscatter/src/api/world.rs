@@ -5,8 +5,8 @@ use crate::api::item::Item;
 use crate::api::options::{Options, complex_digest};
 use crate::api::pattern::Pattern;
 use crate::api::scattered::{Commit, Scattered};
-use crate::bootstrap::cases::Attempt;
 use crate::bootstrap::config::Config;
+use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
 use crate::os::logs::Logs;
 use crate::os::spare;
@@ -49,6 +49,9 @@ impl World {
     /// A restarted rank joins in the same way. It has caught up when this returns: see
     /// [`restarted`](World::restarted), [`last_committed`](World::last_committed) and [`open`](World::open).
     ///
+    /// Ranks join only if they have the same [`Config::world`], and have called this equally often under that name.
+    /// To join the same world again, after a failure or a drop, raise [`Config::restarts`].
+    ///
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].
     pub fn join(config: Config) -> Result<World> {
@@ -57,7 +60,7 @@ impl World {
             .map_err(|error| Error::from_io("opening /dev/null for a closed standard stream", error))?;
         let config = config.completed()?;
         let ancestor = crate::observe::ancestor_in_place_of(&config);
-        let attempt = ancestor.is_none().then(|| Attempt::begin(&config)).flatten();
+        let joining = if ancestor.is_none() { Joining::begin(&config)? } else { Joining::default() };
         crate::os::threads::check_that_they_start(config.join_timeout.max(engine::DISK_PATIENCE))?;
         let logs = Logs::enter(config.rank, config.log)?;
         crate::os::loader::stay_loaded();
@@ -81,12 +84,11 @@ impl World {
         }
         config.force_simd()?;
         crate::os::allocator::allow_idle(settings.job_config.stocked_heap_bytes());
-        let engine = engine::start(&config, settings, &logs, attempt.clone())?;
+        let engine = engine::start(&config, settings, &logs, &joining)?;
         let patience = config.join_timeout.saturating_sub(called.elapsed());
         let Some((first_roster, restarted)) = engine.requests.joined_within(patience)? else {
             return Err(Error::JoinTimeout { missing: engine.requests.status()?.unreachable });
         };
-        attempt.iter().for_each(Attempt::note_join);
         // Such a launcher restarts no rank. So this is a script's next run, and a rank of the last one has crashed.
         let is_derived = config.key.as_ref().is_some_and(crate::Key::is_derived);
         if restarted && is_derived && !crate::bootstrap::temporary::names_store(&config) {

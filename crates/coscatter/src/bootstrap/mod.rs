@@ -1,10 +1,9 @@
 //! What a rank finds out before it joins: its settings, its launcher, its key and its seeds.
 
 pub(crate) mod allgather;
-pub(crate) mod cases;
 pub(crate) mod config;
-pub(crate) mod intent;
 pub(crate) mod key;
 mod launchers;
 pub(crate) mod temporary;
 mod text;
+pub(crate) mod world_id;

@@ -14,7 +14,6 @@ use crate::bootstrap::key::Key;
 use crate::store::{self, Place};
 use coscatter_os::standard_streams;
 use rustix::fs::{CWD, FileType, Mode, RenameFlags, mknodat, renameat_with};
-use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
@@ -40,22 +39,13 @@ pub(crate) struct Site {
     next_world: Option<PathBuf>,
     /// An empty folder that becomes that one, since a full disk may have no room for a new one at the close.
     spare: Option<PathBuf>,
-    /// A file whose length counts the closes since this start of the rank, and that length. A length needs no room either.
-    tally: Option<(PathBuf, u64)>,
     /// The files that this rank's close makes first. See [`witnesses`].
     witnesses: Vec<PathBuf>,
 }
 
 impl Site {
     pub fn choose(config: &Config, key: &Key) -> io::Result<Site> {
-        let lone = |place, depth| Site {
-            place,
-            depth,
-            next_world: None,
-            spare: None,
-            tally: None,
-            witnesses: Vec::new(),
-        };
+        let lone = |place, depth| Site { place, depth, next_world: None, spare: None, witnesses: Vec::new() };
         let store = config.store.as_ref().ok_or_else(|| io::Error::other("no store is named"))?;
         let is_named = names_store(config);
         // A copy of the launcher's folder has that subfolder too.
@@ -95,20 +85,13 @@ impl Site {
             depth,
             next_world: Some(world(root, closes + 1)),
             spare: Some(root.join(format!("{BEFORE_CLOSE}{}", closes + 1))),
-            tally: tally(config, key, root)?,
             witnesses: witnesses(config, key, root, closes + 1),
         })
-    }
-
-    /// How many worlds the rank has closed here since it was started, if that is known.
-    pub fn closes(&self) -> Option<u64> {
-        self.tally.as_ref().map(|(_, closes)| *closes)
     }
 
     /// Takes the room that [`Site::note_close`] needs. If there is none, that tries again.
     pub fn prepare_close(&self) {
         let _ = self.spare.as_ref().map(fs::create_dir);
-        self.tally.iter().for_each(|(file, _)| make_file(file));
     }
 
     /// Whether a world has closed since this site was chosen. Ask with the store's lock held: until it lets go of
@@ -122,10 +105,6 @@ impl Site {
         // A bare world has made no folder.
         let _ = self.next_world.as_deref().and_then(Path::parent).map(fs::create_dir_all);
         self.witnesses.iter().for_each(|witness| make_file(witness));
-        if let Some((file, closes)) = &self.tally {
-            make_file(file);
-            set_length(file, closes + 1);
-        }
         // If this fails, the next world takes this one's folder, which is then empty unless a rank was killed.
         if let Some((spare, next)) = self.spare.as_ref().zip(self.next_world.as_ref())
             && (renameat_with(CWD, spare, CWD, next, RenameFlags::NOREPLACE).is_ok()
@@ -191,29 +170,10 @@ fn part_of_launch(config: &Config) -> Option<String> {
     (config.size < size).then(|| format!("size-{}-by-rank-{rank}", config.size))
 }
 
-fn tally(config: &Config, key: &Key, root: &Path) -> io::Result<Option<(PathBuf, u64)>> {
-    let Some(start) = config.start.as_ref().filter(|_| is_whole_launch(config)) else { return Ok(None) };
-    let whose = format!("{} {:?}", start.launch, crate::bootstrap::intent::seed_ports(config));
-    let whose = key.tag(&[b"closes", whose.as_bytes()]).to_hex();
-    let file = root.join(format!("closes-of-{}-{}-{}", &whose[..16], config.rank, restarts(config)));
-    match fs::metadata(&file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some((file, 0))),
-        about => Ok(Some((file, about?.len()))),
-    }
-}
-
 /// Makes an empty file, unless there is one. A close must be noted also with no descriptor to spare.
 pub(crate) fn make_file(file: &Path) {
     if standard_streams::avoid(|| File::create_new(file)).is_err() {
         let _ = mknodat(CWD, file, FileType::RegularFile, Mode::from_raw_mode(0o666), 0);
-    }
-}
-
-/// It needs no descriptor either.
-fn set_length(file: &Path, bytes: u64) {
-    if let Ok(path) = CString::new(file.as_os_str().as_encoded_bytes()) {
-        // SAFETY: the path is a C string that outlives the call.
-        unsafe { libc::truncate(path.as_ptr(), bytes as libc::off_t) };
     }
 }
 

@@ -10,11 +10,11 @@ mod observer;
 mod recorder;
 mod superseded;
 
-pub use crate::bootstrap::cases::CaseLog;
 pub use crate::bootstrap::config::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
 pub use crate::bootstrap::temporary::{
     EARLIER_CLOSES, TEMPORARY_STORE, earlier_closes, holds_unclosed_job, is_temporary,
 };
+pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler};
 pub use coscatter_core::node::{Ended, Neighbour, Overview};

@@ -173,7 +173,7 @@ fn a_pattern_on_a_periodic_grid_takes_an_index_for_each_axis() {
 #[test]
 fn a_restarted_rank_makes_another_pattern_while_the_others_keep_theirs() {
     let all_have_heard = Barrier::new(3);
-    each(configs(&[1, 1, 1], bare), |config| {
+    each(configs(&[1, 1, 1], bare), |mut config| {
         let (layout, values) = (Layout::blocks(90_000, 3), masses(config.rank as u64, 270_000));
         let mut world = World::join(config.clone()).unwrap();
         let mut cells = cells_of(&world, 7, values.len(), &layout);
@@ -182,6 +182,7 @@ fn a_restarted_rank_makes_another_pattern_while_the_others_keep_theirs() {
         all_have_heard.wait();
         if config.rank == 1 {
             drop(world);
+            config.restarts += 1;
             world = World::join(config).unwrap();
             cells.iter_mut().for_each(|cell| *cell ^= 1);
             pattern = world.pattern(&layout, &cells).unwrap();

@@ -247,7 +247,7 @@ fn machines_that_change_places_are_noticed_also_with_default_stores_or_with_a_pr
             true => [("TEMPORARY_COSCATTER_STORE", disk.clone()), ("COSCATTER_STORE", disk)],
             false => [("COSCATTER_STORE", disk), ("COSCATTER_JOB", machine.into())],
         };
-        let mut job = Job::new(&[2, 2], &[]);
+        let mut job = Job::new(&[2, 2], &[("COSCATTER_WORLD", "both")]);
         start_with(&mut job, ["a", "b"], of);
         assert_eq!(job.agreed(&job.all()), Got::Joined { restarted: false });
         let round = job.commit(1);

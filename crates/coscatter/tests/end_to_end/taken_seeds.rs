@@ -33,7 +33,9 @@ fn ranks_of_one_machine_join_and_come_back_without_any_seed() {
     assert_eq!(each(worlds.iter().collect(), count_ranks), [4; 4]);
     for rank in [3, 0] {
         drop(worlds.remove(rank));
-        worlds.insert(rank, World::join(all[rank].clone()).unwrap());
+        let mut again = all[rank].clone();
+        again.restarts += 1;
+        worlds.insert(rank, World::join(again).unwrap());
         assert_eq!(each(worlds.iter().collect(), count_ranks), [4; 4]);
     }
 }

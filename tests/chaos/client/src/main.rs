@@ -79,7 +79,7 @@ struct Client {
 }
 
 fn main() -> Result<()> {
-    let (args, config) = (Args::parse(), Config::from_env()?);
+    let (args, mut config) = (Args::parse(), Config::from_env()?);
     let Args { seed, cells, writes, spread, .. } = args;
     let job = Job { seed, ranks: config.size as u64, cells, writes, spread };
     let name = args.name.clone().unwrap_or(format!("rank-{}-{:.6}", config.rank, now()));
@@ -100,6 +100,8 @@ fn main() -> Result<()> {
         std::thread::spawn(move || watch::shared_memory(&record));
     }
 
+    // Each process has arguments of its own.
+    config.world = Some("chaos".into());
     let bytes_before = watch::resident_bytes();
     let world = World::join(config).inspect_err(|error| record.put("stop", describe(error)))?;
     let hosts: Vec<_> = (0..world.size()).map(|rank| world.host_of(rank)).collect();

@@ -4,6 +4,7 @@
 //! rank, nor by one to their seed.
 
 use super::*;
+use coscatter_base::WorldId;
 use coscatter_base::codec::{append, decode, decode_prefix, encode};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,23 +24,19 @@ impl Directory {
         self.out.extend(Vec::from_iter(self.seeds.iter().map(sealed)));
     }
 
-    /// What the sender knows of its world comes last, if it knows anything. A refusal must cross between worlds.
+    /// The sender's world comes last, unless its key is that world's alone.
     fn seal(&self, post: &Announcement, addressee: Addressee) -> Bytes {
         let mut bytes = encode(&(post, addressee));
-        let worlds::World { answers, cases, .. } = &self.world;
-        // Whoever passes claims on passes on their cases too.
-        let is_relay = matches!(post, Announcement::Hello { others, .. } if !others.is_empty());
-        let cases = if is_relay { cases } else { &cases[..cases.len().min(1)] };
-        if (!answers.is_empty() || !cases.is_empty()) && !matches!(post, Announcement::OtherWorld(_)) {
-            append(&(answers, cases), &mut bytes);
+        if self.world.id != WorldId::default() {
+            append(&self.world.id, &mut bytes);
         }
         bytes.into()
     }
 
     /// Gives nothing for a post that is malformed, or meant for somebody else or for another world.
-    pub(super) fn open(&mut self, bytes: &[u8]) -> Option<Announcement> {
+    pub(super) fn open(&mut self, now: Time, bytes: &[u8]) -> Option<Announcement> {
         let ((post, addressee), rest) = decode_prefix(bytes).ok()?;
-        let told = if rest.is_empty() { worlds::Told::default() } else { decode(rest).ok()? };
+        let id = if rest.is_empty() { WorldId::default() } else { decode(rest).ok()? };
         let is_mine = match addressee {
             Addressee::Process(name) => self.own.has_been_called(name),
             // A seed may be forwarded from another port, so an unknown one proves nothing.
@@ -47,6 +44,6 @@ impl Directory {
                 port != self.member_info().address.port() || self.seeds.iter().any(|seed| seed.port() == port)
             }
         };
-        (is_mine && self.admits(&post, told)).then_some(post)
+        (is_mine && self.admits(now, &post, id)).then_some(post)
     }
 }

@@ -55,19 +55,17 @@ impl Vetting {
 }
 
 impl Directory {
-    /// Whether `claim` would replace a member under another job's name, or from another world. Its process is then told.
+    /// Whether `claim` would replace a member under another job's name. Its process is then told.
     pub(super) fn refuses_name(&mut self, claim: &Claim) -> bool {
         let rank = claim.member_info.rank;
-        let member = match self.seats.get(&rank) {
-            Some(seat) => seat.foreign_to(claim),
-            None => self.own.foreign_to(claim).filter(|_| rank == self.member_info().rank),
+        let is_foreign = match self.seats.get(&rank) {
+            Some(seat) => seat.is_foreign(claim),
+            None => rank == self.member_info().rank && self.own.is_foreign(claim),
         };
-        let Some(member) = member else { return false };
-        match member.origin.difference(claim.job.origin) {
-            Some(topic) if member.name == claim.job.name => self.turn_away(&claim.member_info, topic),
-            _ => self.post(&claim.member_info, &Announcement::OtherJob(claim.job.name)),
+        if is_foreign {
+            self.post(&claim.member_info, &Announcement::OtherJob(claim.job));
         }
-        true
+        is_foreign
     }
 
     /// Notes a process that has `given` a commit which this rank's epoch did not begin with, for [`Directory::answer`].

@@ -54,7 +54,9 @@ enum Announcement {
     Lacking(Box<MemberInfo>),
     /// To the process of this name, whose store may be of another history than this epoch.
     Apart(Incarnation, Box<Epoch>, Standing),
-    OtherWorld(worlds::OtherWorld),
+    /// The sender means another world. It gives its address if it has not joined either, or may give way. A running world
+    /// answers that, as the sender may be its only seed.
+    OtherWorld(Option<Box<MemberInfo>>),
 }
 
 /// How much a rank has to announce.
@@ -249,14 +251,13 @@ impl Directory {
         let seats = remembered_by(self.member_info().rank, self.member_info().job_config.size)
             .filter_map(|it| self.seats.get(&it));
         let recalled = self.recalled.iter().map(|held| held.at(now));
-        seats.filter_map(|seat| seat.member(now)).chain(recalled).map(Claim::for_saving).collect()
+        seats.filter_map(|seat| seat.member(now)).chain(recalled).collect()
     }
 
     pub fn begin(&mut self, epoch: &Epoch) {
         self.own.begin(epoch);
         (self.epoch, self.vetting) = (Some(epoch.clone().into()), Vetting::default());
         self.store.begin();
-        self.world.cases = Vec::new();
     }
 
     /// Takes in a claim for another rank. True if it is refused, and then its process is told.
@@ -350,7 +351,7 @@ impl Directory {
     /// Takes in a post. A rank that has joined is sure of its settings, and can find some ranks that are `away`.
     pub fn handle(&mut self, now: Time, bytes: &[u8], away: Option<impl FnOnce() -> Vec<Rank>>) {
         let joined = away.is_some();
-        let Some(post) = self.open(bytes) else { return };
+        let Some(post) = self.open(now, bytes) else { return };
         match post {
             Announcement::Hello { claim, others, impatient, away: theirs, store, roster, given }
                 if claim.member_info != *self.member_info() =>
@@ -396,7 +397,6 @@ impl Directory {
             Announcement::Apart(name, epoch, standing) if name == self.member_info().incarnation => {
                 self.hear_standing(now, &epoch, standing)
             }
-            Announcement::OtherWorld(other) => self.hear_of_other_world(now, other),
             Announcement::Withdrawn(stop) if !joined => self.refuse_all(now, stop),
             _ => {}
         }
@@ -449,7 +449,7 @@ impl Directory {
         for claim in &others {
             if claim.member_info.rank != me {
                 self.overhear(now, claim);
-            } else if self.is_rival(claim) && self.own.foreign_to(claim).is_none() {
+            } else if self.is_rival(claim) && !self.own.is_foreign(claim) {
                 // A rank 0 that is the only seed hears of its predecessor in this way alone.
                 self.contest(now, &claim.as_hearsay(), now, true);
             }
@@ -497,4 +497,4 @@ impl Directory {
 }
 
 #[cfg(test)]
-coscatter_pins::pin!(posts: (Announcement, addressee::Addressee, worlds::Told));
+coscatter_pins::pin!(posts: (Announcement, addressee::Addressee, coscatter_base::WorldId));

@@ -1,31 +1,20 @@
-//! Keeps apart the worlds that share a key and seeds. See [`Intent`].
-//!
-//! Each post has its sender's answers, and is dropped if they contradict the receiver's. Until it joins, a process takes
-//! over the answers that it lacks. So no claim reaches a roster by way of a rank that knows less.
+//! Keeps apart the worlds that share a key and seeds: each post ends with its sender's [`WorldId`], and is dropped
+//! unless that is the receiver's. The rest says who then waits, who stops, and who gives way.
 
 use super::*;
-use coscatter_base::{Case, Intent, Topic};
+use coscatter_base::{OtherId, WorldId};
 
-/// A job of very many programs must not make its posts long.
-const MOST_ANSWERS: usize = 16;
 /// How long a running world may stand in the way. Its ranks may be about to end without a `close`.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Leftover processes give way one after the other, while their successors wait a few seconds for their stores.
 const SECOND_LOOK: Duration = Duration::from_millis(200);
-/// Nor must a job whose ranks each have a command of their own. Twice as many are kept if they have missed one.
-const MOST_CASES: usize = 16;
-
-/// What the sender of a post knows of its world.
-pub(super) type Told = (BTreeMap<Topic, u64>, Vec<Case>);
 
 #[derive(Default)]
 pub(crate) struct World {
+    pub id: WorldId,
+    /// This is one of several worlds that the rank goes through, so the other ranks may yet come to it.
+    pub is_one_of_several: bool,
     pub is_leaving: bool,
-    pub(super) answers: BTreeMap<Topic, u64>,
-    /// Its own, and those that it has admitted: a master may agree with two workers that contradict each other.
-    ///
-    /// Only until it joins. A member's successor may have counted otherwise, and need only match that member.
-    pub(super) cases: Vec<Case>,
     /// When a running world first turned this process away.
     turned_away_at: Option<Time>,
     has_warned: bool,
@@ -35,65 +24,41 @@ pub(crate) struct World {
     stranded_at: Option<Time>,
 }
 
-/// Tells a process that the sender means another world.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct OtherWorld {
-    topic: Topic,
-    /// The sender, if it has not joined either, or may give way. A running world answers that, as the sender may be its only seed.
-    waiting: Option<Box<MemberInfo>>,
-}
-
-fn cause(topic: Topic) -> String {
-    format!("the ranks that it has met are in another world: {}", topic.explain())
+fn cause(other: OtherId) -> String {
+    format!("the ranks that it has met are in another world: {}", other.explain())
 }
 
 impl Directory {
-    pub fn set_intent(&mut self, intent: Intent) {
-        (self.world.answers, self.world.cases) = (intent.answers, Vec::from_iter(intent.case));
-        self.own.set_origin(intent.origin);
-    }
-
-    /// Whether a post with these `answers` is of this world, for all that is known.
-    pub(super) fn admits(&mut self, post: &Announcement, (answers, cases): Told) -> bool {
-        let ours = &mut self.world.answers;
-        let differs = |(topic, its): &(&Topic, &u64)| ours.get(topic).is_some_and(|our| our != *its);
-        let met = &mut self.world.cases;
-        let other_case =
-            met.iter().any(|our| cases.iter().any(|its| our.differs_from(its))).then_some(Topic::Case);
-        let Some(topic) = answers.iter().find(differs).map(|(&topic, _)| topic).or(other_case) else {
+    /// Whether a post from the world `id` is for this one.
+    pub(super) fn admits(&mut self, now: Time, post: &Announcement, id: WorldId) -> bool {
+        let ours = &mut self.world.id;
+        let Some(other) = ours.compare(&id) else {
+            // So no claim of another launch reaches a roster by way of a rank that knows of none.
             if self.epoch.is_none() {
-                for case in cases {
-                    let most = if case.missed.is_empty() { MOST_CASES } else { 2 * MOST_CASES };
-                    if met.len() < most && !met.contains(&case) {
-                        met.push(case);
-                    }
-                }
-                ours.extend(answers);
-                while ours.len() > MOST_ANSWERS {
-                    ours.pop_last();
-                }
+                (ours.seeds, ours.launch) = (ours.seeds.or(id.seeds), ours.launch.or(id.launch));
             }
             return true;
         };
-        self.world.has_met_launch |= topic == Topic::Launch;
+        self.world.has_met_launch |= other == OtherId::Launch;
         match post {
             // Another job has seeds of its own, where its ranks will meet.
-            _ if topic == Topic::Draw => {}
+            _ if other == OtherId::Seeds => {}
             Announcement::Hello { claim, .. } => {
                 // The holder of the only seed greets nobody, and so is never told.
                 if self.epoch.is_none() {
-                    self.warn_of_other_world(topic);
+                    self.warn_of_other_world(other);
                 }
-                self.turn_away(&claim.member_info, topic);
+                self.turn_away(&claim.member_info, other);
             }
+            Announcement::OtherWorld(waiting) => self.hear_of_other_world(now, other, waiting.as_deref()),
             _ => {}
         }
         false
     }
 
-    fn warn_of_other_world(&mut self, topic: Topic) {
+    fn warn_of_other_world(&mut self, other: OtherId) {
         if !std::mem::replace(&mut self.world.has_warned, true) {
-            tracing::warn!("this rank is waiting to join, but {}", cause(topic));
+            tracing::warn!("this rank is waiting to join, but {}", cause(other));
         }
     }
 
@@ -105,32 +70,37 @@ impl Directory {
         }
     }
 
+    fn may_give_way(&self, other: OtherId) -> bool {
+        other == OtherId::Launch && self.world.stranded_at.is_some()
+    }
+
     /// A rank that is in a `close` says nothing: the next world need only wait for it.
-    pub(super) fn turn_away(&mut self, member_info: &MemberInfo, topic: Topic) {
+    fn turn_away(&mut self, member_info: &MemberInfo, other: OtherId) {
         if !self.world.is_leaving {
-            let may_give_way = topic == Topic::Launch && self.world.stranded_at.is_some();
-            let waiting = (self.epoch.is_none() || may_give_way).then(|| self.member_info().clone().into());
-            self.post(member_info, &Announcement::OtherWorld(OtherWorld { topic, waiting }));
+            let is_waiting = self.epoch.is_none() || self.may_give_way(other);
+            self.post(
+                member_info,
+                &Announcement::OtherWorld(is_waiting.then(|| self.member_info().clone().into())),
+            );
         }
     }
 
     /// A newcomer to a running world stops alone. Of two that wait, neither can know which is astray.
     ///
-    /// A script's next case waits too: the others will come to it, and if it stopped, its script would be a case ahead of theirs.
-    pub(super) fn hear_of_other_world(&mut self, now: Time, OtherWorld { topic, waiting }: OtherWorld) {
-        self.world.has_met_launch |= topic == Topic::Launch;
+    /// A rank that may only be ahead waits too. If it stopped, it would go on, and stay a world ahead of the others.
+    fn hear_of_other_world(&mut self, now: Time, other: OtherId, waiting: Option<&MemberInfo>) {
+        let may_be_ahead = self.world.is_one_of_several && matches!(other, OtherId::Name | OtherId::Earlier);
         match waiting {
-            Some(_) if topic == Topic::Launch && self.world.stranded_at.is_some() => {}
-            Some(_) if self.epoch.is_some() && topic == Topic::Case => {}
-            Some(member_info) if self.epoch.is_some() => self.turn_away(&member_info, topic),
+            Some(_) if self.may_give_way(other) => {}
+            Some(member_info) if self.epoch.is_some() => self.turn_away(member_info, other),
             None if self.epoch.is_some() => {}
-            _ if waiting.is_some() || topic == Topic::Command => {
-                self.warn_of_other_world(topic);
-                self.world.turned_away_at.take_if(|_| topic == Topic::Launch);
+            _ if waiting.is_some() || may_be_ahead => {
+                self.warn_of_other_world(other);
+                self.world.turned_away_at.take_if(|_| other == OtherId::Launch);
             }
             None if now >= *self.world.turned_away_at.get_or_insert(now) + PATIENCE => {
                 self.refusal =
-                    Some((Stop::CannotJoin { rank: self.member_info().rank, cause: cause(topic) }, now));
+                    Some((Stop::CannotJoin { rank: self.member_info().rank, cause: cause(other) }, now));
             }
             _ => {}
         }

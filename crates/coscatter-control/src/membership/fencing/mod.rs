@@ -11,7 +11,7 @@
 //! Names only tell the channels which incarnation is the newer. A process that prevails takes a greater one.
 
 use crate::history::state::Epoch;
-use coscatter_base::{EpochId, Incarnation, MemberInfo, Origin, Time};
+use coscatter_base::{EpochId, Incarnation, MemberInfo, Time};
 use serde::{Deserialize, Serialize};
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -40,35 +40,12 @@ impl Ground {
     }
 }
 
-/// What a rank's processes must share. It is encoded as one number, which is the name alone if there is no origin.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "u128", into = "u128")]
-pub(crate) struct Job {
-    /// A digest of the job's name. Ranks may differ in it, as programs of one job do.
-    pub name: u64,
-    pub origin: Origin,
-}
-
-impl From<Job> for u128 {
-    fn from(Job { name, origin: Origin { start: [a, b, c], command: [d, e, f], closes } }: Job) -> u128 {
-        let [g, h] = closes.to_le_bytes();
-        u128::from(u64::from_le_bytes([a, b, c, d, e, f, g, h])) << 64 | u128::from(name)
-    }
-}
-
-impl From<u128> for Job {
-    fn from(number: u128) -> Job {
-        let [a, b, c, d, e, f, g, h] = ((number >> 64) as u64).to_le_bytes();
-        let origin = Origin { start: [a, b, c], command: [d, e, f], closes: u16::from_le_bytes([g, h]) };
-        Job { name: number as u64, origin }
-    }
-}
-
 /// A process's claim to be its rank.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub member_info: MemberInfo,
-    pub job: Job,
+    /// A digest of the job's name. Ranks may differ in it, as programs of one job do.
+    pub job: u64,
     /// The process is at least this old.
     age: Duration,
     /// The history, the number and the id of the last epoch that it is known to have joined.
@@ -105,16 +82,9 @@ impl Claim {
         Claim { is_witnessed: false, ..self.clone() }
     }
 
-    /// An origin counts only while the world runs, and is no part of the store's format.
-    pub fn for_saving(self) -> Claim {
-        Claim { job: Job { origin: Origin::default(), ..self.job }, ..self }
-    }
-
-    /// Its job, if it is a member's claim and `rival` means another job or world.
-    fn foreign_to(&self, rival: &Claim) -> Option<Job> {
-        let differs =
-            self.job.name != rival.job.name || self.job.origin.difference(rival.job.origin).is_some();
-        (self.is_witnessed && differs).then_some(self.job)
+    /// Whether this is a member's claim, and `rival` means another job.
+    fn is_foreign(&self, rival: &Claim) -> bool {
+        self.is_witnessed && self.job != rival.job
     }
 
     fn ground(&self, rival: Incarnation) -> Option<Ground> {
@@ -227,10 +197,9 @@ impl MemberSlot {
         known.find(|held| held.claim.is_witnessed).map(|held| held.at(now))
     }
 
-    /// The job of the member that `claim` would replace, if that is another.
-    pub fn foreign_to(&self, claim: &Claim) -> Option<Job> {
-        let mut known = [&self.holder].into_iter().chain(self.ousted.as_deref());
-        known.find_map(|held| held.claim.foreign_to(claim))
+    /// Whether `claim` would replace a member of another job.
+    pub fn is_foreign(&self, claim: &Claim) -> bool {
+        [&self.holder].into_iter().chain(self.ousted.as_deref()).any(|held| held.claim.is_foreign(claim))
     }
 
     /// Whether the holder is `claim`'s process, or is known to succeed it.
@@ -294,7 +263,6 @@ pub(crate) struct Contender {
 impl Contender {
     pub fn new(member_info: MemberInfo, job: u64) -> Contender {
         let (first_name, age, succeeds) = (member_info.incarnation, Duration::ZERO, Vec::new());
-        let job = Job { name: job, origin: Origin::default() };
         let claim = Claim {
             member_info,
             job,
@@ -313,11 +281,7 @@ impl Contender {
     }
 
     pub fn job(&self) -> u64 {
-        self.claim.job.name
-    }
-
-    pub fn set_origin(&mut self, origin: Origin) {
-        self.claim.job.origin = origin;
+        self.claim.job
     }
 
     pub fn has_been_called(&self, name: Incarnation) -> bool {
@@ -328,9 +292,9 @@ impl Contender {
         Claim { age: now, ..self.claim.clone() }
     }
 
-    /// This process's job, if it is a member and `rival` would replace it from another.
-    pub fn foreign_to(&self, rival: &Claim) -> Option<Job> {
-        self.claim.foreign_to(rival)
+    /// Whether this process is a member, and `rival` would replace it from another job.
+    pub fn is_foreign(&self, rival: &Claim) -> bool {
+        self.claim.is_foreign(rival)
     }
 
     pub fn version(&self) -> u32 {

@@ -1,11 +1,11 @@
 //! A process is left over from a launch whose other machines have fallen silent, and the next launch begins on spares.
 
 use super::*;
-use coscatter_base::{Intent, Topic};
+use coscatter_base::WorldId;
 
 fn launch_as(trial: &mut Trial, pid: Pid, launch: u64) {
-    let intent = Intent { answers: [(Topic::Launch, launch)].into(), ..Intent::default() };
-    trial.job.processes[pid].node.as_mut().unwrap().set_intent(intent);
+    let id = WorldId { launch: Some(launch), ..WorldId::default() };
+    trial.job.processes[pid].node.as_mut().unwrap().set_world(id, false);
 }
 
 /// Leaves rank `left` over, and starts the others again, on their stores if those are `shared`. Gives its stop.

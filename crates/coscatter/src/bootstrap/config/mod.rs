@@ -9,11 +9,9 @@ mod table;
 mod tests;
 
 pub use crate::bootstrap::launchers::LAUNCHED_RANK;
-pub(crate) use crate::bootstrap::launchers::{ancestors_below_launcher, script_of_rank, started_at};
+pub(crate) use crate::bootstrap::launchers::ancestors_below_launcher;
 pub use durability::Durability;
-pub(crate) use program::{executable, program};
 pub(crate) use seeds::MovedSeeds;
-pub(crate) use start::launchers_store;
 pub use start::{LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::bootstrap::key::Key;
@@ -36,16 +34,6 @@ use std::time::Duration;
 use tracing::level_filters::LevelFilter;
 
 const TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_hours(24 * 30);
-
-/// The variables in which launchers give the rank and the size, ours first.
-///
-/// A batch script has `SLURM_PROCID` too, but only `srun` sets the number of tasks in a step.
-pub(crate) const LAUNCHERS: [(&str, &str); 4] = [
-    ("COSCATTER_RANK", "COSCATTER_SIZE"),
-    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
-    ("PMI_RANK", "PMI_SIZE"),
-    ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
-];
 
 /// A rank's settings. The default is a world of one. `docs/settings.md` says more about each.
 ///
@@ -72,6 +60,9 @@ pub struct Config {
     /// `COSCATTER_JOB`: the job's name. A store is refused to any other. Default: the file name of the program or script.
     /// A job with an empty name resumes nothing, and its stores record it as `unnamed`.
     pub job: String,
+    /// `COSCATTER_WORLD`: only ranks with the same name join each other, and stores don't record it. Default: `job` if that
+    /// was set, or else the program with its arguments. `docs/running.md` has the whole rule.
+    pub world: Option<String>,
     /// `COSCATTER_DURABILITY`: what a commit waits for. Default: `Auto`, or `Stored` if the environment names a store.
     pub durability: Durability,
     /// `COSCATTER_POLICY`: how buckets get their mergers.
@@ -96,11 +87,11 @@ pub struct Config {
     // Off, since it needs a folder, and writes about 1.1 kB a rank and round. It gains no speed, and costs under 1% of
     // a step. Turn it on to see why a job is slow. See journal/observing.md.
     pub record: Option<PathBuf>,
-    /// `COSCATTER_RESTARTS`: how often the launcher has restarted this rank.
+    /// `COSCATTER_RESTARTS`: how often this rank has been restarted. A join with a higher one means the last world again.
     pub restarts: u32,
     pub(crate) planted: Option<Bug>,
-    /// `COSCATTER_JOB` was set.
-    pub(crate) job_is_set: bool,
+    /// What `job` is unless the user sets it. There is none once `COSCATTER_JOB` is set, perhaps to the default.
+    default_job: Option<String>,
     /// Keeps the port that [`Config::introduce`] chose from others, until the world has joined.
     pub(crate) held_port: Option<Arc<CloseOnFork>>,
     /// Why the launcher's rank and size can't be trusted. A communicator has its own.
@@ -123,6 +114,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Config {
+        let job = program::name();
         Config {
             rank: 0,
             size: 1,
@@ -132,7 +124,8 @@ impl Default for Config {
             interface: None,
             ports: None,
             store: None,
-            job: program::name(),
+            job: job.clone(),
+            world: None,
             durability: Durability::default(),
             policy: Policy::default(),
             budget_bytes: 256 << 20,
@@ -145,7 +138,7 @@ impl Default for Config {
             record: None,
             restarts: 0,
             planted: None,
-            job_is_set: false,
+            default_job: Some(job),
             held_port: None,
             unknown_place: None,
             not_alone: None,
@@ -231,6 +224,17 @@ impl Config {
         Ok(config)
     }
 
+    /// Gives the job another default name, for an interpreter that knows its script.
+    #[doc(hidden)] // For Python.
+    pub fn set_default_job(&mut self, name: String) {
+        (self.job, self.default_job) = (name.clone(), Some(name));
+    }
+
+    /// The job's name, if the user has chosen it.
+    pub(crate) fn given_job(&self) -> Option<&String> {
+        Some(&self.job).filter(|&job| !job.is_empty() && self.default_job.as_ref() != Some(job))
+    }
+
     /// The seeds as they were written, which is the same on all machines, wherever the names lead.
     pub(crate) fn written_seeds(&self) -> Option<BTreeSet<&str>> {
         let (text, _) = self.seed_names.as_ref().filter(|(_, seeds)| *seeds == self.seeds)?;
@@ -249,6 +253,7 @@ impl Config {
         }
         let Some(launch) = self.launch.take().filter(|_| self.size > 1) else { return Ok(self) };
         let start = self.start.get_or_insert_default();
+        start.launcher = launch.launcher;
         start.launch += &launch.id;
         start.name = Some(launch.id.clone()).filter(|name| !name.is_empty() && !launch.has_parts);
         if self.seeds.is_empty() {
@@ -335,6 +340,7 @@ impl fmt::Debug for Config {
             .field("ports", &self.ports)
             .field("store", &self.store)
             .field("job", &self.job)
+            .field("world", &self.world)
             .field("durability", &self.durability)
             .field("policy", &self.policy)
             .field("budget_bytes", &self.budget_bytes)

@@ -12,29 +12,11 @@ pub(super) fn name() -> String {
     let mut words = std::env::args_os().map(PathBuf::from);
     // Unlike `current_exe`, this outlasts a rebuild of a running program.
     let program = words.next().unwrap_or_default();
-    let is_host = executable().is_none() || has_loaded_the_c_library();
+    let is_host = is_interpreter(&program)
+        || std::env::current_exe().is_ok_and(|it| is_interpreter(&it))
+        || has_loaded_the_c_library();
     let name = if is_host { script_name(&program, words.next()) } else { file_name(&program) };
     name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim().to_owned()
-}
-
-/// Unless it is a known interpreter. To one that has only loaded the library, an argument may be its input and no script.
-pub(crate) fn executable() -> Option<String> {
-    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
-    let is_known = is_interpreter(&program) || std::env::current_exe().is_ok_and(|it| is_interpreter(&it));
-    (!is_known).then(|| file_name(&program))
-}
-
-/// What the ranks that run one program share, whatever its input, and whether that surely tells it from any other.
-pub(crate) fn program() -> (String, bool) {
-    let unnamed = || (before_arguments(std::env::args_os().map(PathBuf::from).collect()), false);
-    Some(name()).filter(|it| !it.is_empty()).map_or_else(unnamed, |it| (it, true))
-}
-
-/// An interpreter with its script, or with one option and that option's word.
-fn before_arguments(words: Vec<PathBuf>) -> String {
-    let first = words.get(1).map_or(&[][..], |it| it.as_os_str().as_encoded_bytes());
-    let has_option = matches!(first, [b'-', ..]) && !matches!(first, [b'-', b'm', _, ..]);
-    words.iter().take(2 + usize::from(has_option)).map(|word| file_name(word)).collect()
 }
 
 fn file_name(path: &Path) -> String {
@@ -86,15 +68,6 @@ mod tests {
         };
         all("/usr/bin/python3.12 python3.13t R julia perl5.36.0 octave-cli-8.4.0 MATLAB root.exe", true);
         all("root_finder r2d2 r3d mono3d pythonic tidewater node-solver é ", false);
-    }
-
-    #[test]
-    fn a_script_is_one_program_whatever_its_arguments() {
-        let program = |line: &str| before_arguments(line.split(' ').map(PathBuf::from).collect());
-        assert_eq!(program("python ./solve 1"), program("python ./solve 1000"));
-        assert_eq!(program("python -m solve 1"), program("python -m solve 1000"));
-        assert_eq!(program("python -msolve 1"), program("python -msolve 1000"));
-        assert_ne!(program("python -m solve"), program("python -m mesh"));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The start of a rank by a launcher. The rank may be a script, which runs one process after another.
 
+use crate::bootstrap::launchers::OUR_LAUNCHER;
 use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
@@ -18,16 +19,12 @@ pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
     (LAUNCH, value)
 }
 
-/// The store that `coscatter run` gave, if it has started this process.
-pub(crate) fn launchers_store() -> Option<PathBuf> {
-    let value = std::env::var_os(LAUNCH)?;
-    Some(OsStr::from_bytes(value.as_bytes().splitn(3, |&byte| byte == b' ').nth(2)?).into())
-}
-
 #[derive(Clone, Default)]
 pub(crate) struct Start {
     /// Tells this launch from others on the machine.
     pub launch: String,
+    /// The name of the innermost launcher.
+    pub launcher: &'static str,
     /// The rank and the size that `coscatter run` gave.
     pub place: Option<(usize, usize)>,
     /// See [`LAUNCHERS_RESTARTS`].
@@ -52,6 +49,14 @@ impl Start {
         let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
         let earlier_closes = variable(crate::bootstrap::temporary::EARLIER_CLOSES)
             .and_then(|it| Some(it.to_str()?.to_owned()));
-        Some(Start { launch, place: Some((rank, size)), restarts, store, earlier_closes, ..Start::default() })
+        Some(Start {
+            launch,
+            launcher: OUR_LAUNCHER,
+            place: Some((rank, size)),
+            restarts,
+            store,
+            earlier_closes,
+            ..Start::default()
+        })
     }
 }

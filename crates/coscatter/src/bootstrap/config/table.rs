@@ -26,8 +26,9 @@ pub(super) const SETTINGS: &[(&str, Setter)] = &[
     ("COSCATTER_PORTS", |config, text| text::ports(text).map(|ports| config.ports = Some(ports))),
     ("COSCATTER_STORE", |config, text| text::name(text).map(|path| config.store = Some(path.into()))),
     ("COSCATTER_JOB", |config, text| {
-        text::name(text).map(|name| (config.job, config.job_is_set) = (name, true))
+        text::name(text).map(|name| (config.job, config.default_job) = (name, None))
     }),
+    ("COSCATTER_WORLD", |config, text| text::name(text).map(|name| config.world = Some(name))),
     ("COSCATTER_DURABILITY", |config, text| choice(text, DURABILITIES).map(|it| config.durability = it)),
     ("COSCATTER_POLICY", |config, text| choice(text, POLICIES).map(|policy| config.policy = policy)),
     ("COSCATTER_BUDGET", |config, text| text::bytes(text).map(|bytes| config.budget_bytes = bytes)),

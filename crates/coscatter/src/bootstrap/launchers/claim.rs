@@ -4,6 +4,7 @@ use crate::bootstrap::text;
 use crate::error::{Error, Result};
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 /// An environment, without its empty variables.
 pub(crate) struct Variables(BTreeMap<String, String>);
@@ -17,6 +18,16 @@ impl<N: AsRef<OsStr>, V: AsRef<OsStr>> FromIterator<(N, V)> for Variables {
 }
 
 impl Variables {
+    /// Those with which a process was started.
+    pub(super) fn of_process(pid: &str) -> Option<Variables> {
+        let environment = std::fs::read(format!("/proc/{pid}/environ")).ok()?;
+        let pairs = environment.split(|&byte| byte == 0).filter_map(|entry| {
+            let mut parts = entry.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
+            parts.next().zip(parts.next())
+        });
+        Some(pairs.collect())
+    }
+
     pub(super) fn get(&self, name: &str) -> Option<&str> {
         self.0.get(name).map(|value| value.trim())
     }

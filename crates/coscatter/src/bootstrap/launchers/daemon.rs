@@ -3,9 +3,6 @@
 use super::ancestry::{ancestors, command_line, field, program_name};
 use super::claim::Variables;
 use super::known::{LAUNCHERS, SUPERVISOR};
-use std::ffi::OsStr;
-use std::fs;
-use std::os::unix::ffi::OsStrExt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Daemon {
@@ -43,12 +40,7 @@ impl Nearest {
         let mut child = "self".to_owned();
         for pid in ancestors() {
             if let Some(daemon) = Daemon::of(&pid) {
-                let environment = fs::read(format!("/proc/{child}/environ")).ok()?;
-                let pairs = environment.split(|&byte| byte == 0).filter_map(|entry| {
-                    let mut parts = entry.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
-                    parts.next().zip(parts.next())
-                });
-                return Some(Nearest { daemon, handed_down: pairs.collect() });
+                return Some(Nearest { daemon, handed_down: Variables::of_process(&child)? });
             }
             child = pid;
         }
@@ -59,18 +51,6 @@ impl Nearest {
 /// The ancestors that may be ranks. A launcher is none, and has thousands of descriptors.
 pub(crate) fn ancestors_below_launcher() -> impl Iterator<Item = String> {
     ancestors().take_while(|pid| Daemon::of(pid).is_none())
-}
-
-/// The process that the nearest launcher has started: this one, or an ancestor.
-pub(crate) fn script_of_rank() -> Option<String> {
-    let mut child = std::process::id().to_string();
-    for pid in ancestors() {
-        if let Some(daemon) = Daemon::of(&pid) {
-            return (daemon != Daemon::OfScript).then_some(child);
-        }
-        child = pid;
-    }
-    None
 }
 
 fn is_ours(command_line: &[u8]) -> bool {

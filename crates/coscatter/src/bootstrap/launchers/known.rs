@@ -28,7 +28,8 @@ const fn launcher(
     Launcher { name, daemons, is_convention: false, read }
 }
 
-pub(super) const OURS: Launcher = launcher("`coscatter run`", &[SUPERVISOR], ours);
+pub(crate) const OUR_LAUNCHER: &str = "`coscatter run`";
+pub(super) const OURS: Launcher = launcher(OUR_LAUNCHER, &[SUPERVISOR], ours);
 const HYDRA: &[&str] = &["hydra_pmi_proxy", "hydra_bstrap_proxy"];
 const OPEN_MPI: &[&str] = &["orted", "prted", "orterun", "prterun", "prte", "mpirun", "mpiexec"];
 

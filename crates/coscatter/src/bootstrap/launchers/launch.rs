@@ -31,8 +31,8 @@ pub(crate) struct Launch {
     pub rank_variable: &'static str,
     /// It is a heterogeneous job of Slurm, whose parts have other ids.
     pub has_parts: bool,
-    /// The launcher's name, for messages.
-    pub(super) launcher: &'static str,
+    /// The launcher's name.
+    pub launcher: &'static str,
     pub(super) machines: Machines,
     pub(super) home: Option<PathBuf>,
 }

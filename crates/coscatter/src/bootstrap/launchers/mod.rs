@@ -10,14 +10,17 @@ mod daemon;
 mod known;
 mod launch;
 mod nesting;
+mod script;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use ancestry::{ancestors, started_at};
 pub(crate) use claim::Variables;
-pub(crate) use daemon::{Nearest, ancestors_below_launcher, script_of_rank};
+pub(crate) use daemon::{Nearest, ancestors_below_launcher};
 pub use known::LAUNCHED_RANK;
+pub(crate) use known::OUR_LAUNCHER;
 pub(crate) use launch::Launch;
+pub(crate) use script::{Script, change};
 
 use crate::error::{Error, Result};
 use nesting::Innermost;

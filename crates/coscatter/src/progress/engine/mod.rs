@@ -13,11 +13,10 @@ mod turns;
 
 pub(crate) use headroom::lacking_bytes;
 
-use crate::bootstrap::cases::Attempt;
 use crate::bootstrap::config::{Config, MovedSeeds};
-use crate::bootstrap::intent::{self, Place};
 use crate::bootstrap::key::Key;
 use crate::bootstrap::temporary;
+use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
 use crate::observe::Observer;
 use crate::os::logs::Logs;
@@ -61,12 +60,7 @@ impl Drop for Running {
 }
 
 /// Opens the store and the sockets, and sets the node going.
-pub(crate) fn start(
-    config: &Config,
-    settings: Settings,
-    logs: &Logs,
-    attempt: Option<Attempt>,
-) -> Result<Running> {
+pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &Joining) -> Result<Running> {
     // What is started from here takes this thread's subscriber.
     let (subscriber, _relayed) = (logs.subscriber(), Logs::share(logs.subscriber()));
     // A process's age decides which start is the later, so it counts while a disk or a lock holds it up.
@@ -93,8 +87,7 @@ pub(crate) fn start(
             Default::default(),
         )
     };
-    let intent = intent::of(config, &key, site.as_ref().and_then(temporary::Site::closes), attempt.as_ref());
-    let place = Place::of(config, &key);
+    let (world, is_one_of_several) = (joining.id, joining.is_one_of_several);
     let observer = Observer::new(config, &key)?;
     let net = Net::bind(net_config(config, &settings, key))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
@@ -118,7 +111,7 @@ pub(crate) fn start(
         let ran = threads::contain(|| {
             let memory = (Headroom::new(&settings.job_config), shared.reserves.clone());
             let mut node = Node::new(settings, boot);
-            node.set_intent(intent);
+            node.set_world(world, is_one_of_several);
             node.set_names_store(is_stored && names_store);
             node.handle(Duration::ZERO, Event::Disk(DiskReply::Beside(beside)));
             let mut engine = Engine::new(node, net, store.take(), requests.clone(), clock, observer, memory);
@@ -131,8 +124,6 @@ pub(crate) fn start(
         let engine = shared.progress_lock.lock().take();
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
         let end = dropped.and(ran).unwrap_or_else(End::Broken);
-        place.filter(|_| matches!(end, End::Closed)).into_iter().for_each(Place::note_close);
-        attempt.filter(|_| matches!(end, End::Closed)).iter().for_each(Attempt::note_close);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
             store.close_after(move || site.iter().for_each(|site| site.note_close()));
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);

@@ -1,0 +1,46 @@
+//! The process that a launcher has started as a rank, if that runs the program as a child: a shell, a driver or a wrapper.
+
+use super::claim::Variables;
+use super::daemon::{Daemon, Nearest, ancestors_below_launcher};
+use super::known::LAUNCHERS;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+pub(crate) struct Script {
+    pub pid: String,
+    /// As the launcher gave it, whatever the script has set since.
+    environment: Variables,
+}
+
+impl Script {
+    /// The child of the nearest daemon. Where that can't be known by its name, it is the last ancestor to which the
+    /// launcher of this name has given our rank and job.
+    pub fn find(launcher: &str) -> Option<Script> {
+        let launcher = LAUNCHERS.iter().find(|it| it.name == launcher)?;
+        if !launcher.daemons.is_empty()
+            && let Some(Nearest { daemon: Daemon::OfRanks(_), handed_down }) = Nearest::find()
+        {
+            return Some(Script { pid: ancestors_below_launcher().last()?, environment: handed_down });
+        }
+        let place = |variables: &Variables| (launcher.read)(variables).map(|claim| (claim.rank, claim.id));
+        let ours = place(&env::vars_os().collect())?;
+        let with_environment = |pid: String| Some(Script { environment: Variables::of_process(&pid)?, pid });
+        let ancestors = ancestors_below_launcher().map_while(with_environment);
+        ancestors.take_while(|it| place(&it.environment).as_ref() == Some(&ours)).last()
+    }
+
+    /// The working folder and the store, as far as the script has changed them for this process.
+    pub fn changes(&self) -> [Option<PathBuf>; 2] {
+        let first_folder = self.environment.get("PWD").and_then(|it| fs::canonicalize(it).ok());
+        let folder = env::current_dir().ok().zip(first_folder).and_then(|(now, first)| change(&now, &first));
+        let first_store = Path::new(self.environment.get("COSCATTER_STORE").unwrap_or_default());
+        let store = env::var("COSCATTER_STORE").ok().and_then(|now| change(now.trim().as_ref(), first_store));
+        [folder, store]
+    }
+}
+
+/// Gives nothing if the paths are the same, and only the part below `first` if there is one: machines may differ in the rest.
+pub(crate) fn change(path: &Path, first: &Path) -> Option<PathBuf> {
+    let change = PathBuf::from_iter(path.strip_prefix(first).unwrap_or(path).components());
+    (!change.as_os_str().is_empty()).then_some(change)
+}

@@ -1,0 +1,128 @@
+//! A world has one id, used once. This works out a join's [`WorldId`], from the launch, a name and a count.
+//!
+//! Every call of the join counts, however it ends, so a rank that fails in one world and goes on means the next. A new
+//! process counts from 0, so [`used`] refuses it an id that its rank's script has had. In both cases a higher
+//! `COSCATTER_RESTARTS` says that the same world is meant again.
+
+mod used;
+
+pub use used::remove_stale_ids;
+
+use crate::bootstrap::config::Config;
+use crate::bootstrap::launchers::{Script, change};
+use crate::error::Result;
+use coscatter_base::WorldId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fmt::Debug;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+/// This process's last join, by a digest of where it was, and by one of its name.
+static LAST_JOINS: Mutex<BTreeMap<u64, BTreeMap<u64, LastJoin>>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy)]
+struct LastJoin {
+    count: u32,
+    restarts: u32,
+    /// A forked child inherits the counts, and is another process all the same.
+    pid: u32,
+}
+
+/// One call of the join.
+#[derive(Clone, Default)]
+pub(crate) struct Joining {
+    pub id: WorldId,
+    /// The rank has a script, or has called the join before. So it may be ahead of the other ranks.
+    pub is_one_of_several: bool,
+    /// The digest of the name, and the count among the worlds with this store.
+    in_store: (u64, u32),
+}
+
+impl Joining {
+    /// Counts the call, and uses up its id. Call it before anything can fail on this rank alone.
+    pub fn begin(config: &Config) -> Result<Joining> {
+        let script = config.start.as_ref().and_then(|it| Script::find(it.launcher));
+        let (name, ranks) = (name(config, script.as_ref()), (config.rank, config.size));
+        let in_store = (name, count((ranks, &config.store), name, config.restarts).count);
+        let Some(key) = config.key.as_ref().filter(|_| config.size > 1 && !config.is_introduced) else {
+            return Ok(Joining { in_store, ..Joining::default() });
+        };
+        // Posts and the names of files are open to others, who must not be able to try out guesses.
+        let keyed = |value: &dyn Debug| first_word(key.tag(&[b"world id", format!("{value:?}").as_bytes()]));
+        // A set of ports, since a seed's name may lead to other addresses on other machines.
+        let place = keyed(&(ranks, BTreeSet::from_iter(config.seeds.iter().map(|seed| seed.port()))));
+        let counted = count(place, name, config.restarts);
+        let mut id = WorldId { name: keyed(&name), count: counted.count, ..WorldId::default() };
+        let mut has_script = false;
+        if let Some(start) = &config.start {
+            id.launch = start.name.as_ref().map(|it| keyed(it));
+            id.seeds = match config.written_seeds().filter(|_| start.place.is_some()) {
+                Some(written) => Some(keyed(&written)),
+                None => id.launch.filter(|_| start.drawn == config.seeds),
+            };
+            let this_use = keyed(&(&start.launch, place, name, id.count, config.restarts));
+            has_script = used::claim(script.as_ref(), this_use, counted.is_first_of_name)?;
+        }
+        Ok(Joining { id, is_one_of_several: has_script || !counted.is_first, in_store })
+    }
+
+    /// A name for the world's own subfolder. It is the same on all ranks, and in a later launch with another key.
+    #[allow(dead_code)]
+    pub fn folder(&self) -> String {
+        format!("world-{:016x}-{}", self.in_store.0, self.in_store.1)
+    }
+}
+
+struct Counted {
+    count: u32,
+    /// This process has not called the join in that place yet, under any name.
+    is_first: bool,
+    is_first_of_name: bool,
+}
+
+/// Worlds in different places never meet, and a rank may be in only some of them. So each place has its own counts.
+fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
+    let mut all = LAST_JOINS.lock().unwrap_or_else(PoisonError::into_inner);
+    let (by_name, pid) = (all.entry(digest(place)).or_default(), std::process::id());
+    let (is_first, last) = (by_name.is_empty(), by_name.get(&name).copied());
+    let count = last.map_or(0, |last| last.count.wrapping_add(u32::from(restarts <= last.restarts)));
+    by_name.insert(name, LastJoin { count, restarts, pid });
+    Counted { count, is_first, is_first_of_name: last.is_none_or(|last| last.pid != pid) }
+}
+
+/// A digest of the world's name. It leaves out the store and the working folder that a launcher gave, which each machine
+/// may have for itself.
+fn name(config: &Config, script: Option<&Script>) -> u64 {
+    match (&config.world, config.given_job()) {
+        (Some(world), _) => digest((world, None::<PathBuf>)),
+        (None, Some(job)) => digest((job, subfolder(config))),
+        (None, None) => {
+            digest((command(), subfolder(config), script.map(Script::changes).unwrap_or_default()))
+        }
+    }
+}
+
+fn command() -> Vec<OsString> {
+    let mut words = std::env::args_os();
+    let program = words.next().and_then(|path| Some(Path::new(&path).file_name()?.to_owned()));
+    program.into_iter().chain(words).collect()
+}
+
+/// The part of the store's path below the one that `coscatter run` gave, if there is such a part.
+fn subfolder(config: &Config) -> Option<PathBuf> {
+    let store = std::path::absolute(config.store.as_ref()?).ok()?;
+    let launchers = config.start.as_ref()?.store.as_ref()?;
+    change(&store, launchers).filter(|it| it.is_relative())
+}
+
+fn digest(value: impl Debug) -> u64 {
+    first_word(blake3::hash(format!("{value:?}").as_bytes()))
+}
+
+fn first_word(hash: blake3::Hash) -> u64 {
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,72 @@
+//! The ids that a launched rank has used. A launcher may start a script, which runs one process after another.
+//!
+//! Each use is an empty file, so it needs no room, and its name has a digest under the job's key, so no other user can
+//! take it first. The name also says which script it is, since a launcher's id for a job can recur.
+
+use crate::bootstrap::launchers::{Script, started_at};
+use crate::error::{Error, Result};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::io::Errno;
+use rustix::process::{Pid, geteuid, test_kill_process};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// It is local, never hangs, and is the same whatever a case sets `TMPDIR` to.
+const FOLDER: &str = "/dev/shm";
+
+/// Fails if the rank has had `id` before. Otherwise says whether it has a script, which may run other cases.
+///
+/// A process's later ids need no record: one that follows it would be refused the first.
+pub(super) fn claim(script: Option<&Script>, id: u64, is_first: bool) -> Result<bool> {
+    let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone());
+    let ours = format!("{}{pid}-{}-", prefix(), started_at(&pid).unwrap_or_default());
+    let file = Path::new(FOLDER).join(format!("{ours}{id:016x}"));
+    // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
+    let outcome = if script.is_some() && is_first {
+        remove_stale_ids();
+        mknodat(CWD, &file, FileType::RegularFile, Mode::empty(), 0)
+    } else if file.exists() {
+        Err(Errno::EXIST)
+    } else {
+        Ok(())
+    };
+    match outcome {
+        Ok(()) => Ok(script.is_some() || names().any(|name| name.starts_with(&ours))),
+        Err(Errno::EXIST) => Err(Error::bad_setting(
+            "COSCATTER_WORLD",
+            "an earlier process of this rank has used this world's name, so after a failure two cases could be summed. \
+             Give each case of the script its own COSCATTER_WORLD or COSCATTER_JOB. If this is the same case again, \
+             raise COSCATTER_RESTARTS",
+        )),
+        Err(error) => {
+            let doing = format!(
+                "recording in {FOLDER} which world this rank's script has come to (a script that ends with `exec PROGRAM` \
+                 needs no record)"
+            );
+            Err(Error::from_io(doing, error))
+        }
+    }
+}
+
+/// Removes the records of this user's scripts that have ended.
+pub fn remove_stale_ids() {
+    let prefix = prefix();
+    for name in names() {
+        let pid =
+            name.strip_prefix(&prefix).and_then(|it| Pid::from_raw(it.split('-').next()?.parse().ok()?));
+        if pid.is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH)) {
+            let _ = fs::remove_file(Path::new(FOLDER).join(name));
+        }
+    }
+}
+
+/// A process id means something only in its own namespace, and containers may share the folder.
+fn prefix() -> String {
+    let namespace = fs::metadata("/proc/self/ns/pid").map_or(0, |it| it.ino());
+    format!("coscatter-id-{}-{namespace}-", geteuid().as_raw())
+}
+
+fn names() -> impl Iterator<Item = String> {
+    fs::read_dir(FOLDER).into_iter().flatten().flatten().filter_map(|it| it.file_name().into_string().ok())
+}
