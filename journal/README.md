@@ -96,6 +96,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [store](store.md) | What does a round pay for its disk? |
 | [write-back](write-back.md) | How does a large block reach its disk without the vote waiting, and what does a store in memory cost? |
 | [whose-store](whose-store.md) | Who may resume from a store, and when is the default one worth keeping? |
+| [named-stores](named-stores.md) | Why is nothing stored but in a named folder, and which world gets which folder of the launcher's? |
 | [repairs-and-formats](repairs-and-formats.md) | How did a full disk and an upgrade lose committed rounds, and why did no check see it? |
 | [upgrades](upgrades.md) | How do the stores of every release open in a later one, and what had changed its meaning? |
 | [runtime](runtime.md) | Which thread drives the protocol? |

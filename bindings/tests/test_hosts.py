@@ -84,9 +84,10 @@ def with_plugin(script):
     return sys.executable, "-c", f"import _ctypes, ctypes; plugin = ctypes.CDLL('{plugin}'); {script}"
 
 
-def test_a_bare_world_that_is_closed_as_its_plugin_is_unloaded_notes_its_close():
+@pytest.mark.parametrize("setting", ["COSCATTER_DURABILITY=bare", "NOTES_ITS_CLOSE=1"])
+def test_a_world_is_closed_as_its_plugin_is_unloaded(setting):
     script = with_plugin("plugin.join(); _ctypes.dlclose(plugin._handle)")
-    assert launch(2, "env", "COSCATTER_DURABILITY=bare", *script).count("passed") == 2
+    assert launch(2, "env", setting, *script).count("passed") == 2
 
 
 @pytest.mark.parametrize("durability", ["bare", "stored"])

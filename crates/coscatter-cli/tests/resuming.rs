@@ -66,6 +66,13 @@ fn rank() {
             World::join(config).unwrap().close().unwrap();
             std::process::exit(3)
         }
+        "join-again" | "join-again-as-a-restart" => {
+            drop((count, world));
+            let mut config = Config::from_env().unwrap();
+            config.restarts += u32::from(end != "join-again");
+            let world = World::join(config).unwrap_or_else(|error| panic!("{error}"));
+            std::process::exit(world.last_committed().map_or(3, |_| 7))
+        }
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
         "hang" => loop {
             std::thread::park();
@@ -202,10 +209,63 @@ fn a_world_that_follows_a_closed_one_starts_from_nothing_even_if_a_rank_left_its
 }
 
 #[test]
-fn the_printed_command_resumes_the_world_that_was_open_and_the_next_starts_from_nothing() {
+fn the_printed_command_resumes_the_world_that_was_open_and_any_other_starts_from_nothing() {
+    let skips = "[ $END ] || END=close rank; END=${END:-crash} next; [ $END ] && COSCATTER_WORLD=third rank";
+    let repeats = "END=${END:-close} COSCATTER_WORLD=first rank; END=${END:-crash} next";
+    for (script, expected) in [(skips, ["2", "1"]), (repeats, ["1", "2"])] {
+        let temporary = tempdir().unwrap();
+        let crashed = start_script("", temporary.path(), script).wait();
+        assert_eq!(counts(&resume(&crashed.stderr).stdout), expected);
+    }
+}
+
+#[test]
+fn the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_the_last_release() {
+    let as_released = "cd $COSCATTER_STORE; [ $COSCATTER_RANK != 0 ] || { find . -name 'launch-*' -delete -o -name 'used-by-*' -delete; \
+                       touch close-1-by-0123456789abcdef; }; exit 3";
+    for (before, after) in
+        [("", ""), ("END=close next;", ""), ("", as_released), ("END=close next;", as_released)]
+    {
+        let temporary = tempdir().unwrap();
+        let script = format!(
+            "[ $END ] && exec \"$0\" --exact rank --ignored --nocapture more-steps; {before} END=crash rank; {after}"
+        );
+        resume(&start_script("", temporary.path(), &script).wait().stderr);
+    }
+}
+
+#[test]
+fn the_case_that_follows_a_crashed_one_starts_from_nothing_and_says_so_and_each_resumes_its_own() {
     let temporary = tempdir().unwrap();
-    let crashed = start_script("", temporary.path(), "END=${END:-close} rank; END=${END:-crash} next").wait();
-    assert_eq!(counts(&resume(&crashed.stderr).stdout), ["2", "1"]);
+    let script = "export END=${END:-crash}; rank; next; COSCATTER_WORLD=third END=close rank";
+    let crashed = start_script("", temporary.path(), script).wait();
+    assert_eq!(counts(&crashed.stdout), ["1", "1", "1"], "{crashed:?}");
+    assert_eq!(crashed.stderr.matches("does not resume the results in").count(), 2, "{crashed:?}");
+    assert_eq!(counts(&resume(&crashed.stderr).stdout), ["2", "2", "1"]);
+}
+
+#[test]
+fn a_rank_that_is_restarted_under_another_name_does_not_start_afresh_beside_its_results() {
+    let temporary = tempdir().unwrap();
+    let mut command = run("-n 1 --max-restarts 1 --restart-on failure");
+    command
+        .args(["sh", "-c", "\"$0\" --exact rank --ignored --nocapture try-$COSCATTER_RESTARTS"])
+        .arg(this_program());
+    let ended = Job::start(command.env("TMPDIR", temporary.path()).env("END", "crash")).wait();
+    assert!(counts(&ended.stdout) == ["1"] && ended.stderr.contains("same COSCATTER_WORLD"), "{ended:?}");
+    resume(&ended.stderr);
+}
+
+#[test]
+fn a_process_that_joins_again_after_a_drop_resumes_only_if_it_says_so() {
+    let [silent, announced] = ["join-again", "join-again-as-a-restart"].map(|end| {
+        let folder = tempdir().unwrap();
+        let ended = join_in(folder.path(), end, &[]).wait();
+        assert!(holds_unclosed_job(folder.path()));
+        ended
+    });
+    assert!(silent.code == Some(101) && silent.stderr.contains("COSCATTER_RESTARTS"), "{silent:?}");
+    assert_eq!(announced.code, Some(7), "{announced:?}");
 }
 
 #[test]
@@ -273,13 +333,18 @@ fn a_rank_that_the_launcher_restarts_is_kept_out_of_a_later_world_stored_or_bare
         let ended =
             Job::start(command.env("TMPDIR", temporary.path()).env("COSCATTER_DURABILITY", durability))
                 .wait();
-        assert!(ended.code == Some(5) && ended.stderr.contains("which world"), "{durability}: {ended:?}");
+        if durability == "stored" {
+            assert!(ended.code == Some(5) && ended.stderr.contains("which world"), "{ended:?}");
+        } else {
+            // A bare world of one has neither a store nor peers that could be another world's, so each begins anew.
+            assert_eq!(counts(&ended.stdout), ["1"; 4], "{ended:?}");
+        }
     }
 }
 
 #[test]
 fn a_restarted_rank_is_kept_out_of_a_later_world_under_another_key_and_after_a_purge() {
-    let purge = "rm $COSCATTER_STORE/close*";
+    let purge = "find $COSCATTER_STORE ! -type d -delete";
     for (first, between) in [("COSCATTER_KEY=1", "export COSCATTER_KEY=2"), ("", purge)] {
         let temporary = tempdir().unwrap();
         let script = format!(
@@ -336,12 +401,18 @@ fn the_launchers_folder_does_not_look_old() {
     let mut job = start_script("", temporary.path(), "END=close rank; END=hang next");
     (0..2).for_each(|_| while !job.line().starts_with("count 1") {});
     let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
-    for folder in [folder.join("after-close-1"), folder] {
-        std::fs::File::open(&folder).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let open = folder.join("after-close-1");
+    for folder in [&open, &folder] {
+        std::fs::File::open(folder).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
         eventually("it is renewed", || {
             folder.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH
         });
     }
+    let link = open.read_dir().unwrap().flatten().find(|it| it.path().is_symlink()).unwrap().path();
+    assert!(Command::new("touch").args(["-h", "-d", "@0"]).arg(&link).status().unwrap().success());
+    eventually("so is the launch's link", || {
+        link.symlink_metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH
+    });
 }
 
 #[test]

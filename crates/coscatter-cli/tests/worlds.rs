@@ -285,11 +285,15 @@ fn a_rank_that_is_restarted_as_its_close_commits_does_not_bring_that_store_to_th
 
 #[test]
 fn a_process_that_is_restarted_by_hand_does_not_take_a_later_world_for_its_first() {
-    let home = tempdir().unwrap();
-    let text = "unset LAUNCH_OF_COSCATTER; case_ 1,10 || case_ 1,10";
-    let mut job = Job::start(&mut script("-n 3", home.path(), "10:1:step:die", text));
-    assert_eq!(next_result(&mut job), "1 right");
-    assert_refused(next_result(&mut job), 1, ANOTHER_COUNT);
+    for (durability, cause) in [("bare", ANOTHER_COUNT), ("stored", "another name or count")] {
+        let home = tempdir().unwrap();
+        let text = "unset LAUNCH_OF_COSCATTER; case_ 1,10 || case_ 1,10";
+        let mut job = Job::start(
+            script("-n 3", home.path(), "10:1:step:die", text).env("COSCATTER_DURABILITY", durability),
+        );
+        assert_eq!(next_result(&mut job), "1 right");
+        assert_refused(next_result(&mut job), 1, cause);
+    }
 }
 
 #[test]

@@ -4,6 +4,6 @@ pub(crate) mod allgather;
 pub(crate) mod config;
 pub(crate) mod key;
 mod launchers;
-pub(crate) mod temporary;
+pub(crate) mod store_folder;
 mod text;
 pub(crate) mod world_id;

@@ -10,10 +10,10 @@ mod observer;
 mod recorder;
 mod superseded;
 
-pub use crate::bootstrap::config::{LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, launch_variable};
-pub use crate::bootstrap::temporary::{
-    EARLIER_CLOSES, TEMPORARY_STORE, earlier_closes, holds_unclosed_job, is_temporary,
+pub use crate::bootstrap::config::{
+    EARLIER_CLOSES, LAUNCH, LAUNCHED_RANK, LAUNCHERS_RESTARTS, TEMPORARY_STORE, is_temporary, launch_variable,
 };
+pub use crate::bootstrap::store_folder::{earlier_closes, holds_unclosed_job};
 pub use crate::bootstrap::world_id::remove_stale_ids;
 pub use crate::transport::{ask, ranks_here};
 pub use coscatter_base::{Busy, Finish, Limit, Straggler};
@@ -24,4 +24,3 @@ pub use locator::{Job, jobs_here};
 pub(crate) use locator::{ancestor_in_place_of, wear as wear_locator};
 pub(crate) use observer::Observer;
 pub use superseded::Superseded;
-pub(crate) use superseded::launcher_restarts;

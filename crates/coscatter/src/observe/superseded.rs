@@ -34,11 +34,6 @@ impl Superseded {
     }
 }
 
-/// Whether this process has a launcher that restarts ranks. Only such a one keeps the list.
-pub(crate) fn launcher_restarts() -> bool {
-    std::env::var_os(VARIABLE).is_some()
-}
-
 /// A process's entry for that list.
 pub(super) struct Entry(PathBuf, String);
 

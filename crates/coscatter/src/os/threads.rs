@@ -5,7 +5,6 @@ use crate::os::floats::with_default_floats;
 use crate::os::signals::{self, Monitor};
 use nix::sys::signal::{SigSet, SigmaskHow};
 use std::ffi::{c_int, c_void};
-use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{Builder, JoinHandle};
@@ -68,40 +67,6 @@ pub(crate) fn check_that_they_start(patience: Duration) -> Result<()> {
 fn raise(flag: &Monitor<bool>) {
     *flag.lock() = true;
     flag.notify_all();
-}
-
-/// Runs `work` on a new thread, and waits up to `patience` for it. The caller must be one of our threads, whose mask it inherits.
-/// With no thread to be had, it runs on this one.
-///
-/// It is a thread of the C library's. One of Rust's would first wait for the loader's lock, which a program that closes its world
-/// in `dlclose` holds. For the same reason, `work` must use no thread-local variable that has a destructor.
-pub(crate) fn run_aside(patience: Duration, work: impl FnOnce() + Send + 'static) {
-    type Body = Box<dyn FnOnce() + Send>;
-    extern "C" fn run(body: *mut c_void) -> *mut c_void {
-        signals::note_all_blocked();
-        // SAFETY: it is the box below, which has been handed to this thread alone.
-        let _ = contain(unsafe { Box::from_raw(body.cast::<Body>()) });
-        std::ptr::null_mut()
-    }
-    let is_done = Arc::new(Monitor::new(false));
-    let its = is_done.clone();
-    let body = Box::into_raw(Box::<Body>::new(Box::new(move || {
-        work();
-        raise(&its);
-    })));
-    let (mut attributes, mut thread) = (MaybeUninit::uninit(), MaybeUninit::uninit());
-    // SAFETY: the attributes are filled in first, which can't fail on Linux. The box is ours again if no thread has it.
-    unsafe {
-        libc::pthread_attr_init(attributes.as_mut_ptr());
-        libc::pthread_attr_setdetachstate(attributes.as_mut_ptr(), libc::PTHREAD_CREATE_DETACHED);
-        libc::pthread_attr_setstacksize(attributes.as_mut_ptr(), STACK_BYTES + thread_local_bytes());
-        let error = libc::pthread_create(thread.as_mut_ptr(), attributes.as_ptr(), run, body.cast());
-        libc::pthread_attr_destroy(attributes.as_mut_ptr());
-        if error != 0 {
-            return drop(contain(Box::from_raw(body)));
-        }
-    }
-    drop(is_done.wait(is_done.lock(), patience, |it| *it));
 }
 
 /// The C library takes the thread-local variables of the program and of its libraries out of each new thread's stack.

@@ -61,8 +61,8 @@ pub(crate) struct Found {
 }
 
 pub(crate) struct Store {
-    /// How many of the folders above its own must not look old either.
-    pub depth: usize,
+    /// Paths from its folder that must not look old either.
+    pub in_use: Vec<String>,
     claim: Claim,
     /// See [`Store::prepare`].
     is_prepared: bool,
@@ -98,7 +98,7 @@ impl Store {
                 || !quarantine.is_empty();
             let found = Found { id: state.id(), location, saved, blocks, has_damaged };
             let mut store = Store {
-                depth: 0,
+                in_use: Vec::new(),
                 claim,
                 is_prepared: false,
                 ousted_by: None,
@@ -162,7 +162,7 @@ impl Store {
             }
             let state = self.folder.lock.name.to_string();
             [&state, names::STATE, "."].into_iter().for_each(|name| _ = self.folder.visit(name));
-            (1..=self.depth).for_each(|up| _ = self.folder.visit(&"../".repeat(up)));
+            self.in_use.iter().for_each(|path| _ = self.folder.visit(path));
             self.quarantine.visit(&self.folder);
         }
         for (id, error) in self.files.visit(&self.folder) {

@@ -7,10 +7,9 @@
 //! | `Auto`, with a key of the user's | stored | refused, since such a job can be restarted, and may count on its results |
 //! | `Auto`, with no key, a launcher's or a communicator's | stored | bare |
 
-use super::Config;
+use super::{Config, TEMPORARY_STORE};
 use crate::bootstrap::key::Key;
 use crate::bootstrap::launchers::ancestors;
-use crate::bootstrap::temporary::TEMPORARY_STORE;
 use crate::error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsStr;

@@ -1,5 +1,6 @@
 //! A rank's settings, and how they come from the environment.
 
+mod default_store;
 mod durability;
 mod program;
 mod seeds;
@@ -10,13 +11,13 @@ mod tests;
 
 pub use crate::bootstrap::launchers::LAUNCHED_RANK;
 pub(crate) use crate::bootstrap::launchers::ancestors_below_launcher;
+pub use default_store::{TEMPORARY_STORE, is_temporary};
 pub use durability::Durability;
 pub(crate) use seeds::MovedSeeds;
-pub use start::{LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
+pub use start::{EARLIER_CLOSES, LAUNCH, LAUNCHERS_RESTARTS, launch_variable};
 
 use crate::bootstrap::key::Key;
 use crate::bootstrap::launchers::{Launch, Nearest, Placement};
-use crate::bootstrap::temporary::TEMPORARY_STORE;
 use crate::error::{Error, Result};
 use crate::os::close_on_fork::CloseOnFork;
 use crate::store::MAX_NAME_BYTES;

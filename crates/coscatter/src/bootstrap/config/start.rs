@@ -12,6 +12,9 @@ pub const LAUNCH: &str = "LAUNCH_OF_COSCATTER";
 /// How often `coscatter run` has restarted the rank. A rank's script may raise `COSCATTER_RESTARTS` beyond that.
 pub const LAUNCHERS_RESTARTS: &str = "RESTARTS_BY_COSCATTER";
 
+/// The variable in which `coscatter run` says which worlds had closed in its default store before it started.
+pub const EARLIER_CLOSES: &str = "EARLIER_CLOSES_OF_COSCATTER";
+
 /// What `coscatter run` puts in its ranks' environment, so that they know what their scripts have changed.
 pub fn launch_variable(size: u32, store: &Path) -> (&'static str, OsString) {
     let mut value = OsString::from(format!("{} {size} ", &crate::Key::new_secret()[..16]));
@@ -31,7 +34,7 @@ pub(crate) struct Start {
     pub restarts: Option<u32>,
     /// The store that it gave.
     pub store: Option<PathBuf>,
-    /// See [`earlier_closes`](crate::bootstrap::temporary::earlier_closes).
+    /// See [`EARLIER_CLOSES`].
     pub earlier_closes: Option<String>,
     /// The name that `mpirun` or `srun` has for the job, if all ranks get the same.
     pub name: Option<String>,
@@ -47,8 +50,7 @@ impl Start {
         let (launch, size) = (words.next()?.to_str()?.to_owned(), words.next()?.to_str()?.parse().ok()?);
         let store = std::path::absolute(words.next()?).ok();
         let restarts = variable(LAUNCHERS_RESTARTS).and_then(|it| it.to_str()?.parse().ok());
-        let earlier_closes = variable(crate::bootstrap::temporary::EARLIER_CLOSES)
-            .and_then(|it| Some(it.to_str()?.to_owned()));
+        let earlier_closes = variable(EARLIER_CLOSES).and_then(|it| Some(it.to_str()?.to_owned()));
         Some(Start {
             launch,
             launcher: OUR_LAUNCHER,

@@ -68,7 +68,6 @@ impl Joining {
     }
 
     /// A name for the world's own subfolder. It is the same on all ranks, and in a later launch with another key.
-    #[allow(dead_code)]
     pub fn folder(&self) -> String {
         format!("world-{:016x}-{}", self.in_store.0, self.in_store.1)
     }

@@ -15,7 +15,6 @@ pub(crate) use headroom::lacking_bytes;
 
 use crate::bootstrap::config::{Config, MovedSeeds};
 use crate::bootstrap::key::Key;
-use crate::bootstrap::temporary;
 use crate::bootstrap::world_id::Joining;
 use crate::error::{Error, Result};
 use crate::observe::Observer;
@@ -68,14 +67,15 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     fork::count_forks();
     let key = config.key.clone().unwrap_or_else(Key::random);
     let is_stored = settings.job_config.durability == Durability::Stored;
-    let names_store = temporary::names_store(config);
+    let names_store = config.names_store();
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
-    let (site, opened, found, beside) = if is_stored {
-        let Opened { site, store, found, beside } = opening::open(config, &settings, &key)?;
-        (Some(site), Some(store), found, beside)
+    let (folder, opened, found, beside) = if is_stored {
+        let Opened { folder, store, found, beside } =
+            opening::open(config, &settings, &key, joining.folder())?;
+        (Some(folder), Some(store), found, beside)
     } else {
         (
-            opening::bare_site(config, &settings, &key)?,
+            None,
             None,
             Found {
                 id: random()?,
@@ -125,10 +125,8 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
         let end = dropped.and(ran).unwrap_or_else(End::Broken);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
-            store.close_after(move || site.iter().for_each(|site| site.note_close()));
+            store.close_after(move || folder.iter().for_each(|it| it.note_close()));
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);
-        } else if let (Some(site), End::Closed) = (site, &end) {
-            opening::note_bare_close(site);
         }
         crate::os::logs::flush(&logs.subscriber());
         requests.finish(end);

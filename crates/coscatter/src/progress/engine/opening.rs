@@ -4,7 +4,7 @@
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
-use crate::bootstrap::temporary::{self, Site};
+use crate::bootstrap::store_folder::StoreFolder;
 use crate::error::{Error, Result};
 use crate::observe::wear_locator;
 use crate::os::logs::Logs;
@@ -21,47 +21,20 @@ const STAND_IN_AFTER: Duration = Duration::from_secs(1);
 const STAND_IN_TURN: Duration = Duration::from_millis(20);
 
 pub(super) struct Opened {
-    pub site: Site,
+    pub folder: StoreFolder,
     pub store: Store,
     pub found: Found,
     pub beside: Vec<OtherStore>,
 }
 
-pub(super) fn open(config: &Config, settings: &Settings, key: &Key) -> Result<Opened> {
-    beside_the_caller(config, settings, key, open_here)
-}
-
-/// A bare world has no store. But if a rank of it can come back, it too must count its closes in that one's folder.
-///
-/// It counts them in a subfolder, or they would pass for the close of a stored world that is open beside it.
-pub(super) fn bare_site(config: &Config, settings: &Settings, key: &Key) -> Result<Option<Site>> {
-    let can_come_back = crate::observe::launcher_restarts() || temporary::is_whole_launch(config);
-    if !can_come_back || config.store.is_none() || temporary::names_store(config) {
-        return Ok(None);
-    }
-    let mut config = config.clone();
-    config.store = config.store.map(|root| root.join("bare-worlds"));
-    beside_the_caller(&config, settings, key, |config, key| {
-        Site::choose(config, key).map(Some).map_err(unchosen(config))
-    })
-}
-
-pub(super) fn note_bare_close(site: Site) {
-    threads::run_aside(super::DISK_PATIENCE, move || site.note_close());
-}
-
-fn beside_the_caller<T: Send + 'static>(
-    config: &Config,
-    settings: &Settings,
-    key: &Key,
-    work: fn(&Config, &Key) -> Result<T>,
-) -> Result<T> {
+/// `world` is as for [`StoreFolder::choose`].
+pub(super) fn open(config: &Config, settings: &Settings, key: &Key, world: String) -> Result<Opened> {
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, its_key, subscriber) =
         (config.clone(), key.clone(), tracing::dispatcher::get_default(Clone::clone));
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
-        let _ = report.send(threads::contain(|| work(&its, &its_key)).flatten());
+        let _ = report.send(threads::contain(|| open_here(&its, &its_key, &world)).flatten());
     })?;
     // A short timeout is meant for the other ranks, and leaves a sound disk the time for its few syncs.
     let (patience, mut warn_at) = (config.join_timeout.max(super::DISK_PATIENCE), config.timeout);
@@ -101,15 +74,24 @@ fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
     move |error| Error::from_io(format!("choosing a store in {}", root.display()), error)
 }
 
-fn open_here(config: &Config, key: &Key) -> Result<Opened> {
+fn open_here(config: &Config, key: &Key, world: &str) -> Result<Opened> {
     loop {
-        let site = Site::choose(config, key).map_err(unchosen(config))?;
-        let (mut store, found) = Store::open(site.place.clone(), &config.job)?;
-        if !site.is_outdated(config, key).map_err(unchosen(config))? {
-            site.prepare_close();
-            store.depth = site.depth;
+        let folder = StoreFolder::choose(config, key, world).map_err(unchosen(config))?;
+        let (mut store, found) = Store::open(folder.place.clone(), &config.job)?;
+        if !folder.is_outdated().map_err(unchosen(config))? {
+            folder.prepare_close();
+            store.in_use = folder.in_use.clone();
+            if config.rank == 0
+                && found.blocks.is_empty()
+                && let Some(other) = folder.other_open_world(config)
+            {
+                tracing::warn!(
+                    "this world does not resume the results in {}, which are of a world with another name or count",
+                    other.display()
+                );
+            }
             let beside = store.look_beside();
-            return Ok(Opened { site, beside, store, found });
+            return Ok(Opened { folder, beside, store, found });
         }
     }
 }
