@@ -28,7 +28,7 @@ impl RequestQueue {
             .map_or(true, |state| is_over(&state))
     }
 
-    /// Makes a request whose answer is taken later. Until then, only [`wake_engine`](Request queue::wake_engine) sets it going.
+    /// Makes a request whose answer is taken later. Until then, only [`wake_engine`](RequestQueue::wake_engine) sets it going.
     pub fn open(&self, request: impl FnOnce(Ticket) -> Request) -> Result<Ticket> {
         self.submit(None, Wake::WhenWaiting, request)
     }
