@@ -145,7 +145,10 @@ fn a_refused_join_leaves_the_stores_of_a_release_as_they_were() {
         let refuse = |shape: &[usize], job: &str, ranks: usize, complaint: &str| {
             let adjust = |config: &mut Config| {
                 on(config);
-                (config.job, config.join_timeout) = (job.into(), Duration::from_millis(500));
+                config.job = job.into();
+                if ranks < shape.len() {
+                    config.join_timeout = Duration::from_millis(500);
+                }
             };
             let some = configs(shape, adjust).into_iter().take(ranks).collect();
             for error in each(some, |config| World::join(config).err().unwrap().to_string()) {
