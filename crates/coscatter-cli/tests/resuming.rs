@@ -245,6 +245,28 @@ fn the_case_that_follows_a_crashed_one_starts_from_nothing_and_says_so_and_each_
 }
 
 #[test]
+fn a_world_with_new_arguments_is_not_given_one_of_several_crashed_ones_until_its_folder_is_named() {
+    let temporary = tempdir().unwrap();
+    // The second world has two commits, and the first has one.
+    start_script("", temporary.path(), "export END=crash; rank; next; COSCATTER_RESTARTS=1 next").wait();
+    let folder = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    let mut inside = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+    let second = inside.find(|it| it.file_name().unwrap().to_string_lossy().starts_with("world-")).unwrap();
+    let start = |store: &Path, default: &Path| {
+        let mut command = run(&format!("-n 3 --hosts 2 --store {}", store.display()));
+        command.arg(this_program()).args(["--exact", "rank", "--ignored", "--nocapture", "more-steps"]);
+        Job::start(command.env("END", "close").env("TEMPORARY_COSCATTER_STORE", default)).wait()
+    };
+    let refused = start(&folder, &folder);
+    assert!(
+        counts(&refused.stdout).is_empty() && refused.stderr.contains(second.to_str().unwrap()),
+        "{refused:?}"
+    );
+    assert_eq!(counts(&start(&second, Path::new("")).stdout), ["3"]);
+    assert_eq!(counts(&start(&folder, Path::new("")).stdout), ["2"]);
+}
+
+#[test]
 fn a_rank_that_is_restarted_under_another_name_does_not_start_afresh_beside_its_results() {
     let temporary = tempdir().unwrap();
     let mut command = run("-n 1 --max-restarts 1 --restart-on failure");

@@ -10,9 +10,10 @@
 //! | one with fewer ranks than the launch | `STORE/size-N-by-rank-R`, laid out likewise, since the other ranks have no part in its close |
 //!
 //! The first world of a later launch gets the folder that is open, whatever its name, so a job resumes with other
-//! arguments too. Only a world that is known to have closed does not. A copy that the user names keeps this layout.
+//! arguments too. A world that is known to have closed does not, and one with a new name is refused if several are open.
+//! A copy that the user names keeps this layout.
 
-use crate::bootstrap::config::Config;
+use crate::bootstrap::config::{Config, TEMPORARY_STORE};
 use crate::bootstrap::key::Key;
 use crate::store::{self, Place};
 use coscatter_os::standard_streams;
@@ -101,13 +102,7 @@ impl StoreFolder {
     /// A folder in this job's store with the results of another world, which has not closed.
     pub fn other_open_world(&self, config: &Config) -> Option<PathBuf> {
         let store = config.store.clone().filter(|_| part_of_launch(config).is_none())?;
-        let is_worlds = |folder: &PathBuf| {
-            let name = folder.file_name().and_then(|it| it.to_str()?.strip_prefix("world-")?.split_once('-'));
-            name.is_some_and(|(digest, _)| digest.len() == 16)
-        };
-        let roots = subfolders(&store).ok()?.into_iter().filter(is_worlds).chain([store]);
-        let mut open = roots.filter_map(|root| Some(after_closes(&root, count_closes(&root).ok()?)));
-        open.find(|it| Some(it.as_path()) != self.place.path().parent() && store::holds_unclosed_job(it))
+        open_worlds(&store).into_iter().find(|it| Some(it.as_path()) != self.place.path().parent())
     }
 }
 
@@ -169,8 +164,11 @@ impl Series {
     fn claim(&self, world: &str) -> io::Result<bool> {
         let file = used_by(world);
         if self.owner(self.closes).is_none() {
-            if self.is_rerun(&file)? {
-                return Ok(false);
+            if self.is_left_to_another_name(&file)? {
+                if (0..self.closes).any(|it| after_closes(&self.root, it).join(&file).exists()) {
+                    return Ok(false);
+                }
+                self.check_that_it_is_the_only_open_world()?;
             }
             DirBuilder::new().recursive(true).mode(0o700).create(self.open())?;
             match symlink(&file, self.link(self.closes)) {
@@ -185,16 +183,38 @@ impl Series {
         Ok(is_ours)
     }
 
-    /// Whether the world has closed here, and an earlier launch has left the open folder to one of another name.
+    /// Whether an earlier launch has left the open folder to a world of another name.
     ///
     /// With the same name and a higher count, it is that of a program which skips its finished worlds.
-    fn is_rerun(&self, file: &str) -> io::Result<bool> {
+    fn is_left_to_another_name(&self, file: &str) -> io::Result<bool> {
         let names =
             Vec::from_iter(entries(&self.open())?.iter().filter_map(|it| it.file_name().into_string().ok()));
         let has = |prefix| names.iter().any(|it| it.starts_with(prefix));
-        let has_closed = || (0..self.closes).any(|it| after_closes(&self.root, it).join(file).exists());
-        Ok(has(USED_BY) && !has(name_of(file)) && has_closed())
+        Ok(has(USED_BY) && !has(name_of(file)))
     }
+
+    /// A world with a new name may be any of several that have crashed, with other arguments.
+    fn check_that_it_is_the_only_open_world(&self) -> io::Result<()> {
+        let open = open_worlds(&self.root);
+        if open.len() < 2 || !open.contains(&self.open()) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "it has the results of several worlds, none of which had this one's name: {open:?}. Give this world the \
+             arguments or COSCATTER_WORLD that it had; or give its folder as --store, without {TEMPORARY_STORE}"
+        )))
+    }
+}
+
+/// The folders in `store` with the results of worlds that have not closed.
+fn open_worlds(store: &Path) -> Vec<PathBuf> {
+    let is_worlds = |folder: &PathBuf| {
+        let name = folder.file_name().and_then(|it| it.to_str()?.strip_prefix("world-")?.split_once('-'));
+        name.is_some_and(|(digest, _)| digest.len() == 16)
+    };
+    let roots = subfolders(store).unwrap_or_default().into_iter().filter(is_worlds).chain([store.to_owned()]);
+    let open = roots.filter_map(|root| Some(after_closes(&root, count_closes(&root).ok()?)));
+    open.filter(|it| store::holds_unclosed_job(it)).collect()
 }
 
 /// Digests of the worlds in a launcher's `folder` that follow a close, as it starts. Any other follows a close of its own.
