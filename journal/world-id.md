@@ -1,7 +1,7 @@
 # A world has one id, used once
 
-**Ranks join only if they have the same launch, the same name, and have called the join equally often under that name. A launched
-rank that would use an id twice is refused, unless `COSCATTER_RESTARTS` has risen.** So a script whose cases nothing tells apart
+**Ranks join only if they have the same launch, the same name, and have closed equally many worlds of that name. A process or a
+launched rank that would use an id twice is refused, unless `COSCATTER_RESTARTS` has risen.** So a script whose cases nothing tells apart
 fails in its first run without a fault, and is told to name them, where it used to work until a fault gave it a wrong sum.
 
 | option | a rank that skips a case, or dies before the library is loaded | ranks with their own arguments | chosen |
@@ -44,8 +44,16 @@ a process could not make that key, and nobody could say why a join fails.
 
 ## What is counted
 
-Every call of the join, for each key, rank, size, set of seed ports and name. Counting only closes, as before, takes
-`for case in cases: try: with join() ... except: continue` for a restart, and sums two cases.
+A process counts for each key, rank, size, set of seed ports and name. What does its join mean after a failed one, or a drop?
+
+| option | outcome |
+|---|---|
+| the same world, as before | `for case in cases: try: with join() ... except: continue` passes for a restart, and sums two cases. |
+| the next world | This was built first, and an outside check broke it: one rank tried its case again while the others gave it up, both counted 1, and the sum was 42 for 6. |
+| **a refusal, unless `restarts` has risen** | The same rule as for a script's processes. A program that ends its worlds without a `close` must name them. |
+
+The same check got past a refusal by a loop of tries: an unnamed second case was refused in try 0 and joined in try 1, so the healthy run went through, and one crash then
+summed two cases. So a refusal now lasts for that name, in that process or script.
 
 Worlds that resume each other on one named store had not counted, so that a program in phases could restart in any. Keeping that was considered, and
 dropped: a sweep on one store looks the same. Such a program raises `restarts` for each phase, or names its phases.
@@ -74,6 +82,7 @@ Any other stops after 3 s. Ranks that are all still joining warn at once and wai
 
 - Ranks that give one name are one world. If the cases differ only in their environment or input files, or share one `COSCATTER_JOB`, and a rank misses its first join in the script's
   very first run, its next case joins the others' first. Any run of that script without that fault is refused. The notes had caught this for a shared `COSCATTER_JOB` with other arguments, if the library was loaded.
+- In one process the n-th world meets the n-th. Nothing shows that a rank has passed over one, or that its threads have raced.
 - There is no record for ranks that are started by hand, or whose script is out of sight: in another container, or another user's.
 - A rank that is a case ahead can stay so, if each of its waits ends just before the others come. That costs only time.
 

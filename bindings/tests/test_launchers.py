@@ -176,3 +176,9 @@ def test_two_mpich_jobs_on_several_machines_get_different_keys():
     machines = "mpiexec.hydra", "-launcher", "fork", "-hosts", "localhost,127.0.0.1", "-n", 2
     keys = [re.findall(r"key (\w+)", run("env", seeds, *machines, sys.executable, "-c", script)) for _ in range(2)]
     assert len(set(keys[0])) == len(set(keys[1])) == 1 and keys[0] != keys[1]
+
+
+def test_a_script_under_mpirun_runs_cases_that_have_names_and_is_refused_one_that_has_not(mpi):
+    script = '"$0" && COSCATTER_WORLD=second "$0" && "$0"; true'
+    output = run(mpi.launcher, "-n", 2, "sh", "-c", script, deposit())
+    assert (digests(output), output.count("has used this world's name")) == ([exact_digest()] * 2, 2)

@@ -14,7 +14,7 @@ pub struct WorldId {
     pub launch: Option<u64>,
     /// A digest of the world's name.
     pub name: u64,
-    /// How many worlds of that name the process has tried to join before.
+    /// How many worlds of that name the process has closed before.
     pub count: u32,
 }
 
@@ -61,9 +61,8 @@ impl OtherId {
                  folder for its store, counts too. If they belong with this rank, give all the same COSCATTER_WORLD"
             }
             OtherId::Earlier | OtherId::Later => {
-                "they have called the join more or less often than this process. To restart in a later world, give each \
-                 world its own COSCATTER_WORLD, and skip those that are finished. To join the same world again, raise \
-                 COSCATTER_RESTARTS"
+                "they have closed more or fewer worlds of this name than this process. To restart in a later world, give \
+                 each world its own COSCATTER_WORLD, and skip those that are finished"
             }
         }
     }

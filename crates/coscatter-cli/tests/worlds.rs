@@ -85,7 +85,7 @@ const SCRIPT_UNDER_SRUN: &str = "[ $SLURM_PROCID ] || { mkdir ~/bin-$$; cp /bin/
     exec ~/bin-$$/slurmstepd -c \"$AS_UNDER_SRUN\"'; sh -c \"$SCRIPT\" $0; exit' $0; }";
 
 const ANOTHER_NAME: &str = "theirs has another name";
-const ANOTHER_COUNT: &str = "called the join more or less often";
+const ANOTHER_COUNT: &str = "closed more or fewer worlds";
 const USED_NAME: &str = "has used this world's name";
 
 fn script(options: &str, home: &Path, at: &str, script: &str) -> Command {
@@ -188,8 +188,9 @@ fn a_script_restarts_its_rank_by_saying_so() {
 
 #[test]
 fn a_restart_that_a_script_does_not_announce_is_refused_and_loses_nothing() {
-    let (home, text) = (tempdir().unwrap(), "case_ 1 || case_ 1 || COSCATTER_RESTARTS=1 case_ 1");
-    let mut job = Job::start(&mut script("-n 3 --hosts 3", home.path(), "1:1:step:die", text));
+    let (home, text) = (tempdir().unwrap(), "case_ 1 || case_ 1 || kill -9 $$");
+    let mut job =
+        Job::start(&mut script("-n 3 --hosts 3 --max-restarts 1", home.path(), "1:1:step:die", text));
     assert_refused(next_result(&mut job), 1, "raise COSCATTER_RESTARTS");
     assert_eq!(next_result(&mut job), "1 right");
     assert_eq!(job.wait().code, Some(0));

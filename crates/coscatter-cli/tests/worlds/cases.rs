@@ -4,6 +4,8 @@ use super::*;
 
 const OWN_STORES: &str = "for c in 1 10; do COSCATTER_STORE=$HOME/$c case_ $c; done";
 
+const UNCLOSED: &str = "has not closed that world";
+
 fn bare_under_srun() -> String {
     format!("{SCRIPT_UNDER_SRUN}; export COSCATTER_DURABILITY=bare")
 }
@@ -111,6 +113,7 @@ fn cases_that_nothing_tells_apart_are_refused_in_a_run_with_no_fault() {
     for launcher in ["true", AS_UNDER_SRUN, SCRIPT_UNDER_SRUN, SCRIPT_UNDER_TORCHRUN] {
         for text in [
             "case_ 1; case_ 10".to_owned(),
+            "for c in 1 10; do case_ $c >~/try-$RANK || COSCATTER_RESTARTS=1 case_ $c; [ $c = 10 ] || cat ~/try-$RANK; done".to_owned(),
             "export COSCATTER_JOB=sweep; case_ 1 1; case_ 10 10".to_owned(),
             format!("case_ 1; export INPUT=10; exec {program}"),
             format!("for c in 1 10; do (TMPDIR=~/$c INPUT=$c timeout 60 setsid -w {program}); done"),
@@ -332,14 +335,37 @@ fn a_process_without_a_script_does_not_take_its_next_case_into_the_others_first(
     std::fs::create_dir(home.path().join("1")).unwrap();
     std::fs::write(home.path().join("1/rank-1"), "no store").unwrap();
     let text = format!("{SCRIPT_UNDER_SRUN}; exec \"$0\" --exact cases::sweep --ignored --nocapture");
-    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), ANOTHER_COUNT);
+    assert_kept_apart(Job::start(&mut script("-n 3", home.path(), "", &text)), UNCLOSED);
 }
 
 #[test]
 fn a_process_that_drops_its_world_does_not_take_its_next_case_for_a_restart() {
     let (home, text) =
         (tempdir().unwrap(), "exec \"$0\" --exact cases::careless_sweep --ignored --nocapture");
-    assert_kept_apart(Job::start(&mut script("-n 3 --hosts 3", home.path(), "", text)), ANOTHER_COUNT);
+    assert_kept_apart(Job::start(&mut script("-n 3 --hosts 3", home.path(), "", text)), UNCLOSED);
+}
+
+#[test]
+fn a_process_that_tries_its_case_again_does_not_join_others_that_have_given_it_up() {
+    let (home, text) = (tempdir().unwrap(), "exec \"$0\" --exact cases::parting_sweep --ignored --nocapture");
+    let ended = Job::start(&mut script("-n 3", home.path(), "", text)).wait();
+    assert_eq!(ended.stderr.matches(UNCLOSED).count(), 3, "{ended:?}");
+    assert_no_wrong_sum(ended);
+}
+
+/// All drop their first world. Then rank 1 means that case again, and the others the next.
+#[test]
+#[ignore = "not a test: another starts it as its ranks"]
+fn parting_sweep() {
+    if std::env::var_os("SCRIPT").is_some() {
+        let mut config = Config::from_env().unwrap();
+        config.durability = coscatter::Durability::Bare;
+        World::join(config.clone()).unwrap().refuse("all have joined");
+        let input = if config.rank == 1 { 1 } else { 10 };
+        _ = World::join(config)
+            .and_then(|world| solve(&world, input))
+            .inspect_err(|error| eprintln!("{error}"));
+    }
 }
 
 /// Rank 1 gives its first case up after the join, and goes on.
@@ -347,7 +373,7 @@ fn a_process_that_drops_its_world_does_not_take_its_next_case_for_a_restart() {
 #[ignore = "not a test: another starts it as its ranks"]
 fn careless_sweep() {
     for input in [1, 10].into_iter().filter(|_| std::env::var_os("SCRIPT").is_some()) {
-        let world = World::join(Config::from_env().unwrap()).unwrap();
+        let world = World::join(Config::from_env().unwrap()).unwrap_or_else(|error| panic!("{error}"));
         while (input, world.rank()) != (1, 1) && solve(&world, input).is_err() {
             std::thread::sleep(Duration::from_millis(50));
         }
@@ -360,8 +386,9 @@ fn sweep() {
     for input in [1, 10].into_iter().filter(|_| std::env::var_os("SLURM_STEP_NUM_TASKS").is_some()) {
         let mut config = Config::from_env().unwrap();
         config.store = Some(Path::new(&std::env::var("HOME").unwrap()).join(input.to_string()));
-        if World::join(config).and_then(|world| solve(&world, input)).is_ok() {
-            return;
+        match World::join(config).and_then(|world| solve(&world, input)) {
+            Ok(()) => return,
+            Err(error) => eprintln!("{error}"),
         }
     }
 }

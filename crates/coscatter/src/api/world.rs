@@ -49,8 +49,8 @@ impl World {
     /// A restarted rank joins in the same way. It has caught up when this returns: see
     /// [`restarted`](World::restarted), [`last_committed`](World::last_committed) and [`open`](World::open).
     ///
-    /// Ranks join only if they have the same [`Config::world`], and have called this equally often under that name.
-    /// To join the same world again, after a failure or a drop, raise [`Config::restarts`].
+    /// Ranks join only if they have the same [`Config::world`], and have closed equally many worlds of that name.
+    /// After a failed join or a drop, raise [`Config::restarts`] to join the same world again, or name the next.
     ///
     /// # Errors
     /// [`Error::Config`], [`Error::Io`], [`Error::JoinTimeout`] or [`Error::Stopped`].

@@ -1,8 +1,8 @@
 //! A world has one id, used once. This works out a join's [`WorldId`], from the launch, a name and a count.
 //!
-//! Every call of the join counts, however it ends, so a rank that fails in one world and goes on means the next. A new
-//! process counts from 0, so [`used`] refuses it an id that its rank's script has had. In both cases a higher
-//! `COSCATTER_RESTARTS` says that the same world is meant again.
+//! A join that follows a close means the next world, and one with a higher `COSCATTER_RESTARTS` the same again. Any other
+//! second use of a name could mean either, and is refused: here within a process, and by [`used`] within a rank's script.
+//! A refusal lasts, or a loop of tries would get past it.
 
 mod used;
 
@@ -10,23 +10,25 @@ pub use used::remove_stale_ids;
 
 use crate::bootstrap::config::Config;
 use crate::bootstrap::launchers::{Script, change};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use coscatter_base::WorldId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fmt::Debug;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// This process's last join, by a digest of where it was, and by one of its name.
 static LAST_JOINS: Mutex<BTreeMap<u64, BTreeMap<u64, LastJoin>>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone, Copy)]
 struct LastJoin {
     count: u32,
     restarts: u32,
     /// A forked child inherits the counts, and is another process all the same.
     pid: u32,
+    is_closed: Arc<AtomicBool>,
+    is_refused: bool,
 }
 
 /// One call of the join.
@@ -37,6 +39,8 @@ pub(crate) struct Joining {
     pub is_one_of_several: bool,
     /// The digest of the name, and the count among the worlds with this store.
     in_store: (u64, u32),
+    /// Set it once the world has closed, before its caller hears of that.
+    pub is_closed: Arc<AtomicBool>,
 }
 
 impl Joining {
@@ -53,6 +57,9 @@ impl Joining {
         // A set of ports, since a seed's name may lead to other addresses on other machines.
         let place = keyed(&(ranks, BTreeSet::from_iter(config.seeds.iter().map(|seed| seed.port()))));
         let counted = count(place, name, config.restarts);
+        if counted.is_refused {
+            return Err(used_name("this process has used this world's name, and has not closed that world"));
+        }
         let mut id = WorldId { name: keyed(&name), count: counted.count, ..WorldId::default() };
         let mut has_script = false;
         if let Some(start) = &config.start {
@@ -61,10 +68,14 @@ impl Joining {
                 Some(written) => Some(keyed(&written)),
                 None => id.launch.filter(|_| start.drawn == config.seeds),
             };
-            let this_use = keyed(&(&start.launch, place, name, id.count, config.restarts));
-            has_script = used::claim(script.as_ref(), this_use, counted.is_first_of_name)?;
+            let in_launch = keyed(&(&start.launch, place, name));
+            let this_use = keyed(&(in_launch, id.count, config.restarts));
+            let refusal = || used_name("an earlier process of this rank has used this world's name");
+            has_script = used::claim(script.as_ref(), (in_launch, this_use), counted.is_first_of_name)?
+                .ok_or_else(refusal)?;
         }
-        Ok(Joining { id, is_one_of_several: has_script || !counted.is_first, in_store })
+        let is_one_of_several = has_script || !counted.is_first;
+        Ok(Joining { id, is_one_of_several, in_store, is_closed: counted.is_closed })
     }
 
     /// A name for the world's own subfolder. It is the same on all ranks, and in a later launch with another key.
@@ -73,21 +84,43 @@ impl Joining {
     }
 }
 
+fn used_name(how: &str) -> Error {
+    let problem = format!(
+        "{how}, so two cases could be summed. Give each case its own COSCATTER_WORLD. To try one case again, raise \
+         COSCATTER_RESTARTS for each try. Until this rank is started anew, the name stays refused"
+    );
+    Error::bad_setting("COSCATTER_WORLD", problem)
+}
+
 struct Counted {
     count: u32,
     /// This process has not called the join in that place yet, under any name.
     is_first: bool,
     is_first_of_name: bool,
+    is_refused: bool,
+    is_closed: Arc<AtomicBool>,
 }
 
 /// Worlds in different places never meet, and a rank may be in only some of them. So each place has its own counts.
 fn count(place: impl Debug, name: u64, restarts: u32) -> Counted {
     let mut all = LAST_JOINS.lock().unwrap_or_else(PoisonError::into_inner);
     let (by_name, pid) = (all.entry(digest(place)).or_default(), std::process::id());
-    let (is_first, last) = (by_name.is_empty(), by_name.get(&name).copied());
-    let count = last.map_or(0, |last| last.count.wrapping_add(u32::from(restarts <= last.restarts)));
-    by_name.insert(name, LastJoin { count, restarts, pid });
-    Counted { count, is_first, is_first_of_name: last.is_none_or(|last| last.pid != pid) }
+    let (is_first, last) = (by_name.is_empty(), by_name.remove(&name));
+    let (mut count, mut is_refused) = (0, false);
+    if let Some(last) = &last {
+        let is_next = restarts <= last.restarts;
+        count = last.count.wrapping_add(is_next.into());
+        is_refused = last.is_refused || (is_next && !last.is_closed.load(SeqCst));
+    }
+    let is_closed = Arc::<AtomicBool>::default();
+    by_name.insert(name, LastJoin { count, restarts, pid, is_closed: is_closed.clone(), is_refused });
+    Counted {
+        count,
+        is_first,
+        is_first_of_name: last.is_none_or(|last| last.pid != pid),
+        is_refused,
+        is_closed,
+    }
 }
 
 /// A digest of the world's name. It leaves out the store and the working folder that a launcher gave, which each machine

@@ -10,12 +10,27 @@ fn config() -> Config {
     config
 }
 
+/// Joins and closes.
 fn id(config: &Config) -> WorldId {
-    Joining::begin(config).unwrap().id
+    let joining = Joining::begin(config).unwrap();
+    joining.is_closed.store(true, SeqCst);
+    joining.id
 }
 
 #[test]
-fn each_join_means_the_next_world_unless_the_restarts_have_risen() {
+fn after_a_world_that_has_not_closed_a_name_serves_only_a_restart_and_a_refusal_lasts() {
+    let mut config = config();
+    let counts = [0, 1, 1, 2].map(|restarts| {
+        config.restarts = restarts;
+        Joining::begin(&config).ok().map(|it| it.id.count)
+    });
+    assert_eq!(counts, [Some(0), Some(0), None, None]);
+    config.world = Some("next".into());
+    assert_eq!(id(&config).count, 0);
+}
+
+#[test]
+fn each_join_after_a_close_means_the_next_world_unless_the_restarts_have_risen() {
     let mut config = config();
     let counts = [0, 0, 1, 1, 2, 0, 1].map(|restarts| {
         config.restarts = restarts;

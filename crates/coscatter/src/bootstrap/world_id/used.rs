@@ -15,30 +15,33 @@ use std::path::Path;
 /// It is local, never hangs, and is the same whatever a case sets `TMPDIR` to.
 const FOLDER: &str = "/dev/shm";
 
-/// Fails if the rank has had `id` before. Otherwise says whether it has a script, which may run other cases.
+/// Gives nothing if the rank has had `id` before, or has been refused any id of that `name`. Otherwise says whether it
+/// has a script, which may run other cases.
 ///
 /// A process's later ids need no record: one that follows it would be refused the first.
-pub(super) fn claim(script: Option<&Script>, id: u64, is_first: bool) -> Result<bool> {
+pub(super) fn claim(script: Option<&Script>, (name, id): (u64, u64), is_first: bool) -> Result<Option<bool>> {
     let pid = script.map_or_else(|| std::process::id().to_string(), |it| it.pid.clone());
     let ours = format!("{}{pid}-{}-", prefix(), started_at(&pid).unwrap_or_default());
-    let file = Path::new(FOLDER).join(format!("{ours}{id:016x}"));
+    let [refusal, record] = [name, id].map(|it| Path::new(FOLDER).join(format!("{ours}{it:016x}")));
+    let create = |file: &Path| mknodat(CWD, file, FileType::RegularFile, Mode::empty(), 0);
     // No process follows the one that the launcher started. But a shell may have become its own last case, by `exec`.
-    let outcome = if script.is_some() && is_first {
+    let outcome = if refusal.exists() {
+        Err(Errno::EXIST)
+    } else if script.is_some() && is_first {
         remove_stale_ids();
-        mknodat(CWD, &file, FileType::RegularFile, Mode::empty(), 0)
-    } else if file.exists() {
+        create(&record)
+    } else if record.exists() {
         Err(Errno::EXIST)
     } else {
         Ok(())
     };
     match outcome {
-        Ok(()) => Ok(script.is_some() || names().any(|name| name.starts_with(&ours))),
-        Err(Errno::EXIST) => Err(Error::bad_setting(
-            "COSCATTER_WORLD",
-            "an earlier process of this rank has used this world's name, so after a failure two cases could be summed. \
-             Give each case of the script its own COSCATTER_WORLD or COSCATTER_JOB. If this is the same case again, \
-             raise COSCATTER_RESTARTS",
-        )),
+        Ok(()) => Ok(Some(script.is_some() || names().any(|name| name.starts_with(&ours)))),
+        Err(Errno::EXIST) => {
+            // If there is no inode for this, there is none for the next try's record either.
+            let _ = create(&refusal);
+            Ok(None)
+        }
         Err(error) => {
             let doing = format!(
                 "recording in {FOLDER} which world this rank's script has come to (a script that ends with `exec PROGRAM` \

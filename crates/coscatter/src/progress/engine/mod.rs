@@ -87,7 +87,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
             Default::default(),
         )
     };
-    let (world, is_one_of_several) = (joining.id, joining.is_one_of_several);
+    let Joining { id: world, is_one_of_several, is_closed, .. } = joining.clone();
     let observer = Observer::new(config, &key)?;
     let net = Net::bind(net_config(config, &settings, key))?;
     let requests = Arc::new(RequestQueue::new(net.waker(), config.deadline));
@@ -124,6 +124,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
         let engine = shared.progress_lock.lock().take();
         let dropped = threads::contain(|| store = engine.and_then(|engine| engine.store));
         let end = dropped.and(ran).unwrap_or_else(End::Broken);
+        is_closed.store(matches!(end, End::Closed), std::sync::atomic::Ordering::SeqCst);
         if let Some(store) = store.take_if(|_| matches!(end, End::Closed)) {
             store.close_after(move || folder.iter().for_each(|it| it.note_close()));
             store.stop(|| requests.has_given_up(), DISK_PATIENCE);
