@@ -201,7 +201,7 @@ impl Series {
         }
         Err(io::Error::other(format!(
             "it has the results of several worlds, none of which had this one's name: {open:?}. Give this world the \
-             arguments or COSCATTER_WORLD that it had; or give its folder as --store, without {TEMPORARY_STORE}"
+             arguments or COSCATTER_WORLD that it had; or run it alone, with its folder as --store and no {TEMPORARY_STORE}"
         )))
     }
 }
