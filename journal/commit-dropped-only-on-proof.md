@@ -1,7 +1,7 @@
 # A logged commit is dropped only on proof
 
 **Decision.** Each epoch records, for each ancestor, the last term of the log that it took over. If a voter has logged a commit that the chosen
-epoch lacks, and at most half of the voters have that epoch, the job goes on only if the voter's term is lower. Otherwise it stops as *disputed*,
+epoch lacks, and at most half of the voters of either epoch have the chosen one, the job goes on only if the voter's term is lower. Otherwise it stops as *disputed*,
 and names both sides (`history/state/disputes.rs`).
 
 | option | drops a commit | stops a job within the tolerance |
@@ -30,7 +30,7 @@ A handover and a witness prove it for all terms. An ancestor of an upgraded stor
 
 ## What the prototype got wrong
 
-It was 22 lines, and passed all three tests. Two holes were found by reading, and the rest by the model.
+It was 22 lines, and passed all three tests. The first two holes were found by reading, and the next two by the model.
 
 | hole | fix |
 |---|---|
@@ -38,6 +38,8 @@ It was 22 lines, and passed all three tests. Two holes were found by reading, an
 | When the old log had named a successor, the term went to that one, whose log nobody had seen, and the old epoch got infinity. | The old epoch gets its term, and the successor 0. |
 | A survivor had heard a round fail, and the snapshot's epoch gave it another reason (`Retold`). | Saved failures that the epoch lacks or contradicts are disputed too. The notes of copies had covered some of that. |
 | The job failed a round in a recovery, and logged nothing more. A start on snapshots had committed it (`Split`, with three restarts). | A commit in the place of a failure is disputed even if the other log is empty. |
+| A backup of three hosts was tested on one machine, and so with other voters, most of them on one host. That host came back, passed for most voters, and the commit was dropped. Found by a tester of the rule. | The epoch must be on most voters of the other one too. `a_backup_that_was_tested_with_other_voters_drops_no_commit` |
+| The word that a process leaves in a doubtful close passed for a running witness, also on a snapshot. Found by reading. | Only a process that has itself stored the epoch counts. |
 
 Wrong guesses along the way:
 
@@ -53,10 +55,13 @@ disks, or of one beside empty ones, at any moment. One of them can come back lat
 | voters, restarts, elections | flaw | states | finds |
 |---|---|--:|---|
 | 2, 2, 0 | none | 0.3 million | stops, and failures with another reason |
+| 2, 2, 1 | none | 3.6 million | the same |
+| 2, 3, 0 | none | 17 million | the same |
+| 3, 2, 0 | none | 4.8 million | the same |
 | 2, 2, 0 | `AnyTerm` | stops at the first | a lost commit |
 | 2, 2, 0 | `SameTerm` | stops at the first | a lost commit |
 
-`AnyTerm` is the old behaviour on a snapshot, and `SameTerm` has `<=` for `<`. The model's snapshots give no commit to a caller. One that does can still
+`AnyTerm` is the old behaviour on a snapshot, and `SameTerm` has `<=` for `<`. The model's snapshots keep the job's voters, and give no commit to a caller. One that does can still
 make the job commit a round that was open at the snapshot and that it had failed: its stores are those of a job that committed, beside a host on a snapshot that failed the round.
 
 ## The cost

@@ -64,6 +64,6 @@ given, since in a copy that leads to the original. It does not search deeper tha
 
 - Every scene of a tested backup runs in three ways: on a restored copy, on a snapshot elsewhere, and on a snapshot in place.
 - `cargo xtask sim --moves` has restarts come back on copies, and restores the job whenever it stops for that. Copies excuse no loss there.
-  1,000 seeds each of *disaster* and *storm* gave no wrong answer. One stopped as *may have closed*, rightly: the judge had not counted copies with the lost disks.
+  2,500 seeds each of *disaster* and *storm* gave no wrong answer. One stopped as *may have closed*, rightly: the judge had not counted copies with the lost disks.
 - A restore of each release's crashed job is killed at each of its syncs, repeated, and read back.
 - The outside check moves a job to copies under load, from seed 19000000.

@@ -233,6 +233,7 @@ impl Control {
         let parting_yes = self.parting_yes.filter(|_| self.origin.fence != Fence::Copied);
         let last_yes = self.last_yes.or(parting_yes.filter(is_last).map(|(_, round)| round));
         let recovery_state = RecoveryState::of(me, self.memory.clone(), last_yes, is_fresh, &extra_replicas)
+            .inheriting(self.last_yes.is_none())
             .with_store(&self.other_labels, self.origin, blocks.iter().map(|id| id.round).max())
             .running(
                 self.coordinator.as_ref().map(|coordinator| &coordinator.epoch_config.epoch),

@@ -39,6 +39,8 @@ pub(super) struct Account {
     pub origin: Origin,
     /// The history, the number and the id of the last epoch that it has stored.
     pub epoch: Option<(EpochId, u64, EpochId)>,
+    /// Whether this very process has stored that.
+    pub has_stored_it: bool,
     /// The last round that it has heard of or has in its log, and whether its log ends with a close.
     pub decided: Round,
     pub has_closed: bool,

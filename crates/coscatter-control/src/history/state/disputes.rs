@@ -14,13 +14,16 @@ use coscatter_base::{CommitState, Fault, Outcome, Round, Stop};
 impl RecoveryState {
     /// Why the job cannot go on from the chosen epoch, if that lacks an outcome which may have been decided.
     pub(super) fn dispute(&self) -> Option<Stop> {
-        let (epoch, Branch { memory, witness }) = self.choose()?;
-        // A running process has seen the job found it. Most voters are more than may be on bad disks.
-        if witness.is_some() || self.voters_of(epoch, |it| it.has(epoch)).len() > epoch.voters.len() / 2 {
+        let (epoch, Branch { memory, .. }) = self.choose()?;
+        // A running process has seen the job found it.
+        if self.count(|it| it.has(epoch) && it.has_stored_it) > 0 {
             return None;
         }
-        let (ours, others) =
-            (&memory.tail.commit_state, self.epochs().filter(|(other, _)| other.id != epoch.id));
+        // Most voters are more than may be on bad disks. A start apart from the job may have had other voters.
+        let is_on_most = |of: &Epoch| self.voters_of(of, |it| it.has(epoch)).len() > of.voters.len() / 2;
+        let others =
+            self.epochs().filter(|(it, _)| it.id != epoch.id && !(is_on_most(epoch) && is_on_most(it)));
+        let ours = &memory.tail.commit_state;
         let disputes = others.filter_map(|(other, Branch { memory: theirs, .. })| {
             let is_held = |&round: &Round| {
                 let holders = self.ranks(|it| it.has(other) && it.logged >= round);

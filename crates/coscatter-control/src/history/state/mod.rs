@@ -170,6 +170,7 @@ impl RecoveryState {
             promised: memory.promised,
             given: Vec::from_iter(memory.given),
             epoch: memory.epoch.as_ref().map(|it| (it.history, it.number, it.id)),
+            has_stored_it: last_yes.is_some(),
             decided,
             logged: memory.tail.commit_state.last_commit(),
             has_closed: memory.tail.commit_state.is_closed(),
@@ -202,6 +203,12 @@ impl RecoveryState {
         for (account, _) in &mut self.accounts {
             (account.running, account.last_close) = (epoch.map(|it| (it.history, it.id)), last_close);
         }
+        self
+    }
+
+    /// The recovery state of a process whose last yes, if `is_inherited`, is only the word that its predecessor has left.
+    pub fn inheriting(mut self, is_inherited: bool) -> RecoveryState {
+        self.accounts.iter_mut().for_each(|(it, _)| it.has_stored_it &= !is_inherited);
         self
     }
 
@@ -381,7 +388,8 @@ impl RecoveryState {
             return Err(Stop::Copied { ranks: self.ranks(|it| it.origin.fence == Fence::Copied) });
         }
         // But a whole job that starts on the same folders must resume, on whatever machines.
-        let may_go_on = witness.is_none() || self.is_closed_by_most(old, tail, member_infos);
+        let may_go_on =
+            witness.is_none() || !self.is_running() || self.is_closed_by_most(old, tail, member_infos);
         if let Some(ranks) = unfenced(Fence::Moved).filter(|_| !may_go_on) {
             return Err(Stop::Unfenced { ranks, round: heard.decided().next() });
         }

@@ -1,8 +1,8 @@
 //! A last commit that only a lost host had heard, when that host is restored from a backup whose test has left odd traces.
 
 use super::backups::{
-    WAYS, Way, empty, images, join_all, restore_after, restore_in, run_in, start_test, test_again,
-    test_the_backup,
+    WAYS, Way, empty, images, join_all, last_commit, restore_after, restore_in, run_in, start_test,
+    test_again, test_the_backup,
 };
 use super::*;
 use crate::disk::Image;
@@ -115,6 +115,38 @@ fn hosts_that_were_backed_up_in_two_epochs_and_tested_together_drop_no_commit() 
     }
 }
 
+/// On one machine the voters are the first five ranks, so most of the test's voters are on the host that comes back.
+#[test]
+fn a_backup_that_was_tested_with_other_voters_drops_no_commit() {
+    let (places, mut stops) = ([0, 0, 0, 1, 1, 1, 2, 2, 2], 0);
+    for delay in (0..60).map(|nth| us(250 * nth)) {
+        let mut trial = job(&places, 0);
+        trial.pass(ms(100));
+        let (backup, round) = (images(&trial), trial.call());
+        trial.pass_time(delay).unwrap();
+        (3..9).for_each(|pid| trial.job.kill(pid));
+        trial.pass(ms(100));
+        trial.job.habits.rest_after = Some(Round(0));
+        let (was_given, own) =
+            (trial.job.processes[0].caller.commit_state.last_commit() == round, trial.power_off());
+        if !was_given || own[3..].iter().any(|it| memory(it).heard.decided() >= round) {
+            continue;
+        }
+        let mut test = job(&[0; 9], 0);
+        // Or it would draw the id of the job's epoch.
+        test.job.agenda.rng.seed(7);
+        let tested = run_in(test, &backup, 0, Way::Snapshot);
+        (0..3).for_each(|rank| trial.job.lose_disk(Rank(rank), true));
+        let stop = trial.refuse(&[&tested[..3], &own[3..]].concat());
+        assert!(matches!(stop, Stop::Disputed { round: its, .. } if its == round), "{stop}");
+        trial.start_all_on(&[&[empty(0), empty(1), empty(2)], &own[3..]].concat());
+        join_all(&mut trial);
+        assert_eq!(last_commit(&trial).unwrap().0, round);
+        stops += 1;
+    }
+    assert!(stops > 0, "the other hosts always heard it too");
+}
+
 /// The commit was open at a crash, and it is the next epoch's beginning that has decided it.
 #[test]
 fn a_snapshot_with_a_later_term_drops_no_commit_that_a_later_epoch_has_begun_with() {
@@ -129,7 +161,9 @@ fn a_snapshot_with_a_later_term_drops_no_commit_that_a_later_epoch_has_begun_wit
         let epoch = epoch.after(&first, commit_state.last_commit(), term);
         Memory::of(&EpochConfig { epoch, commit_state: commit_state.clone(), extra_replicas: Vec::new() })
     };
-    let mut all = RecoveryState::of(Rank(0), child(3, &before.heard, 9), None, true, &[]);
+    // Nor is it excused by the word that a process of that start has left in a close.
+    let mut all =
+        RecoveryState::of(Rank(0), child(3, &before.heard, 9), Some(Round(0)), true, &[]).inheriting(true);
     all.merge(RecoveryState::of(Rank(1), child(2, &with_it, 1), None, true, &[]));
     let roster = trial.job.processes[0].roster.clone().unwrap();
     let adopted = all.adopt(&trial.job.scenario.job_config, roster.member_infos(), first, false);
