@@ -18,7 +18,7 @@ pub enum Stop {
     /// Too many of the log's disks are lost or old to know how the last round ended.
     #[error(
         "the outcome of round {round} cannot be known: the stores of ranks {voters:?} are lost or old; \
-         bring them back, or start afresh on empty stores. If the other ranks are on a snapshot on which a program was started, move only those away"
+         bring them back, or start afresh on empty stores. If the other ranks are on a snapshot or a backup on which a program was started, move only those away"
     )]
     LogLost { round: Round, voters: Vec<u32> },
     /// A rank lacks something that it needs in order to join, as from the system, so the job cannot go on.
@@ -70,7 +70,7 @@ pub enum Stop {
     #[error(
         "the outcome of round {round} cannot be known: {logged} logged one, and {lacking} went on without that{later}. \
          No result has been changed. Move the stores of one side away, and start it on empty ones: those of {lacking}, if \
-         they are of a snapshot on which a program was started; those of {logged}, if they had been replaced and are back",
+         they are of a snapshot or a backup on which a program was started; those of {logged}, if they had been replaced and are back",
         logged = name_ranks(.logged),
         lacking = name_ranks(.lacking),
         later = .later.map_or(String::new(), |it| format!(", as far as a commit of round {it}"))

@@ -133,6 +133,9 @@ fn look_after(job: &mut Job, pid: Pid) -> Result<Option<Ending>> {
             Ok(None)
         }
         // Copies excuse no loss. A store from before a restore may come back as an old disk.
+        Stop::Copied { .. } if !job.judge.losses.leave_the_log_unfenced() => {
+            bail!("{} stopped with enough voters on their own stores: {stop}", job.name(pid))
+        }
         Stop::Copied { .. } | Stop::Mixed { .. } if job.scenario.moves.is_some() => {
             if job.newest(job.net.ends[pid].rank) == pid {
                 restore(job);

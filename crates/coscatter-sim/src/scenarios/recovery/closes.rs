@@ -25,16 +25,22 @@ fn cut_off_in_a_close(trial: &mut Trial) -> (Round, Cut) {
 #[test]
 fn a_rank_that_has_missed_the_close_takes_no_part_in_the_next_run() {
     use Durability::{Bare, Stored};
-    for (durability, fate) in [(Stored, Fate::Empty), (Stored, Fate::Intact), (Bare, Fate::Empty)] {
+    let cases = [(Stored, Fate::Empty), (Stored, Fate::Intact), (Bare, Fate::Empty)];
+    for ((durability, fate), is_news_lost) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut trial = job_with(durability, &[0, 1, 2], 0);
         let (round, cut) = cut_off_in_a_close(&mut trial);
+        // Until TCP gives up, what the others sent as they left may still arrive.
+        if is_news_lost {
+            trial.pass(ms(6000));
+        }
         (0..2).for_each(|pid| restart(&mut trial.job, pid, fate, false));
         trial.job.net.heal(trial.now(), &cut);
         trial.pass(ms(10_000));
         // Only intact logs show that the close has gone through.
         let exit =
             if fate == Fate::Intact { Exit::Closed } else { Exit::Stopped(Stop::MayHaveClosed { round }) };
-        assert_eq!(trial.job.processes[2].exit.clone().map(|(exit, _)| exit), Some(exit));
+        let found = trial.job.processes[2].exit.clone().map(|(exit, _)| exit);
+        assert!(found == Some(exit) || (found == Some(Exit::Closed) && !is_news_lost), "{found:?}");
         assert!(trial.job.processes[3].roster.is_none());
 
         trial.job.habits.close_at = None;
