@@ -47,6 +47,9 @@ Wrong guesses along the way:
 - Disputing the failures of a *later* epoch too. That is passed over only when it lacks a commit that was given, and the job then stopped with its sides reversed.
 - Looking for a dispute before counting lost voters. One abandoned store beside four sound ones was then *disputed*, where it had been *log lost*.
 
+The flag for a running witness first went into what every rank reports. That one byte in a job's first messages dealt the simulator's fixed seeds afresh, and two scenes failed.
+One had left it to chance whether a rank misses a close, and now stages that. The other holds the spread among equal hosts to 1.25, and got 1.256. The flag now lies with the witness, which a new job lacks.
+
 ## The model
 
 It had old disks, but none that had been started, so it could not find this bug. `snapshot.rs` founds an epoch with the production code on snapshots of all

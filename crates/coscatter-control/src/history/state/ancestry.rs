@@ -16,11 +16,13 @@ pub(super) struct Branch {
     pub memory: Memory,
     /// Of the ranks that have been running since they stored it, or left their word: the least of their last yes votes.
     pub witness: Option<Round>,
+    /// Whether one of those ranks is running, and has not only left its word.
+    pub has_live_witness: bool,
 }
 
 impl Branch {
     pub fn of(memory: Memory, witness: Option<Round>) -> Option<Branch> {
-        memory.epoch.is_some().then_some(Branch { memory, witness })
+        memory.epoch.is_some().then_some(Branch { memory, witness, has_live_witness: witness.is_some() })
     }
 
     /// Whether anybody could miss it. A recovery that never finished leaves a history that nobody would.
@@ -39,8 +41,6 @@ pub(super) struct Account {
     pub origin: Origin,
     /// The history, the number and the id of the last epoch that it has stored.
     pub epoch: Option<(EpochId, u64, EpochId)>,
-    /// Whether this very process has stored that.
-    pub has_stored_it: bool,
     /// The last round that it has heard of or has in its log, and whether its log ends with a close.
     pub decided: Round,
     pub has_closed: bool,
@@ -180,7 +180,7 @@ impl RecoveryState {
     ///
     /// With nobody running and no witness, it adopts the log or stops. A start on snapshots has adopted the same log, and
     /// may have given its last commit, which no store of the job has heard.
-    fn keeps(&self, Branch { memory, witness }: &Branch, commit: CommitId) -> bool {
+    fn keeps(&self, Branch { memory, witness, .. }: &Branch, commit: CommitId) -> bool {
         let logged =
             memory.epoch.as_ref().and_then(|it| CommitId::last_in(&memory.tail.commit_state, it.history));
         memory.has(commit) || (logged == Some(commit) && witness.is_none() && !self.is_running())

@@ -14,11 +14,8 @@ use coscatter_base::{CommitState, Fault, Outcome, Round, Stop};
 impl RecoveryState {
     /// Why the job cannot go on from the chosen epoch, if that lacks an outcome which may have been decided.
     pub(super) fn dispute(&self) -> Option<Stop> {
-        let (epoch, Branch { memory, .. }) = self.choose()?;
-        // A running process has seen the job found it.
-        if self.count(|it| it.has(epoch) && it.has_stored_it) > 0 {
-            return None;
-        }
+        // A running process that has stored it has seen the job found it.
+        let (epoch, Branch { memory, .. }) = self.choose().filter(|(_, it)| !it.has_live_witness)?;
         // Most voters are more than may be on bad disks. A start apart from the job may have had other voters.
         let is_on_most = |of: &Epoch| self.voters_of(of, |it| it.has(epoch)).len() > of.voters.len() / 2;
         let others =

@@ -170,7 +170,6 @@ impl RecoveryState {
             promised: memory.promised,
             given: Vec::from_iter(memory.given),
             epoch: memory.epoch.as_ref().map(|it| (it.history, it.number, it.id)),
-            has_stored_it: last_yes.is_some(),
             decided,
             logged: memory.tail.commit_state.last_commit(),
             has_closed: memory.tail.commit_state.is_closed(),
@@ -208,7 +207,7 @@ impl RecoveryState {
 
     /// The recovery state of a process whose last yes, if `is_inherited`, is only the word that its predecessor has left.
     pub fn inheriting(mut self, is_inherited: bool) -> RecoveryState {
-        self.accounts.iter_mut().for_each(|(it, _)| it.has_stored_it &= !is_inherited);
+        self.branches.iter_mut().for_each(|it| it.has_live_witness &= !is_inherited);
         self
     }
 
@@ -280,6 +279,7 @@ impl RecoveryState {
         match self.branches.iter_mut().find(|known| known.memory.age() == branch.memory.age()) {
             Some(known) => {
                 known.witness = known.witness.into_iter().chain(branch.witness).min();
+                known.has_live_witness |= branch.has_live_witness;
                 known.memory.absorb(branch.memory);
             }
             None => self.branches.push(branch),
@@ -358,7 +358,7 @@ impl RecoveryState {
         if let Some((_, stop)) = self.outsiders() {
             return Err(stop);
         }
-        let Some((old, Branch { memory, witness })) = self.choose() else {
+        let Some((old, Branch { memory, witness, .. })) = self.choose() else {
             return Ok(EpochConfig { epoch: next, commit_state: CommitState::default(), extra_replicas });
         };
         let heard = &memory.heard;
