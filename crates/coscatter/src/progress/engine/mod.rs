@@ -71,7 +71,7 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     // The store comes first: once its lock is ours, a predecessor is gone and its ports are free.
     let (folder, opened, found, beside) = if is_stored {
         let Opened { folder, store, found, beside } =
-            opening::open(config, &settings, &key, joining.folder())?;
+            *opening::open(config, &settings, &key, joining.folder())?;
         (Some(folder), Some(store), found, beside)
     } else {
         (
@@ -104,7 +104,10 @@ pub(crate) fn start(config: &Config, settings: Settings, logs: &Logs, joining: &
     tracing::info!("joining {} rank(s), after {} restart(s)", config.size, config.restarts);
     let moved_seeds = MovedSeeds::of(config)?;
     let engine_requests = requests.clone();
+    // Boxed, since the closure is copied on its way to the thread, and the caller's stack may be small.
+    let large = Box::new((boot, net, observer, store, folder));
     let thread = threads::spawn("coscatter", move || {
+        let (boot, net, observer, store, folder) = *large;
         let mut logs = Logs::share(subscriber);
         let (requests, mut store) = (engine_requests, store);
         let shared = Arc::new(Shared::new(alarm, stack, &logs));

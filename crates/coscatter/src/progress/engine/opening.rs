@@ -28,10 +28,12 @@ pub(super) struct Opened {
 }
 
 /// `world` is as for [`StoreFolder::choose`].
-pub(super) fn open(config: &Config, settings: &Settings, key: &Key, world: String) -> Result<Opened> {
+///
+/// The result is boxed, since each frame of the channel has room for copies of it, and the caller's stack may be small.
+pub(super) fn open(config: &Config, settings: &Settings, key: &Key, world: String) -> Result<Box<Opened>> {
     let (began, (report, result)) = (Instant::now(), sync_channel(1));
     let (its, its_key, subscriber) =
-        (config.clone(), key.clone(), tracing::dispatcher::get_default(Clone::clone));
+        (Box::new(config.clone()), key.clone(), tracing::dispatcher::get_default(Clone::clone));
     let thread = threads::spawn("coscatter-open", move || {
         let _logs = Logs::share(subscriber);
         let _ = report.send(threads::contain(|| open_here(&its, &its_key, &world)).flatten());
@@ -74,7 +76,7 @@ fn unchosen(config: &Config) -> impl Fn(std::io::Error) -> Error {
     move |error| Error::from_io(format!("choosing a store in {}", root.display()), error)
 }
 
-fn open_here(config: &Config, key: &Key, world: &str) -> Result<Opened> {
+fn open_here(config: &Config, key: &Key, world: &str) -> Result<Box<Opened>> {
     loop {
         let folder = StoreFolder::choose(config, key, world).map_err(unchosen(config))?;
         let (mut store, found) = Store::open(folder.place.clone(), &config.job)?;
@@ -91,7 +93,7 @@ fn open_here(config: &Config, key: &Key, world: &str) -> Result<Opened> {
                 );
             }
             let beside = store.look_beside();
-            return Ok(Opened { folder, beside, store, found });
+            return Ok(Box::new(Opened { folder, beside, store, found }));
         }
     }
 }
