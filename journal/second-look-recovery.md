@@ -6,9 +6,9 @@ A reviewer who had written neither tried to break them. The first lost a commit 
 | option for the check | size | found |
 |---|---|---|
 | Read the argument, and stage each doubt in the simulator. | 2 scenes | the lost commit |
-| Draw stories of a tested backup at random. | 2,000 before the fix, 26,000 after | the same in 44, and none after |
-| Run seeds with other restarts and a stricter judge. | 2,700 | nothing |
-| Move, copy and restore the stores of real processes. | 8 scripts | two refusals that are new |
+| Draw stories of a tested backup at random. | 2,000 before the fix, 28,000 after | the same in 44, and none after |
+| Run new seeds, some with other restarts, and note the cause of each stop. | 2,700 | nothing |
+| Move, copy and restore the stores of real processes. | 9 scripts | two refusals that are new |
 | Compare each changed test, judge and model case with the old one. | all | one loose allowance, now tight |
 
 ## The lost commit
@@ -66,5 +66,5 @@ Each deleted or changed test has a successor for the same situation, which ends 
 
 ## Wrong guesses
 
-- A rank that leaves its word in a `close` counts as a witness, so a start on other machines might stop as *unfenced* for good. It did not in 240 runs: its last yes is never beyond what it has heard.
+- A rank that leaves its word in a `close` counts as a witness, so a start on other machines might stop as *unfenced* for good. It did not in 240 runs, though only 14 of those left a word. The code now rules it out.
 - `--moves` makes only copies, so no seed had a folder on another machine. With such moves in their place, 900 seeds passed.
