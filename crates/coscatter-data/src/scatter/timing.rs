@@ -10,6 +10,7 @@ use crate::flow::message::{Form, Header, take_record};
 use coscatter_base::{
     Cells, Durability, HostName, Incarnation, JobConfig, MemberInfo, Op, Policy, Topology, Type, Writes, mix,
 };
+use coscatter_os::cpu::Simd;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -133,9 +134,19 @@ fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Follows `COSCATTER_SIMD`, as a join would.
+fn choose_simd() {
+    if let Some(name) = std::env::var("COSCATTER_SIMD").ok().filter(|name| name != "best") {
+        let named = Simd::ALL.into_iter().find(|simd| format!("{simd:?}").eq_ignore_ascii_case(&name));
+        let simd = named.expect("COSCATTER_SIMD is best, avx512, avx2 or plain");
+        simd.force().expect("this processor lacks what COSCATTER_SIMD names");
+    }
+}
+
 #[test]
 #[ignore = "a report, not a check"]
 fn report_cost_of_a_write() {
+    choose_simd();
     let (roster, (mut plan, shore)) =
         (roster(), crate::plan::tests::tidewater_plan((RANKS / ON_HOST) as usize));
     let inputs: Vec<_> = (0..ON_HOST).map(|rank| storm(rank, shore.start)).collect();
@@ -204,7 +215,7 @@ fn report_cost_of_a_write() {
         [after[0] - before[0], after[1] - before[1], first_pass, source, aggregator, merger]
             .map(|time| time.as_secs_f64() * 1e9 / (WRITES * u64::from(ON_HOST)) as f64);
     let Stats { sweeps, passes, .. } = all[0].0.routed.outbox.stats;
-    println!("ns a write: user {user:.1}, system {system:.1}");
+    println!("ns a write with {:?}: user {user:.1}, system {system:.1}", Simd::current());
     println!(
         "by the clock: first pass {first_pass:.1}, rest of the source {source:.1}, \
          aggregator {aggregator:.1}, merger {merger:.1}"
