@@ -1,14 +1,14 @@
 # A second look at world ids and named stores
 
 **Decision.** [One id for a world](world-id.md) and [no store without a name](named-stores.md) were tried from outside, by a reviewer who had written neither.
-Three wrong sums were found, and each now ends in a refusal. A fourth stays as a limit.
+Three wrong sums were found, and each now ends in a refusal. A fourth was left as a limit, and [closed later](which-world-resumes.md).
 
 | what gave a wrong sum | 152685a9 | the first version of the rules | options | now |
 |---|---|---|---|---|
 | One rank raises inside `with join()` and tries its case again. The others give up, and go to the next case | right | 42, for 6 and 60 | Count only closes: a rank that goes on passes for a restart. Count every join: this sum. **Refuse the name after a world that has not closed** | refused; right with names and `restarts` |
 | Unnamed cases, each in a loop that raises `COSCATTER_RESTARTS`. A rank crashes after its close | 22, for 4 and 40 | the same, and a healthy run ended with 0, since the second try got past the first one's refusal | **Let a refusal last** | refused in a healthy run |
 | Two cases crash in the default store. The second alone is resumed, with more steps | not tried: there the second case had already resumed the first | 42, for 60 | Search by name: it has changed. Start afresh: loses the commits. **Refuse a new name if several worlds are open** | refused; right with its folder as `--store` |
-| The second case crashes. The *whole* script is run again on that store, with more steps for all | by reading, the same | 24, for 6 | Refuse a new name after any close: that also refuses a script which skips its finished cases, as the manual has always asked | a limit |
+| The second case crashes. The *whole* script is run again on that store, with more steps for all | by reading, the same | 24, for 6 | Refuse a new name after any close: that also refuses a script which skips its finished cases, as the manual has always asked | [refused, until the user says which world it is](which-world-resumes.md) |
 
 The first cure has a price. A program that drops each world without a `close`, and joins the next, is now refused with no fault, until it closes or names them.
 

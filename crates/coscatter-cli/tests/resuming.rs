@@ -73,6 +73,12 @@ fn rank() {
             let world = World::join(config).unwrap_or_else(|error| panic!("{error}"));
             std::process::exit(world.last_committed().map_or(3, |_| 7))
         }
+        "close-and-join-the-next" => {
+            world.close().unwrap();
+            // SAFETY: the world's threads have ended, and the harness's own only waits.
+            unsafe { std::env::set_var("END", std::env::var("NEXT_END").unwrap()) };
+            rank()
+        }
         "close-and-fail" => world.close().map(|()| std::process::exit(3)).unwrap(),
         "hang" => loop {
             std::thread::park();
@@ -104,11 +110,16 @@ fn is_empty(folder: &Path) -> bool {
     folder.read_dir().unwrap().next().is_none()
 }
 
-/// Runs the one command that `stderr` offers, which must resume the job after its first round.
-fn resume(stderr: &str) -> Ended {
+/// Runs the one command that `stderr` offers.
+fn run_again(stderr: &str) -> Ended {
     let commands: Vec<&str> = stderr.lines().filter(|line| line.contains(" run --store ")).collect();
     assert_eq!(commands.len(), 1, "{stderr}");
-    let ended = Job::start(Command::new("sh").args(["-c", commands[0]]).env("END", "close")).wait();
+    Job::start(Command::new("sh").args(["-c", commands[0]]).env("END", "close")).wait()
+}
+
+/// The command must resume the job after its first round.
+fn resume(stderr: &str) -> Ended {
+    let ended = run_again(stderr);
     assert!(ended.code == Some(0) && ended.stdout.contains("count 2"), "{ended:?}");
     ended
 }
@@ -219,18 +230,82 @@ fn the_printed_command_resumes_the_world_that_was_open_and_any_other_starts_from
     }
 }
 
+/// Runs the printed command, which must change nothing. Gives the commands that rank 0 offers for each refused world.
+fn refusals(stderr: &str, temporary: &Path) -> Vec<Vec<String>> {
+    let files =
+        || Command::new("find").arg(temporary).args(["-printf", "%p %s %T@\n"]).output().unwrap().stdout;
+    let (before, refused) = (files(), run_again(stderr));
+    assert!(counts(&refused.stdout).is_empty() && files() == before, "{refused:?}");
+    let said = Vec::from_iter(refused.stderr.lines().filter_map(|it| it.strip_prefix("[0] "))).join("\n");
+    let commands =
+        |it: &str| Vec::from_iter(it.lines().filter_map(|it| it.strip_prefix("  ").map(Into::into)));
+    said.split("several worlds").skip(1).map(commands).collect()
+}
+
+fn follow(command: &str) {
+    assert!(Command::new("sh").args(["-c", command]).status().unwrap().success(), "{command}");
+}
+
+const AS_RELEASED: &str = "cd $COSCATTER_STORE; [ $COSCATTER_RANK != 0 ] || { \
+    find . -name 'launch-*' -delete -o -name 'used-by-*' -delete; touch close-1-by-0123456789abcdef; }; exit 3";
+
 #[test]
 fn the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_the_last_release() {
-    let as_released = "cd $COSCATTER_STORE; [ $COSCATTER_RANK != 0 ] || { find . -name 'launch-*' -delete -o -name 'used-by-*' -delete; \
-                       touch close-1-by-0123456789abcdef; }; exit 3";
     for (before, after) in
-        [("", ""), ("END=close next;", ""), ("", as_released), ("END=close next;", as_released)]
+        [("", ""), ("END=close next;", ""), ("", AS_RELEASED), ("END=close next;", AS_RELEASED)]
     {
         let temporary = tempdir().unwrap();
         let script = format!(
             "[ $END ] && exec \"$0\" --exact rank --ignored --nocapture more-steps; {before} END=crash rank; {after}"
         );
-        resume(&start_script("", temporary.path(), &script).wait().stderr);
+        let crashed = start_script("", temporary.path(), &script).wait();
+        if !before.is_empty() {
+            follow(&refusals(&crashed.stderr, temporary.path())[0][0]);
+        }
+        resume(&crashed.stderr);
+    }
+}
+
+#[test]
+fn a_job_of_one_world_resumes_under_new_arguments_time_after_time() {
+    let folder = tempdir().unwrap();
+    for count in ["1", "2", "3"] {
+        let ended = join_in(folder.path(), "crash", &[("COSCATTER_WORLD", count), ("COSCATTER_KEY", count)]);
+        assert_eq!(counts(&ended.wait().stdout), [count]);
+    }
+}
+
+#[test]
+fn a_script_that_is_run_again_with_other_arguments_gives_no_case_the_results_of_another() {
+    // Each case has the arguments `case-N` and, when it is run again, `close`.
+    let run_case = "one() { END=${END:-$2} \"$0\" --exact rank --ignored --nocapture case-$1 $END; }";
+    // The second case has two commits. For each case, which of the offered commands is true of it.
+    let second = "one 2 crash; [ $END ] || COSCATTER_RESTARTS=1 one 2 crash";
+    for (first, after, choices, expected) in [
+        ("close", "", [1, 0], ["1", "3"]),
+        ("close", AS_RELEASED, [1, 0], ["1", "3"]),
+        ("crash", "", [0, 1], ["2", "3"]),
+    ] {
+        let temporary = tempfile::Builder::new().prefix("it's $odd").tempdir().unwrap();
+        let script = format!("{run_case}; one 1 {first}; {second}; [ $END ] && exit; {after}");
+        let crashed = start_script("", temporary.path(), &script).wait();
+        let offered = refusals(&crashed.stderr, temporary.path());
+        assert_eq!(offered.len(), 2);
+        offered.iter().zip(choices).for_each(|(commands, choice)| follow(&commands[choice]));
+        let resumed = run_again(&crashed.stderr);
+        assert_eq!((resumed.code, counts(&resumed.stdout)), (Some(0), expected.to_vec()), "{resumed:?}");
+    }
+}
+
+#[test]
+fn a_program_that_crashed_in_its_second_world_is_asked_whether_it_repeats_the_first_or_skips_it() {
+    let repeats = "NEXT_END=${END:-crash} END=close-and-join-the-next rank";
+    let skips = "NEXT_END=crash END=${END:-close-and-join-the-next} rank";
+    for (script, choice, expected) in [(repeats, 1, &["1", "2"][..]), (skips, 0, &["2"])] {
+        let temporary = tempdir().unwrap();
+        let crashed = start_script("", temporary.path(), script).wait();
+        follow(&refusals(&crashed.stderr, temporary.path())[0][choice]);
+        assert_eq!(counts(&resume(&crashed.stderr).stdout), expected);
     }
 }
 

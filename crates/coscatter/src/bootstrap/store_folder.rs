@@ -9,11 +9,12 @@
 //! | one that finds another world of its launch in that folder | `STORE/world-NAME-COUNT`, laid out likewise |
 //! | one with fewer ranks than the launch | `STORE/size-N-by-rank-R`, laid out likewise, since the other ranks have no part in its close |
 //!
-//! The first world of a later launch gets the folder that is open, whatever its name, so a job resumes with other
-//! arguments too. A world that is known to have closed does not, and one with a new name is refused if several are open.
+//! In a later launch, a world gets the open folder if it has had it before, with that name and count. If the store has only
+//! ever had one world, any name will do, so a job resumes with other arguments too. Otherwise a world that has closed there
+//! gets a subfolder, and any other is refused until the user says which it is.
 //! A copy that the user names keeps this layout.
 
-use crate::bootstrap::config::{Config, TEMPORARY_STORE};
+use crate::bootstrap::config::Config;
 use crate::bootstrap::key::Key;
 use crate::store::{self, Place};
 use coscatter_os::standard_streams;
@@ -164,11 +165,8 @@ impl Series {
     fn claim(&self, world: &str) -> io::Result<bool> {
         let file = used_by(world);
         if self.owner(self.closes).is_none() {
-            if self.is_left_to_another_name(&file)? {
-                if (0..self.closes).any(|it| after_closes(&self.root, it).join(&file).exists()) {
-                    return Ok(false);
-                }
-                self.check_that_it_is_the_only_open_world()?;
+            if !self.may_take(world)? {
+                return Ok(false);
             }
             DirBuilder::new().recursive(true).mode(0o700).create(self.open())?;
             match symlink(&file, self.link(self.closes)) {
@@ -183,38 +181,76 @@ impl Series {
         Ok(is_ours)
     }
 
-    /// Whether an earlier launch has left the open folder to a world of another name.
-    ///
-    /// With the same name and a higher count, it is that of a program which skips its finished worlds.
-    fn is_left_to_another_name(&self, file: &str) -> io::Result<bool> {
-        let names =
-            Vec::from_iter(entries(&self.open())?.iter().filter_map(|it| it.file_name().into_string().ok()));
-        let has = |prefix| names.iter().any(|it| it.starts_with(prefix));
-        Ok(has(USED_BY) && !has(name_of(file)))
+    /// Whether `world` may have the open folder as an earlier launch has left it. Fails if only the user can know.
+    fn may_take(&self, world: &str) -> io::Result<bool> {
+        // In this order, since a peer that takes the folder meanwhile records its use before it stores anything.
+        let (has_results, users) = (store::holds_unclosed_job(&self.open()), users(&self.open())?);
+        let file = used_by(world);
+        let is_among = |prefix: &str| users.iter().any(|it| it.starts_with(prefix));
+        if users.contains(&file) || self.root.ends_with(world) || (users.is_empty() && !has_results) {
+            return Ok(true);
+        }
+        // With the same name and another count, a program may be repeating its finished worlds or skipping them.
+        let is_anothers = !users.is_empty() && !is_among(name_of(&file));
+        if is_anothers && (0..self.closes).any(|it| after_closes(&self.root, it).join(&file).exists()) {
+            return Ok(false);
+        }
+        let has_had_one_world = self.closes == 0 && own_folders(&self.root).is_empty();
+        let open = open_worlds(&self.root);
+        // If a peer has made the launch's link meanwhile, that decides.
+        if has_had_one_world || open.is_empty() || self.owner(self.closes).is_some() {
+            return Ok(true);
+        }
+        Err(io::Error::other(self.how_to_say_which(world, &open)))
     }
 
-    /// A world with a new name may be any of several that have crashed, with other arguments.
-    fn check_that_it_is_the_only_open_world(&self) -> io::Result<()> {
-        let open = open_worlds(&self.root);
-        if open.len() < 2 || !open.contains(&self.open()) {
-            return Ok(());
+    /// A command for each thing that `world` may be: one of those in the folders `open`, or none of them.
+    fn how_to_say_which(&self, world: &str, open: &[PathBuf]) -> String {
+        let quoted = |path: &Path| {
+            shlex::try_quote(&path.to_string_lossy()).expect("a path cannot hold a NUL").into_owned()
+        };
+        let own = quoted(&self.root.join(world));
+        let mut text = "it has had several worlds, and none that is open had this one's name and count. Give this \
+            world the arguments or COSCATTER_WORLD that it had. Or say which it is, by one of the commands that this \
+            error gives on each machine, and start again. The open worlds are in the order in which they began:"
+            .to_owned();
+        for folder in open {
+            let subfolder = folder.ancestors().find(|it| it.parent() == Some(&self.root));
+            let command = match subfolder.filter(|_| *folder != self.open()) {
+                Some(subfolder) => format!("mv -T {} {own}", quoted(subfolder)),
+                None => format!("touch {}", quoted(&folder.join(used_by(world)))),
+            };
+            text += &format!("\n  {command}  # it resumes that world");
         }
-        Err(io::Error::other(format!(
-            "it has the results of several worlds, none of which had this one's name: {open:?}. Give this world the \
-             arguments or COSCATTER_WORLD that it had; or run it alone, with its folder as --store and no {TEMPORARY_STORE}"
-        )))
+        format!("{text}\n  mkdir {own}  # it is another, and starts from nothing")
     }
 }
 
-/// The folders in `store` with the results of worlds that have not closed.
-fn open_worlds(store: &Path) -> Vec<PathBuf> {
+/// The files that name the worlds which have had `folder`.
+fn users(folder: &Path) -> io::Result<Vec<String>> {
+    let names = entries(folder)?.into_iter().filter_map(|it| it.file_name().into_string().ok());
+    Ok(names.filter(|it| it.starts_with(USED_BY)).collect())
+}
+
+/// The subfolders `world-NAME-COUNT` of `store`.
+fn own_folders(store: &Path) -> Vec<PathBuf> {
     let is_worlds = |folder: &PathBuf| {
         let name = folder.file_name().and_then(|it| it.to_str()?.strip_prefix("world-")?.split_once('-'));
         name.is_some_and(|(digest, _)| digest.len() == 16)
     };
-    let roots = subfolders(store).unwrap_or_default().into_iter().filter(is_worlds).chain([store.to_owned()]);
+    subfolders(store).unwrap_or_default().into_iter().filter(is_worlds).collect()
+}
+
+/// The folders in `store` with the results of worlds that have not closed, in the order of their first joins.
+fn open_worlds(store: &Path) -> Vec<PathBuf> {
+    let roots = [store.to_owned()].into_iter().chain(own_folders(store));
     let open = roots.filter_map(|root| Some(after_closes(&root, count_closes(&root).ok()?)));
-    open.filter(|it| store::holds_unclosed_job(it)).collect()
+    let mut open = Vec::from_iter(open.filter(|it| store::holds_unclosed_job(it)));
+    open.sort_by_cached_key(|folder| {
+        let users = users(folder).unwrap_or_default();
+        users.iter().filter_map(|it| folder.join(it).metadata().ok()?.modified().ok()).min()
+    });
+    open
 }
 
 /// Digests of the worlds in a launcher's `folder` that follow a close, as it starts. Any other follows a close of its own.
