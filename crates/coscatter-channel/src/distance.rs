@@ -10,6 +10,8 @@ use std::time::Duration;
 const SAME: f64 = 0.7;
 /// Before a first base, they may also differ by no more than this. The long queue of a first burst drains slowly.
 const SPREAD: Duration = Duration::from_millis(40);
+/// For a later base it is this, since a queue that many senders keep up wanders by more.
+const LATER_SPREAD: Duration = Duration::from_millis(20);
 /// A sender whose first frames were in time narrows its window only in its third round trip. The next shows the effect.
 const TRIPS: u32 = 4;
 /// How long a way must have been late: from its first frame on, or after it has been in time.
@@ -64,7 +66,10 @@ impl Lateness {
         }
         self.period = now;
         self.has_varied |= self.plateau.is_some_and(|it| it.first.abs_diff(took) > SPREAD);
-        self.has_varied |= self.plateau.take_if(|it| !is_about_the_same(it.first, took)).is_some();
+        let is_later = !is_new || self.has_varied;
+        let has_wandered = |first: Duration| is_later && first.abs_diff(took) > LATER_SPREAD;
+        self.has_varied |=
+            self.plateau.take_if(|it| !is_about_the_same(it.first, took) || has_wandered(it.first)).is_some();
         if now > self.raised_at.saturating_add(self.wait().saturating_mul(HELD_WAITS)) {
             self.raises = 0;
         }

@@ -277,7 +277,7 @@ impl Peer {
             return self.is_barred();
         }
         let grace = timeouts.grace(now, self.way, now.saturating_sub(marks.sent_at));
-        self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) >= self.quiet_since).or(Some(now));
+        self.bypassed_at = self.bypassed_at.filter(|&at| Some(at) > self.quiet_since).or(Some(now));
         self.is_barred()
             || (self.wants_detour(now, timeouts) && self.bypassed_at.is_some_and(|at| now > at + grace))
     }

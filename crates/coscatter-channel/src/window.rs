@@ -29,7 +29,11 @@ pub(super) const LEAST_BYTES: usize = 512;
 const CROWDED: Duration = Duration::from_millis(100);
 const REST_FACTOR: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(1);
-/// One such wait may have been a stall, so it takes a second within this time.
+/// A rest that ended with the long queue would let it swing. So two trips in a row that were late, but by less than a resend
+/// by TCP takes, set a rest that lasts. Any other trip leaves this part of it, and the window grows again once none is left.
+const RESEND: Duration = Duration::from_millis(190);
+const REST_KEPT: f64 = 0.75;
+/// One long wait may have been a stall, so it takes a second within this time.
 const CROWDED_LASTS: Duration = Duration::from_secs(10);
 /// A host's link that carries this much is middling, or ample, and stays so for a while. An ample one drains the pacer's fixed amount in 60 ms.
 const BYTES_PER_S: [f64; 2] = [1.5e6, 12.5e6];
@@ -97,6 +101,9 @@ pub(super) struct Window {
     /// Until when the last long wait is remembered, and until when nothing may be sent.
     crowded_until: Time,
     pub rests_until: Time,
+    /// The rest that lasts, and the wait of the last round trip.
+    rest: Duration,
+    last_wait: Duration,
 }
 
 impl Window {
@@ -128,8 +135,10 @@ impl Window {
         let is_quick = speed == Speed::Ample || (!self.has_narrowed && is_brisk);
         let fitting = used_bytes as f64 * allowed.div_duration_f64(waited).min(GROWTH[usize::from(is_quick)]);
         if queued <= speed.queue_time() {
-            (self.bytes, self.called_for) = (self.bytes.max(fitting as usize + STEP_BYTES), usize::MAX);
-            self.was_in_time = true;
+            if self.rest.is_zero() {
+                self.bytes = self.bytes.max(fitting as usize + STEP_BYTES);
+            }
+            (self.called_for, self.was_in_time) = (usize::MAX, true);
         } else {
             self.called_for = self.called_for.max((fitting * BACKOFF) as usize);
         }
@@ -144,16 +153,28 @@ impl Window {
             (self.period, self.called_for) = (now, 0);
             if speed == Speed::Slow {
                 self.rest(now, queued.min(trip.rise.saturating_sub(trip.absence)));
+            } else {
+                self.rest = Duration::ZERO;
             }
         }
     }
 
     /// Holds back after a round trip with such a `wait`, if the window can narrow no further.
     fn rest(&mut self, now: Time, wait: Duration) {
-        if wait > CROWDED {
-            if now < self.crowded_until && self.bytes <= LEAST_BYTES {
-                self.rests_until = now + ((wait - CROWDED) * REST_FACTOR).min(LONGEST_REST);
+        let is_queue = |wait| QUEUE_TIME < wait && wait < RESEND;
+        let last_wait = std::mem::replace(&mut self.last_wait, wait);
+        if !is_queue(wait) {
+            self.rest = Some(self.rest.mul_f64(REST_KEPT)).filter(|&it| it > QUEUE_TIME).unwrap_or_default();
+        }
+        let mut once = Duration::ZERO;
+        if now < self.crowded_until && self.bytes <= LEAST_BYTES {
+            if is_queue(wait) && is_queue(last_wait) {
+                self.rest = self.rest.max((wait.min(last_wait) - QUEUE_TIME) * REST_FACTOR);
             }
+            once = (wait.saturating_sub(CROWDED) * REST_FACTOR).min(LONGEST_REST);
+        }
+        self.rests_until = self.rests_until.max(now + self.rest.max(once));
+        if wait > CROWDED {
             self.crowded_until = now + CROWDED_LASTS;
         }
     }

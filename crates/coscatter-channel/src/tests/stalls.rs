@@ -24,6 +24,27 @@ fn the_late_echo_of_a_search_in_one_stall_does_not_shorten_the_wait_in_the_next(
     assert_eq!(ways, [Way::Usual, Way::Usual, detour]);
 }
 
+#[test]
+fn an_echo_in_the_very_turn_in_which_a_stall_ends_does_not_shorten_the_wait_in_the_next() {
+    let (mut peer, mut timeouts) = (Peer::new(Incarnation(1)), Timeouts::new(TIMEOUT));
+    let detour = Way::Detour(Rank(2));
+    timeouts.note_wait(ms(1000), ms(1000));
+    for _ in 0..2 {
+        let timing = Timing::at(ms(1000));
+        let frame = Unacked { payload: Bytes::new(), sum: 0, paced: 0, has_more: false, timing };
+        peer.push(ms(1000), Lane::Control, frame);
+    }
+    let marks = peer.marks(ms(2500));
+    peer.echoed(ms(2600), detour, &marks, &timeouts);
+    peer.acknowledge(ms(2600), Way::Usual, [1, 0], &mut timeouts);
+    let ways = [4100, 5700, 7200].map(|at| {
+        let marks = peer.marks(ms(at));
+        peer.echoed(ms(at + 1), detour, &marks, &timeouts);
+        peer.way
+    });
+    assert_eq!(ways, [Way::Usual, Way::Usual, detour]);
+}
+
 /// Two stalls of 3 s, on the two hops of a way. Until it ends, that looks like a cut, which must be gone round by then.
 #[test]
 #[should_panic(expected = "resends with no fault")]
