@@ -31,6 +31,8 @@ const NEIGHBOURS: usize = 8;
 const COPIED_VALUE: f64 = 0.8;
 /// What a frame of results costs beside its values, in entries: about 100 bytes of headers.
 const RESULT_FRAME: f64 = 13.0;
+/// The same for the six or so frames that a child in the tree sends in a round: its report, counts, vote and acknowledgements.
+const CHILD_FRAMES: f64 = 50.0;
 
 /// The estimated entries of one link or one rank.
 #[derive(Clone, Copy, Debug, Default)]
@@ -176,7 +178,7 @@ impl<'a> Loads<'a> {
                 continue;
             };
             hosts_below[parent] += hosts_below[host];
-            costs[parent] += summary.cost_of_part(hosts_below[host], topology.size(), phases);
+            costs[parent] += CHILD_FRAMES + summary.cost_of_part(hosts_below[host], topology.size(), phases);
         }
         costs
     }

@@ -16,7 +16,9 @@ const LINK_ENTRIES_A_POINT: f64 = 250.0;
 /// How uneven a summary is, is judged over so many equal stripes of its cells.
 const STRIPES: usize = 64;
 /// A point of one host's summary takes 2 bytes and stands for at least this many entries, of 8 bytes each.
-const LEAST_ENTRIES_A_POINT: f64 = 64.0;
+const LEAST_ENTRIES_A_POINT: f64 = 56.0;
+/// For several hosts, it is this many times the root of their number. Coarser points leave single links overloaded.
+const LEAST_ENTRIES_OF_HOSTS: f64 = 40.0;
 /// The digits of a word, and the bits that a link needs for an entry, and for a remainder beside its digits.
 const WORD_DIGITS: f64 = 53.0;
 const ENTRY_BITS: f64 = 61.0;
@@ -310,7 +312,7 @@ fn steps([remote, home, surplus]: [f64; 3], ranks: usize, hosts: u32, phases: u6
     let most = affordable.min(DETAILED_POINTS_A_HOST * hosts as usize).min(MOST_DETAILED_POINTS);
     let points = ranks.saturating_mul(POINTS_PER_RANK * phases as usize).min(most).max(usual) as f64;
     // With the root, each level of the tree adds the same variance.
-    let least = LEAST_ENTRIES_A_POINT * f64::from(hosts.max(1)).sqrt();
+    let least = (LEAST_ENTRIES_OF_HOSTS * f64::from(hosts).sqrt()).max(LEAST_ENTRIES_A_POINT);
     // The last two matter only as a part of a rank's whole load, so a few of them need few points.
     [remote, remote + home + surplus, remote + home + surplus].map(|entries| (entries / points).max(least))
 }
