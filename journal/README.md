@@ -131,6 +131,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [memory-meter](memory-meter.md) | How is a peak of memory measured, when the kernel counts shared pages in every reader? |
 | [simulator](simulator.md) | Does the protocol hold under thousands of seeded faults? |
 | [simulator-limits](simulator-limits.md) | When is a simulated job spinning, or late? |
+| [tests-that-hang-on-chance](tests-that-hang-on-chance.md) | Why does one byte more in a message turn a simulated test red, and what gave those tests more margin? |
 | [build-times](build-times.md) | How is a release compiled, and which checks may run side by side? |
 | [other-launchers](other-launchers.md) | Which launcher has started a process, and when may it believe that it is alone? |
 | [chaos](chaos.md) | Do the promises hold from outside, under faults? |
