@@ -142,6 +142,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [which-world-resumes](which-world-resumes.md) | Which world of a later launch gets a crashed one's results in the default store? |
 | [second-look-recovery](second-look-recovery.md) | Do the rules for disputes and restores hold when somebody else tries to break them? |
 | [fixes](fixes.md) | Which bugs did the reviews and testers of c5f75ab find, which are fixed, and at what cost? |
+| [changes-within-0.1](changes-within-0.1.md) | What changed between the four builds of 0.1? |
 | [bugs-found](bugs-found.md) | Which bugs did the tests find, and how were they cured? |
 
 ## The data path up to 841e17a

@@ -12,7 +12,7 @@
 ## The problem
 
 A simulated job draws its delays and its callers' inputs from one generator. One byte more in a message shifts a time, and with it every later draw.
-So a test with a fixed seed samples another job after each change of the wire. Format 6 and the rules for stores changed it five times in an hour, and each of these tests
+So a test with a fixed seed samples another job after each change of the wire. Format 6 and the rules for stores changed it several times, and each of these tests
 failed at some point. None of those changes had made the system worse: the tests had been passing by luck.
 
 ## A crowded slow link
@@ -28,7 +28,7 @@ Seconds until all had heard of a kill 20 s into the round, in steps of 0.1 s, an
 | fading rests, and trips within 40 ms | 20 | 5 | 1.4 | 169, 162 | |
 | fading rests, and trips within 20 ms | 20 | 1 | 1.2 | 174, 126 | over a minute |
 | lasting rests only for waits under 190 ms | 12 | 0 | 0.7 | 110, 82 | over a minute |
-| **and only after two such waits in a row** | 24 | 0 | 1.0 | 170, 95 | 29.6 s |
+| **and only after two such waits in a row** | 24 | 0 | 1.0 | 170, 95 | 29.5 s |
 
 The incoming queue swung because a sender's rest ended with the first short wait, and its window then doubled. The outgoing one grew because a swinging queue passed for distance.
 Each fix mends one of them. A lost packet looks like a queue, which is why the first forms starved lossy links: but TCP's resend takes 200 ms or more, and seldom strikes twice in a row.
@@ -53,7 +53,7 @@ The busiest link over the mean, in 12 draws of a storm each. A point of a summar
 | **and 56 and 40** | the tests' draws pass | the tests' draws pass | *Halo and shore* has 1.138. |
 | 56 and 40, with no charge | one draw: 1.18 | | |
 
-At 64 hosts the busiest was nearly always a parent in the tree. At 256 it was a taker whose pieces had been underestimated. The mean link takes 0.3 to 1.3% more bytes. Large rounds have as many points as before.
+At 64 hosts the busiest was nearly always a parent in the tree. At 256 it was a taker whose pieces had been underestimated. The mean link takes up to about 1% more bytes. Large rounds have as many points as before.
 The 56 was chosen among three values by these very tests, and *halo and shore* has next to no margin with any of them.
 
 ## Equal links
