@@ -150,8 +150,20 @@ impl Fault {
     }
 }
 
-/// "rank 3", or "ranks 3, 4".
+/// "rank 3", "ranks 3, 4", or "ranks 3, 8 to 511". All ranks of a large job would bury the rest of a message.
 pub fn name_ranks(ranks: &[Rank]) -> String {
-    let names: Vec<String> = ranks.iter().map(Rank::to_string).collect();
+    const MOST_IN_A_ROW: usize = 16;
+    let name = |run: &[Rank]| match run {
+        [first, .., last] if run.len() > MOST_IN_A_ROW => vec![format!("{first} to {last}")],
+        _ => run.iter().map(Rank::to_string).collect(),
+    };
+    let names: Vec<String> = ranks.chunk_by(|a, b| a.0.checked_add(1) == Some(b.0)).flat_map(name).collect();
     format!("rank{} {}", if ranks.len() == 1 { "" } else { "s" }, names.join(", "))
+}
+
+#[test]
+fn a_long_row_of_ranks_is_named_by_its_ends() {
+    let ranks = Vec::from_iter([1, 2, 3].into_iter().chain(8..512).chain([u32::MAX]).map(Rank));
+    assert_eq!(name_ranks(&ranks), "ranks 1, 2, 3, 8 to 511, 4294967295");
+    assert_eq!(name_ranks(&ranks[..1]), "rank 1");
 }
