@@ -2,10 +2,11 @@
 //!
 //! Each index is loaded once and checked before it is used, so a caller who changes the arrays meanwhile can do no harm.
 
+use super::checksum::Checksum;
 use super::sieve::Sieve;
 use crate::combine::{Combiner, Element, FILTER_SLACK, filter};
 use crate::plan::{Exponents, Sampler, Tiling};
-use coscatter_base::{BadInput, Values, Writes, mix};
+use coscatter_base::{BadInput, Values, Writes};
 use coscatter_os::cpu::{self, Simd, convert};
 use std::ops::Range;
 
@@ -13,32 +14,6 @@ pub(crate) const MOST_COMPONENTS: usize = 1024;
 /// The values in a batch: so few that fetching later ones overlaps the work on these.
 const BATCH: usize = 128;
 const ROOM: usize = MOST_COMPONENTS + FILTER_SLACK;
-
-/// A checksum of the indices and values, as they were read. The order counts.
-///
-/// Every step is one-to-one, so a change to any single index or value always shows. Each index and each value is spread
-/// over all bits of its lane before the next comes, so several changes cancel only by a chance of 2^-64.
-#[derive(Clone, Copy, Default, PartialEq)]
-#[repr(C, align(64))]
-pub(super) struct Checksum([u64; 16]);
-
-impl Checksum {
-    #[inline(always)]
-    fn add(&mut self, positions: &[u64], words: &[u64]) {
-        let step = |lanes: &mut [u64; 16], positions: &[u64], words: &[u64]| {
-            for ((lane, position), word) in lanes.iter_mut().zip(positions).zip(words) {
-                *lane = mix(mix(*lane ^ position) ^ word);
-            }
-        };
-        let (mut lanes, (positions, last_positions), (words, last_words)) =
-            (self.0, positions.as_chunks::<16>(), words.as_chunks::<16>());
-        for (positions, words) in positions.iter().zip(words) {
-            step(&mut lanes, positions, words);
-        }
-        self.0 = lanes;
-        step(&mut self.0, last_positions, last_words);
-    }
-}
 
 /// What the first pass finds out for the plan.
 #[derive(Default)]
@@ -184,23 +159,4 @@ pub(super) fn binades(values: Values) -> u16 {
     exponents.sort_unstable();
     let quartile = |nth: usize| exponents.get(exponents.len() * nth / 4).copied().unwrap_or(0);
     2 * (quartile(3) - quartile(1))
-}
-
-#[test]
-fn two_flipped_bits_never_cancel_in_the_checksum() {
-    const ENTRIES: usize = 16 * 66;
-    let checksum = |flips: &[(usize, usize, u32)]| {
-        let mut columns = [[0; ENTRIES]; 2];
-        flips.iter().for_each(|&(column, at, bit)| columns[column][at] ^= 1 << bit);
-        let mut checksum = Checksum::default();
-        checksum.add(&columns[0], &columns[1]);
-        checksum.0
-    };
-    // Two flips cancel if each alone has the same effect. Only those of one lane can.
-    let steps = || (0..ENTRIES).step_by(16);
-    let flips =
-        (0..2).flat_map(|column| steps().flat_map(move |at| (0..64).map(move |bit| (column, at, bit))));
-    let sums =
-        std::collections::BTreeSet::from_iter(flips.map(|flip| checksum(&[flip])).chain([checksum(&[])]));
-    assert_eq!(sums.len(), 2 * steps().count() * 64 + 1);
 }

@@ -6,6 +6,7 @@
 //! Invariant: every entry that is handed over for another host has been counted, under the same routes.
 
 mod buckets;
+mod checksum;
 mod early;
 mod input;
 mod lender;

@@ -10,7 +10,8 @@
 //! Invariant: the windows follow each other, and a streaming one lies within one band. The first pass never
 //! streams, since nothing may leave before there is a plan. Of a pass that has ended, a lot leaves at most one sweep open.
 
-use super::input::{Batch, Checksum, Observer};
+use super::checksum::Checksum;
+use super::input::{Batch, Observer};
 use super::pool::Pool;
 use super::radix::{self, BUFFER_ENTRIES, Buffer, PARTITION_BYTES, Radix};
 use super::refiner::Refiner;

@@ -110,8 +110,23 @@ fn a_later_reading_with_other_writes_or_another_count_is_bad_input() {
         |[_, it]| *it = Held(Vec::new(), Vec::new()),
         |[_, it]| *it = Held(it.0.repeat(3), it.1.repeat(3)),
         |[_, it]| _ = (it.0.push(0), it.1.push(0.0)),
-        // Zeros leave no trace in the checksum.
+        // Only the count differs.
         |both| *both = [100_000, 100_001].map(|count| Held(vec![0; count], vec![0.0; count])),
+    ];
+    for (change, link) in changes.into_iter().flat_map(|it| [(it, Link::Fast), (it, Link::Slow)]) {
+        let job = Job { ranks: 4, writes: |_| 120_000, cells: 600_000, link, ..USUAL };
+        let ended = start(job, |values| values, change).settle(&mut |_, _| {});
+        assert!(matches!(ended, Err(ExchangeError::BadInput(BadInput::Changed))), "{ended:?}");
+    }
+}
+
+#[test]
+fn a_later_reading_with_changes_that_cancel_in_a_plain_sum_is_bad_input() {
+    let changes: [fn(&mut [Held; 2]); 4] = [
+        |[_, it]| it.1.swap(70_000, 70_001),
+        |[_, it]| it.0.swap(70_000, 70_128),
+        |[_, it]| it.1[70_000..70_002].iter_mut().for_each(|value| *value = -*value),
+        |[first, later]| (first.1[500], first.1[501], later.1[500], later.1[501]) = (0.0, 1.0, 1.0, 0.0),
     ];
     for (change, link) in changes.into_iter().flat_map(|it| [(it, Link::Fast), (it, Link::Slow)]) {
         let job = Job { ranks: 4, writes: |_| 120_000, cells: 600_000, link, ..USUAL };
