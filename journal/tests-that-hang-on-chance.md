@@ -32,7 +32,10 @@ Seconds until all had heard of a kill 20 s into the round, in steps of 0.1 s, an
 
 The incoming queue swung because a sender's rest ended with the first short wait, and its window then doubled. The outgoing one grew because a swinging queue passed for distance.
 Each fix mends one of them. A lost packet looks like a queue, which is why the first forms starved lossy links: but TCP's resend takes 200 ms or more, and seldom strikes twice in a row.
-The cost is a tenth on links that lose one packet in six. It was not tried with real TCP. Kills early in such a round are still heard late.
+Kills early in such a round are still heard late.
+
+**The cost** is a tenth on simulated links that lose one packet in six. With real TCP it is more: for 48 ranks with one host at 1 Mbit/s, the median round went from 1.51 to 1.93 s, and in a second pair from 1.46 to 1.82 s.
+At 4 Mbit/s it went from 1.57 to 1.68 s. Those rounds are short, and their kills were heard within 1.06 s either way, so the gain is shown only in the simulator. The change stays since a promise outranks speed on such a link.
 
 ## A needless detour
 
