@@ -57,6 +57,7 @@ hash that its page names. With half an hour, read [research](research-two-stage-
 | [cliffs](cliffs.md) | What does a write cost as the array grows to 2^50 cells, and as the input grows? |
 | [thin-traffic](thin-traffic.md) | How does a short round on many hosts send few packets? |
 | [partitioning](partitioning.md) | What does a write cost on its way into pages and out of them, at full size and beyond the budget? |
+| [pass-checksum](pass-checksum.md) | How is an input that changes between passes caught, at a third of the cost? |
 | [lending](lending.md) | How does a reader take the pages of 128 sources within its budget, and what if an input changes between passes? |
 | [patterns](patterns.md) | How do rounds with fixed indices move only values, and never give a stale answer? |
 | [on-demand](on-demand.md) | How are writes partitioned that a callback makes, when nobody knows their number and each reading is dear? |

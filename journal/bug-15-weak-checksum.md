@@ -8,6 +8,6 @@
 
 **Fix.** A lane mixes all its bits after each index and again after each value. No other checksum of the library has such a step: frames and files use a CRC, and digests `mix`.
 
-**Cost.** Four multiplications for each entry of each pass, in inputs that take several passes or are made on demand. An input of one pass has no checksum. See [the costs](costs-of-the-fixes.md).
+**Cost.** Four multiplications for each entry of each pass, in inputs that take several passes or are made on demand. An input of one pass has no checksum. See [the costs](costs-of-the-fixes.md). [A cheaper checksum](pass-checksum.md) has since replaced this one.
 
-**Tests.** `two_flipped_bits_never_cancel_in_the_checksum`, in `exchange/source/input.rs`, tries all 8,448 flips of a lane against each other. It failed without the fix.
+**Tests.** `two_flipped_bits_never_cancel_in_the_checksum`, now in `source/checksum/tests.rs`, tries all 8,448 flips of a lane against each other. It failed without the fix.
