@@ -1,6 +1,7 @@
 # Do the promises hold under load after the new rules?
 
-**Result.** No run gave a wrong value, split an outcome or lost a commit. Five promises read weaker than at 152685a9 beyond what world ids, named stores and
+**Result.** No run gave a wrong value, split an outcome or lost a commit. Promise 9's five seconds are missed with 40 hosts on slow links, as they were at 152685a9.
+Five promises read weaker than at 152685a9 beyond what world ids, named stores and
 `restore` ask for. The check was made by a model that wrote none of the code, from the documents and from what clients recorded.
 
 | way to check | reaches | does not reach |
@@ -8,7 +9,7 @@
 | [The chaos test](chaos.md), on a debug build | every kind of call, throttled links, failing disks, power losses, the promised times | over 64 ranks, upgrades, backups |
 | A second harness with hundreds of ranks, on a release build | 512 processes in C, upgrades, copies, backups, world ids | failing disks, power losses, the promised times; its stores are in memory |
 
-The machine has 32 cores, and other work kept its load between 60 and 240 in the first pass. No timeout had to be raised.
+The machine has 32 cores, and other work kept its load between 15 and 290, together with these runs. The calm controls passed with the default timeout.
 
 ## What is promised
 
@@ -54,26 +55,81 @@ Then the new build starts, and is killed up to twice more.
 | 45002 to 45004 | 8x4, 2x4, 3x3 | the new faults | 180 | 745 | no |
 | 45008 to 45015 | 6x4 | each kind of upgrade, then any fault | 42 | 198 | no |
 | 45020 | 32x8 | any fault | 27 | 91 | no |
-| 45021 | 2x4 | the new faults, with no rest between rounds | 90 | 3,866 | yes: 4 below |
+| 45021 | 2x4 | the new faults, with no rest between rounds | 88 | 3,866 | yes: 4 below |
 | 45022 | 5x2 | any fault, with no rest | 64 | 1,908 | no |
 | 45030, 45031 | 4x3, 2x2 | backups of a running job | 34 | 10,400 | no, but see 2 |
 | 45032, 45033 | 4x3 | a restored copy with the job's key and seeds | 6 | 65 | yes: 3 |
 | 45043 | 64x8 | an upgrade, then any fault | 36 | 178 | yes: 1 |
+| 45050, 45052 | 2x2, 4x1 | the new faults | 280 | 25,060 | the second: 5 |
+| 45051 | 12x6 | two open rounds with `COSCATTER_KEEP=2`, by my mistake | 1 | 4 | rightly refused |
+| 45053 | 3x16 | an upgrade, then any fault | 57 | 208 | yes: 5 |
 
 The chaos test passed 34 jobs of 34, with 884 faults and 1,259 commits. The seeds were four each from 45100, 4045100, 5045100, 8045100, 8645100, 9045100, 12045100 and 19045100, and two from 7045100.
+At 9f2604c4 it passed 40 of 40, with 1,287 faults and 2,756 commits: seeds from 45200, and from 45200 in the ranges of 1, 2, 6, 8.5, 10, 11 and 14 to 18 million.
+The range with wall clocks could not run in any pass, for lack of libfaketime.
 
 Both checkers can fail. The chaos test caught its six planted bugs, and judged each of its falsified records rightly. The second harness caught its eight falsified records.
+
+## After the last fixes, at 7666e849
+
+| seeds | hosts x ranks | what | faults | commits | failed |
+|---|---|---|--:|--:|---|
+| 45070 | 64x8 | calm | 0 | 7 | no |
+| 45076 | 64x8 | an upgrade, then any fault | 24 | 76 | no |
+| 45071 | 256 ranks on 32 uneven hosts | the older faults | 28 | 133 | no |
+| 45080 to 45087 | 6x4 | each kind of upgrade, then any fault | 44 | 780 | 45085: 5 |
+| 45072, 45073 | 2x4, 3x3 | the new faults | 173 | 9,959 | the second: 5 |
+| 45060 to 45064 | 6x2 to 12x4 | slow links, calm or with kills | | 778 | no, but see 8 |
+
+The chaos test passed 70 jobs of 72, with 2,248 faults and 4,346 commits, on the seeds from 45300 of every other range. Seeds 1045301 and 6045301 failed: see 6 and 7.
+
+The checksum of inputs changed after that, so a shorter pass followed at 0d5e766f, on debug builds. The chaos test passed 35 of 35, with 1,312 faults and 2,750 commits,
+on the seeds from 45400 of the ranges of 0, 2, 4, 6, 8, 10, 12, 15 and 19 million. That leaves out the topology of finding 6. The second harness passed an upgrade and 26 more faults at 256 ranks (45093),
+and 31 faults with 300,000 writes a rank (45094). The planted bugs were caught in both passes, and the falsified records too.
 
 ## Findings
 
 1. **At 512 ranks, *copied* and *mixed* list every rank before they say what is wrong.** That is 2.5 KB of numbers. The client keeps 2 KB of an error, so it never saw the advice. Every value of that run was right.
+   Fixed by naming a row of ranks by its ends, and seen to hold at 512 ranks. Ranks that are dealt to hosts in turn still make a long list.
 2. **A backup that is copied while rounds commit is seldom of use.** Of 34, 27 stopped as *log lost* after their restore, 2 lacked blocks, and 5 were whole. None gave a wrong value.
    Each one that was copied while the job was paused resumed. No document said how to make a backup, and [restart.md](../docs/restart.md#copies-and-backups) now does.
 3. **Ranks on a restored copy shut out the live originals, if they have the job's key and seeds.** Only then do they stop as *mixed*. That is promise 11, but under *forked* the live process keeps its place.
    The originals lose nothing, and resume when they are started again. If all ranks are started so, they run as a job of their own. The manual says to use another key.
    The scene had wrongly expected a stop there too, and held two jobs against one history. The originals' records alone are consistent.
 4. **The harness was wrong once.** A job was killed with no commit since its snapshot, a program committed a round on that snapshot, and one host stayed on it. The job went on from that commit,
-   as the guarantees allow. The checker lacked that program's calls, and reported two rounds as made up. With those calls the same records pass: nothing was run again.
+   as the guarantees allow. The checker lacked that program's calls, and reported two rounds as made up. With those calls the same records pass: nothing was run again. Nobody else has checked that change of the checker.
+5. **A host on a restored backup whose test has committed can stop as *forked*, where the scene expects *mixed*.** That was in running jobs. Some of its ranks may then wait in their join for those that have stopped,
+   and in one case rank 0 printed nothing for 90 s. Survivors hear *unreachable*, and empty stores for that host resume the job with every commit. Both rows of the guarantees apply, so no promise is broken.
+6. **Open: with 40 hosts on links of 2 Mbit/s, the first commit after a restart takes 8 to 19 s.** Promise 9 allows 5 s and the fetch, of 0.7 s. `cargo xtask chaos --seconds 30 --seed 1045301` shows it.
+   I first blamed the load, and then the throttle's new rests. It is neither. In one sample during such a wait, the links into two of the three seeds' hosts were full, and the median link at a fifth. The cause was not traced.
+   Single kills with no readers took 3 s at most on such links, in the second harness (45064).
+
+   | the longest wait, in seconds | 1045301 | 1045303 | 1045305 | 1045307 | 1000005 |
+   |---|--:|--:|--:|--:|--:|
+   | 152685a9 | 14.3 | | 18.7 | | 10.1 |
+   | 9f2604c4, before the new rests | 15.7 | 12.3 | 17.0 | 8.0 | |
+   | 7666e849 | 15.6, 17.2 | 10.5 | 17.1, 19.4 | 8.6 | 10.2 |
+
+7. **Seed 6045301 missed the checks of the join's timeout and of `status`, at a load of 220.** Joins of 1.5 s named ranks that had been started, and a seed refused a connection 0.75 s after its start.
+   That start took 1 s to reach its pool, so the machine is the likely cause. That is not proved, and the seed was not run again. Eleven other jobs of that range passed.
+8. **The new rests cost a quarter of a round's time behind a crowded slow link, with real TCP.** Each pair ran at the same time, for 93 to 102 rounds. Kills were heard within 1.06 s before and after, so the gain did not show here.
+
+   | links | median round at 20f621ac | at 7666e849 |
+   |---|--:|--:|
+   | 12x4 at 40 Mbit/s, one host at 1, with kills | 1.51 s | 1.93 s |
+   | the same, calm | 1.46 s | 1.82 s |
+   | 8x2 at 4 Mbit/s | 1.57 s | 1.68 s |
+   | 6x2 at 20 Mbit/s, losing 8% | 0.84 s | 0.79 s |
+   | 40x1 at 2 Mbit/s, small rounds | 0.11 s | 0.11 s |
+
+   Other commits lie between those two, among them one that changes the plans of small rounds.
 
 Three sentences of the manual promise more than the code does, by reading. A refused join can leave an empty state file beside a stranger's lock.
 Two launches of `torchrun` on several machines can join each other. A block whose two files are deleted at once may stay a copy short.
+
+## Two changed tests, by reading
+
+| test | verdict |
+|---|---|
+| `the_printed_command_resumes_a_job_with_other_arguments_also_in_a_folder_of_the_last_release` | As strict. All four situations still end in the same count. The two that follow a close are first refused, with no file changed, and run the error's command. Users have one more step there. |
+| `a_host_with_a_slow_link_is_named_as_the_last_and_its_link_as_the_cause` | Weaker in one assertion. Among equal links, 7 jobs of 15 may now exceed a limit that its one job had to keep, and [the misses have risen](tests-that-hang-on-chance.md#equal-links). Its checks of the slow host are unchanged. No promise rests on it, and the worst job is an expected failure. |
