@@ -1,6 +1,7 @@
 # Do the promises hold under load after the new rules?
 
 **Result.** No run gave a wrong value, split an outcome or lost a commit. Promise 9's five seconds are missed with 40 hosts on slow links, as they were at 152685a9.
+So are the times of one scene of joins, on a crowded machine.
 Five promises read weaker than at 152685a9 beyond what world ids, named stores and
 `restore` ask for. The check was made by a model that wrote none of the code, from the documents and from what clients recorded.
 
@@ -84,7 +85,7 @@ Both checkers can fail. The chaos test caught its six planted bugs, and judged e
 The chaos test passed 70 jobs of 72, with 2,248 faults and 4,346 commits, on the seeds from 45300 of every other range. Seeds 1045301 and 6045301 failed: see 6 and 7.
 
 The checksum of inputs changed after that, so a shorter pass followed at 0d5e766f, on debug builds. The chaos test passed 35 of 35, with 1,312 faults and 2,750 commits,
-on the seeds from 45400 of the ranges of 0, 2, 4, 6, 8, 10, 12, 15 and 19 million. That leaves out the topology of finding 6. The second harness passed an upgrade and 26 more faults at 256 ranks (45093),
+on the seeds from 45400 of the ranges of 0, 2, 4, 6, 8, 10, 12, 15 and 19 million. Those leave out the topologies of findings 6 and 7. The second harness passed an upgrade and 26 more faults at 256 ranks (45093),
 and 31 faults with 300,000 writes a rank (45094). The planted bugs were caught in both passes, and the falsified records too.
 
 ## Findings
@@ -110,8 +111,9 @@ and 31 faults with 300,000 writes a rank (45094). The planted bugs were caught i
    | 9f2604c4, before the new rests | 15.7 | 12.3 | 17.0 | 8.0 | |
    | 7666e849 | 15.6, 17.2 | 10.5 | 17.1, 19.4 | 8.6 | 10.2 |
 
-7. **Seed 6045301 missed the checks of the join's timeout and of `status`, at a load of 220.** Joins of 1.5 s named ranks that had been started, and a seed refused a connection 0.75 s after its start.
-   That start took 1 s to reach its pool, so the machine is the likely cause. That is not proved, and the seed was not run again. Eleven other jobs of that range passed.
+7. **Open: the topology *9x2-stuck* misses the checks of the join's timeout and of `status`, at loads of 100 to 220.** Joins of 1.5 s name ranks that have been started, and a seed refuses a connection 0.7 s after its start.
+   When 17 ranks start at once on that scene's FUSE disks, each takes about 1 s before it has a pool or answers. Seed 6045301 failed so, and then 6045501, 6045509 and 6045517 at 0d5e766f.
+   With `--only join_times_out`, seeds 6045525 and 6045533 failed alike at 152685a9 and at 0d5e766f, side by side. So it is not new. Whether it passes on a quiet machine was not tested. Every value was right.
 8. **The new rests cost a quarter of a round's time behind a crowded slow link, with real TCP.** Each pair ran at the same time, for 93 to 102 rounds. Kills were heard within 1.06 s before and after, so the gain did not show here.
 
    | links | median round at 20f621ac | at 7666e849 |
