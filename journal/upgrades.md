@@ -91,3 +91,7 @@ version at a random write, rename, removal or sync. The next start had to give t
 | 4 ranks on 3 hosts, 2 million cells, 44 to 57 MB of blocks | 2 | all 8 |
 
 Afterwards 4922cfc, c5f75ab and 152685a9 refused the stores. 6707c7e deletes what it cannot read, which no later format can prevent.
+
+## Seen, and not mended
+
+If both files of a block are deleted at once in a running job, its copy can stay missing. Once the rank also stayed *catching up* until its deadline. It was not tried at 152685a9, and has no test.

@@ -1,0 +1,19 @@
+# The model check and new seeds, after the rules for worlds and stores
+
+**Result.** No wrong answer and no lost commit. Two seeds missed a promised time, and both stay open.
+
+| check | code | result |
+|---|---|---|
+| `cargo xtask model` | 8aef8b0c; the control protocol has not changed since | 104 of 104 cases |
+| 10,000 new seeds of each of the nine fault mixes: 6,000 plain from 7000000, 2,000 with `--gathers` from 7100000, and 2,000 with `--patterns --grids` from 7200000 | 7666e849, before the new checksum of a pass | 89,998 of 90,000 |
+| 3,000 seeds of *disaster* with `--moves`, from 7300000 | the same | all |
+
+## The two that failed
+
+- `cargo xtask sim --replay 7004858 --fault-mix=crash-in-recovery`. A restarted rank hangs at the end of its join. It is named as *restarted* in time, and as *unreachable* late. That is [the known bug](bug-joiner-that-hangs.md), and no fix was tried.
+- `cargo xtask sim --replay 7200761 --fault-mix=single --patterns --grids`. After a disk is mended, no round commits within 5 s. The job does not hang: a large round sends to one rank all the while, at about 600 kB/s,
+  through sockets of 1 KiB with a latency of 2 ms. Its fragments follow each other within 5 ms, so no sender rests. Whether the time allowed for that round is too short, or the channel too slow on such sockets, was not settled.
+
+## Size
+
+The rules were to take about 2,000 lines out. The library's sources grew instead, from 52,400 lines to 53,500: restoring, the old formats, the launchers and the takeover came in as the guesses went.
