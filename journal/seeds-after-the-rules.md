@@ -4,7 +4,7 @@
 
 | check | code | result |
 |---|---|---|
-| `cargo xtask model` | 8aef8b0c; the control protocol has not changed since | 104 of 104 cases |
+| `cargo xtask model` | 0c49378a; the control protocol has not changed since | 104 of 104 cases |
 | 10,000 new seeds of each of the nine fault mixes: 6,000 plain from 7000000, 2,000 with `--gathers` from 7100000, and 2,000 with `--patterns --grids` from 7200000 | 7666e849, before the new checksum of a pass | 89,998 of 90,000 |
 | 3,000 seeds of *disaster* with `--moves`, from 7300000 | the same | all |
 
